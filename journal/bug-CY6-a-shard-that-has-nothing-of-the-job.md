@@ -10,11 +10,12 @@
 With `-ha.pairs 60`, none of its 240 healthy stories counts a pod twice, and none of 480 loses what P42 keeps. Without the fix, all four of its healthy stories fail.
 On eight shards, with eight jobs of one pod that is replaced every 70 s, `count(up)` differed from the best sender's at 53 of 209 steps for two Prometheus servers, and at 19 for two vmagents. Now it does at none.
 
-**Open** in two cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup` and `TestKnownAStandbyWaitsWhereItHadTheJobLast` are expected to fail.
+**Open** in three cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup`, `TestKnownAStandbyWaitsWhereItHadTheJobLast` and `TestKnownFourStandbysWaitForOneScrape` are expected to fail.
 
 - The shard has no scraped series of the group, so the standby is a lone sender to it. A query node knows no better, since each sender may have its own.
   Series without an `instance` do not count: that was tried, and lost lone samples in 9 of the 200 stories of `TestEverySeriesEnds`. `ha-churn` has only such series, so it can still fail.
 - The standby had the job last on that shard, as when a pod ended while the better sender was away. The job then looks like its own, until the better sender's next sample of it there.
+- A fourth standby cuts a wait to 30.2 s ([IU1](bug-IU1-a-wait-learns-from-each-sender.md)), which may be less than a scrape. Room for more costs memory in every series, and only moves the limit.
 
 With jobs of 10 s and 30 s, a rule's count still exceeds the best sender's for one evaluation at a time. That is a takeover: the standby scrapes the input 20 s later, so its rule has the series for that much longer.
 

@@ -123,5 +123,6 @@ func (m memory) laterThan(other memory) bool {
 	if m.history == other.history {
 		return m.timeline.End() != other.timeline.End() && m.timeline.Reaches(other.timeline.End())
 	}
-	return other.history == 0 || slices.Contains(m.left, other.history) && !slices.Contains(other.left, m.history)
+	succeeds := slices.Contains(m.left, other.history) || m.descendsFrom(other.history)
+	return other.history == 0 || succeeds && !slices.Contains(other.left, m.history)
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"slices"
 	"sync"
@@ -110,6 +111,46 @@ func TestANodeTakesOverOnlyALaterMemory(t *testing.T) {
 			require.Equal(t, []memory{c.want}, w.memories())
 		})
 	}
+}
+
+// HS1. The node that has seen the loss is younger than the recovery, so it has left no history.
+func TestAMemoryIsLaterThanThoseOfItsAncestors(t *testing.T) {
+	before := memory{history: 1, root: 1, timeline: Timeline{{1, 3}}}
+	lost := memory{history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}, ancestors: string(binary.LittleEndian.AppendUint64(nil, 1))}
+	require.Error(t, lossAfter(t, before, lost), "the node was down over the recovery")
+	require.Error(t, lossAfter(t, memory{}, before, lost), "it is new, and such a node answers first")
+	require.Error(t, lossAfter(t, memory{}, lost, before))
+
+	undone := before
+	undone.left = []uint64{2}
+	require.False(t, lost.laterThan(undone))
+}
+
+// The shard was restored twice from one backup. One node has missed the second time, and the other is younger than that.
+func TestKnownANodeHeedsAMemoryOfASiblingHistory(t *testing.T) {
+	ancestors := string(binary.LittleEndian.AppendUint64(nil, 1))
+	first := memory{history: 3, root: 1, timeline: Timeline{{1, 3}, {4, 1}}, ancestors: ancestors, left: []uint64{1}}
+	lost := memory{history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}, ancestors: ancestors}
+	require.Error(t, lossAfter(t, memory{}, lost, first))
+	loss := lossAfter(t, first, lost)
+	known.Bug(t, "HS2", func(t known.T) { require.Error(t, loss) })
+}
+
+// lossAfter returns what a node with that file, and those answers, makes of stores that have lost an entry of history 2.
+func lossAfter(t *testing.T, file memory, told ...memory) (loss error) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		w.recalled, w.witnessed[0] = map[int]memory{0: file}, file
+		for _, m := range told {
+			w.takeOver(map[int]memory{0: m}, []memory{file})
+		}
+		r := Replica{History: 2, Root: 1, Timeline: Timeline{{1, 3}, {2, 4}, {3, 1}}, Progress: Progress{Serving: true, SafeTime: 1000}}
+		for _, s := range slices.Concat(own, own) {
+			w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)
+		}
+		loss = w.Loss()
+	})
+	return loss
 }
 
 // HU1. store-0 serves a fork, with stores that the shard has left, and answers first.

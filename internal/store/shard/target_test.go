@@ -373,3 +373,22 @@ func TestKnownAStandbyWaitsWhereItHadTheJobLast(t *testing.T) {
 	require.False(t, s.tell("b", "other/new", "x", 607))
 	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "shared/new", "x", 607)) })
 }
+
+// A wait has room for three standbys. They scrape every minute, and each sees the new series before the best sender does.
+func TestKnownFourStandbysWaitForOneScrape(t *testing.T) {
+	starts := func(standbys ...string) (stored bool) {
+		s := newScene(t)
+		for at := int64(0); at <= 600; at += 60 {
+			s.tell("a", "i", "up", at)
+			for i, sender := range standbys {
+				own := at + 10 + int64(36*i/(len(standbys)-1))
+				s.tell(sender, "i", "up", own)
+				stored = at == 600 && s.tell(sender, "i", "new", own) || stored
+			}
+		}
+		return stored
+	}
+	require.False(t, starts("b", "c", "d"))
+	four := starts("b", "c", "d", "e")
+	known.Bug(t, "CY6", func(t known.T) { require.False(t, four) })
+}
