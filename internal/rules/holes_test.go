@@ -328,11 +328,12 @@ func TestAnAddedGroupCostsItsLateReaderNothing(t *testing.T) {
 	}
 }
 
-// RU1, VW3. The rule that is read has other labels in its new group, or is an alert.
+// RU1, RT4, VW3. The rule that is read has other labels in its new group, or is an alert, or both.
 func TestAReaderLeavesOutWhatAMovedRuleDoesNotMakeUpFor(t *testing.T) {
 	for name, c := range map[string]struct{ before, after, read string }{
 		"labels": {"{record: x, expr: vector(1)}", "{record: x, expr: vector(1), labels: {A: b}}", "x"},
 		"alert":  {"{alert: A, expr: vector(1)}", "{alert: A, expr: vector(1)}", "ALERTS"},
+		"both":   {"{alert: A, expr: vector(1)}", "{alert: A, expr: vector(1), labels: {A: b}}", "ALERTS"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {

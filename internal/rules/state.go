@@ -130,23 +130,28 @@ func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, 
 func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 	ctx, cancel := context.WithTimeout(ctx, deadAfter)
 	defer cancel()
-	var keys, metrics []string
+	var keys, names, metrics []string
 	for _, r := range g.rules {
 		if r.alerting != nil {
-			keys = append(keys, r.key)
+			keys, names = append(keys, r.key), append(names, regexp.QuoteMeta(r.Name()))
 		} else {
 			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(encodeLabels(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
 		}
 	}
-	marked := func(label, pattern string) (found bool) {
-		err := g.ruler.read(ctx, g.oldestState, until, true, []*labels.Matcher{
-			labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
-			labels.MustNewMatcher(labels.MatchRegexp, partLabel, markPart+"|"+listingPart),
-			labels.MustNewMatcher(labels.MatchRegexp, label, pattern),
-		}, func(s promql.Series) { found = found || len(s.Floats) > 0 })
+	stored := func(metric string, others ...*labels.Matcher) (found bool) {
+		selector := append([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}, others...)
+		err := g.ruler.read(ctx, g.oldestState, until, true, selector, func(s promql.Series) { found = found || len(s.Floats) > 0 })
 		return found || err != nil
 	}
-	return len(metrics) > 0 && marked(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*") || len(keys) > 0 && marked(ruleLabel, strings.Join(keys, "|"))
+	anyOf := func(label string, patterns ...string) *labels.Matcher {
+		return labels.MustNewMatcher(labels.MatchRegexp, label, strings.Join(patterns, "|"))
+	}
+	marks := anyOf(partLabel, markPart, listingPart)
+	if len(metrics) > 0 && stored(samples.RuleState, marks, anyOf(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*")) {
+		return true
+	}
+	// With other labels an alerting rule has another key. Then only its alerts show that it ran.
+	return len(keys) > 0 && (stored(samples.RuleState, marks, anyOf(ruleLabel, keys...)) || stored(alertsMetric, anyOf(labels.AlertName, names...)))
 }
 
 // times returns those of an alert's times that are stored.
