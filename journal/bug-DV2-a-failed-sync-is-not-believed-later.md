@@ -11,4 +11,7 @@ By reading: a download whose sync had failed was resumed, verified and installed
 **Test.** `TestAFailedSyncLeavesNothingToRead`, `TestARestartBuildsOnNoBatchWhoseSyncFailed`, `TestADownloadResumesNoFileWhoseSyncFailed`.
 
 **Cost.** After such a kill, ext4 may refuse to read those pages until it is mounted again. The log then counts as [unreadable](bug-D9-an-unreadable-log-is-set-aside.md).
-A download that is killed in such a sync is still believed, until a read or the patrol finds the damage; its source has the same bytes.
+
+**A download that is killed in such a sync** is still resumed and installed. That is no more than damage to one replica's disk, and breaks neither P45 nor P46.
+While the pages are in memory they are right. Once they are dropped, what the disk gives fails the checksums that every read checks, even if it was [another file's](bug-DV1-a-file-is-sound-only-under-its-name.md),
+and the replica is copied again; the patrol finds what nobody reads. The source has those bytes on its own disk. The log differed: there, later writes that existed nowhere else were cut off behind the damage.

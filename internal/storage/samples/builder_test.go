@@ -9,6 +9,8 @@ import (
 	promvalue "github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
 // The lab's figures are only worth something if its seeded files are those of a live store.
@@ -90,7 +92,19 @@ func TestBuilderLeavesTheFilesThatTheWritePathWould(t *testing.T) {
 			if kind == blockSuffix && section == 9 { // checksums, which depend on the file's name
 				continue
 			}
+			if kind == indexSuffix && section == 10 { // and so do digests: see below
+				continue
+			}
 			require.True(t, string(f.Section(section)) == string(built.Section(section)), "section %d of file %d, %s, differs", section, i, kind)
 		}
+	}
+	for i, f := range want.segments { // a merge proves each digest, and binds it to the new name
+		path := filepath.Join(t.TempDir(), filepath.Base(f.Path()))
+		_, err := index.Merge(path, got.segments[i:i+1], nil, func(ID) bool { return true })
+		require.NoError(t, err)
+		renamed, err := index.OpenSegment(path)
+		require.NoError(t, err)
+		require.True(t, string(f.Section(10)) == string(renamed.Section(10)), "the digests of segment %d differ", i)
+		renamed.Release()
 	}
 }

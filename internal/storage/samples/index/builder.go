@@ -45,7 +45,7 @@ func (b *Builder) Len() int { return len(b.ids) }
 
 // Write writes a segment, which must not be empty, and spends the Builder.
 func (b *Builder) Write(path string) error {
-	t, err := merge([]*tables{b.finish()}, func(ID) bool { return true }, nil)
+	t, err := merge(path, []*tables{b.finish()}, func(ID) bool { return true }, nil)
 	if t == nil {
 		return err
 	}

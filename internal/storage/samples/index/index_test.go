@@ -115,22 +115,65 @@ func TestSetAgreesWithAList(t *testing.T) {
 	}
 }
 
-// Each of the other file's series is proven by its digest, and the new segment would give them sound checksums.
-func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInput(t *testing.T) {
-	dir := t.TempDir()
+// overwritable returns a segment with the series {i="a"}. overwrite gives it, in place, the bytes of "a", which
+// are its own, or those of "b", whose one series is {i="b"}.
+func overwritable(t *testing.T) (own *SegmentFile, overwrite func(with string)) {
+	dir, contents := t.TempDir(), map[string][]byte{}
 	for _, name := range []string{"a", "b"} {
 		var b Builder
 		b.Add(0, AppendKey(nil, labels.FromStrings("i", name)))
 		require.NoError(t, b.Write(filepath.Join(dir, name)))
+		var err error
+		contents[name], err = os.ReadFile(filepath.Join(dir, name))
+		require.NoError(t, err)
 	}
 	own, err := OpenSegment(filepath.Join(dir, "a"))
 	require.NoError(t, err)
-	defer own.Release()
-	foreign, err := os.ReadFile(filepath.Join(dir, "b"))
-	require.NoError(t, err)
-	_, err = Merge(filepath.Join(dir, "merged"), []*SegmentFile{own}, nil, func(ID) bool {
-		require.NoError(t, os.WriteFile(own.Path(), foreign, 0o644))
+	t.Cleanup(own.Release)
+	return own, func(with string) { require.NoError(t, os.WriteFile(own.Path(), contents[with], 0o644)) }
+}
+
+// The new segment would give the other file's series sound checksums.
+func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInput(t *testing.T) {
+	own, overwrite := overwritable(t)
+	written, err := Merge(filepath.Join(t.TempDir(), "merged"), []*SegmentFile{own}, nil, func(ID) bool {
+		overwrite("b")
 		return true
 	})
-	require.ErrorAs(t, err, new(*mapped.CorruptError))
+	require.ErrorIs(t, err, mapped.ErrMisread)
+	require.False(t, written)
+}
+
+// No check of the input, before the merge or after it, sees this.
+func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInputForAWhile(t *testing.T) {
+	own, overwrite := overwritable(t)
+	var later Builder
+	later.Add(1, AppendKey(nil, labels.FromStrings("i", "c")))
+	path := filepath.Join(t.TempDir(), "later")
+	require.NoError(t, later.Write(path))
+	next, err := OpenSegment(path)
+	require.NoError(t, err)
+	defer next.Release()
+	asked := 0
+	_, err = Merge(filepath.Join(t.TempDir(), "merged"), []*SegmentFile{own, next}, nil, func(ID) bool {
+		if asked++; asked%4 == 0 { // a merge goes through its series twice, and this is the last
+			overwrite("a")
+		} else {
+			overwrite("b")
+		}
+		return true
+	})
+	require.ErrorIs(t, err, mapped.ErrMisread)
+}
+
+// A sample of {i="b"} would be stored as one of {i="a"}.
+func TestALookupFindsNoSeriesOfAFileThatOverwritesItsSegment(t *testing.T) {
+	own, overwrite := overwritable(t)
+	finds := func(value string) bool {
+		_, found := own.hit(new(DigestOf(AppendKey(nil, labels.FromStrings("i", value)))))
+		return found
+	}
+	require.True(t, finds("a"))
+	overwrite("b")
+	require.False(t, finds("b"))
 }

@@ -23,18 +23,18 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 			written, err = false, fmt.Errorf("a merge of the index panicked: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	if err := verify(files); err != nil {
-		return false, err
-	}
 	var inputs []*tables
 	for _, f := range files {
+		if err := f.Verify(); err != nil {
+			return false, err
+		}
 		inputs = append(inputs, &f.unverified)
 	}
 	for _, r := range recent {
 		inputs = append(inputs, r.sorted()...)
 	}
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
-		t, err := merge(inputs, keep, scratch)
+		t, err := merge(path, inputs, keep, scratch)
 		if written = t != nil; !written {
 			return err
 		}
@@ -44,10 +44,12 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		}
 		// A second merge, in other files, would not be misread in the same way. It needs no more memory than the first.
 		scratch.Free()
-		if err := verify(files); err != nil { // which reads them ahead again
-			return err
+		for _, f := range files {
+			if err := f.Verify(); err != nil { // which reads it ahead again
+				return err
+			}
 		}
-		if t, err = merge(inputs, keep, scratch); t == nil {
+		if t, err = merge(path, inputs, keep, scratch); t == nil {
 			return cmp.Or(err, mapped.ErrMisread)
 		}
 		if !bytes.Equal(sums, mapped.Sums(path, t.sections()...)) {
@@ -55,19 +57,7 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		}
 		return nil
 	})
-	if err != nil {
-		return false, err
-	}
-	return written, verify(files) // a digest proves a series, but not that it is this file's
-}
-
-func verify(files []*SegmentFile) error {
-	for _, f := range files {
-		if err := f.Verify(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return written, err
 }
 
 // A source is an input of a merge. Only its ids, pairs, rows and digests are read.
@@ -80,8 +70,8 @@ type source struct {
 	next     uint32 // the first pair that is kept and not merged yet
 }
 
-// merge returns nil if no series is kept.
-func merge(inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (*tables, error) {
+// merge returns the tables of a segment at path, or nil if no series is kept.
+func merge(path string, inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (*tables, error) {
 	var sources []*source
 	var series, items, pairs, pairBytes int
 	var key []byte
@@ -108,6 +98,7 @@ func merge(inputs []*tables, keep func(ID) bool, scratch *mapped.Scratch) (*tabl
 		return nil, errors.New("one shard has over 4 GiB of distinct labels: lower the series limit, or use more shards")
 	}
 	t := tables{
+		salt:    mapped.Salt(path),
 		ids:     mapped.Make[ID](scratch, series)[:0],
 		pairs:   makeLists[byte](scratch, pairs, pairBytes),
 		rows:    makeLists[uint32](scratch, series, items),
@@ -197,7 +188,7 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 			if !s.proves(row, id, digest) {
 				return false
 			}
-			t.digests = append(t.digests, digest.boundTo(id))
+			t.digests = append(t.digests, t.bind(digest, id))
 			hash := digest.hash()
 			i := t.home(hash)
 			for t.byKey[i] != 0 {
@@ -211,7 +202,7 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 
 // proves reports whether a row has that id and digest. Tables on the heap have no digests, and need no proof.
 func (t *tables) proves(row int, id ID, d Digest) bool {
-	return t.digests == nil || t.digests[row] == d.boundTo(id)
+	return t.digests == nil || t.digests[row] == t.bind(d, id)
 }
 
 // invert makes postings from rows, by a counting sort.

@@ -46,7 +46,8 @@ type tables struct {
 	byName     []uint32      // the first pair of each name, then the number of pairs
 	byKey      []uint64      // open addressing; the low half of a digest's hash above its row + 1
 	nameRanges []idRange     // beside byName
-	digests    []Digest      // by row, each bound to its id
+	digests    []Digest      // by row; see bind
+	salt       uint32        // of the file
 }
 
 // An idRange is the first and the last of some series, such as those that have one label name.
@@ -128,6 +129,7 @@ func OpenSegment(path string) (_ *SegmentFile, err error) {
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	words := func(i int) []uint32 { return mapped.Cast[uint32](f.Section(i)) }
 	t := tables{
+		salt:    mapped.Salt(path),
 		ids:     mapped.Cast[ID](f.Section(0)),
 		pairs:   lists[byte]{words(1), f.Section(2)},
 		rows:    lists[uint32]{words(5), words(6)},
@@ -208,10 +210,10 @@ func (s *Segment) row(id ID) (uint32, bool) {
 // home is where the search for a hash starts in byKey.
 func (t *tables) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.byKey)) >> 32) }
 
-// boundTo is what a segment stores of a digest. Whoever finds it beside that id has thereby verified both.
-func (d Digest) boundTo(id ID) Digest {
+// bind returns what a segment stores of a digest. Whoever finds it beside that id has thereby verified both, and that they are this file's.
+func (t *tables) bind(d Digest, id ID) Digest {
 	const odd = 0x9e3779b97f4a7c15 // so that no two flipped bits cancel
-	binary.LittleEndian.PutUint64(d[12:], binary.LittleEndian.Uint64(d[12:])^(uint64(id)+1)*odd)
+	binary.LittleEndian.PutUint64(d[12:], binary.LittleEndian.Uint64(d[12:])^(uint64(t.salt)<<32+uint64(id)+1)*odd)
 	return d
 }
 
@@ -227,7 +229,7 @@ func (f *SegmentFile) hit(d *Digest) (ID, bool) {
 			break
 		}
 		if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) && int(row) < len(t.ids) {
-			if id := t.ids[row]; t.digests[row] == d.boundTo(id) {
+			if id := t.ids[row]; t.digests[row] == t.bind(*d, id) {
 				return id, true
 			}
 		}
@@ -246,7 +248,7 @@ func (f *SegmentFile) lookup(d *Digest) (ID, bool) {
 				return 0, false
 			}
 			if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) {
-				if id := mapped.Load(f.File, &t.ids[row]); mapped.Load(f.File, &t.digests[row]) == d.boundTo(id) {
+				if id := mapped.Load(f.File, &t.ids[row]); mapped.Load(f.File, &t.digests[row]) == t.bind(*d, id) {
 					return id, true
 				}
 			}
