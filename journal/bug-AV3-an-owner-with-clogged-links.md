@@ -9,4 +9,4 @@ No query failed on the other node then. [AV4](bug-AV4-an-owner-refuses-for-its-o
 
 **Test.** `query.TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged`.
 
-**Cost.** The stores may then compute those steps twice.
+**Cost.** The stores may then compute those steps twice, which hurts when all links are full ([AT1](bug-AT1-all-links-clogged.md)).

@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/query/admit"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -91,5 +92,27 @@ func TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
 			_, err := askPanels(t.Context(), nodes[0])
 			require.NoError(k, err)
 		})
+	})
+}
+
+func TestKnownANodeWhoseLinksAreNoBetterDoesNotRepeatAnOwnersWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var throttle transporttest.Throttle
+		stores := []string{"store-0", "store-1", "store-2"}
+		nodes := startPair(t, &throttle, map[string][]string{"query-0": stores, "query-1": stores})
+		end := time.Now().Truncate(time.Second).UnixMilli()
+		fromOwner := 0
+		for i := range 16 {
+			throttle.Set(true)
+			relief := time.AfterFunc(2*time.Second, func() { throttle.Set(false) })
+			result, err := nodes[0].Query(t.Context(), Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil)
+			require.NoError(t, err)
+			require.False(t, relief.Stop(), "the links were not slow")
+			if slices.ContainsFunc(result.Stats.Stages, func(s dispatch.Stage) bool { return s.Node == "query-1" }) {
+				fromOwner++
+			}
+			time.Sleep(time.Second)
+		}
+		known.Bug(t, "AT1", func(k known.T) { require.NotZero(k, fromOwner, "what the owner began was all read again") })
 	})
 }
