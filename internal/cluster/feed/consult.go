@@ -12,7 +12,7 @@ import (
 )
 
 // A query node that is new, or was down, paused or cut off, has missed writes that old disks may lack. So before it goes on, it takes
-// over what the other query nodes remember. It takes only what continues its own memory, so one with a stale file stops no node that serves.
+// over what the other query nodes remember. Of its own history it takes only what continues its memory, so one with a stale file stops no node that serves.
 const (
 	// MemoryMethod is the call by which a query node asks another what its MemoryFile should say.
 	MemoryMethod = "memory"
@@ -90,32 +90,47 @@ func (w *Watcher) ask(name string, own []memory, settle func()) {
 	}
 }
 
-// takeOver holds replicas to those of another node's memories that are later than this one's,
-// or that were so when it asked, and show that the log which it has gone by since lacks writes.
+// takeOver recalls those of another node's memories that are later than this one's. Any other is a rival, unless
+// it is of the history that this node had when it asked, and does not continue that.
 func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard := range w.shards {
 		m, own := theirs[shard], w.memoryOf(shard)
-		misled := w.recalled[shard].history == 0 && m.history == own.history && own.timeline.Lacks(m.timeline)
-		if m.laterThan(own) || misled && m.laterThan(asked[shard]) {
-			w.recalled[shard] = m.after(w.witnessed[shard])
-			w.witnessed[shard] = w.recalled[shard]
-		} else if w.recalled[shard].history != 0 && m.laterThan(asked[shard]) && !own.timeline.Reaches(m.timeline.End()) {
-			w.rivals[shard] = append(w.rivals[shard], m)
+		ended := own.history != 0 && m.history != own.history && w.allHave(shard, own.history) // whatever came after has been undone
+		if m.laterThan(own) && !ended {
+			w.adopt(shard, m)
+		} else if m.history != asked[shard].history || m.laterThan(asked[shard]) {
+			w.keepRival(shard, m)
+		}
+		if w.recalled[shard].history == 0 { // the answer may be late
+			w.heedRivals(shard, w.histories[shard], w.timelines[shard])
 		}
 	}
 }
 
-// weighRivals recalls a memory that has parted from the recalled one, if only that shows a replica to lack writes. So it does not matter which came first.
-func (w *Watcher) weighRivals(r Replica) {
-	lacks := func(m memory) bool {
-		return r.History == m.history && r.Timeline.Lacks(m.timeline) && !m.timeline.Reaches(r.Timeline.End())
+// heedRivals reports whether a log has gone on without what some node has heard of its history, and then recalls that.
+// It needs no order between memories, so it does not matter which came first.
+func (w *Watcher) heedRivals(shard int, history uint64, l Timeline) bool {
+	for _, m := range w.rivals[shard] {
+		if m.history == history && l.Lacks(m.timeline) && !m.timeline.Reaches(l.End()) {
+			w.adopt(shard, m)
+			return true
+		}
 	}
-	rivals, own := w.rivals[r.Shard], w.recalled[r.Shard]
-	if i := slices.IndexFunc(rivals, lacks); i >= 0 && r.Serving && r.History == own.history && !lacks(own) {
-		w.recalled[r.Shard], rivals[i] = rivals[i].after(own), own
-	}
+	return false
+}
+
+// adopt recalls a memory in place of this node's, which becomes a rival.
+func (w *Watcher) adopt(shard int, m memory) {
+	w.keepRival(shard, w.memoryOf(shard))
+	w.recalled[shard] = m.after(w.witnessed[shard])
+	w.witnessed[shard] = w.recalled[shard]
+}
+
+func (w *Watcher) keepRival(shard int, m memory) {
+	covered := func(o memory) bool { return o.history == m.history && m.timeline.Reaches(o.timeline.End()) }
+	w.rivals[shard] = append(slices.DeleteFunc(w.rivals[shard], covered), m)
 }
 
 // laterThan reports whether m certainly has all of another memory, and more.

@@ -123,17 +123,77 @@ func TestAMemoryIsLaterThanThoseOfItsAncestors(t *testing.T) {
 
 	undone := before
 	undone.left = []uint64{2}
+	require.True(t, lost.laterThan(before))
 	require.False(t, lost.laterThan(undone))
 }
 
-// The shard was restored twice from one backup. One node has missed the second time, and the other is younger than that.
-func TestKnownANodeHeedsAMemoryOfASiblingHistory(t *testing.T) {
+// HS2. The shard was restored twice from one backup. One node has missed the second time, and the other is younger than that.
+func TestANodeHeedsAMemoryOfASiblingHistory(t *testing.T) {
 	ancestors := string(binary.LittleEndian.AppendUint64(nil, 1))
 	first := memory{history: 3, root: 1, timeline: Timeline{{1, 3}, {4, 1}}, ancestors: ancestors, left: []uint64{1}}
 	lost := memory{history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}, ancestors: ancestors}
 	require.Error(t, lossAfter(t, memory{}, lost, first))
-	loss := lossAfter(t, first, lost)
-	known.Bug(t, "HS2", func(t known.T) { require.Error(t, loss) })
+	require.Error(t, lossAfter(t, memory{}, first, lost))
+	require.Error(t, lossAfter(t, first, lost))
+
+	lost.timeline = Timeline{{1, 3}, {2, 4}}
+	require.NoError(t, lossAfter(t, first, lost), "nothing is lost")
+}
+
+// HR1. One node has missed the undoing of a rollback, and the one that has seen the loss is younger than that.
+func TestAMemoryOfADescendantHidesNoLoss(t *testing.T) {
+	undone := memory{history: 3, root: 1, timeline: Timeline{{1, 3}, {4, 1}}, ancestors: string(binary.LittleEndian.AppendUint64(nil, 2))}
+	lost := memory{history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}}
+	require.ErrorContains(t, lossAfter(t, lost, undone), wentBack)
+	require.ErrorContains(t, lossAfter(t, undone, lost), wentBack)
+	require.ErrorContains(t, lossAfter(t, memory{}, lost, undone), wentBack)
+	require.ErrorContains(t, lossAfter(t, memory{}, undone, lost), wentBack)
+}
+
+// HR1. The node that has missed the undoing asks next.
+func TestANodeThatHearsItsHistoryStillTellsOfALoss(t *testing.T) {
+	require.Equal(t, Timeline{{1, 5}}, toldAfterAnUndoneRollback(t, 3))
+}
+
+func TestKnownANodeThatHearsTwoStoresStillTellsOfALoss(t *testing.T) {
+	told := toldAfterAnUndoneRollback(t, 2)
+	known.Bug(t, "HR1", func(t known.T) { require.Equal(t, Timeline{{1, 5}}, told) })
+}
+
+// toldAfterAnUndoneRollback returns what a node saves and tells, if it has heard so many stores lack a write, and then of a later history.
+func toldAfterAnUndoneRollback(t *testing.T, stores int) (told Timeline) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own := newNodeThatIsTold(Timeline{{1, 5}})
+		for _, s := range slices.Concat(own[:stores], own[:stores]) {
+			hearLog(w, s, Timeline{{1, 4}, {2, 1}})
+		}
+		w.takeOver(map[int]memory{0: {history: 2, root: 1, timeline: Timeline{{3, 1}}, left: []uint64{1}}}, []memory{w.memoryOf(0)})
+		told = w.memories()[0].timeline
+	})
+	return told
+}
+
+// HS2. The node is running, and first hears once more of the history that it knows.
+func TestARivalLastsUntilAnotherHistoryCommits(t *testing.T) {
+	for lag, refused := range map[time.Duration]bool{0: false, 2 * liveLag: true} {
+		bubble.Test(t, func(t *testing.T) {
+			w, own, _ := watcherOfFour()
+			w.recalled = map[int]memory{}
+			hear := func(r Replica) {
+				for _, s := range slices.Concat(own, own) {
+					time.Sleep(pollTime)
+					w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)
+				}
+			}
+			first := Replica{History: 3, Root: 1, Timeline: Timeline{{1, 3}, {4, 1}}, Progress: Progress{Serving: true, SafeTime: 1000, Lag: lag.Milliseconds()}}
+			hear(first)
+			w.takeOver(map[int]memory{0: {history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}}}, []memory{w.memoryOf(0)})
+			hear(first)
+			require.NoError(t, w.Loss())
+			hear(Replica{History: 2, Root: 1, Timeline: Timeline{{1, 3}, {2, 4}, {3, 1}}, Progress: Progress{Serving: true, SafeTime: 9000}})
+			require.Equal(t, refused, w.Loss() != nil)
+		})
+	}
 }
 
 // lossAfter returns what a node with that file, and those answers, makes of stores that have lost an entry of history 2.

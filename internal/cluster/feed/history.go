@@ -33,7 +33,6 @@ func (w *Watcher) vet(s *store, r Replica) Replica {
 	case w.tooEarlyFor(r) || !slices.Contains(w.placed[r.Shard], s) && w.awaitsOwnStores(r.Shard):
 		return Replica{Shard: r.Shard, History: r.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
 	}
-	w.weighRivals(r)
 	if why := w.objection(r); why != "" {
 		return r.refused(why)
 	}

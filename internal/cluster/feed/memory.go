@@ -109,6 +109,7 @@ func (w *Watcher) allHave(shard int, history uint64) bool {
 }
 
 // goBy takes a replica's log for the shard's. It drops what was recalled, unless the replica merely lags behind that.
+// Rivals of other histories last until this one is seen to commit.
 func (w *Watcher) goBy(r Replica) {
 	switch m := w.memoryOf(r.Shard); {
 	case r.Ancestors != "" && w.ownStoresWith(r.Shard, r.History) >= 2:
@@ -123,9 +124,9 @@ func (w *Watcher) goBy(r Replica) {
 	w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
 	if m := w.recalled[r.Shard]; r.History != m.history || r.Timeline.Reaches(m.timeline.End()) || !m.timeline.Reaches(r.Timeline.End()) {
 		delete(w.recalled, r.Shard)
-		delete(w.rivals, r.Shard)
 		delete(w.parted, r.Shard)
 	}
+	w.rivals[r.Shard] = slices.DeleteFunc(w.rivals[r.Shard], func(m memory) bool { return m.history != r.History && w.commits(r.Shard, monotonic.Now()) })
 }
 
 // Loss returns the reason for which this node refuses some shard that has lost writes, or nil.

@@ -77,7 +77,8 @@ func DecodeTimeline(d *wire.Decoder) (l Timeline) {
 func (w *Watcher) trace(s *store, sent, now time.Time) {
 	changed := false
 	for i, r := range s.replicas {
-		switch known := w.timelines[r.Shard]; {
+		known := w.timelines[r.Shard]
+		switch {
 		case !r.Serving, r.Timeline.End() != known.End() && known.Reaches(r.Timeline.End()):
 			continue
 		case r.Timeline.Reaches(known.End()):
@@ -87,11 +88,13 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 		case r.History != 0 && r.History == w.histories[r.Shard] && w.wentBack(r, known):
 			s.replicas[i] = r.refused(wentBack)
 			continue
-		default:
-			changed = true
+		}
+		if w.heedRivals(r.Shard, r.History, r.Timeline) {
+			s.replicas[i] = r.refused(wentBack)
+			continue
 		}
 		w.goBy(r)
-		if w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) {
+		if w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) || !r.Timeline.Reaches(known.End()) {
 			changed = true
 		}
 	}

@@ -61,7 +61,7 @@ type Watcher struct {
 	roots       []uint64         // and its Replica.Root
 	ancestors   map[int]string   // and see memory.ancestors
 	recalled    map[int]memory   // by shard, what it had heard before its start, or another query node has, until it hears as much
-	rivals      map[int][]memory // what other query nodes have heard instead of that
+	rivals      map[int][]memory // what it or they have heard besides; see heedRivals
 	witnessed   []memory         // by shard, as much of all that as two stores have told it
 	parted      map[int]bool     // the shards that it has seen commit without that; see wentBack
 	generation  uint64           // how often it has had to forget all that
