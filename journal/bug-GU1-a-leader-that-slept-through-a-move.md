@@ -5,7 +5,7 @@ All three were killed before it had saved that commit. When it heard of the move
 
 **Cause.** [AW1](bug-AW1-a-revival-that-the-machine-has-not-seen.md) takes entries beyond the saved commit for unacknowledged, if the successor has followed their leader in that term. Any leader that is cut off leaves such entries.
 
-**Fix.** A leader steps down if one voter has restarted, and every other has too or has been out of touch for 5 s. So its next writes are in a new term.
+**Fix.** A leader steps down if one voter has restarted, and every other has too or has been silent for 5 s (but see [GT3](bug-GT3-a-restart-beside-a-slow-disk.md)). So its next writes are in a new term.
 
 **Open.** If its clocks stood still in the pause, and it hears of only one restart, it takes the other follower for present. Its log then looks like that of any leader that was cut off.
 Setting all those aside would leave copies after ordinary moves, and saving the commit before each answer would add a sync to every write. Neither was tried.

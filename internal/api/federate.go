@@ -26,7 +26,7 @@ import (
 func (s *server) federate(c *call) error {
 	matchers, err := s.Parser.ParseMetricSelectors(c.Form["match[]"])
 	c.check("match[]", err)
-	now, options := s.Now(), c.options()
+	now, options := s.Query.Now(c.Context()), c.options()
 	l := plan.Lookup{Matchers: matchers, MinT: now.Add(-s.Lookback).UnixMilli(), MaxT: now.UnixMilli()}
 	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
 		if len(matchers) == 0 {

@@ -26,7 +26,7 @@ func (s *server) rangeQuery(c *call) error {
 }
 
 func (s *server) instantRequest(c *call) query.Request {
-	at := c.timeOr("time", s.Now().UnixMilli())
+	at := c.timeOr("time", s.Query.Now(c.Context()).UnixMilli())
 	return query.Request{Text: c.Form.Get("query"), Start: at, End: at, Lookback: c.lookback(), Options: c.options()}
 }
 

@@ -24,7 +24,7 @@ func (s *server) tsdbStatus(c *call) error {
 	}
 	l, err := s.lookupParams(c)
 	c.check("match[]", err)
-	l.MaxT = c.timeOr("end", s.Now().UnixMilli())
+	l.MaxT = c.timeOr("end", s.Query.Now(c.Context()).UnixMilli())
 	l.MinT = c.timeOr("start", l.MaxT-headWindow.Milliseconds())
 	l.Limit = 2*limit + 200 // from each shard, so that one near the end of the list is not missed
 	options := c.options()

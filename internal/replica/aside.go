@@ -108,6 +108,11 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	l := g.log
 	start, last := l.base, l.base.position
+	if saved > 0 && saved < start.index && !g.yielding.apart {
+		if start, err = g.copyArchive(file, saved); err != nil {
+			return err
+		}
+	}
 	for last.index < l.last().index {
 		var records [][]byte
 		entries, _ := l.Entries(last.index+1, l.last().index+1, copyBytes)
@@ -136,4 +141,32 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 	r.index, s.commit = last.index+1, last.index+1
 	_, err = file.Append([][]byte{recordOf(g.shard, r.entry(s.term, r.index)), s.record(g.shard)})
 	return err
+}
+
+// copyArchive writes the entries between an index and the start of the log, and returns where the copy's log then
+// starts. That is where the log does, unless the archive has them all.
+func (g *Group) copyArchive(file *wal.Log, after uint64) (base, error) {
+	a, start := &g.core.archive, g.log.base
+	for index := after; index < g.log.base.index; {
+		f, ok := a.find(g.shard, index+1)
+		if !ok {
+			return g.log.base, nil
+		}
+		x, damage := f.read(a.disk, index+1, copyBytes)
+		if damage != nil {
+			g.logger.Warn("cannot read archived entries, so the copy will load only its samples", "err", damage)
+			return g.log.base, nil
+		}
+		if index == after {
+			start.position, start.stamp, start.configuration.index = x.previous, 0, min(start.configuration.index, after)
+		}
+		var records [][]byte
+		for _, e := range x.entries {
+			records, index = append(records, recordOf(g.shard, e)), e.GetIndex()
+		}
+		if _, err := file.Append(records); err != nil {
+			return base{}, err
+		}
+	}
+	return start, nil
 }

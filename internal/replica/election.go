@@ -174,14 +174,22 @@ func (g *Group) isRejoining(name string) bool {
 // shard moved away, and they may have old disks. Only a new term then tells its next writes from those that it left unfinished (showsAll).
 func (g *Group) endTermIfAlone() {
 	voters := g.log.configuration().voters
-	follows := func(name string) bool {
-		return name != g.core.name && !g.isRejoining(name) && g.core.unheardFor(name) < steadyFor
-	}
+	follows := func(name string) bool { return name != g.core.name && !g.isRejoining(name) && !g.core.longSilent(name) }
 	// Of two voters, one can move nothing.
 	if len(voters) > 2 && slices.ContainsFunc(voters, g.isRejoining) && !slices.ContainsFunc(voters, follows) && g.leads() {
 		g.logger.Info("stepping down, since its followers have restarted")
 		g.stopRaft()
 	}
+}
+
+// longSilent reports whether a store has been unheard for too long to be taken for present. It need not say that it hears this one,
+// as it does not after a slow sync. Such syncs also excuse a longer silence, unless this process has stood still meanwhile.
+func (c *core) longSilent(name string) bool {
+	now, heardAt, limit := c.host.uptime(), c.peer(name).heardAt, steadyFor
+	if now-c.tickedAt < silence && c.wokeAt <= heardAt {
+		limit += time.Duration(c.syncTicks(name)) * tick
+	}
+	return now-heardAt >= limit
 }
 
 // lostQuorum reports whether a leader has waited long enough for a quorum.

@@ -52,6 +52,19 @@ func TestAHiddenLeaderHandsOverToAStoreThatHasRecovered(t *testing.T) {
 	require.True(t, b.status(0).Leader)
 }
 
+// GT3.
+func TestARestartBesideAVerySlowDiskKeepsTheLeader(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	c.syncsIn(2 * time.Second)
+	w.run(3 * time.Second)
+	term := a.process.group(0).log.term
+	w.cutBetween(b, c) // so that b cannot rejoin
+	b.restartWith(b.disk)
+	require.Less(t, w.longestStall(40*time.Second), 10*time.Second)
+	require.Equal(t, term, a.process.group(0).log.term)
+}
+
 func TestACutBetweenFollowersIsARisk(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)

@@ -213,6 +213,34 @@ func TestKnownALeaderWhoseClockStoodStillLosesNoWrite(t *testing.T) {
 	known.Bug(t, "GU1", func(t known.T) { require.True(t, kept) })
 }
 
+// GU5. The archive has what b lacks.
+func TestACopyHasTheArchivedEntriesThatItsSamplesLack(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{0, 30 * time.Second} { // in which b loses its vote
+		w, a, b, c := busyWorld(t, 1)
+		b.kill()
+		w.until("c has saved its samples", time.Minute, func() bool { return c.disk.machines[0].index > FoundingIndex })
+		old := c.disk.machines[0]
+		w.run(away)
+		since := c.process.group(0).log.commit
+		w.until("c has cut its log", time.Minute, func() bool { return c.process.group(0).log.base.index > since })
+		a.kill()
+		c.kill()
+		c.disk.machines[0] = old
+		writes := w.committedOn(c.disk, 0)
+		c.start()
+		c.process.do(func() { c.process.group(0).giveWay(notShown, configuration{}) })
+		w.until("c has made a copy", time.Second, func() bool { return len(c.aside[0]) == 1 })
+		require.Equal(t, old.index, w.logOn(c.aside[0][0], 0).base.index)
+		c.restartWith(c.aside[0][0])
+		w.run(5 * time.Second)
+		served := c.served(0)
+		for data := range writes {
+			require.True(t, served[data], data)
+		}
+	}
+}
+
 func TestKnownACopyLoadsALogThatBeginsBeyondItsSamples(t *testing.T) {
 	t.Parallel()
 	w, _, _, c := busyWorld(t, 1)

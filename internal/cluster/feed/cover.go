@@ -56,6 +56,21 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 	}
 }
 
+// Now returns the time of a read that names none. Cover alone would not do, since a wrong clock may be set right
+// between the two. So the reading is one that has been compared with the stores', and theirs if it is off.
+func (w *Watcher) Now(ctx context.Context) time.Time {
+	for {
+		wall, v := w.Wall(), w.View()
+		if (v.skewUnknown || jumped(v.wall, wall, monotonic.Since(v.built))) && w.awaitView(ctx) {
+			continue
+		}
+		if v.ClockIsOff() {
+			return wall.Add(-v.skew)
+		}
+		return wall
+	}
+}
+
 // LostSince waits until each shard has a replica that has been asked since some time and was serving. It
 // returns the error for the shards that are lost instead, or nil. If ctx ends first, it is in doubt, and returns nil.
 func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {

@@ -20,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A fakeStore holds every shard, all equally far.
@@ -151,6 +152,52 @@ func TestOneStoreDoesNotVouchForAClockThatHasJumped(t *testing.T) {
 		w.mu.Unlock()
 		_, _, err := w.Cover(t.Context(), 0, 0, 0)
 		require.ErrorContains(t, err, "off the stores'")
+	})
+}
+
+// GT1. The third store is down, and one of the others shares the node's machine.
+func TestHalfOfTheStoresDoNotVouchForAClock(t *testing.T) {
+	for _, off := range []time.Duration{-3 * time.Minute, 3 * time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			p := Progress{Serving: true, SafeTime: time.Now().UnixMilli()}
+			w, _ := watch(t, func() time.Time { return time.Now().Add(off) }, p, p)
+			time.Sleep(time.Second + pollTime/4)
+			w.mu.Lock()
+			w.stores[0].skew, w.view = 0, nil
+			w.mu.Unlock()
+			_, _, err := w.Cover(t.Context(), 0, 0, 0)
+			require.ErrorContains(t, err, "off the stores'", off)
+		})
+	}
+}
+
+// It looks the same as the correction of clocks that were ahead.
+func TestKnownMostClocksAreSetBackTogether(t *testing.T) {
+	var off time.Duration
+	bubble.Test(t, func(t *testing.T) {
+		p := Progress{Serving: true, SafeTime: time.Now().UnixMilli()}
+		w, _ := watch(t, func() time.Time { return time.Now().Add(-3 * time.Minute) }, p, p, p)
+		time.Sleep(time.Second + pollTime/4)
+		w.mu.Lock()
+		w.stores[0].skew, w.stores[1].skew, w.view = 0, 0, nil
+		w.mu.Unlock()
+		off = time.Since(w.Now(t.Context()))
+	})
+	known.Bug(t, "H9", func(t known.T) { require.Less(t, off, maxSkew) })
+}
+
+// GT2. The clock may be set right before the read is covered.
+func TestNoReadTakesItsTimeFromAWrongClock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var shift atomic.Int64
+		now := func() time.Time { return time.Now().Add(time.Duration(shift.Load())) }
+		w, _ := watch(t, now, Progress{Serving: true, SafeTime: time.Now().UnixMilli()})
+		for _, off := range []time.Duration{-3 * time.Minute, -3 * time.Minute, 0} {
+			time.Sleep(time.Second)
+			shift.Store(int64(off))
+			got := w.Now(t.Context())
+			require.WithinDuration(t, time.Now(), got, maxSkew)
+		}
 	})
 }
 
