@@ -96,6 +96,16 @@ func beginRestore(dir string) error {
 	return cmp.Or(os.MkdirAll(dir, 0o755), os.WriteFile(mark, nil, 0o644), fsync.Path(dir))
 }
 
+// endRestore removes the mark, if there is one. A store does so before it writes samples of its own.
+func endRestore(dir string) error {
+	if err := os.Remove(filepath.Join(dir, restoringFile)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fsync.Path(dir)
+}
+
 // Restore makes the data folder of one store from snapshots. fill puts the files of a shard's
 // snapshot into a new folder. bases are those of all shards.
 // If it fails, the folder is as it was.
@@ -120,7 +130,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 				err = errors.Join(err, os.RemoveAll(path))
 			}
 		}
-		err = errors.Join(err, os.Remove(filepath.Join(dir, restoringFile)))
+		err = errors.Join(err, endRestore(dir))
 	}()
 	for _, held := range t.ShardsOn(name) {
 		target := SamplesDir(dir, held)

@@ -76,6 +76,16 @@ func TestRestoreReplacesOnlyWhatARestoreHasLeft(t *testing.T) {
 	require.False(t, samples.LacksCheckpoint(SamplesDir(dir, 0)))
 }
 
+// GT4.
+func TestAStoreThatStartsEndsARestoreThatWasKilled(t *testing.T) {
+	dir, layout := t.TempDir(), layOut(t, 3)
+	require.NoError(t, beginRestore(dir))
+	_, err := openAlone(t, dir, layout, "store-0")
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(SamplesDir(dir, 0), 0o755))
+	require.ErrorContains(t, beginRestore(dir), "holds shard-0")
+}
+
 func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
 	dir, layout := t.TempDir(), layOut(t, 3)
 	require.NoError(t, Init(dir, layout, "store-0"))

@@ -73,6 +73,9 @@ func Open(config Config) (*Node, error) {
 	if err := id.claim(config.Dir, config.Now(), config.Logger); err != nil {
 		return nil, err
 	}
+	if err := endRestore(config.Dir); err != nil {
+		return nil, err
+	}
 	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.topology.Store(config.Topology)
