@@ -9,6 +9,8 @@
 **What stays.** One change of leader that needs the slow store's vote stops writes for up to 10 s at 0.9 s a sync, and 14 s at 1.5 s. The vote, the first entry and the write each wait for up to two syncs.
 About a third is the slow store's wait for the dead leader, which it counts in ticks. Counting that by the clock was not tried, since it is what keeps starved stores from deposing their leader.
 
+A scan in simulation also saw no write in 40 s beside a store that was rejoining, if the leader's syncs took 2 s or more, or both others' took 0.9 s. That was not traced, and has no test of its own.
+
 **Test.** `replica.TestAVerySlowDiskBesideADeadStoreKeepsItsLeader`; `TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong` is expected to fail.
 
 **Cost.** A number in the reports between stores.

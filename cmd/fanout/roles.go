@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -93,7 +94,10 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		return nil, err
 	}
 	saving, stopSaving := context.WithCancel(context.Background())
-	go reads.PersistCache(saving, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
+	var saver sync.WaitGroup
+	saver.Go(func() {
+		reads.PersistCache(saving, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
+	})
 	mux := http.NewServeMux()
 	web.Register(mux)
 	endpoints := api.New(api.Config{
@@ -118,6 +122,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 			writes.Close()
 			described.Close()
 			reads.Close()
+			saver.Wait() // The folder's lock goes next.
 			return nil
 		},
 	}, nil
