@@ -8,5 +8,6 @@
 
 **Test.** `admit.TestANodeThatWasTooBusyToLookHasNotBeenPaused`.
 
-**Cost.** A node from which other processes take 2 s of such a gap still counts as paused. That was seen with the same flood, on cores that it shared with other heavy work.
+**Open.** A node from which other processes take 2 s of such a gap still counts as paused. That was seen with the same flood, on cores that it shared with other heavy work.
 A stricter rule would miss real pauses of a busy node with many cores.
+`admit.TestKnownAFloodOnSharedCoresIsNoPause` shows it.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -83,6 +82,7 @@ func knownLabels(r rulefmt.Rule, own labels.Labels) labels.Labels {
 type files struct {
 	patterns []string
 	root     string // see Config
+	memory   int64  // the size of the pool
 	parser   parser.Parser
 	logger   *slog.Logger
 	byPath   map[string]file // nil before the first load
@@ -127,7 +127,7 @@ func (f *files) loadIfChanged() *ruleSet {
 
 // read parses a file, if it has changed. Its size and time do not say so.
 func (f *files) read(path string) file {
-	text, err := os.ReadFile(path)
+	text, err := f.readText(path)
 	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text), err)
 	if content == old.content {
 		return old
@@ -154,11 +154,19 @@ func (f *files) parse(text []byte) (_ *rulefmt.RuleGroups, err error) {
 			err = fmt.Errorf("it has met a bug: %.1000v", cause)
 		}
 	}()
+	size, err := f.measure(text)
+	if err != nil {
+		return nil, err
+	}
 	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, f.parser, f.logger)
 	if len(problems) > 0 {
 		return nil, errors.Join(problems...)
 	}
 	for _, g := range parsed.Groups {
+		size += int64(len(g.Rules)) * int64(labels.FromMap(g.Labels).ByteSize())
+		if err := f.checkSize(size); err != nil {
+			return nil, fmt.Errorf("group %q: %w", g.Name, err)
+		}
 		for _, r := range g.Rules {
 			own := prom.FromMaps(g.Labels, r.Labels)
 			if r.Record == samples.RuleState || own.Has(model.MetricNameLabel) {

@@ -15,6 +15,7 @@
 // Prometheus's libraries parse the files and expand templates.
 //
 //	files.go     which groups there are
+//	filesize.go  which files are too large
 //	members.go   which node evaluates each, and how far it has got
 //	backlog.go   how far rules may read, during and after an outage
 //	senders.go   which senders are catching up
@@ -192,7 +193,7 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), startedAt: time.Now(),
-		files:  files{patterns: config.Files, root: config.root, parser: config.Parser, logger: config.Logger},
+		files:  files{patterns: config.Files, root: config.root, memory: config.Pool.Size(), parser: config.Parser, logger: config.Logger},
 		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{}, began: map[uint64]time.Time{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure

@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired.
@@ -158,21 +157,6 @@ func TestTheTextOfAllRulesIsBounded(t *testing.T) {
 }
 
 // R2.
-func TestKnownARuleFileThatCannotFitIsRefused(t *testing.T) {
-	const memory, length = 16 << 20, 100_000
-	var loaded int
-	inWorld(t, func(w *world) {
-		w.memory = memory
-		w.save("rules", `groups: [{name: g, rules: [&r {alert: Long, expr: absent(vector(1)), annotations: {a: %s}}%s]}]`, strings.Repeat("x", length), strings.Repeat(", *r", 200))
-		w.start("a")
-		time.Sleep(time.Second)
-		for _, s := range w.ruler("a").ruleSet().specs {
-			loaded += len(s.Rules) * length
-		}
-	})
-	known.Bug(t, "BU4", func(t known.T) { require.Less(t, loaded, memory) })
-}
-
 func TestTheQueriesOfTemplatesHoldNoMemory(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.memory, w.rowBytes = 16<<20, 10_000

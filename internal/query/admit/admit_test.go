@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const ms = time.Millisecond
@@ -522,6 +523,18 @@ func TestANodeThatWasTooBusyToLookHasNotBeenPaused(t *testing.T) {
 		n.wakeAfter(2 * shortestPause)
 		require.NotEmpty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
 	})
+}
+
+// The node has a quarter of a core, and other processes the rest.
+func TestKnownAFloodOnSharedCoresIsNoPause(t *testing.T) {
+	var refused int
+	onNode(t, func(t *testing.T, n *node) {
+		began := time.Now()
+		n.processorTime = func() time.Duration { return time.Since(began) / 4 }
+		n.wakeAfter(2 * shortestPause)
+		refused = len(n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
+	})
+	known.Bug(t, "BU3", func(t known.T) { require.NotZero(t, refused) })
 }
 
 func TestEvenAfterAPauseAQueueIsBounded(t *testing.T) {
