@@ -96,12 +96,12 @@ func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for shard := range w.shards {
-		m, own := theirs[shard], w.memoryOf(shard)
-		ended := own.history != 0 && m.history != own.history && w.allHave(shard, own.history) // whatever came after has been undone
-		if m.laterThan(own) && !ended {
-			w.adopt(shard, m)
-		} else if m.history != asked[shard].history || m.laterThan(asked[shard]) {
-			w.keepRival(shard, m)
+		for _, m := range append([]memory{theirs[shard]}, theirs[shard].besides...) {
+			if m.besides = nil; m.laterThan(w.memoryOf(shard)) {
+				w.adopt(shard, m)
+			} else if m.history != asked[shard].history || m.laterThan(asked[shard]) {
+				w.keepRival(shard, m)
+			}
 		}
 		if w.recalled[shard].history == 0 { // the answer may be late
 			w.heedRivals(shard, w.histories[shard], w.timelines[shard])

@@ -90,7 +90,7 @@ func TestANodeServesThoughAnotherNeverTellsWhatItRemembers(t *testing.T) {
 }
 
 func TestANodeTakesOverOnlyALaterMemory(t *testing.T) {
-	of := func(history uint64, l Timeline, left ...uint64) memory { return memory{history, 1, l, "", left} }
+	of := func(history uint64, l Timeline, left ...uint64) memory { return memory{history, 1, l, "", left, nil} }
 	early, late, parted := Timeline{{1, 5}}, Timeline{{1, 6}, {2, 1}}, Timeline{{1, 4}, {3, 1}}
 	for name, c := range map[string]struct {
 		own, theirs, want memory
@@ -108,7 +108,9 @@ func TestANodeTakesOverOnlyALaterMemory(t *testing.T) {
 			w, _, _ := watcherOfFour()
 			w.recalled, w.witnessed[0] = map[int]memory{0: c.own}, c.own
 			w.takeOver(map[int]memory{0: c.theirs}, []memory{c.own})
-			require.Equal(t, []memory{c.want}, w.memories())
+			saved := w.memories()
+			saved[0].besides = nil
+			require.Equal(t, []memory{c.want}, saved)
 		})
 	}
 }
@@ -152,12 +154,8 @@ func TestAMemoryOfADescendantHidesNoLoss(t *testing.T) {
 
 // HR1. The node that has missed the undoing asks next.
 func TestANodeThatHearsItsHistoryStillTellsOfALoss(t *testing.T) {
+	require.Equal(t, Timeline{{1, 5}}, toldAfterAnUndoneRollback(t, 2))
 	require.Equal(t, Timeline{{1, 5}}, toldAfterAnUndoneRollback(t, 3))
-}
-
-func TestKnownANodeThatHearsTwoStoresStillTellsOfALoss(t *testing.T) {
-	told := toldAfterAnUndoneRollback(t, 2)
-	known.Bug(t, "HR1", func(t known.T) { require.Equal(t, Timeline{{1, 5}}, told) })
 }
 
 // toldAfterAnUndoneRollback returns what a node saves and tells, if it has heard so many stores lack a write, and then of a later history.
@@ -168,7 +166,12 @@ func toldAfterAnUndoneRollback(t *testing.T, stores int) (told Timeline) {
 			hearLog(w, s, Timeline{{1, 4}, {2, 1}})
 		}
 		w.takeOver(map[int]memory{0: {history: 2, root: 1, timeline: Timeline{{3, 1}}, left: []uint64{1}}}, []memory{w.memoryOf(0)})
-		told = w.memories()[0].timeline
+		saved, err := decodeMemories(encodeMemories(w.memories(), ""), "")
+		require.NoError(t, err)
+		fresh, _ := newNodeThatIsTold()
+		fresh.takeOver(saved, []memory{{}})
+		fresh.heedRivals(0, 1, Timeline{{1, 4}, {2, 1}})
+		told = fresh.memories()[0].timeline
 	})
 	return told
 }

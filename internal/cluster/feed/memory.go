@@ -40,6 +40,7 @@ type memory struct {
 	timeline      Timeline
 	ancestors     string   // as in a Replica, but only those that two of the shard's own stores have told of
 	left          []uint64 // the other histories that the file has had
+	besides       []memory // of other histories, until the stores show which runs
 }
 
 func (m memory) descendsFrom(history uint64) bool {
@@ -76,7 +77,7 @@ func (w *Watcher) memoryOf(shard int) memory {
 	if m := w.recalled[shard]; m.history != 0 {
 		return m
 	}
-	return memory{w.histories[shard], w.roots[shard], w.timelines[shard], w.ancestors[shard], w.witnessed[shard].left}
+	return memory{w.histories[shard], w.roots[shard], w.timelines[shard], w.ancestors[shard], w.witnessed[shard].left, nil}
 }
 
 // objection says why a replica must not be used, by what the node has heard. It is empty if there is no reason. Only an operator's command
@@ -220,6 +221,11 @@ func (w *Watcher) memories() []memory {
 	}
 	for shard, heard := range logs {
 		if m := w.recalled[shard]; m.history != 0 {
+			for _, rival := range w.rivals[shard] {
+				if rival.history != m.history && rival.history != 0 {
+					m.besides = append(m.besides, rival)
+				}
+			}
 			w.witnessed[shard] = m
 			continue
 		}
@@ -227,7 +233,7 @@ func (w *Watcher) memories() []memory {
 			reaches := func(other Timeline) bool { return other.Reaches(l.End()) }
 			seconded := slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches)
 			if m := &w.witnessed[shard]; seconded && (m.history != w.histories[shard] || !m.timeline.Reaches(l.End())) {
-				*m = memory{w.histories[shard], w.roots[shard], l, w.ancestors[shard], nil}.after(*m)
+				*m = memory{w.histories[shard], w.roots[shard], l, w.ancestors[shard], nil, nil}.after(*m)
 			}
 		}
 	}
@@ -271,16 +277,32 @@ func encodeMemories(all []memory, cluster string) []byte {
 	e.String(cluster)
 	e.Count(len(all))
 	for _, m := range all {
-		e.Uvarint(m.history)
-		e.Uvarint(m.root)
-		m.timeline.Encode(&e)
-		e.String(m.ancestors)
-		e.Count(len(m.left))
-		for _, history := range m.left {
-			e.Uvarint(history)
+		m.encode(&e)
+		e.Count(len(m.besides))
+		for _, other := range m.besides {
+			other.encode(&e)
 		}
 	}
 	return binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
+}
+
+func (m memory) encode(e *wire.Encoder) {
+	e.Uvarint(m.history)
+	e.Uvarint(m.root)
+	m.timeline.Encode(e)
+	e.String(m.ancestors)
+	e.Count(len(m.left))
+	for _, history := range m.left {
+		e.Uvarint(history)
+	}
+}
+
+func decodeMemory(d *wire.Decoder) memory {
+	m := memory{d.Uvarint(), d.Uvarint(), DecodeTimeline(d), d.String(), nil, nil}
+	for range d.Count() {
+		m.left = append(m.left, d.Uvarint())
+	}
+	return m
 }
 
 func decodeMemories(b []byte, cluster string) (map[int]memory, error) {
@@ -294,9 +316,9 @@ func decodeMemories(b []byte, cluster string) (map[int]memory, error) {
 	}
 	all := map[int]memory{}
 	for shard := range d.CountUpTo(topology.MaxShards) {
-		m := memory{d.Uvarint(), d.Uvarint(), DecodeTimeline(d), d.String(), nil}
+		m := decodeMemory(d)
 		for range d.Count() {
-			m.left = append(m.left, d.Uvarint())
+			m.besides = append(m.besides, decodeMemory(d))
 		}
 		all[shard] = m
 	}

@@ -25,24 +25,24 @@ const ofFirst, ofSecond = "\x01\x00\x00\x00\x00\x00\x00\x00", "\x02\x00\x00\x00\
 func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 	heard := memory{history: 2, root: 1, timeline: Timeline{{1, 5}, {2, 5}}, ancestors: ofFirst}
 	muchLater := erasFrom(100)
-	lagging, parted, fork := memory{2, 1, Timeline{{1, 3}}, ofFirst, nil}, memory{2, 1, Timeline{{1, 5}, {2, 4}, {3, 1}}, ofFirst, nil}, memory{3, 1, Timeline{{9, 1}}, ofFirst + ofSecond, nil}
+	lagging, parted, fork := memory{2, 1, Timeline{{1, 3}}, ofFirst, nil, nil}, memory{2, 1, Timeline{{1, 5}, {2, 4}, {3, 1}}, ofFirst, nil, nil}, memory{3, 1, Timeline{{9, 1}}, ofFirst + ofSecond, nil, nil}
 	for name, c := range map[string]struct {
 		reports []memory // by the shard's own stores in turn; the rest are out of reach
 		problem string   // with the last
 		keeps   bool     // the file still says what it did
 	}{
-		"the log has gone on":                    {reports: slices.Repeat([]memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst, nil}}, 2)},
-		"only one store says so":                 {reports: []memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst, nil}}, keeps: true},
-		"it has gone on for long":                {reports: slices.Repeat([]memory{{2, 1, muchLater, ofFirst, nil}}, 2)},
+		"the log has gone on":                    {reports: slices.Repeat([]memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst, nil, nil}}, 2)},
+		"only one store says so":                 {reports: []memory{{2, 1, Timeline{{1, 5}, {2, 6}, {3, 1}}, ofFirst, nil, nil}}, keeps: true},
+		"it has gone on for long":                {reports: slices.Repeat([]memory{{2, 1, muchLater, ofFirst, nil, nil}}, 2)},
 		"the replica lags":                       {reports: []memory{lagging}, keeps: true},
 		"old disks have gone on":                 {reports: []memory{parted}, problem: wentBack, keeps: true},
 		"they are heard after one that lags":     {reports: []memory{lagging, parted}, problem: wentBack, keeps: true},
-		"the shard has been founded again":       {reports: slices.Repeat([]memory{{7, 7, Timeline{{9, 1}}, "", nil}}, 3), problem: otherRoot, keeps: true},
+		"the shard has been founded again":       {reports: slices.Repeat([]memory{{7, 7, Timeline{{9, 1}}, "", nil, nil}}, 3), problem: otherRoot, keeps: true},
 		"one store has a fork":                   {reports: []memory{fork}, problem: loneHistory, keeps: true},
 		"two stores have a fork":                 {reports: []memory{fork, fork}},
-		"two have been put back from before one": {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}, "", nil}}, 2), problem: notUndone, keeps: true},
-		"all three have":                         {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}, "", nil}}, 3)},
-		"old disks have gone on for long":        {reports: []memory{parted, {2, 1, muchLater, ofFirst, nil}}, problem: wentBack, keeps: true},
+		"two have been put back from before one": {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}, "", nil, nil}}, 2), problem: notUndone, keeps: true},
+		"all three have":                         {reports: slices.Repeat([]memory{{1, 1, Timeline{{8, 1}}, "", nil, nil}}, 3)},
+		"old disks have gone on for long":        {reports: []memory{parted, {2, 1, muchLater, ofFirst, nil, nil}}, problem: wentBack, keeps: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -265,7 +265,7 @@ func TestANodeThatHasHeardNothingLeavesTheFileAlone(t *testing.T) {
 		layout, err := topology.New(3, 1)
 		require.NoError(t, err)
 		layout.Nodes = nil
-		path, theirs := filepath.Join(t.TempDir(), MemoryFile), encodeMemories([]memory{{1, 1, nil, "", nil}}, "theirs")
+		path, theirs := filepath.Join(t.TempDir(), MemoryFile), encodeMemories([]memory{{1, 1, nil, "", nil, nil}}, "theirs")
 		require.NoError(t, os.WriteFile(path, theirs, 0o600))
 		w := Watch("query-0", path, layout, nil, time.Now)
 		time.Sleep(2 * rememberEvery)
@@ -277,7 +277,7 @@ func TestANodeThatHasHeardNothingLeavesTheFileAlone(t *testing.T) {
 }
 
 func TestOnlyASoundFileOfTheClusterIsRecalled(t *testing.T) {
-	path, m := filepath.Join(t.TempDir(), MemoryFile), memory{2, 1, Timeline{{1, 5}}, ofFirst, []uint64{1, 3}}
+	path, m := filepath.Join(t.TempDir(), MemoryFile), memory{2, 1, Timeline{{1, 5}}, ofFirst, []uint64{1, 3}, nil}
 	sound := encodeMemories([]memory{m}, "ours")
 	recalled := func(b []byte, cluster string) map[int]memory {
 		require.NoError(t, os.WriteFile(path, b, 0o600))
@@ -304,7 +304,7 @@ func TestTheFileFollowsWhileTheNodeRuns(t *testing.T) {
 		defer w.Close()
 		time.Sleep(idleViewLife * 3 / 2)
 		for entries, wait := range []time.Duration{2 * idleViewLife, rememberEvery + idleViewLife} {
-			m := memory{1, 1, Timeline{{1, uint64(entries + 1)}}, "", nil}
+			m := memory{1, 1, Timeline{{1, uint64(entries + 1)}}, "", nil, nil}
 			w.mu.Lock()
 			w.histories[0], w.roots[0], w.timelines[0] = m.history, m.root, m.timeline
 			w.stores = slices.Repeat([]*store{{replicas: []Replica{{History: 1, Root: 1, Timeline: m.timeline, Progress: Progress{Serving: true}}}}}, 2)

@@ -124,6 +124,10 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.recalled, w.witnessed = map[int]memory{}, make([]memory, len(t.Shards))
 	if memoryPath != "" {
 		maps.Copy(w.recalled, recall(memoryPath, t))
+		for shard, m := range w.recalled {
+			w.rivals[shard], m.besides = m.besides, nil
+			w.recalled[shard] = m
+		}
 		known := encodeMemories(w.memories(), t.Cluster)
 		w.polls.Go(func() { w.remember(memoryPath, t.Cluster, known) })
 	}
