@@ -123,7 +123,11 @@ func (w *Watcher) heedRivals(shard int, history uint64, l Timeline) bool {
 
 // adopt recalls a memory in place of this node's, which becomes a rival.
 func (w *Watcher) adopt(shard int, m memory) {
-	w.keepRival(shard, w.memoryOf(shard))
+	own := w.memoryOf(shard)
+	if own.history != m.history && own.history == w.witnessed[shard].history {
+		own.timeline = w.witnessed[shard].timeline // it will be saved, and one store's word is not enough for that
+	}
+	w.keepRival(shard, own)
 	w.recalled[shard] = m.after(w.witnessed[shard])
 	w.witnessed[shard] = w.recalled[shard]
 }

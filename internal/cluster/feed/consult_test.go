@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -339,4 +341,62 @@ func newNodeThatIsTold(logs ...Timeline) (*Watcher, []*store) {
 		w.takeOver(map[int]memory{0: {history: 1, root: 1, timeline: l}}, []memory{{}})
 	}
 	return w, own
+}
+
+// VV1. The old disks are heard before they have a leader, so their log merely lags. The node is then restarted, or asked.
+func TestALogThatLagsErasesNoMemoryOfItsHistory(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		lost := Timeline{{1, 5}}
+		w, own := newNodeThatIsTold(lost)
+		w.takeOver(map[int]memory{0: {history: 2, root: 1, timeline: Timeline{{3, 1}}, ancestors: ofFirst}}, []memory{w.memoryOf(0)})
+		for _, s := range slices.Concat(own, own) {
+			hearLog(w, s, Timeline{{1, 4}})
+		}
+		require.True(t, own[0].replicas[0].Serving)
+		require.Equal(t, lost, w.memories()[0].timeline)
+
+		for _, s := range own {
+			hearLog(w, s, Timeline{{1, 6}})
+		}
+		require.Equal(t, Timeline{{1, 6}}, w.memories()[0].timeline, "they had only lagged")
+	})
+}
+
+// HR1.
+func TestARestartedNodeHeedsItsMemoriesOfOtherHistories(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		layout, err := topology.New(3, 1)
+		require.NoError(t, err)
+		layout.Nodes = nil
+		saved := memory{history: 2, root: 1, timeline: Timeline{{3, 1}}, besides: []memory{{history: 1, root: 1, timeline: Timeline{{1, 5}}}}}
+		path := filepath.Join(t.TempDir(), MemoryFile)
+		require.NoError(t, replaceFile(path, encodeMemories([]memory{saved}, layout.Cluster)))
+		w := Watch("query-0", path, layout, nil, time.Now)
+		defer w.Close()
+		require.Equal(t, saved, w.memories()[0])
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		require.True(t, w.heedRivals(0, 1, Timeline{{1, 4}, {2, 1}}))
+	})
+}
+
+// VV2.
+func TestOneFalseReportIsNotSavedBesideAnotherHistory(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own := newNodeThatIsTold()
+		hearLog(w, own[0], Timeline{{1, 4}})
+		hearLog(w, own[1], Timeline{{1, 5}})
+		hearLog(w, own[2], Timeline{{1, 500}})
+		w.memories()
+		w.takeOver(map[int]memory{0: {history: 2, root: 1, timeline: Timeline{{3, 1}}, ancestors: ofFirst}}, []memory{w.memoryOf(0)})
+		saved := w.memories()[0]
+		require.Equal(t, Timeline{{1, 5}}, saved.besides[len(saved.besides)-1].timeline)
+
+		w, own = newNodeThatIsTold()
+		w.takeOver(map[int]memory{0: saved}, []memory{{}})
+		for _, s := range slices.Concat(own, own) {
+			hearLog(w, s, Timeline{{1, 6}, {2, 1}})
+		}
+		require.NoError(t, w.Loss())
+	})
 }

@@ -110,7 +110,7 @@ func (w *Watcher) allHave(shard int, history uint64) bool {
 }
 
 // goBy takes a replica's log for the shard's. It drops what was recalled, unless the replica merely lags behind that.
-// Rivals of other histories last until this one is seen to commit.
+// A rival that it lags behind is recalled, so that it is saved. Those of other histories last until this one is seen to commit.
 func (w *Watcher) goBy(r Replica) {
 	switch m := w.memoryOf(r.Shard); {
 	case r.Ancestors != "" && w.ownStoresWith(r.Shard, r.History) >= 2:
@@ -128,6 +128,10 @@ func (w *Watcher) goBy(r Replica) {
 		delete(w.parted, r.Shard)
 	}
 	w.rivals[r.Shard] = slices.DeleteFunc(w.rivals[r.Shard], func(m memory) bool { return m.history != r.History && w.commits(r.Shard, monotonic.Now()) })
+	later := func(m memory) bool { return m.history == r.History && m.laterThan(w.memoryOf(r.Shard)) }
+	if i := slices.IndexFunc(w.rivals[r.Shard], later); i >= 0 {
+		w.adopt(r.Shard, w.rivals[r.Shard][i])
+	}
 }
 
 // Loss returns the reason for which this node refuses some shard that has lost writes, or nil.
