@@ -649,3 +649,14 @@ func TestHolesAreFilledWithWhatWasLeftOut(t *testing.T) {
 		}
 	})
 }
+
+// VV3.
+func TestAnAlertWhoseNameIsNotUTF8StopsNoNode(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: !!binary /w==, expr: vector(1)}, {alert: a.b, expr: vector(1)}, {record: z, expr: vector(1)}]}]`)
+		began := time.Now()
+		w.start("a")
+		time.Sleep(time.Minute)
+		require.NotEmpty(t, w.points("z", began))
+	})
+}

@@ -133,7 +133,8 @@ func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 	var keys, names, metrics []string
 	for _, r := range g.rules {
 		if r.alerting != nil {
-			keys, names = append(keys, r.key), append(names, regexp.QuoteMeta(r.Name()))
+			// A pattern must be UTF-8, and a name need not be.
+			keys, names = append(keys, r.key), append(names, regexp.QuoteMeta(strings.ToValidUTF8(r.Name(), "\uFFFD")))
 		} else {
 			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(encodeLabels(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
 		}
