@@ -185,11 +185,11 @@ func (g *Group) endTermIfAlone() {
 // longSilent reports whether a store has been unheard for too long to be taken for present. It need not say that it hears this one,
 // as it does not after a slow sync. Such syncs also excuse a longer silence, unless this process has stood still meanwhile.
 func (c *core) longSilent(name string) bool {
-	now, heardAt, limit := c.host.uptime(), c.peer(name).heardAt, steadyFor
-	if now-c.tickedAt < silence && c.wokeAt <= heardAt {
+	now, p, limit := c.host.uptime(), c.peer(name), steadyFor
+	if now-c.tickedAt < silence && c.wokeAt <= p.heardAt {
 		limit += time.Duration(c.syncTicks(name)) * tick
 	}
-	return now-heardAt >= limit
+	return now-p.sentAt >= limit
 }
 
 // lostQuorum reports whether a leader has waited long enough for a quorum.

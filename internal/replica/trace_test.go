@@ -147,12 +147,18 @@ func TestDamagedSamplesWithoutALogAreSetAsideBeforeARefill(t *testing.T) {
 
 // sleepThroughAMove wakes a leader beside two old disks, and kills all three before it has saved that its first write
 // was committed. It reports whether the write is kept when the store then hears of the move.
-func sleepThroughAMove(t *testing.T, clockStops bool) (kept bool) {
+// If its clock stops, or c was slow and has left a message waiting, it hears of one restart only.
+func sleepThroughAMove(t *testing.T, clockStops, slow bool) (kept bool) {
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
 	w.manyHistories = true
 	w.listAllBut("d", "e", "f")
 	first, oldB, oldC := a.layout, b.disk.clone(), c.disk.clone()
 	w.run(time.Second)
+	if slow {
+		c.syncsIn(900 * time.Millisecond)
+		w.run(5 * time.Second)
+		c.syncsIn(time.Millisecond)
+	}
 	leader := a.process.group(0)
 	a.process.busyUntil = w.time + 10*time.Second
 	w.isolate("a", true, true)
@@ -170,7 +176,7 @@ func sleepThroughAMove(t *testing.T, clockStops bool) (kept bool) {
 	require.True(t, leader.leads())
 	if clockStops {
 		a.process.started += 10 * time.Second
-	} else {
+	} else if !slow {
 		delete(w.cut, [2]string{"a", "c"})
 		delete(w.cut, [2]string{"c", "a"})
 	}
@@ -204,12 +210,18 @@ func sleepThroughAMove(t *testing.T, clockStops bool) (kept bool) {
 // GU1.
 func TestALeaderThatSleptThroughAMoveLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	require.True(t, sleepThroughAMove(t, false))
+	require.True(t, sleepThroughAMove(t, false, false))
+}
+
+// VV4.
+func TestAMessageThatWaitedOutAPauseShowsNoFollowerPresent(t *testing.T) {
+	t.Parallel()
+	require.True(t, sleepThroughAMove(t, false, true))
 }
 
 func TestKnownALeaderWhoseClockStoodStillLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	kept := sleepThroughAMove(t, true)
+	kept := sleepThroughAMove(t, true, false)
 	known.Bug(t, "GU1", func(t known.T) { require.True(t, kept) })
 }
 
