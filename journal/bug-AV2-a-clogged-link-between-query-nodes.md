@@ -8,4 +8,4 @@
 
 **Test.** `query.TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged`.
 
-**Cost.** The stores may then compute those steps twice, which hurts when all links are full ([AT1](bug-AT1-all-links-clogged.md)).
+**Cost.** The stores may then compute those steps twice. So a node does this only while its own links are clear ([AT1](bug-AT1-all-links-clogged.md)).

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -117,7 +118,7 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 	probe := time.NewTicker(probeInterval)
 	defer probe.Stop()
 	for silence, relayed := leader.Overdue(), false; ; {
-		if !relayed && (silence >= patience+4*peers.Delay() || leader.Clogged()) {
+		if !relayed && (silence >= patience+4*peers.Delay() || leader.Flow() == transport.Clogged) {
 			relayed = true
 			for _, name := range l.router.holders(l.shard) {
 				if name != leader.Name() {

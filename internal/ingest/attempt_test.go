@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A leader that has lost its followers says for seconds that it leads, and answers sooner than one in another zone.
@@ -53,45 +54,63 @@ func TestAWriteDoesNotReturnToADeposedLeader(t *testing.T) {
 	})
 }
 
+// behindReads calls f while the links to some of a shard's stores are slow, and hold replies to reads.
+func behindReads(t *testing.T, slow []string, f func(*cluster)) {
+	network, layout, holders := new(transporttest.Network), &topology.Topology{}, []string{"leader", "follower"}
+	commit := func(context.Context, []byte) ([]byte, error) {
+		var e wire.Encoder
+		new(write.Receipt).Encode(&e)
+		return e.B, nil
+	}
+	for _, name := range holders {
+		layout.Nodes = append(layout.Nodes, topology.Node{Name: name, RPC: name})
+		s := transport.NewServer(transport.Identity{Cluster: "c", Node: name})
+		s.Handle(write.MethodCommit, commit)
+		s.Handle(write.MethodRelay, commit)
+		s.Handle(write.MethodLeader, func(context.Context, []byte) ([]byte, error) { return []byte("leader"), nil })
+		s.Handle("read", func(context.Context, []byte) ([]byte, error) { return make([]byte, 1000), nil })
+		go s.Serve(network.Listen(name))
+		defer s.Close()
+	}
+	var throttle transporttest.Throttle
+	peers := transport.NewPeers(transport.Identity{Cluster: "c", Node: "query-0"}, layout)
+	peers.Dial = throttle.Dial(network, slow...)
+	defer peers.Close()
+	c := &cluster{t: t, router: New(Config{
+		Shards: 1, Holders: func(int) []string { return holders }, Peers: peers,
+		Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
+	})}
+	defer c.router.Close()
+	requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
+
+	throttle.Set(true)
+	defer time.Sleep(time.Second)
+	defer throttle.Set(false)
+	for range 2 { // the first ends a read that began before
+		for _, name := range slow {
+			go peers.Get(name).Call(t.Context(), "read", nil)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	f(c)
+}
+
 // AV1.
 func TestAWriteGoesRoundALinkThatIsClogged(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		network, layout, holders := new(transporttest.Network), &topology.Topology{}, []string{"leader", "follower"}
-		commit := func(context.Context, []byte) ([]byte, error) {
-			var e wire.Encoder
-			new(write.Receipt).Encode(&e)
-			return e.B, nil
-		}
-		for _, name := range holders {
-			layout.Nodes = append(layout.Nodes, topology.Node{Name: name, RPC: name})
-			s := transport.NewServer(transport.Identity{Cluster: "c", Node: name})
-			s.Handle(write.MethodCommit, commit)
-			s.Handle(write.MethodRelay, commit)
-			s.Handle(write.MethodLeader, func(context.Context, []byte) ([]byte, error) { return []byte("leader"), nil })
-			s.Handle("read", func(context.Context, []byte) ([]byte, error) { return make([]byte, 1000), nil })
-			go s.Serve(network.Listen(name))
-			defer s.Close()
-		}
-		var throttle transporttest.Throttle
-		peers := transport.NewPeers(transport.Identity{Cluster: "c", Node: "query-0"}, layout)
-		peers.Dial = throttle.Dial(network, "leader")
-		defer peers.Close()
-		c := &cluster{t: t, router: New(Config{
-			Shards: 1, Holders: func(int) []string { return holders }, Peers: peers,
-			Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
-		})}
-		defer c.router.Close()
-		requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
+		behindReads(t, []string{"leader"}, func(c *cluster) {
+			began := time.Now()
+			requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli(), 1)))
+			require.Less(t, time.Since(began), 2*time.Second)
+		})
+	})
+}
 
-		throttle.Set(true)
-		defer time.Sleep(time.Second)
-		defer throttle.Set(false)
-		for range 2 { // the first ends a read that began before
-			go peers.Get("leader").Call(t.Context(), "read", nil)
-			time.Sleep(time.Millisecond)
-		}
-		began := time.Now()
-		requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli(), 1)))
-		require.Less(t, time.Since(began), 2*time.Second)
+func TestKnownAReceiptDoesNotWaitBehindRepliesToReads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		behindReads(t, []string{"leader", "follower"}, func(c *cluster) {
+			reply := c.write(point("a", time.Now().UnixMilli(), 1))
+			known.Bug(t, "AS1", func(k known.T) { require.Equal(k, http.StatusNoContent, reply.Code, reply.Body.String()) })
+		})
 	})
 }

@@ -42,7 +42,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	e.Uint64(q.read.View.Histories)
 
 	started := time.Now()
-	reply, err := callUntilSilent(ctx, peer, methodTask, e.B)
+	reply, err := q.node.callWhile(ctx, q.node.worthWaitingFor, peer, methodTask, e.B)
 	if err != nil {
 		q.read.Record(dispatch.Stage{Fragment: "a task that another node did not finish", Work: dispatch.Work{Hedges: 1}})
 		return dispatch.Result{}, err

@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -80,8 +81,10 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	asked := monotonic.Now()
 	ctx, stop := q.whileWanted(ctx)
 	defer stop()
-	reply, err := callUntilSilent(ctx, owner, methodFill, e.B)
+	reply, err := q.node.callWhile(ctx, q.node.worthWaitingFor, owner, methodFill, e.B)
 	switch kind := failure.KindOf(err); {
+	case kind == failure.Shed && q.node.hasRoomThatOwnerLacks(owner):
+		return root.Part{}, nil
 	case kind == failure.Shed:
 		q.node.queue.PeerRefused()
 		return root.Part{}, err
@@ -118,6 +121,13 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
 	return root.Part{Value: value, CachedSteps: theirs.CachedSteps}, nil
+}
+
+// hasRoomThatOwnerLacks reports whether an owner's refusal is down to its slow links. Any other is taken for the
+// stores', and passed on. So is each one while this node's own queues are long, whatever the links are like.
+func (n *Node) hasRoomThatOwnerLacks(owner *transport.Peer) bool {
+	owner.Echo() // for the next refusal, since one may come before any echo is sent
+	return owner.Onward() != transport.Clear && n.hasClearLinks(owner) && !n.queue.PressedWithin(admit.OverloadMemory)
 }
 
 // serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.

@@ -2,10 +2,9 @@ package query
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -20,79 +19,89 @@ func (n *Node) SetTopology(t *topology.Topology) {
 	n.Watcher.SetTopology(t)
 }
 
-// others returns the other query nodes, but for those known to be silent, or behind a clogged link.
+// others returns the other query nodes that are worth waiting for.
 func (n *Node) others() (peers []*transport.Peer) {
 	for _, other := range n.topology.Load().Nodes {
 		if other.Role != topology.Query || other.Name == n.config.Name {
 			continue
 		}
-		if peer := n.config.Peers.Get(other.Name); answers(peer) {
+		if peer := n.config.Peers.Get(other.Name); n.worthWaitingFor(peer) {
 			peers = append(peers, peer)
 		}
 	}
 	return peers
 }
 
-func answers(peer *transport.Peer) bool { return peer.Probe() < transport.Silent && !peer.Clogged() }
+// worthWaitingFor reports whether work is better left to another query node than done here. It is not if that node is
+// silent. Nor is it if the link to it or its links to the stores are clogged, but only while this node's own are
+// clear: to read the same again over links that are no better would only fill them further.
+func (n *Node) worthWaitingFor(peer *transport.Peer) bool {
+	if peer.Probe() >= transport.Silent {
+		return false
+	}
+	if max(peer.Flow(), peer.Onward()) < transport.Clogged {
+		return true
+	}
+	peer.Echo() // or its last word would stand for ever
+	return !n.hasClearLinks(peer)
+}
 
-// callUntilSilent waits for the reply for as long as the peer answers pings, and its link is not clogged.
-func callUntilSilent(ctx context.Context, peer *transport.Peer, method string, request []byte) ([]byte, error) {
+// echoStores returns one store of each zone, and keeps the Flow of the links to them up to date.
+func (n *Node) echoStores() (stores []*transport.Peer) {
+	for _, name := range n.topology.Load().Shards[0] {
+		store := n.config.Peers.Get(name)
+		store.Echo()
+		stores = append(stores, store)
+	}
+	return stores
+}
+
+// hasClearLinks reports whether this node's network has room for the reads of another query node. One slow link says
+// that it has not, since reads keep to one zone. But the store may be to blame, if it is silent or in that node's zone.
+func (n *Node) hasClearLinks(other *transport.Peer) bool {
+	zone := func(name string) string {
+		node, _ := n.topology.Load().Node(name)
+		return node.Zone
+	}
+	here, there := zone(n.config.Name), zone(other.Name())
+	return !slices.ContainsFunc(n.echoStores(), func(store *transport.Peer) bool {
+		suspect := store.Health() >= transport.Silent || there != here && zone(store.Name()) == there
+		return !suspect && store.Flow() != transport.Clear
+	})
+}
+
+// serveEcho tells the middle Flow of the links to the stores, since reads can go round any one of them.
+func (n *Node) serveEcho(context.Context, []byte) ([]byte, error) {
+	var flows []transport.Flow
+	for _, store := range n.echoStores() {
+		flows = append(flows, store.Flow())
+	}
+	slices.Sort(flows)
+	return []byte{byte(flows[(len(flows)-1)/2])}, nil
+}
+
+// answers reports whether the peer answers pings, over a link that is not clogged.
+func answers(peer *transport.Peer) bool {
+	return peer.Probe() < transport.Silent && peer.Flow() < transport.Clogged
+}
+
+// callWhile waits for another query node's reply for as long as wait says so.
+func (n *Node) callWhile(ctx context.Context, wait func(*transport.Peer) bool, peer *transport.Peer, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
 		checks := time.NewTicker(probeEvery)
 		defer checks.Stop()
-		for answers(peer) {
+		for wait(peer) {
 			select {
 			case <-checks.C:
 				peer.Echo()
+				n.echoStores() // so that their Flow is known by the time that it matters
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
 	return peer.Call(ctx, method, request)
-}
-
-// unlessClogged hands another node's work back while this node's links to the stores are clogged. It
-// still answers pings then, so that node would wait for it, however good its own links are.
-func (n *Node) unlessClogged(serve transport.Handler) transport.Handler {
-	return func(ctx context.Context, request []byte) ([]byte, error) {
-		var sample []*transport.Peer // one store of each zone
-		for _, name := range n.topology.Load().Shards[0] {
-			sample = append(sample, n.config.Peers.Get(name))
-		}
-		check := func() error {
-			clogged := 0
-			for _, store := range sample {
-				if store.Clogged() {
-					clogged++
-				}
-			}
-			if clogged <= len(sample)/2 {
-				return nil
-			}
-			return failure.New(failure.Unavailable, "the links from %s to the stores are clogged", n.config.Name)
-		}
-		if err := check(); err != nil {
-			return nil, err
-		}
-		var served atomic.Bool
-		work, stop := cancelWhen(ctx, probeEvery, func() error {
-			if served.Load() {
-				return nil
-			}
-			for _, store := range sample {
-				store.Echo()
-			}
-			return check()
-		})
-		context.AfterFunc(ctx, stop) // and no sooner, since the reply's memory is held until then
-		reply, err := serve(work, request)
-		if served.Store(true); work.Err() != nil {
-			return nil, context.Cause(work)
-		}
-		return reply, err
-	}
 }

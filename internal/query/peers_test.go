@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -21,13 +22,15 @@ import (
 	"github.com/fanoutdb/fanout/test/known"
 )
 
+var stores = []string{"store-0", "store-1", "store-2"}
+
 // startPair starts stores with some series, and two query nodes. slow has the nodes whose links to each of those are throttled.
 func startPair(t *testing.T, throttle *transporttest.Throttle, slow map[string][]string) (nodes []*Node) {
 	c := storetest.Start(t)
 	layout := *c.Layout
 	layout.Nodes = slices.Clone(layout.Nodes[:len(c.Stores)])
-	for _, name := range []string{"query-0", "query-1"} {
-		layout.Nodes = append(layout.Nodes, topology.Node{Name: name, Role: topology.Query, Zone: "a", RPC: name})
+	for i, name := range []string{"query-0", "query-1"} {
+		layout.Nodes = append(layout.Nodes, topology.Node{Name: name, Role: topology.Query, Zone: layout.Nodes[i].Zone, RPC: name})
 	}
 	for _, node := range layout.WithRole(topology.Query) {
 		id := transport.Identity{Cluster: layout.Cluster, Role: topology.Query, Node: node.Name}
@@ -61,8 +64,9 @@ func askPanels(ctx context.Context, n *Node) (longest time.Duration, _ error) {
 // AV2 and AV3.
 func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	for name, slow := range map[string]map[string][]string{
-		"to this node":  {"query-0": {"query-1"}},
-		"to the stores": {"query-1": {"store-0", "store-1", "store-2"}},
+		"to this node":      {"query-0": {"query-1"}},
+		"to the stores":     {"query-1": stores},
+		"to its whole zone": {"query-0": {"query-1", "store-1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -74,6 +78,63 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 				require.NoError(t, err)
 				require.Less(t, longest, 2*time.Second)
 				require.Greater(t, longest, time.Second, "the other node owns none")
+			})
+		})
+	}
+}
+
+// fill leaves one of a node's queues full, as reads that wait on slow links or on busy stores do.
+func fill(t *testing.T, n *Node, class scatter.Class) {
+	for range 200 {
+		go n.queue.Admit(t.Context(), &admit.Request{Arrived: time.Now()}, class, nil)
+	}
+}
+
+// AV4.
+func TestAnOwnersRefusalIsPassedOnUnlessItsLinksAloneAreToBlame(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow             map[string][]string
+		pressed, refused bool
+	}{
+		"its links are slow":       {slow: map[string][]string{"query-1": stores}},
+		"no links are slow":        {refused: true},
+		"all links are slow":       {slow: map[string][]string{"query-0": stores, "query-1": stores}, refused: true},
+		"this node is pressed too": {slow: map[string][]string{"query-1": stores}, pressed: true, refused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				var throttle transporttest.Throttle
+				nodes := startPair(t, &throttle, c.slow)
+				for class := range scatter.Classes {
+					fill(t, nodes[1], class)
+				}
+				if c.pressed {
+					fill(t, nodes[0], scatter.Heaviest)
+				}
+				time.Sleep(2 * time.Second)
+
+				throttle.Set(true) // for too short a time to clog a link
+				for range 2 {      // The first ends a read that began before. The second's error is a backlog.
+					for _, n := range nodes {
+						for _, store := range stores {
+							go n.config.Peers.Get(store).Call(t.Context(), "no such method", nil)
+						}
+					}
+					time.Sleep(time.Millisecond)
+				}
+				for range 5 {
+					nodes[0].config.Peers.Get("query-1").Echo()
+					nodes[0].echoStores()
+					time.Sleep(probeEvery)
+				}
+				throttle.Set(false)
+
+				_, err := askPanels(t.Context(), nodes[0])
+				if c.refused {
+					require.Equal(t, failure.Shed, failure.KindOf(err), "%v", err)
+				} else {
+					require.NoError(t, err)
+				}
 			})
 		})
 	}
@@ -95,24 +156,31 @@ func TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
 	})
 }
 
-func TestKnownANodeWhoseLinksAreNoBetterDoesNotRepeatAnOwnersWork(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		var throttle transporttest.Throttle
-		stores := []string{"store-0", "store-1", "store-2"}
-		nodes := startPair(t, &throttle, map[string][]string{"query-0": stores, "query-1": stores})
-		end := time.Now().Truncate(time.Second).UnixMilli()
-		fromOwner := 0
-		for i := range 16 {
-			throttle.Set(true)
-			relief := time.AfterFunc(2*time.Second, func() { throttle.Set(false) })
-			result, err := nodes[0].Query(t.Context(), Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil)
-			require.NoError(t, err)
-			require.False(t, relief.Stop(), "the links were not slow")
-			if slices.ContainsFunc(result.Stats.Stages, func(s dispatch.Stage) bool { return s.Node == "query-1" }) {
-				fromOwner++
-			}
-			time.Sleep(time.Second)
-		}
-		known.Bug(t, "AT1", func(k known.T) { require.NotZero(k, fromOwner, "what the owner began was all read again") })
-	})
+// AT1.
+func TestANodeWhoseLinksAreNoBetterDoesNotRepeatAnOwnersWork(t *testing.T) {
+	for name, slow := range map[string]map[string][]string{
+		"to all stores": {"query-0": stores, "query-1": stores},
+		"to the owner and the store in its own zone": {"query-0": {"query-1", "store-0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				var throttle transporttest.Throttle
+				nodes := startPair(t, &throttle, slow)
+				end := time.Now().Truncate(time.Second).UnixMilli()
+				fromOwner := 0
+				for i := range 16 {
+					throttle.Set(true)
+					relief := time.AfterFunc(2*time.Second, func() { throttle.Set(false) })
+					result, err := nodes[0].Query(t.Context(), Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil)
+					require.NoError(t, err)
+					if slices.ContainsFunc(result.Stats.Stages, func(s dispatch.Stage) bool { return s.Node == "query-1" }) {
+						require.False(t, relief.Stop(), "the links were not slow")
+						fromOwner++
+					}
+					time.Sleep(3 * time.Second)
+				}
+				require.NotZero(t, fromOwner, "what the owner began was all read again")
+			})
+		})
+	}
 }

@@ -99,8 +99,9 @@ func New(config Config) *Node {
 	n.spent.fit(config.Topology)
 	config.Server.Handle(feed.SealMethod, n.ServeSeal)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
-	config.Server.Handle(methodTask, n.unlessClogged(n.serveTask))
-	config.Server.Handle(methodFill, n.unlessClogged(n.serveFill))
+	config.Server.Handle(methodTask, n.serveTask)
+	config.Server.Handle(methodFill, n.serveFill)
+	config.Server.Handle(transport.MethodEcho, n.serveEcho)
 	n.startChecks()
 	return n
 }

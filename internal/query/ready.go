@@ -140,7 +140,7 @@ func (n *Node) askOthers(ctx context.Context, s *survey) {
 		}
 		calls.Go(func() {
 			peer := n.config.Peers.Get(other.Name)
-			reply, err := callUntilSilent(ctx, peer, methodHorizon, nil)
+			reply, err := n.callWhile(ctx, answers, peer, methodHorizon, nil)
 			d := wire.NewDecoder(reply)
 			horizon := d.Varint()
 			mu.Lock()

@@ -49,12 +49,15 @@ func TestOnlyASlowLinkWithABacklogIsClogged(t *testing.T) {
 					time.Sleep(echoEvery)
 					p.Echo()
 					require.Equal(t, Prompt, p.Probe())
-					clogged = clogged || p.Clogged()
+					clogged = clogged || p.Flow() == Clogged
 				}
 				require.NoError(t, <-done)
 				require.Equal(t, c.clogged, clogged)
 				time.Sleep(echoEvery)
-				require.False(t, p.Clogged())
+				require.NotEqual(t, Clogged, p.Flow())
+				require.Equal(t, c.clogged, p.Flow() == Slow)
+				time.Sleep(slowFor)
+				require.Equal(t, Clear, p.Flow())
 			})
 		})
 	}

@@ -231,7 +231,7 @@ func (sl *serverLink) run(c call) (reply []byte, err error) {
 	switch {
 	case c.refused != nil:
 		return nil, c.refused
-	case c.method == "": // an echo
+	case h == nil && c.method == MethodEcho:
 		return nil, nil
 	case h == nil:
 		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", sl.server.id.Node, c.method, strings.Join(sl.server.methods(), ", "))
