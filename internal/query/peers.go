@@ -56,18 +56,25 @@ func (n *Node) echoStores() (stores []*transport.Peer) {
 	return stores
 }
 
-// hasClearLinks reports whether this node's network has room for the reads of another query node. One slow link says
-// that it has not, since reads keep to one zone. But the store may be to blame, if it is silent or in that node's zone.
+// hasClearLinks reports whether this node's network has room for the reads of another query node. Reads keep to this
+// node's zone, so the link to the store there decides. Without such a store, any slow link says that it has not,
+// unless it leads to that node's zone, which may be to blame. A silent store says nothing.
 func (n *Node) hasClearLinks(other *transport.Peer) bool {
 	zone := func(name string) string {
 		node, _ := n.topology.Load().Node(name)
 		return node.Zone
 	}
-	here, there := zone(n.config.Name), zone(other.Name())
-	return !slices.ContainsFunc(n.echoStores(), func(store *transport.Peer) bool {
-		suspect := store.Health() >= transport.Silent || there != here && zone(store.Name()) == there
-		return !suspect && store.Flow() != transport.Clear
-	})
+	allClear := true
+	for _, store := range n.echoStores() {
+		switch {
+		case store.Health() >= transport.Silent:
+		case zone(store.Name()) == zone(n.config.Name):
+			return store.Flow() == transport.Clear
+		case zone(store.Name()) != zone(other.Name()):
+			allClear = allClear && store.Flow() == transport.Clear
+		}
+	}
+	return allClear
 }
 
 // serveEcho tells the middle Flow of the links to the stores, since reads can go round any one of them.

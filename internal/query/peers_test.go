@@ -61,12 +61,13 @@ func askPanels(ctx context.Context, n *Node) (longest time.Duration, _ error) {
 	return longest, nil
 }
 
-// AV2 and AV3.
+// AV2, AV3 and AR1.
 func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	for name, slow := range map[string]map[string][]string{
-		"to this node":      {"query-0": {"query-1"}},
-		"to the stores":     {"query-1": stores},
-		"to its whole zone": {"query-0": {"query-1", "store-1"}},
+		"to this node":       {"query-0": {"query-1"}},
+		"to the stores":      {"query-1": stores},
+		"to its whole zone":  {"query-0": {"query-1", "store-1"}},
+		"to all other zones": {"query-0": {"query-1", "store-1", "store-2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -74,7 +75,9 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 				nodes := startPair(t, &throttle, slow)
 				throttle.Set(true)
 				defer throttle.Set(false)
-				longest, err := askPanels(t.Context(), nodes[0])
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				longest, err := askPanels(ctx, nodes[0])
 				require.NoError(t, err)
 				require.Less(t, longest, 2*time.Second)
 				require.Greater(t, longest, time.Second, "the other node owns none")
