@@ -1,11 +1,12 @@
-# RT1: a new group's `for` counts from before its rules existed
+# RT1: a new group's `for` counted from before its rules existed
 
 **Showed.** On a first start, an alert on absence with `for: 15s` fired briefly, where a Prometheus's did not.
 
-**Cause.** A new group begins 15 s in the past, so that a renamed one leaves no gap. Its alerts do too.
+**Cause.** A new group begins 15 s in the past, so that a renamed one leaves no gap. Its alerts did too.
 
-**Tried.** In a group that has no marks, an alerting rule that has no state left out the evaluations from before its node was given the group. Those few lines in `evaluation.run` mended this case.
-But `TestRulesAreThoseOfOnePrometheusThatNeverStopped` and several tests of templates expect alerts from a group's first evaluation. There was no time to replace them with tests as strict and have that checked, so it was undone.
-It is also not enough: with two query nodes, `ALERTS_FOR_STATE` once had uneven samples from before the rule. Probably the second node found the first one's marks, and so did not take the group for new. All nodes need the same time of birth, as from the first mark.
+**Fix.** An alerting rule that has left no trace in the stores is not evaluated for times before the node loaded it. A trace is its mark, or `ALERTS` of its name that are no other rule's.
+A first attempt went by whether the group had marks, so a second node took the rule for old. Now each node goes by the rule's own state, and the nodes need not agree.
 
-**Test.** `rules.TestKnownForCountsFromWhenAGroupIsAdded`.
+**Test.** `rules.TestForCountsFromWhenAGroupIsAdded`. The Prometheus of `TestRulesAreThoseOfOnePrometheusThatNeverStopped` now has its alerts from when the nodes start, and the tests of templates count from the first evaluation after that.
+
+**Cost.** A new alert is first evaluated when its group is next due, as in Prometheus. If all nodes are down at that time, that evaluation is not made up for.

@@ -2,8 +2,14 @@
 
 **Showed.** A group with an interval of 20 minutes was renamed. The stores then lost their quorum for a minute, and a group that reads it left that time out for good.
 
-**Cause.** Since [VW3](bug-VW3-a-group-that-is-renamed-during-a-stop.md), a late reader takes all the time before a renamed group's first evaluation for a hole. It does not know when the old name stopped, nor whether an evaluation fell due since.
+**Cause.** Since [VW3](bug-VW3-a-group-that-is-renamed-during-a-stop.md), a late reader took all the time before a renamed group's first evaluation for a hole, though the renaming came before the outage.
 
-**Open.** There was no time. The new group would have to tell when the old one last ran, and at what interval, which no mark has. A wrong guess would record wrong values, where this leaves a hole.
+**Fix.** The renamed group also says since when a node has had it. A reader that has been evaluated since then is late for another cause, and reads what it would have read on time.
 
-**Test.** `rules.TestKnownARenamedSlowGroupCostsItsLateReaderNothing`.
+**Test.** `rules.TestARenamedSlowGroupCostsItsLateReaderNothing`, `TestASlowReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor`.
+
+**Cost.** Hellos have one more field.
+
+**Open.** That time is kept only in memory. After a stop of all query nodes before the group's first evaluation, the renaming looks like one during the stop, and the hole is left.
+Going by when the reader is next due, and not by its last evaluation, was tried: a slow reader then recorded a wrong value. A mend would have to store the time, and there was no time for that.
+The test is `rules.TestKnownARenamedSlowGroupCostsItsReaderNoStop`.

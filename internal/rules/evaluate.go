@@ -43,6 +43,7 @@ type rule struct {
 
 	labelTemplates, annotationTemplates []template
 
+	ran     bool                   // the stores show that it has been evaluated, maybe in another group or with other labels
 	resumed bool                   // its state is from a strong read, or its own evaluations
 	at      time.Time              // the evaluation that its state is of
 	stored  time.Time              // its last mark that is known
@@ -87,6 +88,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
+	r.ran = old.ran
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
 }
@@ -170,6 +172,9 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 			if !r.resumed || !r.at.Before(e.at) { // Resume has said why not, or the rule has made this evaluation.
 				return nil
 			}
+			if e.precedes(r) {
+				return nil
+			}
 			return e.evaluate(ctx, r)
 		})
 		if ctx.Err() != nil { // Whatever the rules' errors say, the next owner must make this evaluation.
@@ -200,6 +205,17 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	}
 	g.outdated = g.outdated || conflict || e.second.Load()
 	return unreachable
+}
+
+// precedes reports whether the evaluation is for a time at which an alerting rule is not known to have existed:
+// it has left no trace in the stores, and this node had yet to load it. Such a time must not count toward `for`.
+func (e *evaluation) precedes(r *rule) bool {
+	if r.alerting == nil || r.ran || !r.at.IsZero() {
+		return false
+	}
+	now, _ := e.group.ruler.cluster.Clocks()
+	loaded, has := e.group.ruler.ruleSet().rules[r.identity]
+	return !has || now.Sub(e.at) > time.Since(loaded.at) // Ages outlast a jump of the clock.
 }
 
 // evaluate runs one rule, stores the result and the rule's state, and then tells Alertmanager.

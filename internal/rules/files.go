@@ -42,7 +42,7 @@ type ruleSet struct {
 	specs   map[uint64]*spec
 	ids     []uint64            // ascending
 	version uint64              // a hash of ids
-	rules   map[string]bool     // the identities of all rules
+	rules   map[string]arrival  // of all rules, by identity
 	writers map[string][]writer // of each metric
 	refused []error             // one for each file that is not loaded as it is on disk
 
@@ -51,6 +51,12 @@ type ruleSet struct {
 	mu      sync.Mutex
 	reads   map[uint64][]uint64
 	sources map[uint64][]source
+}
+
+// An arrival is when a rule came into this node's files, on its monotonic clock.
+type arrival struct {
+	alert string // its name, unless it records
+	at    time.Time
 }
 
 // A writer is a rule's group, and the labels that all of the rule's series have.
@@ -85,7 +91,8 @@ type files struct {
 	memory   int64  // the size of the pool
 	parser   parser.Parser
 	logger   *slog.Logger
-	byPath   map[string]file // nil before the first load
+	byPath   map[string]file    // nil before the first load
+	rules    map[string]arrival // of the last load
 }
 
 type file struct {
@@ -110,11 +117,13 @@ func (f *files) loadIfChanged() *ruleSet {
 		return nil
 	}
 	f.byPath = byPath
-	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, writers: map[string][]writer{}}
+	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]arrival{}, writers: map[string][]writer{}}
 	set.parser, set.reads, set.sources = f.parser, map[uint64][]uint64{}, map[uint64][]source{}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 	}
+	set.keepArrivals(f.rules)
+	f.rules = set.rules
 	set.ids = slices.Sorted(maps.Keys(set.specs))
 	set.version = xxhash.Sum64(fmt.Append(nil, set.ids))
 	if len(byPath) > 0 {
@@ -178,6 +187,19 @@ func (f *files) parse(text []byte) (_ *rulefmt.RuleGroups, err error) {
 	return parsed, nil
 }
 
+// keepArrivals takes over the times of the rules that are not new. Nor is an alert that replaces one of its name.
+func (set *ruleSet) keepArrivals(before map[string]arrival) {
+	replaced := map[string]arrival{}
+	for id, old := range before {
+		if _, stays := set.rules[id]; !stays && old.at.After(replaced[old.alert].at) {
+			replaced[old.alert] = old
+		}
+	}
+	for id, now := range set.rules {
+		set.rules[id] = cmp.Or(before[id], replaced[now.alert], now)
+	}
+}
+
 func (set *ruleSet) add(f file) {
 	if f.problem != nil {
 		set.refused = append(set.refused, f.problem)
@@ -186,7 +208,7 @@ func (set *ruleSet) add(f file) {
 		set.specs[s.id] = s
 		for _, r := range s.Rules {
 			own := prom.FromMaps(s.Labels, r.Labels)
-			set.rules[identity(r, own)] = true
+			set.rules[identity(r, own)] = arrival{r.Alert, time.Now()}
 			for _, metric := range outputs(r) {
 				set.writers[metric] = append(set.writers[metric], writer{s.id, knownLabels(r, own)})
 			}

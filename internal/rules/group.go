@@ -183,7 +183,7 @@ func (g *group) change(ctx context.Context, s *spec) {
 	}
 	previous := g.due.Add(-g.interval)
 	for _, r := range g.install(s) {
-		if g.ruler.ruleSet().rules[r.identity] {
+		if _, moved := g.ruler.ruleSet().rules[r.identity]; moved {
 			g.retire(ctx, r.series)
 		} else {
 			g.orphans.add(r.series)

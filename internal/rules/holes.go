@@ -101,17 +101,22 @@ func (g *group) findFirst(ctx context.Context, marks []promql.FPoint, until time
 	return first
 }
 
+// A beginning is that of a group which has taken over from another: its first evaluation, and since when it has been waiting for that or running.
+type beginning struct{ first, since time.Time }
+
 // noteNewSources is for a group that is late. One that it reads may have had another name, and makes up for nothing under its new
 // one. The results under the old name end about where this group has got to. If it cannot bridge the rest, that is a hole for good.
+// But if it has been evaluated since the renaming, it is late for another cause, and reads what it would have read on time.
 func (g *group) noteNewSources() {
 	r := g.ruler
 	sources := r.ruleSet().sourcesOf(g.spec.id)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range sources {
-		first, last := r.began[s.id], g.due.Add(-g.interval-g.offset-s.interval(&r.config)-s.offset(&r.config))
+		first, last := r.began[s.id].first, g.due.Add(-g.interval-g.offset-s.interval(&r.config)-s.offset(&r.config))
+		lacks := first.Sub(last) > leastHole && !g.stored.After(r.began[s.id].since)
 		// If the hole is known, the source may have moved before its first evaluation, and begin later now.
-		if g.due.Before(first) && (first.Sub(last) > leastHole || r.holes[s.id].open()) {
+		if g.due.Before(first) && (lacks || r.holes[s.id].open()) {
 			r.noteHole(s.id, hole{To: first.UnixMilli()})
 		}
 	}

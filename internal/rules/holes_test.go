@@ -328,6 +328,46 @@ func TestAnAddedGroupCostsItsLateReaderNothing(t *testing.T) {
 	}
 }
 
+// RT2. The renamed group has yet to make its first evaluation. It owes none for the outage, which came after the renaming. Nor does it if it moves.
+func TestARenamedSlowGroupCostsItsLateReaderNothing(t *testing.T) {
+	for _, nodes := range [][]string{{"a"}, {"a", "b"}, {"b", "a"}} {
+		inWorld(t, func(w *world) {
+			const rules = `groups: [{name: %s, interval: 20m, rules: [{record: x, expr: vector(1)}]}, {name: reader, rules: [{record: z, expr: vector(1) or x}]}]`
+			w.save("rules", rules, "g")
+			w.start(nodes...)
+			time.Sleep(21 * time.Minute)
+			w.save("rules", rules, "renamed")
+			time.Sleep(30 * time.Second)
+			began := time.Now()
+			w.setQuorum(false)
+			for _, node := range nodes[1:] {
+				w.kill(node)
+			}
+			w.loseQuorum(time.Minute)
+			time.Sleep(3*time.Minute + tick)
+			w.requireWhole("z", began, 1)
+		})
+	}
+}
+
+// RT2. The reader's first evaluation after the stop is due only after the renaming, and is late for the wait that follows a stop.
+func TestASlowReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const rules = `groups: [{name: %s, interval: 4m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10m, rules: [{record: z, expr: x or vector(0)}]}]`
+		w.save("rules", rules, "g")
+		w.start("a")
+		time.Sleep(25 * time.Minute)
+		time.Sleep(10*time.Minute - w.behind("z") + time.Second)
+		stopped := time.Now()
+		w.killAll()
+		time.Sleep(10*time.Minute - 5*time.Second)
+		w.save("rules", rules, "renamed")
+		w.start("a")
+		time.Sleep(11 * time.Minute)
+		w.requireOnly("z", stopped, 1)
+	})
+}
+
 // RU1, RT4, VW3. The rule that is read has other labels in its new group, or is an alert, or both.
 func TestAReaderLeavesOutWhatAMovedRuleDoesNotMakeUpFor(t *testing.T) {
 	for name, c := range map[string]struct{ before, after, read string }{

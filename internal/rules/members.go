@@ -41,6 +41,7 @@ type progress struct {
 	Resumed bool  // it has the group's state
 	Guess   bool  `json:",omitempty"` // it has yet to read how far the group had got
 	First   int64 `json:",omitempty"` // its first evaluation, if it has lately taken over from another group
+	Since   int64 `json:",omitempty"` // with First, when the node was given it
 }
 
 // A member is another query node, as it was last heard.
@@ -210,13 +211,14 @@ func rank(id uint64, name string) uint64 {
 
 // noteProgress brings reached, began and holes up to date. What a node said outlasts it, for whoever takes its place.
 func (r *Ruler) noteProgress(live map[string]member) {
-	heard, began := map[uint64]time.Time{}, map[uint64]time.Time{}
+	heard, began := map[uint64]time.Time{}, map[uint64]beginning{}
 	note := func(id uint64, p progress) {
 		if !p.Guess {
 			heard[id] = latest(heard[id], timeOf(p.Due))
 		}
 		if !p.Guess && p.First > 0 {
-			began[id] = earliest(cmp.Or(began[id], timeOf(p.First)), timeOf(p.First))
+			b := began[id]
+			began[id] = beginning{earliest(cmp.Or(b.first, timeOf(p.First)), timeOf(p.First)), latest(b.since, timeOf(p.Since))}
 		}
 	}
 	for id, a := range r.groups {
@@ -233,10 +235,13 @@ func (r *Ruler) noteProgress(live map[string]member) {
 	seal := r.cluster.View().Seal
 	maps.DeleteFunc(r.holes, func(_ uint64, h hole) bool { return h.To <= seal })
 	maps.Copy(r.reached, heard)
-	maps.Copy(r.began, began)
-	gone := func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil }
-	maps.DeleteFunc(r.reached, gone)
-	maps.DeleteFunc(r.began, gone)
+	for id, b := range began {
+		if !b.first.Equal(r.began[id].first) { // If it has only moved, it began no later for that.
+			r.began[id] = b
+		}
+	}
+	maps.DeleteFunc(r.reached, func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil })
+	maps.DeleteFunc(r.began, func(id uint64, _ beginning) bool { return r.loaded.specs[id] == nil })
 }
 
 // reachedBy returns a group's next evaluation on the node that has got furthest with it, or zero if that is not known.

@@ -130,7 +130,7 @@ type Ruler struct {
 	members map[string]member // the other query nodes
 	groups  map[uint64]*assignment
 	reached map[uint64]time.Time // by group, its next evaluation as last heard from any node that had it
-	began   map[uint64]time.Time // likewise, its first, if it has taken over from another
+	began   map[uint64]beginning // likewise, if it has taken over from another
 	holes   map[uint64]hole      // by group, until the seal has passed them
 }
 
@@ -194,7 +194,7 @@ func start(config Config, c cluster) *Ruler {
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), startedAt: time.Now(),
 		files:  files{patterns: config.Files, root: config.root, memory: config.Pool.Size(), parser: config.Parser, logger: config.Logger},
-		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{}, began: map[uint64]time.Time{}, holes: map[uint64]hole{},
+		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
 	r.reload()

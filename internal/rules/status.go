@@ -85,7 +85,11 @@ type snapshot struct {
 }
 
 func (g *group) show() {
-	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, progress: progress{g.due.UnixMilli(), g.resumed(), !g.placed(), max(g.first.UnixMilli(), 0)}, cost: g.last})
+	p := progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed()}
+	if !g.first.IsZero() {
+		p.First, p.Since = g.first.UnixMilli(), g.assignedAt.UnixMilli()
+	}
+	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, progress: p, cost: g.last})
 }
 
 // A report is one node's groups.

@@ -23,13 +23,22 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 )
 
-// annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired.
+// startUntilDue starts a node with one group, and returns when that is next due.
+func (w *world) startUntilDue() {
+	w.start("a")
+	r := w.ruler("a")
+	s := r.ruleSet().specs[r.ruleSet().ids[0]]
+	time.Sleep(time.Until((&group{spec: s, interval: s.interval(&r.config)}).dueAfter(time.Now().Add(-time.Millisecond))))
+}
+
+// annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired
+// within a time of its first evaluation.
 func (w *world) annotated(targets int, text string, within time.Duration) (fired int) {
 	for i := range targets {
 		w.put(time.Now().Add(-time.Minute), 0, "up", "of", fmt.Sprint(i))
 	}
 	w.save("rules", `groups: [{name: g, interval: 15s, rules: [{alert: Down, expr: up == 0, annotations: {a: %q}}]}]`, text)
-	w.start("a")
+	w.startUntilDue()
 	time.Sleep(within)
 	w.set(func() { fired = len(w.fired) })
 	return fired
@@ -143,7 +152,7 @@ func TestTheTextOfAllRulesIsBounded(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.memory = 16 << 20
 		w.save("rules", `groups: [{name: g, interval: 15s, rules: [%s]}]`, strings.Repeat(`{alert: Long, expr: vector(1), annotations: {a: '{{ printf "%900000d" 1 }}'}},`, 20))
-		w.start("a")
+		w.startUntilDue()
 		time.Sleep(time.Second)
 		var size int64
 		w.set(func() {

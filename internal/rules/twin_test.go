@@ -36,8 +36,8 @@ const twinRules = `groups: [{name: g, interval: %ds, query_offset: %ds, rules: [
 	{alert: Kept, expr: 'label_replace(wave < -0.5, "of", "low$1", "of", "(.*)")'},
 	{record: active, expr: 'count by (alertstate) (ALERTS)'}]}]`
 
-// unbroken evaluates the rules as one Prometheus that never stops, with its library, over a copy of the waves.
-func (w *world) unbroken(waves promql.Matrix, times []promql.FPoint, offset time.Duration) *world {
+// unbroken evaluates the rules as one Prometheus that never stops, with its library, over a copy of the waves. It has no alerts before it has loaded them.
+func (w *world) unbroken(waves promql.Matrix, times []promql.FPoint, offset time.Duration, loaded time.Time) *world {
 	twin := &world{T: w.T, engine: w.engine, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{}}
 	for _, s := range waves {
 		twin.series[s.Metric.String()] = &s
@@ -57,7 +57,9 @@ func (w *world) unbroken(waves promql.Matrix, times []promql.FPoint, offset time
 		at := timeOf(p.T).Add(offset)
 		for i, r := range rules {
 			alerting, _ := r.(*prom.AlertingRule)
-			if alerting != nil {
+			if alerting != nil && at.Before(loaded) {
+				continue
+			} else if alerting != nil {
 				alerting.SetRestored(true)
 			}
 			result, err := r.Eval(w.Context(), offset, at, ask, new(url.URL), 0)
@@ -181,7 +183,7 @@ func TestRulesAreThoseOfOnePrometheusThatNeverStopped(t *testing.T) {
 		for i := range beats[1:] {
 			require.EqualValues(w, 1000*interval, beats[i+1].T-beats[i].T, "after %d", beats[i].T)
 		}
-		twin := w.unbroken(waves, beats, time.Duration(offset)*time.Second)
+		twin := w.unbroken(waves, beats, time.Duration(offset)*time.Second, began)
 		w.requireSame(twin.recorded(until), w.recorded(until))
 		w.requireSame(twin.changes(until), w.changes(until))
 	})
