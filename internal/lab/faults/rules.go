@@ -25,6 +25,8 @@ const (
 	ruleGroups = 8 // enough for both query nodes to own some
 	// The alert Blink begins anew with each cycle. It is pending, and then fires, at last only by keep_firing_for.
 	blinkCycle, blinkPendingUntil, blinkFiringUntil = 20_000, 4_000, 15_000
+	// steadyAfter is when harm begins. The alert Steady cannot fire sooner than its `for` after the nodes have loaded it.
+	steadyAfter = 5_000
 )
 
 // ruleLags are how far back rules read: where samples are still arriving,
@@ -106,6 +108,7 @@ func (t *trial) rulesBeside(harm func() error) error {
 		}
 	}
 	began := witness.Now()
+	t.sleep(steadyAfter * time.Millisecond)
 	if err := harm(); err != nil {
 		return err
 	}
@@ -273,6 +276,8 @@ func (a *ruleAudit) checkSums(owed []int64) error {
 // checkSteady demands that an alert whose condition always holds fires throughout, and never starts over.
 func (a *ruleAudit) checkSteady(owed []int64) error {
 	const steady = `alertname="Steady"`
+	from := a.began + steadyAfter
+	owed = slices.DeleteFunc(slices.Clone(owed), func(at int64) bool { return at <= from })
 	firing, errFiring := a.stored("ALERTS", steady, `alertstate="firing"`)
 	activeAt, err := a.stored("ALERTS_FOR_STATE", steady)
 	if err := errors.Join(errFiring, err); err != nil {
@@ -284,7 +289,7 @@ func (a *ruleAudit) checkSteady(owed []int64) error {
 	}
 	since := valuesByTime(activeAt)
 	for at, v := range since {
-		if v != since[owed[0]] {
+		if at > from && v != since[owed[0]] {
 			return fmt.Errorf("the alert Steady was active since %.0f, and at %d it is since %.0f", since[owed[0]], at, v)
 		}
 	}
