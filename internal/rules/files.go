@@ -44,6 +44,7 @@ type ruleSet struct {
 	version uint64              // a hash of ids
 	rules   map[string]arrival  // of all rules, by identity
 	writers map[string][]writer // of each metric
+	alerts  map[string][]writer // those of ALERTS, by the alert's name
 	refused []error             // one for each file that is not loaded as it is on disk
 
 	// Which groups read which is found out only after an outage.
@@ -117,7 +118,7 @@ func (f *files) loadIfChanged() *ruleSet {
 		return nil
 	}
 	f.byPath = byPath
-	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]arrival{}, writers: map[string][]writer{}}
+	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]arrival{}, writers: map[string][]writer{}, alerts: map[string][]writer{}}
 	set.parser, set.reads, set.sources = f.parser, map[uint64][]uint64{}, map[uint64][]source{}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
@@ -209,6 +210,9 @@ func (set *ruleSet) add(f file) {
 		for _, r := range s.Rules {
 			own := prom.FromMaps(s.Labels, r.Labels)
 			set.rules[identity(r, own)] = arrival{r.Alert, time.Now()}
+			if r.Alert != "" {
+				set.alerts[r.Alert] = append(set.alerts[r.Alert], writer{s.id, knownLabels(r, own)})
+			}
 			for _, metric := range outputs(r) {
 				set.writers[metric] = append(set.writers[metric], writer{s.id, knownLabels(r, own)})
 			}

@@ -282,7 +282,7 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 			return
 		}
 		its := fits(writer{labels: knownLabels(r.text, r.Labels())})
-		s.ran = s.ran || timeOf(stored.Floats[0].T).Add(g.offset).Before(g.due) && (its || !slices.ContainsFunc(set.writers[alertsMetric], fits))
+		s.ran = s.ran || timeOf(stored.Floats[0].T).Add(g.offset).Before(g.due) && (its || !slices.ContainsFunc(set.alerts[r.Name()], fits))
 		last := stored.Floats[len(stored.Floats)-1]
 		at := timeOf(last.T).Add(g.offset)
 		if !its || at.Before(from) || value.IsStaleNaN(last.F) || !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {

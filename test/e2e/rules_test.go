@@ -600,6 +600,7 @@ func TestRuleFilesAreFollowed(t *testing.T) {
 	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(n) > %d)", time.Now().Unix()), 20)
 
 	// A changed rule takes effect, an unchanged alert goes on, and the series of groups that are gone end soon.
+	awaitValue(t, c.Client, "count(ALERTS_FOR_STATE)", 1)
 	began := c.Query("ALERTS_FOR_STATE", time.Now()).OK().Vector()[0].Value
 	save(fmt.Sprintf(one, 2))
 	awaitValue(t, c.Client, "x + on () absent(n)", 3)
