@@ -3,7 +3,7 @@
 ## Problem, and how we knew
 
 The first sweep of `fanout-lab faults` (480 runs) found no wrong answer, but several ways to fail with two sound replicas of every
-shard. [testing.md](../docs/testing.md#the-last-sweep) lists them. Most had one fix. Partial packet loss did not: TCP backs off,
+shard. [128](128-sweep-with-fresh-seeds.md) lists them. Most had one fix. Partial packet loss did not: TCP backs off,
 so a lossy link is never silent for long but falls ever further behind, and every timer here waited for silence.
 
 ## Options

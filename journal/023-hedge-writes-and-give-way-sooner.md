@@ -55,7 +55,7 @@ that are just as bad. What counts is how soon the lead leaves the zone.
 ## The checker
 
 It gained native histograms, metadata, and long ranges that one query node borrows from the other, all beside the old traffic, which a seed
-still draws as before. It found no wrong answer, but one slow 503 ([testing.md](../docs/testing.md#the-last-sweep)). Planted bugs, in brief runs:
+still draws as before. It found no wrong answer, but one slow 503 ([128](128-sweep-with-fresh-seeds.md)). Planted bugs, in brief runs:
 
 | Planted bug | Fault | Runs that caught it |
 | --- | --- | --- |

@@ -24,6 +24,7 @@ there is no 019: that number was skipped.
 | [096](096-list-ha-senders-on-query-nodes.md) | List HA senders on the query nodes, and know a sender by its requests |
 | [113](113-trust-an-interval-only-between-senders-that-keep-to-it.md) | Trust an interval only between HA senders that keep to it, and hold a standby's stale marker |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
+| [128](128-sweep-with-fresh-seeds.md) | Sweep with fresh seeds: the runs of the fault checker from before the fixes |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |
 | [024](024-ask-the-kernel-who-is-slow.md) | Ask the kernel whether the link or the process is slow |
 | [025](025-fence-late-copies-and-leavers.md) | Fence late copies of a batch, and replicas that were dropped unawares |
