@@ -73,13 +73,14 @@ func (n *Node) affordsCatchUp() bool {
 
 // Stores keep no versions, so a write that lands during a query can be in one side of a ratio and not in the other.
 // A query for which that may be so is evaluated again, up to mostTries times in all, if it has taken less than retryWithin.
+// Only the last try counts. It may wait as long as any query, and fail like one: the answer before it is in doubt.
 const mostTries, retryWithin = 4, 250 * time.Millisecond
 
 // overtaken reports whether a write into its window may have come between two reads of a query that has just ended,
 // and the node can afford to evaluate it again. So must its account, on which all tries draw: others who wait for a try get its error too.
 func (n *Node) overtaken(ctx context.Context, p *plan.Plan, read *dispatch.Read) bool {
 	mint, maxt := p.Window()
-	if read.Mark.Watermark == 0 || maxt <= read.View.Seal || !p.ReadsTwice() || !read.Account.HasUsedLittle() || !n.affordsCatchUp() {
+	if read.Mark.Watermark == 0 || !p.ReadsTwice() || !read.Account.HasUsedLittle() || !n.affordsCatchUp() {
 		return false
 	}
 	if n.CatchUp(ctx).Watermark <= read.Mark.Watermark || !n.View().WrittenSince(read.View, mint, maxt) {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -191,6 +193,80 @@ func TestARatioThatAWriteOvertakesIsEvaluatedAgain(t *testing.T) {
 				})
 				require.Equal(t, 1.0, valueAt(t, n, "sum(m / on() group_left count(m))", at, o))
 			})
+		})
+	}
+}
+
+// overtake has a write land after some time, and returns the options of a query that waits 10 ms before each read.
+func overtake(t *testing.T, after time.Duration, write func()) Options {
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		time.Sleep(after)
+		write()
+	})
+	return Options{Linger: 10 * time.Millisecond}
+}
+
+func TestSoIsOneThatIsLeftToTheEngine(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.Now().Add(-10 * time.Minute)
+		writeOne(t, c, 0, at, write.Origin{})
+		o := overtake(t, 15*time.Millisecond, func() { writeOne(t, c, 1, at, write.Origin{}) })
+		require.Equal(t, 1.0, valueAt(t, n, "sum(m) / count(m offset -0.0005)", at, o))
+	})
+}
+
+func TestSoIsOneThatABackfillOvertakesBehindTheSeal(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.UnixMilli(n.View().Seal).Add(-time.Hour)
+		writeOne(t, c, 0, at, write.Origin{Backfill: true})
+		o := overtake(t, 15*time.Millisecond, func() { writeOne(t, c, 1, at, write.Origin{Backfill: true}) })
+		require.Equal(t, 1.0, valueAt(t, n, "sum(m / on() group_left count(m))", at, o))
+	})
+}
+
+// The count is the same at both steps, with the write or without.
+func TestSoIsASubqueryOfWhichSomeStepsWereCached(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		time.Sleep(5 * time.Second)
+		at := time.Now().Add(-10 * time.Minute).Truncate(time.Minute)
+		writeOne(t, c, 0, at.Add(-3*time.Minute), write.Origin{})
+		time.Sleep(5 * time.Second)
+		const text = "changes(count(m)[2m:1m])"
+		require.Zero(t, valueAt(t, n, text, at.Add(-time.Minute), Options{}))
+		o := overtake(t, 5*time.Millisecond, func() { writeOne(t, c, 1, at.Add(-3*time.Minute), write.Origin{}) })
+		require.Zero(t, valueAt(t, n, text, at, o))
+	})
+}
+
+// The stores fall silent during the second try. The first has found a ratio of 2.
+func TestAnAnswerThatWasOvertakenIsNotGivenIfTheNextTryFails(t *testing.T) {
+	for kind, timeout := range map[failure.Kind]time.Duration{failure.Unavailable: time.Minute, failure.Timeout: 100 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			c, n := start(t)
+			time.Sleep(5 * time.Second)
+			at := time.Now().Add(-10 * time.Minute)
+			writeOne(t, c, 0, at, write.Origin{})
+			o := overtake(t, 15*time.Millisecond, func() {
+				writeOne(t, c, 1, at, write.Origin{})
+				time.Sleep(10 * time.Millisecond)
+				for _, s := range c.Stores {
+					s.Deaf.Store(true)
+				}
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			began := time.Now()
+			_, err := n.Query(ctx, Request{Text: "sum(m / on() group_left count(m))", Start: at.UnixMilli(), End: at.UnixMilli(), Options: o}, nil)
+			require.Error(t, err)
+			require.Equal(t, kind, failure.KindOf(err))
+			require.Less(t, time.Since(began), min(timeout+time.Second, 2*time.Second))
 		})
 	}
 }

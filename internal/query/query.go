@@ -216,11 +216,7 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	began := monotonic.Now()
 	result, read, err := n.evaluate(ctx, r, p, account)
 	for tries := 1; err == nil && tries < mostTries && monotonic.Since(began) < retryWithin && n.overtaken(ctx, p, read); tries++ {
-		again, nextRead, err := n.evaluate(ctx, r, p, account)
-		if err != nil {
-			break
-		}
-		result, read = again, nextRead
+		result, read, err = n.evaluate(ctx, r, p, account)
 	}
 	return result, err
 }
