@@ -4,8 +4,10 @@ import (
 	"flag"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/known"
@@ -20,9 +22,27 @@ func TestKnownTheWeekMixHoldsOnOneMachine(t *testing.T) {
 	if !*oneMachine {
 		t.Skip("known issue PX3: give -one-machine to see it")
 	}
+	if cores, memory := runtime.NumCPU(), memoryBytes(); cores < 32 || memory < 120<<30 { // A smaller one would miss without the bug.
+		t.Skipf("known issue PX3: it takes Linux, 32 cores and 120 GiB to see it, and this has %d and %d", cores, memory>>30)
+	}
 	run := exec.CommandContext(t.Context(), "sh", "-c", `make build && REPORT="$0" scripts/measure.sh one-machine --late-region --checks=10`, filepath.Join(t.TempDir(), "report"))
 	run.Dir = "../.."
 	out, err := run.CombinedOutput()
-	require.Contains(t, string(out), "answers checked, 0 wrong")
-	known.Race(t, "PX3", func(t known.T) { require.NoError(t, err, "%s", out[max(len(out)-2000, 0):]) })
+	summary := string(out[max(len(out)-2000, 0):])
+	require.Regexp(t, `[1-9]\d* answers checked, 0 wrong\. (HOLDS|MISSES)`, summary, "%v", err)
+	known.Race(t, "PX3", func(t known.T) { require.Contains(t, summary, "wrong. HOLDS") })
+	require.NoError(t, err)
+}
+
+// memoryBytes returns the machine's memory, or 0 if that is not known.
+func memoryBytes() uint64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	memory, err := proc.Meminfo()
+	if err != nil || memory.MemTotalBytes == nil {
+		return 0
+	}
+	return *memory.MemTotalBytes
 }
