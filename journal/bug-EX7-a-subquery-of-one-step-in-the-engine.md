@@ -10,5 +10,16 @@
 
 **Cost.** Those rankings gather raw samples. The evaluator's version is 5.
 
-**Still open** (`TestKnownAnOrderOutlastsLabelReplaceInARange`). Over a range of time the engine also keeps an order through `label_replace`, `label_join` and aggregations. Each of those has a hook, which stops it in time or fixes its last bits,
-and the engine puts the result of every hook over a range through a map. Without the hooks, E9 and E5 would return.
+## Through `label_replace`, `label_join` and aggregations
+
+**Showed.** Over a range of time the engine also keeps an order through these, and `topk(1, label_replace(last_over_time((primary @ 60 or fallback @ 60)[2m:1m]), ...))` picked the fallback. Each had a hook, and the engine puts the result of every hook over a range through a map.
+
+**Fix.** Where their operand keeps a fixed order, aggregations and `label_join` have no hook. That order is the same in each run, and so are their last bits, which are then Prometheus's own. `label_replace` needs its hook to stop in time (E9),
+so its results are handed back to the engine as the series of a subquery (`keepingOrder`).
+
+**Test.** `TestAnOrderOutlastsRelabellingAndAggregationsInARange`, and a case of `TestWorkStopsWithItsContext`. 14,000 draws of these shapes over the fuzzer's data, with histograms, errors and annotations, found no other answer than Prometheus's; 5 were refused as below.
+
+**Cost.** The evaluator's version is 7, and the refusal below.
+
+**Still open** (`TestKnownARestoredTypeKeepsItsOrderInARange`), though no longer as a wrong answer. The engine marks a series whose name it has dropped, and `first_over_time` and `last_over_time` drop a marked series' name, type and unit again.
+A marked series that has one of those again would lose it in the handing back, and without the mark it would keep it too long. So inside those two functions such a query is refused, even if it has no tie. Without the hook, E9 would return.

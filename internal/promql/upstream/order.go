@@ -60,9 +60,11 @@ type rewriter struct {
 	ctx       context.Context // of the run, as the engine gives a hook none
 	points    float64
 	atOneTime map[*parser.SubqueryExpr]bool
-	keys      []parser.Expr
-	calls     []*parser.Expr // the keys of watched
-	held      int64          // reserved by tallies, and for results that no hook has taken yet
+	// dropsAgain says that rewrite is inside a first_over_time or last_over_time. Nothing else looks at a DropName.
+	dropsAgain bool
+	keys       []parser.Expr
+	calls      []*parser.Expr // the keys of watched
+	held       int64          // reserved by tallies, and for results that no hook has taken yet
 }
 
 func (s *rewriter) close() {
@@ -91,6 +93,47 @@ func (s *rewriter) filter(expr parser.Expr, f func(t int64, v promql.Vector) pro
 	return s.call(expr, parser.Expressions{expr}, func(in []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		return append(h.Out, f(h.Ts, in[0])...), nil
 	})
+}
+
+// keepingOrder is call for a body that makes one sample of each of its operand's. Over a range of time the engine
+// would put those through a map. So they are handed to it as the series of a subquery, as in sortSubquery, and it
+// takes each step's own sample from there.
+func (s *rewriter) keepingOrder(like, operand parser.Expr, body hook) parser.Expr {
+	var made []promql.Series
+	places, number, dropsAgain := map[uint64]int{}, &parser.NumberLiteral{}, s.dropsAgain
+	gather := s.call(number, parser.Expressions{operand}, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		out, raised := body(in, args, h)
+		for i, sample := range out {
+			given := in[0][i].Metric.Hash()
+			if _, ok := places[given]; !ok {
+				sample.DropName = sample.DropName && dropsAgain // The engine acts on that mark here too.
+				if sample.DropName && sample.Metric.DropReserved(schema.IsMetadataLabel).Len() < sample.Metric.Len() {
+					check(Errorf("a name, type or unit that was dropped cannot be restored inside first_over_time or last_over_time, where series keep a fixed order over a range of time: use another label"))
+				}
+				places[given], made = len(made), append(made, promql.Series{Metric: sample.Metric, DropName: sample.DropName})
+			}
+			if to := &made[places[given]]; sample.H == nil {
+				to.Floats = append(to.Floats, promql.FPoint{T: h.Ts, F: sample.F})
+			} else {
+				to.Histograms = append(to.Histograms, promql.HPoint{T: h.Ts, H: sample.H})
+			}
+		}
+		return append(out[:0], promql.Sample{}), raised
+	})
+	e := &parser.Call{Func: parser.Functions["last_over_time"], PosRange: like.PositionRange()}
+	handOver := s.filter(number, func(_ int64, v promql.Vector) promql.Vector {
+		selector := e.Args[0].(*parser.MatrixSelector).VectorSelector.(*parser.VectorSelector)
+		for _, series := range made {
+			selector.Series = append(selector.Series, promql.NewStorageSeries(series))
+		}
+		made = nil
+		return v
+	})
+	nothing := s.call(like, nil, func([]promql.Vector, parser.Expressions, *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		return nil, nil
+	})
+	e.Args = parser.Expressions{&parser.SubqueryExpr{Expr: nothing, Range: time.Millisecond, Step: 1 << 40 * time.Millisecond}, gather, handOver}
+	return e
 }
 
 // stepwise takes the operands out of e. It returns them, and a hook that runs e on
@@ -137,12 +180,13 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			return s.call(e, args, s.reserveCopies(e, body))
 		}
 	case *parser.AggregateExpr:
-		ordered := hasFixedOrder(e.Expr) && (instant || keepsOrder(e.Expr, s.atOneTime))
+		ordered, keeps := instant && hasFixedOrder(e.Expr) || keepsOrder(e.Expr, s.atOneTime), keepsOrder(e, s.atOneTime)
 		e.Param, e.Expr = s.rewrite(e.Param, instant), s.rewrite(e.Expr, instant)
 		switch {
 		case e.Op == parser.COUNT, e.Op == parser.GROUP, e.Op == parser.LIMIT_RATIO:
 		case e.Op == parser.LIMITK && (instant || ordered): // the first k, as there is a first
 		case ordered && FixesOrder(e): // That order decides its ties.
+		case keeps && !instant: // Its last bits too, and a hook would lose it.
 		case e.Op == parser.COUNT_VALUES:
 			e.Expr = s.filter(e.Expr, s.tally().values(e))
 			return s.filter(e, inOrder)
@@ -150,11 +194,14 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 			return s.aggregation(e, ordered)
 		}
 	case *parser.Call:
-		ordered := keepsOrder(e, s.atOneTime) && hasFixedOrder(e)
+		ordered := keepsOrder(e, s.atOneTime)
+		outer := s.dropsAgain
+		s.dropsAgain = outer || e.Func.Name == "first_over_time" || e.Func.Name == "last_over_time"
 		for i, arg := range e.Args {
 			e.Args[i] = s.rewrite(arg, instant)
 		}
-		if hook := s.stoppable(e, instant); hook != nil {
+		s.dropsAgain = outer
+		if hook := s.stoppable(e, instant, ordered); hook != nil {
 			return hook
 		}
 		switch name := e.Func.Name; {
@@ -167,6 +214,7 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 				out, raised := promql.FunctionCalls[name](in, nil, args, h)
 				return inOrder(h.Ts, out), raised
 			}))
+		case ordered && (name == "label_replace" || name == "label_join"):
 		// Of series that these make one, the engine keeps the first one's DropName.
 		case !instant && (name == "label_replace" || name == "label_join"):
 			args, body := s.stepwise(e, &e.Args[0])

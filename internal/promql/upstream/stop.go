@@ -84,10 +84,10 @@ func (s *rewriter) watch(e *parser.Call) {
 }
 
 // stoppable returns what stands for a call that could not be stopped, or nil.
-func (s *rewriter) stoppable(e *parser.Call, instant bool) parser.Expr {
+func (s *rewriter) stoppable(e *parser.Call, instant, ordered bool) parser.Expr {
 	switch e.Func.Name {
 	case "label_replace":
-		return s.labelReplace(e, instant)
+		return s.labelReplace(e, instant, ordered)
 	case "sort_by_label", "sort_by_label_desc":
 		return s.sortByLabel(e, instant)
 	case "info":
@@ -97,7 +97,7 @@ func (s *rewriter) stoppable(e *parser.Call, instant bool) parser.Expr {
 }
 
 // labelReplace returns a hook in the place of a label_replace, or nil if the engine refuses its arguments.
-func (s *rewriter) labelReplace(e *parser.Call, instant bool) parser.Expr {
+func (s *rewriter) labelReplace(e *parser.Call, instant, ordered bool) parser.Expr {
 	args, ok := literals(e.Args[1:])
 	if !ok {
 		return nil
@@ -108,10 +108,10 @@ func (s *rewriter) labelReplace(e *parser.Call, instant bool) parser.Expr {
 		return nil
 	}
 	b := labels.NewBuilder(labels.EmptyLabels())
-	return s.call(e, e.Args[:1], func(in []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	body := func(in []promql.Vector, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		check(s.account.Reserve(int64(replacer.Bytes())))
 		defer s.account.Release(int64(replacer.Bytes()))
-		if !instant {
+		if !instant && !ordered {
 			inOrder(h.Ts, in[0])
 		}
 		for _, sample := range in[0] {
@@ -125,7 +125,11 @@ func (s *rewriter) labelReplace(e *parser.Call, instant bool) parser.Expr {
 			h.Out = append(h.Out, sample)
 		}
 		return h.Out, nil
-	})
+	}
+	if ordered && !instant {
+		return s.keepingOrder(e, e.Args[0], s.tally().results(body))
+	}
+	return s.call(e, e.Args[:1], body)
 }
 
 // sortByLabel returns a hook in the place of a sort by labels, or nil if the engine refuses its arguments.

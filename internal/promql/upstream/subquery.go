@@ -16,7 +16,7 @@ func (q Query) HasOrderInARange() bool {
 		case *parser.StepInvariantExpr:
 			instant = true
 		case *parser.SubqueryExpr:
-			if (atOneTime[e] && !instant || !atOneTime[e] && keepsOrder(e.Expr, atOneTime)) && hasFixedOrder(e) {
+			if atOneTime[e] && !instant && hasFixedOrder(e) || !atOneTime[e] && keepsOrder(e.Expr, atOneTime) {
 				return true
 			}
 			instant = atOneTime[e]
@@ -26,19 +26,26 @@ func (q Query) HasOrderInARange() bool {
 	return len(atOneTime) > 0 && has(q.Expr, q.Start == q.End)
 }
 
-// keepsOrder reports whether expr's series were made at one time, and have been through no map since.
+// keepsOrder reports whether expr's series were put in a fixed order at one time, and have been through no map since.
+// They then all have the same steps.
 func keepsOrder(expr parser.Expr, atOneTime map[*parser.SubqueryExpr]bool) bool {
 	switch e := expr.(type) {
 	case *parser.StepInvariantExpr:
-		return true
+		return hasFixedOrder(e)
 	case *parser.ParenExpr:
 		return keepsOrder(e.Expr, atOneTime)
 	case *parser.UnaryExpr:
 		return keepsOrder(e.Expr, atOneTime)
+	case *parser.AggregateExpr:
+		picks := FixesOrder(e) || e.Op == parser.LIMITK || e.Op == parser.LIMIT_RATIO
+		return !picks && e.Op != parser.COUNT_VALUES && keepsOrder(e.Expr, atOneTime)
 	case *parser.Call:
+		if e.Func.Name == "label_replace" || e.Func.Name == "label_join" {
+			return keepsOrder(e.Args[0], atOneTime)
+		}
 		return slices.ContainsFunc(e.Args, func(arg parser.Expr) bool {
 			q, ok := arg.(*parser.SubqueryExpr)
-			return ok && (atOneTime[q] || keepsOrder(q.Expr, atOneTime))
+			return ok && (atOneTime[q] && hasFixedOrder(q) || keepsOrder(q.Expr, atOneTime))
 		})
 	}
 	return false

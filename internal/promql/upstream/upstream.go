@@ -9,7 +9,8 @@
 //     one of them is counted wrongly in a known way (annotations.go);
 //   - functions are found by name in a global table (order.go, stop.go);
 //   - an iterator is asked for its error in each window after its last sample (stop.go);
-//   - where a subquery starts and ends (subquery.go);
+//   - where a subquery starts and ends, and which operators keep an order (subquery.go);
+//   - a function's other arguments are evaluated after its subquery, and before its windows (order.go);
 //   - how much the engine allocates for a series and a point (memory.go).
 //
 // Other packages use only Prometheus's parser and its types for values. The

@@ -110,15 +110,59 @@ func TestASubqueryAtOneTimeKeepsItsOrder(t *testing.T) {
 	require.Greater(t, fixed, 30)
 }
 
-// label_replace keeps the order of a range, but the hook that stands for it does not.
-func TestKnownAnOrderOutlastsLabelReplaceInARange(t *testing.T) {
+// Over a range of time the engine keeps an order through these operators, and loses it in any other.
+func TestAnOrderOutlastsRelabellingAndAggregationsInARange(t *testing.T) {
+	g := generator{Rand: rand.New(rand.NewPCG(8, 8))}
+	var text string
+	for i := range 12 {
+		text += fmt.Sprintf("x{i=\"%d\",g=\"%d\"} 1x20\n", i, i%4)
+	}
+	samples := parseSamples(t, text, minute)
+	c, j := loaded(t, 2, samples), newJudge(t, samples)
+	for range 300 {
+		var operands []string
+		pin := pick(g, "", " @ 600")
+		for _, i := range g.Perm(12) {
+			operands = append(operands, fmt.Sprintf(`x{i="%d"}%s`, i, pin))
+		}
+		expr := fmt.Sprintf("last_over_time((%s)[1m:1m])", strings.Join(operands, " or "))
+		for range 1 + g.IntN(3) {
+			expr = fmt.Sprintf(pick(g, `label_replace(%s, "a", "b$1", "i", "([1-5])")`, `label_replace(%s, "__name__", "y", "g", "1")`, `label_replace(%s, "g", "", "", "")`,
+				`label_join(%s, "a", "-", "g", "i")`, "-%s", "sum by (i, g) (%s)", "avg without (a) (%s)", "max by (g) (%s)", "count by (g) (%s)", "group without () (%s)",
+				"stddev by (g) (%s)", "quantile by (i) (0.5, %s)"), expr)
+			if pin != "" && g.oneIn(3) {
+				expr = fmt.Sprintf("%s((%s)[3m:1m])", pick(g, "last_over_time", "max_over_time"), expr)
+			}
+		}
+		expr = fmt.Sprintf(pick(g, "%s", "%s", `label_replace(%s, "__type__", "gauge", "", "")`), expr)
+		q := suite.Query{Text: pick(g, "topk(1, ", "bottomk(2, ", "limitk(1, ") + expr + ")", Start: 10 * minute, End: 10*minute + 1000, Step: minute}
+		if pin != "" {
+			q.End, q.Step = pick[int64](g, 10*minute, 12*minute), 30_000
+		}
+		if q.Start == q.End {
+			q.Step = 0
+		}
+		want, wantErr := suite.Ask(j.samples, q, 0)
+		answer, err := c.Ask(q)
+		if require.Equal(t, wantErr == nil, err == nil, "%s: %v", q.Text, err); err == nil {
+			require.Equal(t, want.Value.String(), answer.Value.String(), q.Text)
+		}
+	}
+}
+
+// The engine remembers that max_over_time has dropped the type, and cannot be handed a series that has one again.
+func TestKnownARestoredTypeKeepsItsOrderInARange(t *testing.T) {
 	samples := parseSamples(t, "primary{i=\"2\"} _ 1\nfallback{i=\"1\"} _ 1", minute)
-	q := suite.Query{Text: `topk(1, label_replace(last_over_time((primary @ 60 or fallback @ 60)[2m:1m]), "a", "b", "", ""))`, Start: minute, End: 2 * minute, Step: minute}
+	q := suite.Query{Text: `topk(1, last_over_time(label_replace(max_over_time((primary @ 60 or fallback @ 60)[2m:1m]), "__type__", "gauge", "", "")[2m:1m]))`, Start: minute, End: 2 * minute, Step: minute}
 	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
 	require.NoError(t, err)
 	answer, err := loaded(t, 2, samples).Ask(q)
-	require.NoError(t, err)
-	known.Bug(t, "EX7", func(t known.T) { require.Equal(t, want.Value.String(), answer.Value.String()) })
+	if err == nil {
+		require.Equal(t, want.Value.String(), answer.Value.String())
+	} else {
+		require.ErrorContains(t, err, "cannot be restored")
+	}
+	known.Bug(t, "EX7", func(t known.T) { require.NoError(t, err) })
 }
 
 // The outer operator fails in most pieces, and its operand in one.

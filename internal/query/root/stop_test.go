@@ -60,6 +60,7 @@ func TestWorkStopsWithItsContext(t *testing.T) {
 		"label_replace":                  {Text: fmt.Sprintf(slowReplace, withLongLabel("vector(1)", "a"))},
 		"label_replace on a store":       {Text: fmt.Sprintf(slowReplace, withLongLabel(`x{i="1"}`, "a"))},
 		"label_replace in the engine":    {Text: fmt.Sprintf(slowReplace, withLongLabel(`x{i="1"} offset 0.0005`, "a")), Start: 1000},
+		"label_replace in a fixed order": {Text: "topk(1, " + fmt.Sprintf(slowReplace, "last_over_time(("+withLongLabel(`x{i="1"} @ 0 or x{i="2"} @ 0`, "a")+")[2s:1s])") + ")", End: 1000, Step: 1000},
 		"sort_by_label":                  {Text: fmt.Sprintf(slowSort, "x")},
 		"sort_by_label in the engine":    {Text: fmt.Sprintf(slowSort, `x{i=~"..?"} offset 0.0005`), Start: 1000},
 		"one match of one value":         {Text: `wide{a=~"` + strings.Repeat("(?:.?.?)*", 10_000) + `[XY]."}`},
