@@ -8,4 +8,4 @@
 
 **Test.** `shard.TestALargeGroupSettlesOnItsBestSender`, `TestASenderThatWasForgottenTakesOverWithoutWaiting`.
 
-**Cost.** A target still follows only four senders, so in a larger group a replaced series may count twice for a scrape.
+**Cost.** A target followed only four senders, so in a larger group a replaced series could count twice for a scrape. [CY6](bug-CY6-a-shard-that-has-nothing-of-the-job.md) makes room for eight.

@@ -123,6 +123,7 @@ func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
 	}
 	e := es.open(a.id, a.index, a.stamp)
 	g := es.openGround(e.home, a.index, a.stamp)
+	es.seat(e, o.sender)
 	e.hear(g, o)
 	if e.drops(g.target, o) || e.defers(g, o) {
 		if o.marker && !a.Backfill {

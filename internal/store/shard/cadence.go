@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -15,6 +16,8 @@ const (
 	safeReach = 30_200
 	// steadyRun is how many equal steps in a row outweigh a shorter one, and how many prompt samples in a row claim a series.
 	steadyRun = 3
+	// A target follows mostSenders, with a bit of a byte for each. A series may always follow ownSenders; see elections.seat.
+	ownSenders, mostSenders = 4, 8
 )
 
 // A cadence infers a series' scrape interval from the steps between each sender's samples, in milliseconds.
@@ -22,9 +25,10 @@ const (
 // A step may be an outage, and an interval that is too long would take an outage for a scrape. So it is the
 // shortest step, until two senders keep making a longer one, and it counts in full only between senders that keep to it.
 type cadence struct {
-	seen     [4]sighting
+	seen     []sighting
 	interval int64 // 0 until there has been a step
 	proven   bool  // two senders have kept making that step
+	forgot   bool  // it has given up a sighting, so a sender that seems new may have seen the series all along
 }
 
 // A sighting is the sample that a sender sent last.
@@ -68,8 +72,11 @@ func (c *cadence) observe(o offer, healthy bool) {
 	s := c.place(o)
 	switch step := o.t - s.t; {
 	case s.sender != o.sender: // It has not let this series down, so one prompt sample is enough.
-		// If it takes another's place, it may have been forgotten in turn, and have seen the series all along.
-		*s = sighting{sender: o.sender, t: o.t, prompt: steadyRun - 1, age: uint8(min(s.sender, 1))}
+		c.forgot = c.forgot || s.sender != 0
+		*s = sighting{sender: o.sender, t: o.t, prompt: steadyRun - 1}
+		if c.forgot {
+			s.age = 1
+		}
 	case step == 0:
 		return
 	default:
@@ -83,7 +90,7 @@ func (c *cadence) observe(o offer, healthy bool) {
 		s.age = 0
 	}
 	for i := range c.seen {
-		if other := &c.seen[i]; !healthy || other.sender != 0 && other.t > o.t+c.slack() {
+		if !healthy || c.seen[i].t > o.t+c.slack() {
 			s.prompt = 0
 		}
 	}
@@ -92,6 +99,9 @@ func (c *cadence) observe(o offer, healthy bool) {
 // place returns the sighting of an offer's sender, or else the one to give up for it: a silent sender's, or the worst one's.
 // If the oldest always went, five senders that take turns would each be forgotten before its next sample.
 func (c *cadence) place(o offer) *sighting {
+	if len(c.seen) < ownSenders && c.of(o.sender) == &unseen {
+		c.widen()
+	}
 	oldest, worst := &c.seen[0], &c.seen[0]
 	for i := range c.seen {
 		s := &c.seen[i]
@@ -110,6 +120,9 @@ func (c *cadence) place(o offer) *sighting {
 	}
 	return worst
 }
+
+// widen adds an empty sighting, and no capacity beyond it.
+func (c *cadence) widen() { c.seen = slices.Concat(c.seen, []sighting{{}}) }
 
 // learn takes in the step to a sender's next sample, which may be an earlier one.
 func (c *cadence) learn(s *sighting, step int64) {
@@ -180,7 +193,7 @@ func (c *cadence) takeover() int64 { return 30_000 + 2*c.interval }
 // trusted reports whether two senders have both shown the interval. Three may have taken two turns before any
 // has made a step. So that they do not take a third, a rival that has made none yet is then taken to be on the beat.
 func (c *cadence) trusted(sender, rival write.Sender) bool {
-	r, three := c.of(rival), c.seen[2].sender != 0
+	r, three := c.of(rival), len(c.seen) > 2
 	return c.of(sender).onBeat && (r.onBeat || three && r.run == 0)
 }
 

@@ -166,7 +166,7 @@ func (e *election) hasFailed(holder write.Sender, o offer) bool {
 func (e *election) defers(g ground, o offer) bool {
 	c := &e.cadence
 	before, _ := e.around(o.t)
-	ended, own := before.through < e.marked && e.marked <= o.t, c.seen[1].sender == 0
+	ended, own := before.through < e.marked && e.marked <= o.t, len(c.seen) < 2
 	if before.sender != 0 && (!ended || own) {
 		return false
 	}
@@ -177,9 +177,9 @@ func (e *election) defers(g ground, o offer) bool {
 	// A wait is renewed only if the series has been stored since, and seen by a sender that is no standby.
 	since := e.wait.from - patience
 	leads := func(s sighting) bool {
-		return s.sender != 0 && s.t >= since && g.patience(offer{sender: s.sender, t: o.t}) == 0
+		return s.t >= since && g.patience(offer{sender: s.sender, t: o.t}) == 0
 	}
-	if before.sender != 0 && before.through >= since && slices.ContainsFunc(c.seen[:], leads) {
+	if before.sender != 0 && before.through >= since && slices.ContainsFunc(c.seen, leads) {
 		e.wait = wait{}
 	}
 	return (e.wait != wait{} || c.of(o.sender).age <= 1) && e.wait.extend(o, patience)
@@ -284,19 +284,19 @@ func (e *election) encode(out *wire.Encoder, hash func(uint64)) {
 		out.Varint(t.widest)
 	}
 	c := &e.cadence
+	out.Count(len(c.seen))
 	for _, s := range c.seen {
 		hash(uint64(s.sender))
-		if s.sender != 0 {
-			out.Varint(e.written - s.t)
-			out.Varint(int64(s.step))
-			out.Byte(s.run)
-			out.Bool(s.onBeat)
-			out.Byte(s.age)
-			out.Byte(s.prompt)
-		}
+		out.Varint(e.written - s.t)
+		out.Varint(int64(s.step))
+		out.Byte(s.run)
+		out.Bool(s.onBeat)
+		out.Byte(s.age)
+		out.Byte(s.prompt)
 	}
 	out.Varint(c.interval)
 	out.Bool(c.proven)
+	out.Bool(c.forgot)
 	e.wait.encode(out)
 	out.Varint(e.marked)
 	hash(uint64(e.markedBy))
@@ -316,12 +316,11 @@ func decodeElection(d *wire.Decoder, hash func() uint64) *election {
 		t.from, t.steps, t.widest = t.through-d.Varint(), d.Varint(), d.Varint()
 	}
 	c := &e.cadence
+	c.seen = make([]sighting, d.CountUpTo(mostSenders))
 	for i := range c.seen {
-		if who := write.Sender(hash()); who != 0 {
-			c.seen[i] = sighting{who, e.written - d.Varint(), int32(d.Varint()), d.Byte(), d.Bool(), d.Byte(), d.Byte()}
-		}
+		c.seen[i] = sighting{write.Sender(hash()), e.written - d.Varint(), int32(d.Varint()), d.Byte(), d.Bool(), d.Byte(), d.Byte()}
 	}
-	c.interval, c.proven, e.wait = d.Varint(), d.Bool(), decodeWait(d)
+	c.interval, c.proven, c.forgot, e.wait = d.Varint(), d.Bool(), d.Bool(), decodeWait(d)
 	e.marked, e.markedBy = d.Varint(), write.Sender(hash())
 	if d.Bool() {
 		e.ending = &ending{e.written - d.Varint(), e.written - d.Varint()}

@@ -26,8 +26,9 @@ type elections struct {
 	pages    map[samples.ID]*[pageSeries]*election // by series id over pageSeries; only those with an election
 	count    int
 	shared   int // of sharedTenures, those in use
+	crowded  int // how many elections follow more than ownSenders
 	targets  map[uint64]*target
-	waits    map[uint64]datedWait // for series that have no election, by the hash of their labels
+	waits    map[uint64]*datedWait // for series that have no election, by the hash of their labels
 	comeback comeback
 
 	room       int64 // in bytes; see resize
@@ -44,8 +45,9 @@ type elections struct {
 	// applied again, and must then decide as it does on a replica where it did not fail.
 	undo        []saved[samples.ID, election]
 	undoTenures []tenure
+	undoSeen    []sighting
 	undoTargets []saved[uint64, target]
-	undoWaits   []saved[uint64, datedWait]
+	undoWaits   []saved[uint64, *datedWait]
 }
 
 type saved[K, V any] struct {
@@ -54,7 +56,7 @@ type saved[K, V any] struct {
 	value   V
 }
 
-// A datedWait has the stamp of the last entry that changed it.
+// A datedWait has the stamp of the last entry that changed it. A change replaces it. A map has over twice the slots that it fills, so it holds pointers.
 type datedWait struct {
 	wait
 	written int64
@@ -62,7 +64,7 @@ type datedWait struct {
 
 func newElections() elections {
 	es := elections{
-		targets: map[uint64]*target{}, waits: map[uint64]datedWait{},
+		targets: map[uint64]*target{}, waits: map[uint64]*datedWait{},
 		comeback: comeback{senders: map[write.Sender]presence{}}, watched: map[samples.ID]struct{}{},
 	}
 	for scope := range es.sizes {
@@ -104,6 +106,9 @@ func (es *elections) remove(id samples.ID) {
 func (es *elections) tally(e *election, sign int) {
 	es.count += sign
 	es.shared += sign * e.borrowed()
+	if len(e.cadence.seen) > ownSenders {
+		es.crowded += sign
+	}
 	for scope, hash := range e.home.scopes() {
 		if es.sizes[scope][hash] += int32(sign); es.sizes[scope][hash] == 0 {
 			delete(es.sizes[scope], hash)
@@ -131,7 +136,7 @@ func (es *elections) start(id samples.ID, h home, hash, index uint64, stamp int6
 	es.add(id, e)
 	es.undo = append(es.undo, saved[samples.ID, election]{key: id})
 	if w, ok := es.waits[hash]; ok {
-		es.undoWaits = append(es.undoWaits, saved[uint64, datedWait]{hash, true, w})
+		es.undoWaits = append(es.undoWaits, saved[uint64, *datedWait]{hash, true, w})
 		delete(es.waits, hash)
 		e.wait = w.wait
 	}
@@ -145,6 +150,8 @@ func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
 		old, start := *e, len(es.undoTenures)
 		es.undoTenures = append(es.undoTenures, e.tenures...)
 		old.tenures = es.undoTenures[start:]
+		es.undoSeen = append(es.undoSeen, e.cadence.seen...)
+		old.cadence.seen = es.undoSeen[len(es.undoSeen)-len(e.cadence.seen):]
 		es.undo = append(es.undo, saved[samples.ID, election]{id, true, old})
 		e.savedAt, e.written = index, stamp
 	}
@@ -185,18 +192,22 @@ func (es *elections) defers(h home, hash uint64, o offer, stamp int64) bool {
 	if !existed && len(es.waits) >= es.spare(perWait, maxWaits) {
 		return false
 	}
-	w := old.wait
+	var w wait
+	if existed {
+		w = old.wait
+	}
+	before := w
 	lasts := w.extend(o, patience)
-	if w != old.wait {
-		es.undoWaits = append(es.undoWaits, saved[uint64, datedWait]{hash, existed, old})
-		es.waits[hash] = datedWait{w, stamp}
+	if w != before {
+		es.undoWaits = append(es.undoWaits, saved[uint64, *datedWait]{hash, existed, old})
+		es.waits[hash] = &datedWait{w, stamp}
 	}
 	return lasts
 }
 
 // commit ends an entry.
 func (es *elections) commit() {
-	es.undo, es.undoTenures = es.undo[:0], es.undoTenures[:0]
+	es.undo, es.undoTenures, es.undoSeen = es.undo[:0], es.undoTenures[:0], es.undoSeen[:0]
 	es.undoTargets, es.undoWaits = es.undoTargets[:0], es.undoWaits[:0]
 }
 
@@ -204,7 +215,7 @@ func (es *elections) commit() {
 func (es *elections) rollBack() {
 	for _, old := range es.undo {
 		if es.remove(old.key); old.existed {
-			old.value.tenures = slices.Clone(old.value.tenures)
+			old.value.tenures, old.value.cadence.seen = slices.Clone(old.value.tenures), slices.Clone(old.value.cadence.seen)
 			es.add(old.key, &old.value)
 		}
 	}
@@ -231,8 +242,27 @@ func (es *elections) keep(e *election, g ground, o offer) {
 	es.trim(e)
 }
 
-// trim takes from an election the tenures that the shard cannot spare.
+// seat gives a sender that a series is about to hear an empty sighting beyond its own, if the shard can spare that.
+func (es *elections) seat(e *election, sender write.Sender) {
+	c := &e.cadence
+	if len(c.seen) < ownSenders || len(c.seen) == mostSenders || c.of(sender) != &unseen {
+		return
+	}
+	if len(c.seen) == ownSenders {
+		if es.crowded >= es.spare(perCrowd, es.count) {
+			return
+		}
+		es.crowded++
+	}
+	c.widen()
+}
+
+// trim takes from an election the tenures and sightings that the shard cannot spare.
 func (es *elections) trim(e *election) {
+	if c := &e.cadence; len(c.seen) > ownSenders && es.crowded > es.spare(perCrowd, es.count) {
+		c.seen, c.forgot = slices.Clone(c.seen[:ownSenders]), true
+		es.crowded--
+	}
 	for e.borrowed() > 0 && (len(e.tenures) > mostTenures || es.shared > es.spare(perTenure, sharedTenures)) {
 		e.shrink()
 		es.shared--
@@ -263,14 +293,14 @@ func (es *elections) endPeriod(began, seal int64) {
 	maps.DeleteFunc(es.comeback.senders, func(_ write.Sender, p presence) bool { return p.heard+forgetAfter < seal })
 	es.forget(func(written int64) bool { return written+forgetAfter < seal })
 	if len(es.waits) > maxWaits/2 {
-		maps.DeleteFunc(es.waits, func(_ uint64, w datedWait) bool { return w.written < began })
+		maps.DeleteFunc(es.waits, func(_ uint64, w *datedWait) bool { return w.written < began })
 	}
 }
 
 // forget drops the targets and waits that were last written too long ago. It copies the maps, since a map keeps the memory of its largest size.
 func (es *elections) forget(old func(written int64) bool) {
 	maps.DeleteFunc(es.targets, func(_ uint64, tg *target) bool { return old(tg.written) })
-	maps.DeleteFunc(es.waits, func(_ uint64, w datedWait) bool { return old(w.written) })
+	maps.DeleteFunc(es.waits, func(_ uint64, w *datedWait) bool { return old(w.written) })
 	es.targets, es.waits = maps.Collect(maps.All(es.targets)), maps.Collect(maps.All(es.waits))
 	for scope := range es.sizes {
 		es.sizes[scope] = maps.Collect(maps.All(es.sizes[scope]))
@@ -344,7 +374,7 @@ func decodeElections(d *wire.Decoder) elections {
 	}
 	for range d.CountUpTo(maxWaits) {
 		key := d.Uvarint()
-		es.waits[key] = datedWait{decodeWait(d), d.Varint()}
+		es.waits[key] = &datedWait{decodeWait(d), d.Varint()}
 	}
 	es.room, es.idleBefore, es.lean = d.Varint(), d.Varint(), d.Bool()
 	es.comeback.decode(d)

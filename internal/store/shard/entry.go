@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion leads every log entry and every checkpoint's state.
-const formatVersion = 14
+const formatVersion = 15
 
 // A header is all that applying an entry needs to know of its sender and its
 // leader. The entry's records follow it; a tick has none.

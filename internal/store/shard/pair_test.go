@@ -52,7 +52,7 @@ var pairFaults = []string{"none", "failed scrapes", "slow scrape", "stuck queue"
 
 func drawFleet(random *rand.Rand, interval int64, senders int, fault string) *fleet {
 	unit := max(interval, 15*second)
-	f := &fleet{interval: interval, length: 60 * unit, senders: []string{"a", "b", "c"}[:senders], fault: fault}
+	f := &fleet{interval: interval, length: 60 * unit, senders: strings.Split("abcdefgh"[:senders], ""), fault: fault}
 	f.victim, f.from = f.senders[random.IntN(2)], 20*unit+random.Int64N(unit)
 	f.to = f.from + unit + random.Int64N(10*unit)
 	flushes := map[string][]int{}
@@ -190,7 +190,7 @@ func (r reading) job() string {
 func (r reading) record() write.Record {
 	record := write.Record{
 		Labels: samples.AppendKey(nil, labels.FromStrings("__name__", r.series, "instance", r.instance, "job", r.job())),
-		Sender: write.SenderOf("pair", r.sender), T: epoch + r.t, F: float64(r.readAt) + float64(r.sender[0]-'a')/4,
+		Sender: write.SenderOf("pair", r.sender), T: epoch + r.t, F: float64(r.readAt) + float64(r.sender[0]-'a')/16,
 	}
 	if r.series == "up" {
 		record.F = float64(r.readAt)
@@ -283,7 +283,10 @@ func histories(t *testing.T, shards []*leader) map[string]history {
 // requireOneSendersView demands that, away from the start and from the fault, every series reads at every time
 // as it does in the best sender that is alive. Then so does every count, ratio, quantile and rate.
 func (f *fleet) requireOneSendersView(t *testing.T, stored map[string]history) {
-	sent := map[string]map[string]history{"a": {}, "b": {}, "c": {}}
+	sent := map[string]map[string]history{}
+	for _, sender := range f.senders {
+		sent[sender] = map[string]history{}
+	}
 	for _, r := range f.readings {
 		sent[r.sender][r.name()] = append(sent[r.sender][r.name()], point{r.t, r.record().F})
 	}
@@ -380,6 +383,26 @@ func TestSmallJobsCountOnceAndLoseNothing(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// CY6.
+func TestALargeGroupReadsAsItsBestSender(t *testing.T) {
+	patient := testLimits
+	patient.LateWindow, patient.SeriesIdleAfter = 2*time.Hour, 5*time.Minute
+	for interval, senders := range map[int64]int{15 * second: 5, minute: 8} {
+		for seed := range *pairStories {
+			t.Run(fmt.Sprintf("%d s, seed=%d", interval/second, seed), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(seed, uint64(interval)))
+				f, shards := drawFleet(random, interval, senders, "none"), []*leader{newLeader(t, patient), newLeader(t, patient)}
+				acknowledged := f.deliver(t, shards)
+				stored := histories(t, shards)
+				f.requireNoLossOrReset(t, stored, acknowledged)
+				f.requireOneSendersView(t, stored)
+				shards[0].requireFollowerAgrees(random)
+			})
 		}
 	}
 }

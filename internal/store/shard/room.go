@@ -8,7 +8,7 @@ import (
 )
 
 // What each part of the elections takes in bytes, with its copy in a checkpoint.
-const perSeries, perTarget, perScope, perTenure, perWait, perSender, perEnding = 384, 320, 32, 80, 128, 64, 96
+const perSeries, perTarget, perScope, perTenure, perCrowd, perWait, perSender, perEnding = 384, 624, 42, 80, 192, 240, 64, 96
 
 // A room is the memory that a replica has for its shard's elections. The leader's is in each entry, so that all decide alike.
 //
@@ -30,7 +30,7 @@ func (es *elections) needed() int64 {
 
 // bytes is needed, and what they have because there is memory to spare.
 func (es *elections) bytes() int64 {
-	return es.needed() + int64(perTenure*es.shared+perWait*len(es.waits))
+	return es.needed() + int64(perTenure*es.shared+perCrowd*es.crowded+perWait*len(es.waits))
 }
 
 func (es *elections) free() int64 { return max(es.room-es.needed(), 0) }

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -61,9 +64,9 @@ func TestUnevenStepsCostNoSeries(t *testing.T) {
 
 func TestARunawayLeavesOtherJobsRoomForElections(t *testing.T) {
 	shards := leadersWith(t, 3, 1<<20)
-	for first := 0; first < 2000; first += 100 {
+	for first := 0; first < 2000; first += 20 {
 		for _, l := range shards {
-			l.offer("a", many("runaway", "m", first, 100, l.now))
+			l.offer("a", many("runaway", "m", first, 20, l.now))
 		}
 	}
 	for _, l := range shards {
@@ -116,6 +119,60 @@ func TestWaitsAreBounded(t *testing.T) {
 	require.LessOrEqual(t, l.elections.bytes(), int64(1<<20))
 	require.Greater(t, l.elections.count, 500, "the others are stored at once")
 	l.requireFollowerAgrees(rand.New(rand.NewPCG(1, 1)))
+}
+
+// A series follows more than four senders only with memory to spare, and gives that back to series that need it.
+func TestLargeGroupsCostNoSeries(t *testing.T) {
+	l := leadersWith(t, 1, 1<<20)[0]
+	scrape := func() {
+		for _, sender := range "abcdefgh" {
+			l.wait(second)
+			require.Zero(t, l.offer(string(sender), many("web", "m", 0, 1000, l.now)))
+			require.LessOrEqual(t, l.elections.bytes(), int64(1<<20))
+		}
+	}
+	scrape()
+	crowded := l.elections.crowded
+	require.Greater(t, crowded, 500)
+	require.Less(t, crowded, 1000)
+	for job := range 5 {
+		require.Zero(t, l.offer("a", many(fmt.Sprint("job", job), fmt.Sprint("m", job), 0, 200, l.now)))
+		scrape()
+	}
+	require.Less(t, l.elections.crowded, crowded/2)
+	l.requireFollowerAgrees(rand.New(rand.NewPCG(1, 1)))
+}
+
+// IM1. At the first count a map has just doubled, and at the second it is about to.
+func TestWaitsAndTargetsTakeWhatTheyAreCharged(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The first only moves what pools hold.
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	var w wait
+	var tg target
+	for i := range tg.members {
+		tg.members[i] = member{write.SenderOf("pair", fmt.Sprint(i)), epoch, epoch, epoch, 1, 1}
+		w.extend(offer{sender: tg.members[i].sender, t: epoch + int64(i)*second}, minute)
+	}
+	for name, add := range map[string]func(*elections, uint64){
+		"waits":   func(es *elections, key uint64) { es.waits[key] = &datedWait{w, epoch} },
+		"targets": func(es *elections, key uint64) { es.targets[key] = new(tg) },
+	} {
+		for _, count := range []int{30_000, 54_000} {
+			es, random, before := newElections(), rand.New(rand.NewPCG(1, 1)), heap()
+			for range count {
+				add(&es, random.Uint64())
+			}
+			taken := heap() - before
+			var checkpoint wire.Encoder
+			es.encode(&checkpoint)
+			require.LessOrEqual(t, taken+int64(len(checkpoint.B)), es.bytes(), "%d %s", count, name)
+		}
+	}
 }
 
 func TestElectionsThatABacklogNeedsAreGivenUpLast(t *testing.T) {

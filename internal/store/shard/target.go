@@ -55,7 +55,7 @@ func (h home) scopes() [write.ShardScope]uint64 {
 // Two senders scrape at different times, so one sees a series replaced before the other does. If a standby could start
 // the new series while the elected sender still has the old one, queries would see both. So it waits for one reach.
 type target struct {
-	members  [4]member
+	members  [mostSenders]member
 	interval int64  // the shortest that a series has lately kept to, or 0
 	shownAt  int64  // the time of the last sample that did
 	proven   bool   // as cadence.proven, for some series
@@ -229,7 +229,7 @@ func decodeTarget(d *wire.Decoder, hash func() uint64) *target {
 type wait struct {
 	from, through int64
 	step          int64 // the shortest from a sender's first sample to another of its own, or 0. The series may be scraped more often than its target or its job.
-	firsts        [3]first
+	firsts        [mostSenders - 1]first
 }
 
 // A first is the low bits of a sender, which are never 0, and of the time of its first sample in a wait.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -259,9 +260,10 @@ func TestALargeGroupSettlesOnItsBestSender(t *testing.T) {
 	}
 }
 
-// The two worst of five senders take each other's place in the cadence, so each seems new to the series at every scrape.
+// With no memory to spare, the two worst of five senders take each other's place in the cadence, so each seems new to the series at every scrape.
 func TestASenderThatWasForgottenTakesOverWithoutWaiting(t *testing.T) {
 	s := newScene(t)
+	s.elections.crowded += 100 // as if other series had that
 	for at := int64(0); at < 600; at += 60 {
 		for i, sender := range []string{"a", "b", "c", "d", "e"} {
 			if at < 300 || i > 2 {
@@ -343,7 +345,7 @@ func TestAWaitIsBoundedForAnySendersInAnyOrder(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var w wait
 		dropped := map[write.Sender][]int64{}
-		senders := 1 + random.IntN(8)
+		senders := 1 + random.IntN(2*mostSenders)
 		for _, n := range random.Perm(senders * 30) {
 			o := offer{sender: write.SenderOf("g", string(rune('a'+n%senders))), t: hour + int64(n/senders)*10*second + int64(n%senders)*second}
 			if w.extend(o, hour) {
@@ -374,21 +376,41 @@ func TestKnownAStandbyWaitsWhereItHadTheJobLast(t *testing.T) {
 	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "shared/new", "x", 607)) })
 }
 
-// A wait has room for three standbys. They scrape every minute, and each sees the new series before the best sender does.
-func TestKnownFourStandbysWaitForOneScrape(t *testing.T) {
-	starts := func(standbys ...string) (stored bool) {
-		s := newScene(t)
-		for at := int64(0); at <= 600; at += 60 {
-			s.tell("a", "i", "up", at)
-			for i, sender := range standbys {
-				own := at + 10 + int64(36*i/(len(standbys)-1))
-				s.tell(sender, "i", "up", own)
-				stored = at == 600 && s.tell(sender, "i", "new", own) || stored
-			}
+// startsEarly has so many standbys scrape every minute, and each see a new series before the best sender does.
+func startsEarly(t *testing.T, standbys int) (stored bool) {
+	s := newScene(t)
+	for at := int64(0); at <= 600; at += 60 {
+		s.tell("a", "i", "up", at)
+		for i := range standbys {
+			sender, own := string(rune('b'+i)), at+10+int64(36*i/(standbys-1))
+			s.tell(sender, "i", "up", own)
+			stored = at == 600 && s.tell(sender, "i", "new", own) || stored
 		}
-		return stored
 	}
-	require.False(t, starts("b", "c", "d"))
-	four := starts("b", "c", "d", "e")
-	known.Bug(t, "CY6", func(t known.T) { require.False(t, four) })
+	return stored
+}
+
+// CY6.
+func TestSevenStandbysWaitForOneScrape(t *testing.T) {
+	for standbys := 2; standbys <= 7; standbys++ {
+		require.False(t, startsEarly(t, standbys), standbys)
+	}
+}
+
+func TestKnownEightStandbysWaitForOneScrape(t *testing.T) {
+	stored := startsEarly(t, 8)
+	known.Bug(t, "CY6", func(t known.T) { require.False(t, stored) })
+}
+
+// CY6. Four pairs divide a job's targets, as prometheus-operator's shards do, and are one group.
+func TestAStandbyWaitsBesideOtherPairsOfItsGroup(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at <= 300; at += 15 {
+		for i, sender := range "acegbdfh" {
+			if at == 300 && i >= 4 {
+				require.False(t, s.tell(string(sender), fmt.Sprint("new", i), "up", at+int64(i)), "%c", sender)
+			}
+			require.Equal(t, i < 4, s.tell(string(sender), fmt.Sprint("old", i%4), "up", at+int64(i)))
+		}
+	}
 }
