@@ -4,6 +4,8 @@
 
 **Cause.** The clock was checked later than it was read, and a read may wait in between.
 
-**Fix.** Such reads take their time from `Watcher.Now`, which waits until the clock has been compared with the stores', and gives theirs if it is off. While no store is heard there is nothing to compare with, and it gives the node's own.
+**Fix.** Such reads take their time from `Watcher.Now`, which waits until the clock has been compared with the stores', and gives theirs if it is off. While no store is heard there is nothing to compare with, so it waits and fails as the read would.
 
-**Test.** `feed.TestNoReadTakesItsTimeFromAWrongClock`.
+**Test.** `feed.TestNoReadTakesItsTimeFromAWrongClock`, `TestNoReadTakesItsTimeFromAnUncheckedClock`.
+
+**Cost.** While no store is in reach, a query without `time` gets 503 even if it does not parse.

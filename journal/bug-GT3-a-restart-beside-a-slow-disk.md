@@ -4,6 +4,6 @@
 
 **Cause.** The leader took the slow follower for absent. After a slow sync a store says that it hears nobody, though it answers, and it can be silent for three syncs.
 
-**Fix.** It is enough that the follower is heard. Its slow syncs excuse a longer silence, as in TX5, but not if the leader itself has stood still meanwhile, which is the case of GU1.
+**Fix.** The rule of [GU1](bug-GU1-a-leader-that-slept-through-a-move.md) measures no silence now. A leader waits for the slow follower as long as it does otherwise (TX5).
 
 **Test.** `replica.TestARestartBesideAVerySlowDiskKeepsTheLeader`.

@@ -5,8 +5,6 @@ The write was lost in 17 of 24 runs, most with a slow follower. Now it is in non
 
 **Cause.** A follower's silence was counted from when its last message was read. Since [GT3](bug-GT3-a-restart-beside-a-slow-disk.md) any message counted.
 
-**Fix.** It is counted from when the message was sent, which its echo of the leader's clock tells.
+**Fix.** At first it was counted from when the message was sent. GU1's rule now measures no silence at all.
 
-**Test.** `replica.TestAMessageThatWaitedOutAPauseShowsNoFollowerPresent`.
-
-**Cost.** None was seen: with syncs of up to 4.5 s beside a restart, there were as many elections as before. A slow follower is still excused for four of its syncs more, so a whole move within that time is part of what stays of GU1.
+**Test.** `replica.TestALeaderThatSleptThroughAMoveLosesNoWrite`.

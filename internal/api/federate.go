@@ -26,12 +26,16 @@ import (
 func (s *server) federate(c *call) error {
 	matchers, err := s.Parser.ParseMetricSelectors(c.Form["match[]"])
 	c.check("match[]", err)
-	now, options := s.Query.Now(c.Context()), c.options()
-	l := plan.Lookup{Matchers: matchers, MinT: now.Add(-s.Lookback).UnixMilli(), MaxT: now.UnixMilli()}
+	options := c.options()
 	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
 		if len(matchers) == 0 {
 			return query.Stats{}, c.expose(nil)
 		}
+		now, err := s.Query.Now(ctx)
+		if err != nil {
+			return query.Stats{}, err
+		}
+		l := plan.Lookup{Matchers: matchers, MinT: now.Add(-s.Lookback).UnixMilli(), MaxT: now.UnixMilli()}
 		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 		if err != nil {
 			return query.Stats{}, err

@@ -26,7 +26,7 @@ func (s *server) rangeQuery(c *call) error {
 }
 
 func (s *server) instantRequest(c *call) query.Request {
-	at := c.timeOr("time", s.Query.Now(c.Context()).UnixMilli())
+	at := c.timeOr("time", s.Now().UnixMilli()) // a read does not trust this clock, and asks again
 	return query.Request{Text: c.Form.Get("query"), Start: at, End: at, Lookback: c.lookback(), Options: c.options()}
 }
 
@@ -38,6 +38,13 @@ func rangeRequest(c *call) query.Request {
 func (s *server) query(c *call, limit int, r query.Request) error {
 	return s.read(c, r.Text, func(ctx context.Context) (query.Stats, error) {
 		began := time.Now()
+		if r.Step == 0 && c.Form.Get("time") == "" {
+			now, err := s.Query.Now(ctx)
+			if err != nil {
+				return query.Stats{}, err
+			}
+			r.Start, r.End = now.UnixMilli(), now.UnixMilli()
+		}
 		result, err := s.Query.Query(ctx, r, c.account)
 		if err != nil {
 			return query.Stats{}, blameQuery(err)

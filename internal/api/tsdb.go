@@ -24,11 +24,21 @@ func (s *server) tsdbStatus(c *call) error {
 	}
 	l, err := s.lookupParams(c)
 	c.check("match[]", err)
-	l.MaxT = c.timeOr("end", s.Query.Now(c.Context()).UnixMilli())
-	l.MinT = c.timeOr("start", l.MaxT-headWindow.Milliseconds())
+	endAt := func(now time.Time) {
+		l.MaxT = c.timeOr("end", now.UnixMilli())
+		l.MinT = c.timeOr("start", l.MaxT-headWindow.Milliseconds())
+	}
+	endAt(s.Now())
 	l.Limit = 2*limit + 200 // from each shard, so that one near the end of the list is not missed
 	options := c.options()
 	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
+		if c.Form.Get("end") == "" {
+			now, err := s.Query.Now(ctx)
+			if err != nil {
+				return query.Stats{}, err
+			}
+			endAt(now)
+		}
 		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 		if err != nil {
 			return query.Stats{}, err

@@ -118,7 +118,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, results []any, err error) {
 	g.publish() // before any caller hears of these entries
 	for i, e := range entries {
 		if p, ok := proposalIn(e); ok {
-			g.settle(p.id, e.GetIndex(), results[i], nil)
+			g.acknowledge(p.id, position{e.GetTerm(), e.GetIndex()}, results[i])
 		}
 	}
 }

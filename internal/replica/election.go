@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type election struct {
 	restsTill         int // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
+	followers         map[uint64]follower
 }
 
 func (g *Group) leads() bool {
@@ -132,7 +134,10 @@ func (g *Group) noteLeader() {
 	if s.Lead == s.ID {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
-		g.answeredAt = map[uint64]int{}
+		g.answeredAt, g.followers = map[uint64]int{}, map[uint64]follower{}
+		for _, p := range g.core.peers {
+			g.followers[p.id] = follower{incarnation: p.incarnation}
+		}
 		if !g.core.holdUps.crawls() { // or else this lead is not the cause
 			g.heavyLeads++
 		}
@@ -149,7 +154,7 @@ func (g *Group) tickLeader() {
 	// A leader with bad links just stops, since a handover would have to cross those same links.
 	if g.led++; g.lostQuorum() || g.hasGrayFailure() && g.handingOver() {
 		g.logger.Info("stepping down, for want of a prompt quorum")
-		if !slices.ContainsFunc(g.log.configuration().voters, g.isRejoining) { // or else the links are not to blame
+		if !slices.ContainsFunc(g.log.configuration().voters, g.isRejoining) && g.unconfirmedVoters() == 0 { // or else the links are not to blame
 			g.avoidLeadTill, g.restsTill = g.core.ticks+avoidLeadTicks, g.core.ticks+restTicks
 		}
 		g.stopRaft() // it starts again as a follower
@@ -170,26 +175,53 @@ func (g *Group) isRejoining(name string) bool {
 	return r != nil && r.phase != joined
 }
 
-// endTermIfAlone keeps a leader from going on in its term with none but restarted followers. It may have been paused while the
-// shard moved away, and they may have old disks. Only a new term then tells its next writes from those that it left unfinished (showsAll).
+// A follower is a process of another store, as the leader of one term knows it.
+//
+// One that has started since the election may have an old disk, and so have forgotten that it helped to elect a later leader, while
+// this one was paused. So its answers count only once the others have confirmed the lead without it. If they cannot, the term ends, and
+// only that tells the writes that follow from those that a deposed leader has left unfinished, which are dropped (showsAll).
+type follower struct {
+	incarnation uint64
+	awaits      uint64 // the id of the read index that is to confirm the lead; 0 once it has
+}
+
+// counts reports whether a leader takes a peer's answers. Of two voters, the other can elect nobody alone.
+func (g *Group) counts(p *peer) bool {
+	return g.followers[p.id] == follower{incarnation: p.incarnation} || len(g.log.configuration().voters) == 2
+}
+
+// noteRestart has a leader ask for that confirmation, if a member's process is new to it.
+func (g *Group) noteRestart(p *peer) {
+	if g.followers[p.id].incarnation != p.incarnation && g.leadsThisTerm() && g.log.configuration().has(p.name) {
+		g.nextID++
+		g.followers[p.id] = follower{p.incarnation, g.nextID}
+		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.nextID))
+	}
+}
+
+// endTermIfAlone does not wait for a confirmation that too few are left to give.
 func (g *Group) endTermIfAlone() {
-	voters := g.log.configuration().voters
-	follows := func(name string) bool { return name != g.core.name && !g.isRejoining(name) && !g.core.longSilent(name) }
-	// Of two voters, one can move nothing.
-	if len(voters) > 2 && slices.ContainsFunc(voters, g.isRejoining) && !slices.ContainsFunc(voters, follows) && g.leads() {
+	if voters := len(g.log.configuration().voters); g.leadsThisTerm() && voters-g.unconfirmedVoters() < quorumOf(voters) {
 		g.logger.Info("stepping down, since its followers have restarted")
 		g.stopRaft()
 	}
 }
 
-// longSilent reports whether a store has been unheard for too long to be taken for present. It need not say that it hears this one,
-// as it does not after a slow sync. Such syncs also excuse a longer silence, unless this process has stood still meanwhile.
-func (c *core) longSilent(name string) bool {
-	now, p, limit := c.host.uptime(), c.peer(name), steadyFor
-	if now-c.tickedAt < silence && c.wokeAt <= p.heardAt {
-		limit += time.Duration(c.syncTicks(name)) * tick
+func (g *Group) confirmFollower(read raft.ReadState) {
+	for id, f := range g.followers {
+		if f.awaits == binary.LittleEndian.Uint64(read.RequestCtx) {
+			g.followers[id] = follower{incarnation: f.incarnation}
+		}
 	}
-	return now-p.sentAt >= limit
+}
+
+func (g *Group) unconfirmedVoters() (n int) {
+	for _, name := range g.log.configuration().voters {
+		if name != g.core.name && !g.counts(g.core.peer(name)) {
+			n++
+		}
+	}
+	return n
 }
 
 // lostQuorum reports whether a leader has waited long enough for a quorum.

@@ -223,6 +223,9 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 			return nil
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if m.GetTerm() == g.leaderTerm && !g.counts(from) {
+			return nil
+		}
 		if g.leader == m.GetTo() {
 			g.answeredAt[m.GetFrom()] = max(g.answeredAt[m.GetFrom()], g.led-age)
 		}
@@ -271,6 +274,9 @@ func (g *Group) isNews(m *raftpb.Message) bool {
 // advance follows up a Ready that is now on disk.
 func (g *Group) advance(rd raft.Ready) {
 	g.queue(rd.Messages, false)
+	if g.leadsThisTerm() {
+		g.ledTo = position{g.leaderTerm, g.log.commit}
+	}
 	named := false // the history has just got its identity, and so can have entries
 	for _, e := range rd.CommittedEntries {
 		if next, ok := configurationIn(e); ok {
@@ -302,6 +308,7 @@ func (g *Group) advance(rd raft.Ready) {
 	}
 	for _, read := range rd.ReadStates {
 		g.confirmReadIndex(read)
+		g.confirmFollower(read)
 	}
 	g.noteLeader()
 }

@@ -172,7 +172,6 @@ type peer struct {
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
 	heardAt     time.Duration
-	sentAt      time.Duration // when it sent that, which may have waited out a pause of this process
 	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
 	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
@@ -321,7 +320,6 @@ func (c *core) receive(from string, v *envelope) (err error) {
 		p.steadySince = now
 	}
 	p.owed = p.owed || !c.hears(p) // so that a store that is back has its vote again within a round trip
-	p.sentAt = min(now, v.clocks.echo)
 	if p.heardAt, p.hearsUs = now, v.hears; v.hears {
 		p.inTouchAt = now
 	}
@@ -348,6 +346,7 @@ func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
 	if p.sortReport(g.shard, g.log, g.heardOf); p.reports == nil || p.foreign[g.shard] != nil {
 		return nil // it has not said what history it is of, or is of another
 	}
+	g.noteRestart(p)
 	if r := v.reports[g.shard]; r != nil {
 		p.slowestSync = r.slowestSync
 		g.noteCommit(p, r)

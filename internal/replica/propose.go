@@ -14,13 +14,16 @@ import (
 const (
 	maxPendingBytes = 32 << 20 // proposed to one group and not yet applied
 	readIndexTicks  = 30       // long enough for an election
+
+	leaderChanged = "its leader changed during the write"
 )
 
 // callers are those who wait for a group.
 type callers struct {
 	nextID       uint64
-	lastStamp    int64 // the greatest in the log, while leading
-	proposedAt   int   // ticks
+	lastStamp    int64    // the greatest in the log, while leading
+	proposedAt   int      // ticks
+	ledTo        position // the last term in which this replica led, and how far it committed then
 	proposals    map[uint64]*pending
 	pendingBytes int
 	unflushed    bool // a caller has proposed since the last flush
@@ -109,6 +112,16 @@ func (g *Group) append(data []byte) bool {
 	return true
 }
 
+// acknowledge answers the proposal of an entry that has been applied. One that was left to a later term is not acknowledged, though
+// it is committed: no disk need know that yet, and on each it still looks like a write that a deposed leader left unfinished.
+func (g *Group) acknowledge(id uint64, at position, result any) {
+	if at.term == g.ledTo.term && at.index <= g.ledTo.index {
+		g.settle(id, at.index, result, nil)
+	} else if g.proposals[id] != nil {
+		g.settle(id, 0, nil, g.unavailable(leaderChanged))
+	}
+}
+
 func (g *Group) settle(id, index uint64, result any, err error) {
 	if p := g.proposals[id]; p != nil {
 		delete(g.proposals, id)
@@ -181,7 +194,7 @@ func (g *Group) expireCallers() {
 	for _, id := range slices.Sorted(maps.Keys(g.proposals)) {
 		switch p := g.proposals[id]; {
 		case p.term < g.appliedTerm || !g.sound() || now-p.ledAt > heartbeatTicks:
-			g.settle(id, 0, nil, g.unavailable("its leader changed during the write"))
+			g.settle(id, 0, nil, g.unavailable(leaderChanged))
 		case leads:
 			p.ledAt = now
 		}

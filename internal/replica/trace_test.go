@@ -145,21 +145,29 @@ func TestDamagedSamplesWithoutALogAreSetAsideBeforeARefill(t *testing.T) {
 	}
 }
 
-// sleepThroughAMove wakes a leader beside two old disks, and kills all three before it has saved that its first write
-// was committed. It reports whether the write is kept when the store then hears of the move.
-// If its clock stops, or c was slow and has left a message waiting, it hears of one restart only.
-func sleepThroughAMove(t *testing.T, clockStops, slow bool) (kept bool) {
-	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+// A sleep says how a leader wakes.
+type sleep struct {
+	seed       uint64
+	clockStops bool          // all through the pause
+	syncs      time.Duration // c's before the pause. A slow c leaves a message waiting
+	hearsAfter time.Duration // its waking, of the first restart
+	hearsBoth  bool          // or else it hears of b's restart only
+	writeWaits bool          // so the leader takes it before it hears of either
+}
+
+// sleepThroughAMove wakes a leader beside two old disks, and kills all three before any has saved that the first write
+// was committed. It reports whether the write is kept when one of them then hears of the move.
+func sleepThroughAMove(t *testing.T, how sleep, last string) (kept bool) {
+	w, a, b, c := busyWorld(t, max(1, how.seed), "d", "e", "f")
 	w.manyHistories = true
 	w.listAllBut("d", "e", "f")
 	first, oldB, oldC := a.layout, b.disk.clone(), c.disk.clone()
 	w.run(time.Second)
-	if slow {
-		c.syncsIn(900 * time.Millisecond)
-		w.run(5 * time.Second)
+	if how.syncs > 0 {
+		c.syncsIn(how.syncs)
+		w.run(max(5*time.Second, 3*how.syncs))
 		c.syncsIn(time.Millisecond)
 	}
-	leader := a.process.group(0)
 	a.process.busyUntil = w.time + 10*time.Second
 	w.isolate("a", true, true)
 	w.removed, w.shards = nil, [][]string{{"d", "e", "f"}, w.shards[1], w.shards[2]}
@@ -167,28 +175,37 @@ func sleepThroughAMove(t *testing.T, clockStops, slow bool) (kept bool) {
 		s.readTopology()
 	}
 	w.until("the shard has left", 9*time.Second, func() bool { return b.process.group(0) == nil && c.process.group(0) == nil })
-	w.run(a.process.busyUntil - w.time - 2*tick)
+	w.run(a.process.busyUntil - w.time - 2*tick + how.hearsAfter)
 	b.layout, c.layout = first, first
 	b.restartWith(oldB)
 	c.restartWith(oldC)
 	delete(w.cut, [2]string{"a", "b"})
 	delete(w.cut, [2]string{"b", "a"})
-	require.True(t, leader.leads())
-	if clockStops {
+	require.True(t, a.process.group(0).leads())
+	if how.clockStops {
 		a.process.started += 10 * time.Second
-	} else if !slow {
+	}
+	if how.hearsBoth {
 		delete(w.cut, [2]string{"a", "c"})
 		delete(w.cut, [2]string{"c", "a"})
 	}
-	w.run(2 * tick)
 	acknowledged, sent := false, false
+	send := func(s *store) {
+		sent = true
+		s.process.do(func() {
+			s.process.group(0).propose([]byte("first"), func(_ uint64, _ any, err error) { acknowledged, sent = err == nil, false })
+		})
+	}
+	if how.writeWaits {
+		send(a)
+	}
+	w.run(2 * tick)
 	for start := w.time; !acknowledged; w.run(20 * time.Microsecond) {
-		require.Less(t, w.time-start, 10*time.Second)
-		if !sent && a.status(0).Leader {
-			sent = true
-			a.process.do(func() {
-				leader.propose([]byte("first"), func(_ uint64, _ any, err error) { acknowledged, sent = err == nil, false })
-			})
+		require.Less(t, w.time-start, 20*time.Second)
+		for _, s := range []*store{a, b} {
+			if !sent && s.status(0).Leader {
+				send(s)
+			}
 		}
 	}
 	for _, s := range w.stores[:3] {
@@ -200,29 +217,68 @@ func sleepThroughAMove(t *testing.T, clockStops, slow bool) (kept bool) {
 		}
 		w.run(2 * time.Second)
 	}
-	a.start()
+	s := w.store(last)
+	s.start()
 	clear(w.cut)
 	w.listAllBut()
-	w.until("a lets go", 10*time.Second, func() bool { return a.process.group(0) == nil })
-	return len(a.aside[0]) == 1 && w.writesOn(a.aside[0][0], 0)["first"]
+	w.run(10 * time.Second)
+	if s.process.group(0) != nil { // it has committed past the move
+		require.Contains(t, s.status(0).Problem, "has a second history")
+		return w.writesOn(s.disk, 0)["first"]
+	}
+	return len(s.aside[0]) == 1 && w.writesOn(s.aside[0][0], 0)["first"]
 }
 
-// GU1.
 func TestALeaderThatSleptThroughAMoveLosesNoWrite(t *testing.T) {
 	t.Parallel()
-	require.True(t, sleepThroughAMove(t, false, false))
+	for name, how := range map[string]sleep{
+		"GU1, it hears of both restarts": {hearsBoth: true},
+		"GU1, its clock stood still":     {clockStops: true},
+		"GU1, a follower had slow syncs": {syncs: 2 * time.Second, hearsAfter: 5 * tick},
+		"VV4, a message waited":          {syncs: 900 * time.Millisecond},
+		"GM1, a write waited":            {seed: 3, hearsBoth: true, writeWaits: true},
+	} {
+		for _, last := range []string{"a", "b"} {
+			t.Run(name+", and "+last+" is left", func(t *testing.T) {
+				t.Parallel()
+				require.True(t, sleepThroughAMove(t, how, last))
+			})
+		}
+	}
 }
 
-// VV4.
-func TestAMessageThatWaitedOutAPauseShowsNoFollowerPresent(t *testing.T) {
+// The shard goes on from two old disks and the third log, which lacks one write. Then the folders with that write are put back.
+func TestKnownAFolderThatIsPutBackKeepsItsLastWrite(t *testing.T) {
 	t.Parallel()
-	require.True(t, sleepThroughAMove(t, false, true))
-}
-
-func TestKnownALeaderWhoseClockStoodStillLosesNoWrite(t *testing.T) {
-	t.Parallel()
-	kept := sleepThroughAMove(t, true, false)
-	known.Bug(t, "GU1", func(t known.T) { require.True(t, kept) })
+	w, a, b, c := busyWorld(t, 1)
+	w.manyHistories = true
+	oldA, oldB := a.disk.clone(), b.disk.clone()
+	w.until("c has all that was committed", time.Second, func() bool { return c.process.group(0).log.last() == a.process.group(0).log.last() })
+	c.kill()
+	acknowledged := false
+	a.process.do(func() {
+		a.process.group(0).propose([]byte("last"), func(_ uint64, _ any, err error) { acknowledged = err == nil })
+	})
+	for start := w.time; !acknowledged; w.run(20 * time.Microsecond) {
+		require.Less(t, w.time-start, time.Second)
+	}
+	a.kill()
+	b.kill()
+	latest := map[*store]disk{a: a.disk, b: b.disk}
+	a.restartWith(oldA)
+	b.restartWith(oldB)
+	c.start()
+	w.untilWritesSucceed()
+	kept := false
+	for _, s := range []*store{a, b} {
+		require.True(t, w.writesOn(latest[s], 0)["last"])
+		s.restartWith(latest[s])
+		w.run(5 * time.Second)
+		for _, d := range append(s.aside[0], s.disk) {
+			kept = kept || w.writesOn(d, 0)["last"]
+		}
+	}
+	known.Bug(t, "GM2", func(t known.T) { require.True(t, kept) })
 }
 
 // GU5. The archive has what b lacks.

@@ -58,16 +58,23 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 
 // Now returns the time of a read that names none. Cover alone would not do, since a wrong clock may be set right
 // between the two. So the reading is one that has been compared with the stores', and theirs if it is off.
-func (w *Watcher) Now(ctx context.Context) time.Time {
+// While no store is heard, it waits and fails as Cover does.
+func (w *Watcher) Now(ctx context.Context) (time.Time, error) {
 	for {
-		wall, v := w.Wall(), w.View()
-		if (v.skewUnknown || jumped(v.wall, wall, monotonic.Since(v.built))) && w.awaitView(ctx) {
-			continue
+		switch wall, v := w.Wall(), w.View(); {
+		case v.skewUnknown || jumped(v.wall, wall, monotonic.Since(v.built)):
+		case v.ClockIsOff():
+			return wall.Add(-v.skew), nil
+		case v.compared:
+			return wall, nil
+		default:
+			if _, _, err := w.Cover(ctx, math.MinInt64, math.MinInt64, math.MinInt64); err != nil {
+				return time.Time{}, err
+			}
 		}
-		if v.ClockIsOff() {
-			return wall.Add(-v.skew)
+		if !w.awaitView(ctx) {
+			return time.Time{}, ctx.Err()
 		}
-		return wall
 	}
 }
 

@@ -181,7 +181,9 @@ func TestKnownMostClocksAreSetBackTogether(t *testing.T) {
 		w.mu.Lock()
 		w.stores[0].skew, w.stores[1].skew, w.view = 0, 0, nil
 		w.mu.Unlock()
-		off = time.Since(w.Now(t.Context()))
+		now, err := w.Now(t.Context())
+		require.NoError(t, err)
+		off = time.Since(now)
 	})
 	known.Bug(t, "H9", func(t known.T) { require.Less(t, off, maxSkew) })
 }
@@ -195,9 +197,37 @@ func TestNoReadTakesItsTimeFromAWrongClock(t *testing.T) {
 		for _, off := range []time.Duration{-3 * time.Minute, -3 * time.Minute, 0} {
 			time.Sleep(time.Second)
 			shift.Store(int64(off))
-			got := w.Now(t.Context())
+			got, err := w.Now(t.Context())
+			require.NoError(t, err)
 			require.WithinDuration(t, time.Now(), got, maxSkew)
 		}
+	})
+}
+
+// GT2. The clock is set right before any store is heard, so the read would then be covered.
+func TestNoReadTakesItsTimeFromAnUncheckedClock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var shift atomic.Int64
+		shift.Store(int64(-3 * time.Minute))
+		now := func() time.Time { return time.Now().Add(time.Duration(shift.Load())) }
+		current := Progress{Serving: true, SafeTime: time.Now().UnixMilli()}
+		stores, start := fakeStores(t, 1, current, current, current)
+		for _, s := range stores {
+			s.progress.Serving = false
+		}
+		w := start(now)
+		time.Sleep(time.Second)
+		_, err := w.Now(t.Context())
+		require.Equal(t, failure.Unavailable, failure.KindOf(err))
+
+		shift.Store(0)
+		for _, s := range stores {
+			s.change(func() { s.progress = current })
+		}
+		time.Sleep(time.Second)
+		got, err := w.Now(t.Context())
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now(), got, maxSkew)
 	})
 }
 

@@ -39,6 +39,7 @@ type View struct {
 	built           time.Time
 	clock           time.Time     // the median of the shards' clocks when it was built, or zero if none is known
 	skew            time.Duration // how far this node's clock is ahead of the stores'
+	compared        bool          // with some store's
 	skewUnknown     bool          // that clock has jumped since some store was heard
 	wall            time.Time     // its reading when the view was built
 }

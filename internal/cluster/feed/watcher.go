@@ -473,6 +473,7 @@ func (w *Watcher) build(now time.Time) *View {
 	v.Seal, v.SealBound = w.seal(common, now)
 	v.sealDue = w.ledger.leaptTo
 	if slices.Sort(skews); len(skews) > 0 {
+		v.compared = true
 		if v.skew = skews[len(skews)/2]; skews[(len(skews)-1)/2].Abs() > v.skew.Abs() { // half of the stores are not enough to vouch
 			v.skew = skews[(len(skews)-1)/2]
 		}
