@@ -133,7 +133,7 @@ func SidePrice(packed, inflated float64) float64 {
 	return (packed*receiveByte + inflated*inflateByte) / 1e9
 }
 
-// A priced node has at most so many rows in so many classes, some of them of histograms, and takes so long with all beneath it.
+// A priced node has at most so many rows in so many classes, some of them of histograms at an average step, and takes so long with all beneath it.
 type priced struct{ rows, classes, histograms, nanos float64 }
 
 func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan.Node) Load) (out priced) {
@@ -168,10 +168,16 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 	if fewSteps(g) && kernel.LookupAcross(nameOf(n)) != nil {
 		out.nanos += (load.Series - load.Histograms) * (findEnds - findSeries + seekEnds*float64(g.Len))
 	}
-	out.nanos += load.Histograms * seekHistogram * float64(g.Len)
+	// Only the steps that see a histogram are dear. A series has none before its first sample, or a window after its last.
+	span, stepped := float64(maxt)-float64(mint)+1, float64(g.End()-g.Start)
+	histograms := load.Histograms
+	if stepped > 0 {
+		histograms = min(histograms, (load.Lived*span+histograms*(max(span-stepped, 0)+float64(g.Step)))/stepped)
+	}
+	out.nanos += histograms * seekHistogram * float64(g.Len)
 	sweep := load.Bytes * sweepByte
-	if load.Histograms > 0 && !n.Selector.SkipHistogramBuckets {
-		out.histograms, sweep = load.Histograms, sweep*sweepHistogram
+	if histograms > 0 && !n.Selector.SkipHistogramBuckets {
+		out.histograms, sweep = histograms, sweep*sweepHistogram
 	}
 	out.nanos += sweep
 	if load.Tabled > 0 && !fewSteps(g) {

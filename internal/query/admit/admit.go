@@ -60,6 +60,8 @@ type lane struct {
 	surging   map[string]time.Time // when each client was last refused, within surgeMemory
 	refusedAt time.Time            // the latest of those
 
+	fromLight [fewOneOffs]time.Time // when the last few groups came whose requests had been in the light lane, oldest first
+
 	unwanted        []*group // these wait too
 	unwantedRunning *group
 
@@ -156,6 +158,9 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	case r.Unwanted():
 		ticket.Admitted += int64(unwantedDelay)
 	}
+	if class == scatter.Light {
+		r.wasLight.Store(true)
+	}
 	r.onStores.Add(1)
 	return ticket, func(delay time.Duration) {
 		q.leave(l, g, r, delay)
@@ -228,6 +233,9 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	if g == nil {
 		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
 		l.enter(g, r.Unwanted())
+		if r.wasLight.Load() {
+			l.fromLight = [fewOneOffs]time.Time(append(l.fromLight[1:], g.entered))
+		}
 	}
 	g.members = append(g.members, r)
 	for _, key := range keys {

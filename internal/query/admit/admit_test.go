@@ -281,6 +281,30 @@ func TestAFullLaneHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// BM1. The stores are slow for a while, and a few reads that take for ever stand in a heavy lane.
+func TestLightReadsGiveWayOnlyToHeavyOnesThatCameThroughTheirLane(t *testing.T) {
+	for throughLight, refuses := range map[int]bool{0: false, 1: false, 6: true} {
+		onNode(t, func(t *testing.T, n *node) {
+			var end func(time.Duration)
+			for i := range 6 {
+				r := &Request{Client: "a", Arrived: time.Now()}
+				if i < throughLight {
+					require.Empty(t, n.refused(n.send((&read{Request: r}).in(scatter.Light))))
+				}
+				if i == 0 {
+					_, end, _ = n.Admit(t.Context(), r, scatter.Heavier, nil)
+				} else {
+					n.send((&read{Request: r}).in(scatter.Heavier))
+				}
+			}
+			light := n.flood(15*ms, 3*time.Second, func(int) *read { return from("a", 25*ms).in(scatter.Light) })
+			refused := len(n.refused(light...))
+			end(0)
+			require.Equal(t, refuses, refused > 0, "%d were refused beside %d", refused, throughLight)
+		})
+	}
+}
+
 func TestADashboardOfHeavyPanelsIsNotRefusedOnAnIdleCluster(t *testing.T) {
 	for _, cost := range []time.Duration{50 * ms, 300 * ms, 800 * ms} {
 		onNode(t, func(t *testing.T, n *node) {

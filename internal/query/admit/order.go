@@ -110,11 +110,13 @@ func (q *Queue) noteFull(since, now time.Time) {
 	q.fullTill = now
 }
 
-// lightPatience is short while the queue of a heavy class stands or refuses. A fragment of a new shape waits in the light
-// queue until a store has priced it, and its refusal is due no later for that.
+// lightPatience is short while the queue of a heavy class stands or refuses, and is fed from the light one. A fragment of a new
+// shape waits there until a store has priced it, and its refusal is due no later for that. Heavy work that comes
+// by another way gains nothing if light work is refused.
 func (q *Queue) lightPatience(now time.Time) time.Duration {
 	for c := scatter.Heavy; c < scatter.Classes; c++ {
-		if l := &q.lanes[c]; l.stands(now) || now.Sub(l.refusedAt) < surgeMemory {
+		l := &q.lanes[c]
+		if now.Sub(l.fromLight[0]) < surgeMemory && (l.stands(now) || now.Sub(l.refusedAt) < surgeMemory) {
 			return unpricedWait
 		}
 	}

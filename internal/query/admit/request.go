@@ -16,6 +16,7 @@ type Request struct {
 	Gone     atomic.Bool   // its client has no answer and waits no more, though its computations may go on
 
 	onStores  atomic.Int32 // its fragments that have left and not ended
+	wasLight  atomic.Bool  // one has left the light lane
 	followers atomic.Int32
 	revived   atomic.Pointer[time.Time] // when a follower last found it unwanted
 }

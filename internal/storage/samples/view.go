@@ -283,6 +283,8 @@ type Volume struct {
 	Bytes      float64 // of their chunks
 	Histograms float64 // the series that have native histograms
 	Tabled     float64 // the samples for which there are tables of cells
+	// Lived is the sum, over the series that have histograms, of the share of the window between their first and last samples.
+	Lived float64
 }
 
 // Looks returns how many of some series are worth a look, to estimate their volume in a window: one
@@ -306,6 +308,9 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 		for _, h := range v.heads {
 			h.estimate(&one, id, mint, maxt)
 		}
+		if first, last, alive := v.spans.get(id); alive && one.Histograms > 0 {
+			one.Lived = share(mint, maxt, first, last)
+		}
 		all.Add(one, float64(len(ids))/float64(looked))
 	}
 	return all
@@ -313,7 +318,7 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 
 // Add takes in another volume so many times.
 func (v *Volume) Add(other Volume, times float64) {
-	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled}
+	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled, v.Lived + times*other.Lived}
 }
 
 func (b *leasedBlock) estimate(v *Volume, id ID, mint, maxt int64) {
@@ -353,7 +358,7 @@ func (h *head) estimate(v *Volume, id ID, mint, maxt int64) {
 // share returns how much of [first, last] lies in [mint, maxt].
 func share(first, last, mint, maxt int64) float64 {
 	if from, to := max(first, mint), min(last, maxt); from <= to {
-		return float64(to-from+1) / float64(last-first+1)
+		return (float64(to) - float64(from) + 1) / (float64(last) - float64(first) + 1)
 	}
 	return 0
 }

@@ -9,7 +9,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
@@ -268,4 +270,33 @@ func linesOf(a suite.Answer) []string {
 	text := strings.ReplaceAll(a.Value.String(), "=>\n", "=> ")
 	text = strings.ReplaceAll(strings.ReplaceAll(text, "]\n", "] "), "] {", "]\n{")
 	return slices.Sorted(slices.Values(slices.Concat(strings.Split(strings.ReplaceAll(text, "-0 ", "0 "), "\n"), a.Warnings, a.Infos)))
+}
+
+// BM2.
+func TestAHistogramIsPricedOnlyForTheStepsThatItLivesToSee(t *testing.T) {
+	const step, length = 600_000, 432
+	c := newCluster(t, 3, 1)
+	var all []promql.Sample
+	add := func(kind string, id int, t int64) {
+		h := &histogram.FloatHistogram{Count: 1, Sum: 1, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{1}}
+		all = append(all, promql.Sample{Metric: labels.FromStrings("__name__", kind, "id", fmt.Sprint(id), "digit", fmt.Sprint(id%10)), T: t, H: h})
+	}
+	for id := range 60 {
+		for i := range int64(length) {
+			add("lasting", id, i*step)
+		}
+		for i := range int64(16) {
+			add("brief", id, int64(1+id)*step-i*500)
+		}
+	}
+	c.Load(all)
+	price := func(kind string) time.Duration {
+		_, err := c.Ask(suite.Query{Text: "avg by (digit) (increase(" + kind + "[5s]))", End: (length - 1) * step, Step: step})
+		require.NoError(t, err)
+		answer, err := scan.Answer(t.Context(), c.programsSent(t)[0], c.Shards, nil, scan.Inline)
+		require.NoError(t, err)
+		return time.Duration(answer.Price.CPU * float64(time.Second))
+	}
+	require.Greater(t, price("lasting"), 50*time.Millisecond)
+	require.Less(t, price("brief"), 5*time.Millisecond)
 }

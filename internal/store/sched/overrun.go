@@ -68,6 +68,13 @@ func (q *Queue[S]) replaceOverruns() {
 	q.findWorker()
 }
 
+// hurries reports whether a worker should go on without giving way to other goroutines. Slices that have overrun never
+// do, so it would get back its core only after each of them had had a turn ten times as long as its own.
+func (w *worker[S]) hurries() bool {
+	p := w.next()
+	return len(w.overruns) > 0 && p != nil && !isBulk(p.class)
+}
+
 func (w *worker[S]) leaveBulk() {
 	if w.bulk {
 		w.bulk = false

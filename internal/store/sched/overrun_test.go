@@ -66,3 +66,23 @@ func TestAHeavyRulePassesHeavySlicesThatOverrun(t *testing.T) {
 		require.InEpsilon(t, time.Second, s.succeeded(s.sendMany(2, func(int) *read { return costing(500 * ms) })...), 0.02, "there is one bulk worker again")
 	})
 }
+
+// BM3. Whoever gives way to slices that overrun waits until the runtime has preempted each.
+func TestLightReadsDoNotGiveWayToSlicesThatOverrun(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		hostile := s.sendMany(6, func(int) *read { return &read{class: scatter.LargeRule, stuck: true} })
+		time.Sleep(time.Second)
+		s.mu.Lock()
+		s.yield = func() { time.Sleep(30 * ms) }
+		s.mu.Unlock()
+		light := s.sendMany(50, func(int) *read { return &read{class: scatter.Light, cost: 2 * ms} })
+		require.Less(t, s.succeeded(light...), 200*ms)
+		require.Greater(t, s.succeeded(s.send(costing(20*ms))), 200*ms, "bulk reads do")
+
+		for _, r := range hostile {
+			r.cancel()
+		}
+		time.Sleep(time.Second)
+		require.Greater(t, s.succeeded(s.sendMany(50, func(int) *read { return &read{class: scatter.Light, cost: 2 * ms} })...), time.Second, "and all give way to other goroutines")
+	})
+}

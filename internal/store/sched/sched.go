@@ -84,6 +84,7 @@ type Queue[S Scan] struct {
 	config      Config[S]
 	bulkWorkers int // the most that run bulk slices at once
 	goroutines  sync.WaitGroup
+	yield       func() // runtime.Gosched, but for tests
 	closed      chan struct{}
 	inline      chan struct{} // has a token for each read that is being prepared where it arrived
 
@@ -124,7 +125,7 @@ type task[S Scan] struct {
 func New[S Scan](config Config[S]) *Queue[S] {
 	q := &Queue[S]{
 		config: config, bulkWorkers: max(config.Cores-1, 1), open: map[passKey]*pass[S]{},
-		closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
+		yield: runtime.Gosched, closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
 	}
 	q.wake.L = &q.mu
 	counter := func(name, help string) prometheus.Counter {
@@ -305,10 +306,10 @@ func (w *worker[S]) work() {
 			w.findWorker() // for the pass's next slice
 			return
 		}
-		if w.unyielded >= sliceTime {
+		if w.unyielded >= sliceTime && !w.hurries() {
 			// On one core, nothing else could so much as join the queue.
 			w.unyielded = 0
-			w.unlocked(runtime.Gosched)
+			w.unlocked(w.yield)
 		}
 	}
 }
