@@ -9,8 +9,12 @@
 **What stays.** One change of leader that needs the slow store's vote stops writes for up to 10 s at 0.9 s a sync, and 14 s at 1.5 s. The vote, the first entry and the write each wait for up to two syncs.
 About a third is the slow store's wait for the dead leader, which it counts in ticks. Counting that by the clock was not tried, since it is what keeps starved stores from deposing their leader.
 
-A scan in simulation also saw no write in 40 s beside a store that was rejoining, if the leader's syncs took 2 s or more, or both others' took 0.9 s. That was not traced, and has no test of its own.
+**Beside a store that was rejoining,** no election succeeded until it had joined: 18 terms and no write in a minute, at 3 s a sync. A candidate took that store for a quicker voter in reach, though it gives no vote,
+and so began the next term before the slow store's vote came. It no longer counts (`electionTicks`). That case now takes one term and 18 s, and at 0.9 s a sync 6 s in place of 16.
 
-**Test.** `replica.TestAVerySlowDiskBesideADeadStoreKeepsItsLeader`; `TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong` is expected to fail.
+**Two slow disks** stay as they were. In 64 simulated restarts of the third store, the longest stall was 5 to 32 s at 0.9 s a sync, and 10 s to over a minute at 2 s. All timers of the two then run at one tick a sync,
+and a new slow leader takes nine syncs to its first receipt. To mend that, the syncs would have to leave the event loop.
+
+**Test.** `replica.TestAVerySlowDiskBesideADeadStoreKeepsItsLeader` and `TestAnElectionBesideARejoiningStoreWaitsForAVerySlowDisk`. `TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong` and `TestKnownAnElectionBetweenTwoSlowDisksTakesLong` are expected to fail.
 
 **Cost.** A number in the reports between stores.

@@ -261,7 +261,7 @@ func (c *core) syncTicks(name string) int {
 func (g *Group) electionTicks() int {
 	var waits []int
 	for _, name := range g.log.configuration().voters {
-		if name == g.core.name {
+		if name == g.core.name || g.isRejoining(name) { // it would not vote, however quick its disk
 			continue
 		}
 		if wait := g.core.syncTicks(name); g.core.unheardFor(name) < silence+time.Duration(wait)*tick {

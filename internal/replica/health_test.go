@@ -296,6 +296,23 @@ func TestAVerySlowDiskBesideADeadStoreKeepsItsLeader(t *testing.T) {
 	}
 }
 
+// TX5. The store that is rejoining has a quick disk, but no vote to give.
+func TestAnElectionBesideARejoiningStoreWaitsForAVerySlowDisk(t *testing.T) {
+	t.Parallel()
+	for _, syncTime := range []time.Duration{900 * time.Millisecond, 3 * time.Second} {
+		w := worldWithLongLogs(t, 1)
+		a, b, c := w.stores[0], w.stores[1], w.stores[2]
+		c.syncsIn(syncTime)
+		w.run(10 * time.Second)
+		require.True(t, a.status(0).Leader)
+		term := b.process.group(0).log.term
+		w.cutBetween(a, c) // so that a cannot rejoin
+		a.restartWith(a.disk)
+		require.Less(t, w.longestStall(45*time.Second), 5*time.Second+12*syncTime)
+		require.Equal(t, term+1, b.process.group(0).log.term)
+	}
+}
+
 // Query nodes may go on sending to it for as long as it says that it leads.
 func TestALeaderThatIsCutOffDoesNotWaitForSlowDisks(t *testing.T) {
 	t.Parallel()
@@ -348,6 +365,20 @@ func TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong(t *testing.T) {
 	w.store("c").syncsIn(1500 * time.Millisecond)
 	w.run(10 * time.Second)
 	w.store("a").kill()
+	stall := w.longestStall(30 * time.Second)
+	known.Bug(t, "TX5", func(t known.T) { require.Less(t, stall, 5*time.Second) })
+}
+
+// Both stores that could vote count in such ticks, and the new leader needs a sync for each step of a write.
+func TestKnownAnElectionBetweenTwoSlowDisksTakesLong(t *testing.T) {
+	t.Parallel()
+	w := worldWithLongLogs(t, 1)
+	a, b, c := w.stores[0], w.stores[1], w.stores[2]
+	b.syncsIn(900 * time.Millisecond)
+	c.syncsIn(900 * time.Millisecond)
+	w.run(10 * time.Second)
+	w.cutBetween(a, c) // so that a cannot rejoin
+	a.restartWith(a.disk)
 	stall := w.longestStall(30 * time.Second)
 	known.Bug(t, "TX5", func(t known.T) { require.Less(t, stall, 5*time.Second) })
 }
