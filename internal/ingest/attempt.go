@@ -102,12 +102,12 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 		err     error
 	}
 	peers, outcomes, calls := l.router.peers, make(chan outcome), 0
-	leader, over := peers.Get(l.leader), make(chan struct{})
+	leader, over := peers.Apart(l.leader), make(chan struct{})
 	defer close(over)
 	call := func(name string) {
 		calls++
 		go func() {
-			receipt, err := write.Commit(ctx, peers.Get(name), leader.Name(), batch)
+			receipt, err := write.Commit(ctx, peers.Apart(name), leader.Name(), batch)
 			select {
 			case outcomes <- outcome{receipt, err}:
 			case <-over:
@@ -152,11 +152,11 @@ func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, err
 		for ctx.Err() == nil {
 			// What a follower says of the leader may be out of date. So it counts only if that store
 			// cannot answer for itself: it is silent, or is handing the shard over to its successor.
-			switch name, err := write.Leader(ctx, peers.Get(holder), l.shard); {
+			switch name, err := write.Leader(ctx, peers.Apart(holder), l.shard); {
 			case err != nil && ctx.Err() == nil:
 				problem.Store(err.Error())
 			case name == "" || name == except || l.router.histories.Doubts(l.shard, holder):
-			case name == holder || !slices.Contains(l.router.holders(l.shard), name) || peers.Get(name).Silence() >= trustFollowersAfter:
+			case name == holder || !slices.Contains(l.router.holders(l.shard), name) || peers.Apart(name).Silence() >= trustFollowersAfter:
 				select {
 				case found <- name:
 				case <-ctx.Done():

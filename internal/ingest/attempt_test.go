@@ -16,7 +16,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A leader that has lost its followers says for seconds that it leads, and answers sooner than one in another zone.
@@ -54,8 +53,8 @@ func TestAWriteDoesNotReturnToADeposedLeader(t *testing.T) {
 	})
 }
 
-// behindReads calls f while the links to some of a shard's stores are slow, and hold replies to reads.
-func behindReads(t *testing.T, slow []string, f func(*cluster)) {
+// behindReplies writes while the links to some of a shard's stores are slow, and those that link returns hold large replies.
+func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, string) *transport.Peer) {
 	network, layout, holders := new(transporttest.Network), &topology.Topology{}, []string{"leader", "follower"}
 	commit := func(context.Context, []byte) ([]byte, error) {
 		var e wire.Encoder
@@ -88,29 +87,21 @@ func behindReads(t *testing.T, slow []string, f func(*cluster)) {
 	defer throttle.Set(false)
 	for range 2 { // the first ends a read that began before
 		for _, name := range slow {
-			go peers.Get(name).Call(t.Context(), "read", nil)
+			go link(peers, name).Call(t.Context(), "read", nil)
 		}
 		time.Sleep(time.Millisecond)
 	}
-	f(c)
+	began := time.Now()
+	requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli(), 1)))
+	require.Less(t, time.Since(began), 2*time.Second)
 }
 
 // AV1.
 func TestAWriteGoesRoundALinkThatIsClogged(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		behindReads(t, []string{"leader"}, func(c *cluster) {
-			began := time.Now()
-			requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli(), 1)))
-			require.Less(t, time.Since(began), 2*time.Second)
-		})
-	})
+	bubble.Test(t, func(t *testing.T) { behindReplies(t, []string{"leader"}, (*transport.Peers).Apart) })
 }
 
-func TestKnownAReceiptDoesNotWaitBehindRepliesToReads(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		behindReads(t, []string{"leader", "follower"}, func(c *cluster) {
-			reply := c.write(point("a", time.Now().UnixMilli(), 1))
-			known.Bug(t, "AS1", func(k known.T) { require.Equal(k, http.StatusNoContent, reply.Code, reply.Body.String()) })
-		})
-	})
+// AS1.
+func TestAReceiptDoesNotWaitBehindRepliesToReads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) { behindReplies(t, []string{"leader", "follower"}, (*transport.Peers).Get) })
 }

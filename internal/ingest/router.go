@@ -207,7 +207,7 @@ func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(con
 	for _, id := range shards {
 		for _, name := range r.holders(id) {
 			calls.Go(func() error {
-				if err := call(ctx, r.peers.Get(name), id); err != nil {
+				if err := call(ctx, r.peers.Apart(name), id); err != nil {
 					return fmt.Errorf("backfill needs all three replicas of shard %d, so send it again when %s can confirm it: %w", id, name, err)
 				}
 				return nil

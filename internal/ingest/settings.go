@@ -80,7 +80,7 @@ func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (deci
 		var leader string
 		if leader, err = deciding.seekLeader(ctx, ""); err == nil {
 			attempt, cancel := context.WithTimeout(ctx, 2*shortestAttempt)
-			decided, err = write.ProposeSettings(attempt, r.peers.Get(leader), s)
+			decided, err = write.ProposeSettings(attempt, r.peers.Apart(leader), s)
 			cancel()
 		}
 		if err == nil {

@@ -86,6 +86,20 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	}
 }
 
+// The links to the other zones' stores are clear, but so they are when this node's network is full (AT1).
+func TestKnownAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var throttle transporttest.Throttle
+		nodes := startPair(t, &throttle, map[string][]string{"query-0": {"query-1", "store-0"}})
+		throttle.Set(true)
+		defer throttle.Set(false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := askPanels(ctx, nodes[0])
+		known.Bug(t, "AM2", func(k known.T) { require.NoError(k, err) })
+	})
+}
+
 // fill leaves one of a node's queues full, as reads that wait on slow links or on busy stores do.
 func fill(t *testing.T, n *Node, class scatter.Class) {
 	for range 200 {

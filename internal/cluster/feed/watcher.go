@@ -225,10 +225,30 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 	}
 }
 
+// poll asks again by the link of writes if a store that is heard keeps it waiting. Behind the replies to reads, polls
+// would be so rare that leaders gave way as unreached, and each new one's receipts waited for a report (Follows).
 func (w *Watcher) poll(ctx context.Context, s *store, peer *transport.Peer, epoch uint64) (report, error) {
-	reply, err := peer.Poll(ctx, Method, w.nextPoll(s, epoch).encode())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	request, overtaken := w.nextPoll(s, epoch).encode(), make(chan []byte, 1)
+	hedge := time.AfterFunc(pollTime, func() {
+		if peer.Health() >= transport.Silent {
+			return
+		}
+		if reply, err := w.peers.Apart(peer.Name()).Poll(ctx, Method, request); err == nil {
+			overtaken <- reply
+			cancel()
+		}
+	})
+	defer hedge.Stop()
+	reply, err := peer.Poll(ctx, Method, request)
 	if err != nil {
-		return report{}, err
+		select {
+		case reply = <-overtaken:
+			peer.Shun() // reads would wait as the poll did
+		default:
+			return report{}, err
+		}
 	}
 	return decodeReport(reply)
 }

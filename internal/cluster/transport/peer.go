@@ -27,8 +27,9 @@ type Peers struct {
 	topology atomic.Pointer[topology.Topology]
 	ctx      context.Context
 	close    context.CancelCauseFunc
-	peers    sync.Map // name → *Peer
 	delay    delay
+
+	peers, apart sync.Map // name → *Peer
 }
 
 // NewPeers dials as id, at the addresses in t. The caller closes it.
@@ -55,13 +56,19 @@ func (p *Peers) Close() { p.close(errors.New("this node is stopping")) }
 func (p *Peers) Delay() time.Duration { return p.delay.recent() }
 
 // Get returns the peer of that name. Calls to one that the topology lacks fail.
-func (p *Peers) Get(name string) *Peer {
-	peer, ok := p.peers.Load(name)
+func (p *Peers) Get(name string) *Peer { return p.among(&p.peers, name) }
+
+// Apart is Get by a second link, which has a Health of its own. It is for calls whose
+// replies are small, and must not wait behind the large ones of the first link.
+func (p *Peers) Apart(name string) *Peer { return p.among(&p.apart, name) }
+
+func (p *Peers) among(peers *sync.Map, name string) *Peer {
+	peer, ok := peers.Load(name)
 	if !ok {
 		if _, listed := p.topology.Load().Node(name); !listed {
 			return &Peer{peers: p, name: name} // not kept, since a peer's message may hold any name
 		}
-		peer, _ = p.peers.LoadOrStore(name, &Peer{peers: p, name: name})
+		peer, _ = peers.LoadOrStore(name, &Peer{peers: p, name: name})
 	}
 	return peer.(*Peer)
 }
