@@ -97,6 +97,7 @@ func New(cfg Config) http.Handler {
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
 	cfg.Server.Handle(methodCosts, s.serveCosts)
 	cfg.Server.Handle(methodSenders, s.serveSenders)
+	cfg.Server.InTurn(methodCosts, methodSenders)
 	s.routes()
 	return s.mux
 }

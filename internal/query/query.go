@@ -99,6 +99,7 @@ func New(config Config) *Node {
 	n.spent.fit(config.Topology)
 	config.Server.Handle(feed.SealMethod, n.ServeSeal)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
+	config.Server.InTurn(feed.MemoryMethod)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
 	config.Server.Handle(transport.MethodEcho, n.serveEcho)

@@ -97,6 +97,7 @@ func Start(cfg Config) (*Node, error) {
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	cfg.Server.Receive(methodRaft, n.receive)
 	cfg.Server.Handle(methodEntries, n.serveExcerpt)
+	cfg.Server.InTurn(methodEntries)
 	n.offers.Serve(cfg.Server, n.offerToPeer)
 	for _, shard := range n.downloads.Shards() {
 		if n.Group(shard) == nil {

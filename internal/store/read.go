@@ -35,6 +35,7 @@ func (n *Node) serveReads() {
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.feed.SetAside = func() []string { return copiesSetAside(n.config.Dir) }
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
+	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)
 	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
 }

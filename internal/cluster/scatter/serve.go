@@ -48,7 +48,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if !job.Ticket.Class.Takes(result.Size) {
 				return []byte{byte(result.Size)}, nil
 			}
-			if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {
+			if err == nil && result.Partial != nil && result.Partial.Size() > transport.SmallReply {
 				err = pool.Hold(ctx, result.Partial.Size())
 			}
 			if err != nil {

@@ -11,6 +11,7 @@
 //	clog.go       whether the link to a peer that does is too slow to use
 //	handshake.go  who may open a link, and which version of the protocol it speaks
 //	link.go       the dialling end of a link; serverlink.go is the other end
+//	quota.go      how many links and calls a server takes
 //	outbox.go     writes frames; frame.go reads them
 package transport
 
@@ -30,8 +31,6 @@ const (
 	// largeBody is the size from which a body is reserved. It is above that of any batch of writes, so
 	// writes never wait for memory that queries hold.
 	largeBody = 2 << 20
-	// A call's body over smallBody that is not large counts towards its method's share: see Server.shareOf.
-	smallBody = 4 << 10
 	// readBytes has room for a batch of a hundred small calls.
 	readBytes = 32 << 10
 )
@@ -60,15 +59,15 @@ type frame struct {
 	// sent is the sender's own. If it is not nil, it is closed when the frame has left.
 	sent chan struct{}
 
-	// These are the receiver's, for a body that is not small.
-	account *budget.Account // holds it, or else
-	share   *budget.Share   // this does, until whoever handles the frame calls release
-	refused error           // why it was dropped
+	// These are the receiver's. Whoever handles the frame calls release.
+	account *budget.Account // holds a large body
+	call    hold            // and this the rest of a call
+	refused error           // why the body was dropped
 }
 
 func (f frame) release() {
 	f.account.Close()
-	f.share.Release(int64(len(f.body)))
+	f.call.release()
 }
 
 // encodeHead writes all but the bytes of the body, which follow it.
@@ -111,8 +110,8 @@ type frameReader struct {
 	// one-way messages: they are Raft's, which has a window of its own.
 	pool    *budget.Pool
 	trusted bool
-	// shareOf returns what holds the smaller bodies of a method's calls. It may be nil.
-	shareOf func(method string) *budget.Share
+	// holdCall reserves what a call takes beside a large body. It may be nil.
+	holdCall func(method string, bytes int64) (hold, error)
 	// heard is called whenever bytes arrive.
 	heard func(bytes int)
 	// handle takes the frames that arrived together. It may keep their bodies, and releases them.
@@ -187,13 +186,13 @@ func (r *frameReader) readHead(in *bufio.Reader) (f frame, size uint64, err erro
 }
 
 func (r *frameReader) readBody(in *bufio.Reader, f *frame, size uint64) (err error) {
+	rest := int64(size)
 	if size > largeBody && (!r.trusted || f.kind != kindMessage) {
-		f.account = r.pool.Open()
+		f.account, rest = r.pool.Open(), 0
 		f.refused = f.account.Reserve(int64(size))
-	} else if size > smallBody && f.kind == kindCall && r.shareOf != nil {
-		if f.share = r.shareOf(f.method); !f.share.Reserve(int64(size)) {
-			f.refused = failure.New(failure.Busy, "the node has no memory for more calls of %q: try again, or raise --memory-limit", f.method)
-		}
+	}
+	if f.refused == nil && f.kind == kindCall && r.holdCall != nil {
+		f.call, f.refused = r.holdCall(f.method, callBytes+rest)
 	}
 	if f.refused != nil {
 		_, err = in.Discard(int(size))

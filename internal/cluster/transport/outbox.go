@@ -41,12 +41,12 @@ func (o *outbox) flush() {
 // offer queues f, and reports whether it is the first frame in the outbox, in which case the caller
 // must see to a flush. If the outbox is full, offer instead returns a channel that is closed once
 // there is room. Frames without a body always fit: there is at most one for each call, and they are
-// what tells a peer to stop. A pong is the exception, since the frames that fill the outbox will show
-// just as well that this node is alive.
+// what tells a peer to stop. Pongs and replies are the exception, since the peer decides how many there are,
+// and the frames that fill the outbox will show just as well that this node is alive.
 func (o *outbox) offer(f frame) (first bool, room <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.room != nil && (len(f.body) > 0 || f.kind == kindPong) {
+	if o.room != nil && (len(f.body) > 0 || f.kind == kindPong || f.kind == kindReply) {
 		return false, o.room
 	}
 	first = o.size == 0

@@ -32,7 +32,7 @@ type Receiver func(from string, message []byte)
 
 // A Server answers the peers that dial it. Methods are registered before Serve.
 type Server struct {
-	// Memory holds large requests while they run. It is set before Serve; nil is no limit.
+	// Memory holds requests while they run: see quota.go. It is set before Serve; nil is no limit, nor on links.
 	Memory *budget.Pool
 	// Topology, if it is set before Serve, lists the nodes whose certificates are taken.
 	Topology func() *topology.Topology
@@ -40,6 +40,7 @@ type Server struct {
 	id        Identity
 	handlers  map[string]NamedHandler
 	shared    map[string]bool
+	inTurn    map[string]bool
 	receivers map[string]Receiver
 	closed    context.Context
 	close     context.CancelFunc
@@ -47,12 +48,13 @@ type Server struct {
 	mu    sync.Mutex // keeps a link from being added once Close waits
 	links sync.WaitGroup
 
-	shares sync.Map // by method
+	quotas quotas
 }
 
 // NewServer admits only peers of id's cluster that mean to reach id's node.
 func NewServer(id Identity) *Server {
-	s := &Server{id: id, handlers: map[string]NamedHandler{}, shared: map[string]bool{}, receivers: map[string]Receiver{}}
+	s := &Server{id: id, handlers: map[string]NamedHandler{}, shared: map[string]bool{}, inTurn: map[string]bool{}, receivers: map[string]Receiver{}}
+	s.quotas.seats, s.quotas.methods = map[string][]seat{}, map[string][]*budget.Account{}
 	s.closed, s.close = context.WithCancel(context.Background())
 	return s
 }
@@ -71,20 +73,12 @@ func (s *Server) Share(methods ...string) {
 	}
 }
 
-// shareOf returns the memory for the bodies of a method's calls. An ordinary number of them fit beside the pool,
-// whatever queries or other methods hold. A flood borrows from the pool, and is refused when that has no more.
-func (s *Server) shareOf(method string) *budget.Share {
-	if s.Memory == nil {
-		return nil
+// InTurn is for methods that reserve nothing for a reply of over SmallReply bytes, and wait for no other call.
+// Each link runs only a few calls of each at once. The others wait until those replies are on their way.
+func (s *Server) InTurn(methods ...string) {
+	for _, method := range methods {
+		s.inTurn[method] = true
 	}
-	if s.handlers[method] == nil {
-		method = ""
-	}
-	share, ok := s.shares.Load(method)
-	if !ok {
-		share, _ = s.shares.LoadOrStore(method, s.Memory.Share(max(s.Memory.Size()/8, 2*largeBody)))
-	}
-	return share.(*budget.Share)
 }
 
 func (s *Server) methods() []string {
@@ -100,8 +94,8 @@ func (s *Server) Serve(l net.Listener) error {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			leave := strangers.enter(conn)
-			s.track(func() { s.serveLink(conn, leave) }, conn)
+			accepted, leave := time.Now(), strangers.enter(conn)
+			s.track(func() { s.serveLink(conn, accepted, leave) }, conn)
 		case s.closed.Err() != nil:
 			return nil
 		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
@@ -135,11 +129,12 @@ func (s *Server) Close() {
 	s.links.Wait()
 }
 
-func (s *Server) serveLink(raw net.Conn, greeted func()) {
+func (s *Server) serveLink(raw net.Conn, accepted time.Time, greeted func()) {
 	_ = raw.SetDeadline(time.Now().Add(giveUpAfter)) // if that fails, so does the handshake
 	conn, from, err := s.id.welcome(raw, s.lists)
 	greeted()
 	if err == nil {
+		defer s.seat(from.Node, raw, accepted)()
 		newServerLink(s, from).serve(conn, func() { _ = raw.Close() })
 	}
 }

@@ -32,7 +32,8 @@ type serverLink struct {
 	role     topology.Role
 	outbox   *outbox
 	running  sync.WaitGroup
-	resident chan *arrival // to a goroutine that lasts as long as the link
+	resident chan *arrival            // to a goroutine that lasts as long as the link
+	turns    map[string]chan struct{} // by method: see Server.InTurn
 
 	mu      sync.Mutex
 	calls   map[uint64]context.CancelFunc
@@ -42,6 +43,10 @@ type serverLink struct {
 
 func newServerLink(s *Server, from certs.Subject) *serverLink {
 	g := &serverLink{server: s, name: from.Node, role: from.Role, outbox: newOutbox(), resident: make(chan *arrival), calls: map[uint64]context.CancelFunc{}}
+	g.turns = map[string]chan struct{}{}
+	for method := range s.inTurn {
+		g.turns[method] = make(chan struct{}, turns)
+	}
 	g.timer = time.AfterFunc(replyWait, g.flush)
 	return g
 }
@@ -67,7 +72,8 @@ func (sl *serverLink) serve(conn net.Conn, abort func()) {
 		}
 	}
 	heard(0)
-	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: sl.role == sl.server.id.Role, shareOf: sl.server.shareOf, heard: heard, handle: sl.handle}
+	trusted := sl.role == sl.server.id.Role && len(sl.server.receivers) > 0
+	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: trusted, holdCall: sl.server.callHolder(), heard: heard, handle: sl.handle}
 	_ = reader.run()
 	close(sl.resident)
 	cancel()
@@ -106,7 +112,7 @@ func (sl *serverLink) handle(frames []frame) {
 			sl.end(f.id)
 		case kindCall:
 			a.unanswered.Add(1)
-			if c, crowded := sl.register(f); crowded {
+			if c := sl.register(f); c.refused != nil {
 				sl.answer(c, a) // here, so that a peer that floods this node is not read meanwhile
 			} else {
 				a.calls = append(a.calls, c)
@@ -178,7 +184,7 @@ func (sl *serverLink) mayUse(method string) bool {
 }
 
 // register makes a call one that can be cancelled, and refuses it if the peer has too many.
-func (sl *serverLink) register(f frame) (_ call, crowded bool) {
+func (sl *serverLink) register(f frame) call {
 	ctx, cancel := context.WithCancel(context.Background())
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
@@ -190,15 +196,23 @@ func (sl *serverLink) register(f frame) (_ call, crowded bool) {
 	} else {
 		sl.calls[f.id] = cancel
 	}
-	if crowded = len(sl.calls) > maxCalls; crowded {
+	if len(sl.calls) > maxCalls {
 		f.refused = failure.New(failure.Busy, "%s already runs %d calls for %s", sl.server.id.Node, maxCalls, sl.name)
 	}
-	return call{f, ctx}, crowded
+	return call{f, ctx}
 }
 
 func (sl *serverLink) answer(c call, a *arrival) {
 	defer sl.end(c.id)
 	defer c.release()
+	if turn := sl.turns[c.method]; turn != nil && c.refused == nil {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-c.ctx.Done():
+			c.refused = c.ctx.Err()
+		}
+	}
 	reply := frame{kind: kindReply, id: c.id}
 	var err error
 	if reply.body, err = sl.run(c); err != nil {

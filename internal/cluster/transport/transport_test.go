@@ -20,7 +20,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const patience = 20 * time.Second
@@ -352,7 +351,7 @@ func TestAPeersSmallerCallsAreBoundedTogether(t *testing.T) {
 				go peer.Call(ctx, "m", request)
 			}
 			time.Sleep(time.Second)
-			require.EqualValues(t, 4, running.Load())
+			require.EqualValues(t, 3, running.Load())
 			_, err := peer.Call(ctx, "m", request)
 			require.Equal(t, failure.Busy, failure.KindOf(err))
 
@@ -367,21 +366,6 @@ func TestAPeersSmallerCallsAreBoundedTogether(t *testing.T) {
 			require.Zero(t, pool.Used())
 		}
 	})
-}
-
-func TestKnownAPeersSmallestCallsAreBoundedTogether(t *testing.T) {
-	const pool = 1 << 20
-	var held int64
-	bubble.Test(t, func(t *testing.T) {
-		n, running := flooded(t, budget.NewPool("callee", pool))
-		peer, request := peerAt(t, "c", n), make([]byte, smallBody)
-		for range 2000 {
-			go peer.Call(t.Context(), "m", request)
-		}
-		time.Sleep(time.Second)
-		held = running.Load() * smallBody
-	})
-	known.Bug(t, "BV7", func(t known.T) { require.LessOrEqual(t, held, int64(pool+2*largeBody)) })
 }
 
 // Otherwise one question could get two answers, or one that is half of each.

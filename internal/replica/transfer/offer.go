@@ -78,6 +78,7 @@ func (x *Offers) Serve(s *transport.Server, open func(ctx context.Context, peer 
 		}
 		return x.Read(peer, request, nil)
 	})
+	s.InTurn(methodRead)
 	s.Receive(methodClose, func(peer string, b []byte) {
 		if request, err := snapshot.Decode[snapshot.Read](b); err == nil {
 			x.Withdraw(peer, request)
