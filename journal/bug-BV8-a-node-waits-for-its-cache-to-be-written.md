@@ -6,4 +6,4 @@
 
 **Fix.** It waits.
 
-**Test.** Only that test shows it, and only now and then.
+**Test.** `TestAQueryNodeKeepsItsFolderUntilTheCachesWriterHasEnded` in `cmd/fanout`. See also BN1.

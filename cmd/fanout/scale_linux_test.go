@@ -34,6 +34,7 @@ import (
 // pools, and the processor time that the request takes once its client has left. No bound is on the wall clock, and the
 // collector stops the world, so that it counts no garbage. A busy machine can thus hide a short peak, but fail nothing.
 type scale struct {
+	openQuery queryOpener
 	harness.Client
 	t          *testing.T
 	pools      []*budget.Pool // the stores', and then the query node's
@@ -56,13 +57,17 @@ var (
 )
 
 // onScale runs the calling test in a process of its own, since the collector's mode cannot be changed later.
-func onScale(t *testing.T, test func(*scale)) {
+func onScale(t *testing.T, test func(*scale)) { onScaleWith(t, (*queryFlags).open, test) }
+
+type queryOpener func(*queryFlags, *node, map[string]string) (*service, error)
+
+func onScaleWith(t *testing.T, open queryOpener, test func(*scale)) {
 	if harness.Race() {
 		t.Skip("the race detector has memory and processor time of its own")
 	}
 	const exact = "gcstoptheworld=1"
 	if os.Getenv("GODEBUG") == exact {
-		test(newScale(t))
+		test(newScale(t, open))
 		return
 	}
 	cmd := exec.CommandContext(t.Context(), os.Args[0], append(os.Args[1:], "-test.run=^"+t.Name()+"$", "-test.count=1", "-test.testlogfile=")...)
@@ -72,8 +77,8 @@ func onScale(t *testing.T, test func(*scale)) {
 	require.NoError(t, cmd.Run())
 }
 
-func newScale(t *testing.T) *scale {
-	s := &scale{t: t}
+func newScale(t *testing.T, open queryOpener) *scale {
+	s := &scale{t: t, openQuery: open}
 	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
 	for i := range layout.Nodes {
@@ -114,7 +119,7 @@ func (s *scale) start(role topology.Role, args ...string) {
 		if role == topology.Store {
 			return asStore.open(n, nil)
 		}
-		service, err := asQuery.open(n, nil)
+		service, err := s.openQuery(&asQuery, n, nil)
 		if err == nil {
 			service.handler = s.watch(service.handler)
 		}

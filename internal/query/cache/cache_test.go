@@ -406,7 +406,7 @@ func TestOnlyStepsThatBothBoundsOfRetentionShowAreReused(t *testing.T) {
 		w.hiddenBefore = 200
 		require.Equal(t, 23, w.computes(t, g))
 		require.Zero(t, w.computes(t, g))
-		require.NoError(t, f.save())
+		require.NoError(t, f.save(t.Context()))
 		w.restart(dir, "")
 		w.hiddenBefore = 100
 		require.Equal(t, 23, w.computes(t, g))

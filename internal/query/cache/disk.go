@@ -65,7 +65,7 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, view func() *fe
 		}
 	}
 	heard()
-	started, dropped := time.Now(), f.load()
+	started, dropped := time.Now(), f.load(ctx)
 	loaded()
 	log.Info("loaded the cache", "entries", len(f.files), "dropped", dropped, "seconds", time.Since(started).Seconds())
 	for failing := false; ; {
@@ -74,7 +74,7 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, view func() *fe
 			return
 		case <-time.After(saveEvery):
 		}
-		err := f.save()
+		err := f.save(ctx)
 		if err != nil && !failing {
 			log.Warn("cannot write the cache to disk, so a restart will compute it again", "err", err)
 		}
@@ -104,12 +104,16 @@ func (c *Cache) awaitFiles(ctx context.Context) bool {
 }
 
 // load reads the files by name, which puts the costliest first. It deletes, and counts, those that it cannot use.
-func (f *folder) load() (dropped int) {
+func (f *folder) load(ctx context.Context) (dropped int) {
 	found, _ := os.ReadDir(f.dir) // a folder that cannot be listed is as good as empty
 	deadline := time.Now().Add(laggardPatience)
 	for _, item := range found {
 		key, t, ends, err := f.read(item)
-		if err == nil && f.confirm(t, ends, deadline) && f.adopt(key, t) {
+		confirmed := err == nil && f.confirm(ctx, t, ends, deadline)
+		if ctx.Err() != nil {
+			break // The node is stopping, and hears no more of the shards.
+		}
+		if confirmed && f.adopt(key, t) {
 			f.files[key] = file{item.Name(), time.Now()}
 			continue
 		}
@@ -120,14 +124,14 @@ func (f *folder) load() (dropped int) {
 }
 
 // confirm reports whether the shards' logs reach the ends that a file has, and if so puts its entry into their generation.
-func (f *folder) confirm(t *entry, ends feed.Ends, deadline time.Time) bool {
+func (f *folder) confirm(ctx context.Context, t *entry, ends feed.Ends, deadline time.Time) bool {
 	for {
 		v := f.view()
 		if ends.ReachedBy(v.Timelines) {
 			t.basis.generation = v.Generation
 			return true
 		}
-		if !time.Now().Before(deadline) {
+		if !time.Now().Before(deadline) || ctx.Err() != nil {
 			return false
 		}
 		time.Sleep(10 * time.Millisecond)
@@ -140,14 +144,14 @@ func (f *folder) adopt(key entryKey, t *entry) bool {
 }
 
 // save deletes the files of evicted entries, and writes the costliest of those that are due.
-func (f *folder) save() (err error) {
+func (f *folder) save(ctx context.Context) (err error) {
 	due, evicted := f.survey(f.view().Generation)
 	for _, key := range evicted {
 		f.forget(key)
 	}
 	budget := int64(saveBytes)
 	for _, key := range due {
-		if t := f.take(key, budget > 0 && err == nil); t != nil {
+		if t := f.take(key, budget > 0 && err == nil && ctx.Err() == nil); t != nil {
 			budget, err = budget-t.size, f.write(key, t)
 		}
 	}

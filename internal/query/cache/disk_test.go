@@ -1,8 +1,10 @@
 package cache
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,7 +27,7 @@ import (
 func (w *world) restart(dir, origin string) *folder {
 	w.Cache = New(w.limit, time.Hour, nil)
 	f := &folder{w.Cache, dir, origin, w.view, map[entryKey]file{}}
-	f.load()
+	f.load(context.Background())
 	return f
 }
 
@@ -41,7 +43,7 @@ func TestARestartComputesOnlyWhatChangedMeanwhile(t *testing.T) {
 		w.latency = time.Second // which allows staleness, though not across a restart
 		f := w.restart(dir, "ours")
 		w.computes(t, g)
-		require.NoError(t, f.save())
+		require.NoError(t, f.save(t.Context()))
 		w.write(501, false)
 		w.restart(dir, "ours")
 		require.Equal(t, 3, w.computes(t, g))
@@ -58,13 +60,13 @@ func TestAMissingPanelWaitsForTheFilesButNotForLong(t *testing.T) {
 			w, dir := newWorld(), t.TempDir()
 			f := w.restart(dir, "ours")
 			w.computes(t, week)
-			require.NoError(t, f.save())
+			require.NoError(t, f.save(t.Context()))
 
 			w.Cache = New(w.limit, time.Hour, nil)
 			f = &folder{w.Cache, dir, "ours", w.view, map[entryKey]file{}}
 			heard, loaded := w.beginLoading()
 			heard()
-			defer time.AfterFunc(loadsAfter, func() { f.load(); loaded() }).Stop()
+			defer time.AfterFunc(loadsAfter, func() { f.load(t.Context()); loaded() }).Stop()
 			require.Equal(t, computed, w.computes(t, week))
 		})
 	}
@@ -74,7 +76,7 @@ func TestTheFilesOfAnotherEvaluatorAreDeleted(t *testing.T) {
 	w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
 	f := w.restart(dir, "ours")
 	w.computes(t, g)
-	require.NoError(t, f.save())
+	require.NoError(t, f.save(t.Context()))
 	require.NotEmpty(t, filesIn(t, dir))
 	for _, name := range filesIn(t, dir) {
 		content, err := os.ReadFile(name)
@@ -97,7 +99,7 @@ func TestAnyOldCopyOfTheFolderGivesTheTruth(t *testing.T) {
 			w.write(random.Int64N(1000), false)
 			start := random.Int64N(40) * 20
 			w.computes(t, steps.Range(start, start+random.Int64N(600), 10+10*random.Int64N(2)))
-			if require.NoError(t, f.save()); random.IntN(4) == 0 {
+			if require.NoError(t, f.save(t.Context())); random.IntN(4) == 0 {
 				f = w.restart(dirs[random.IntN(len(dirs))], "")
 			}
 		}
@@ -110,7 +112,7 @@ func TestEveryTornOrDamagedFileIsDropped(t *testing.T) {
 		f := w.restart(dir, "")
 		_, _, err := w.Reuse(t.Context(), w.reader(), count, g, w.compute)
 		require.NoError(t, err)
-		require.NoError(t, f.save())
+		require.NoError(t, f.save(t.Context()))
 		name := filesIn(t, dir)[0]
 		sound, err := os.ReadFile(name)
 		require.NoError(t, err)
@@ -145,7 +147,7 @@ func TestAFileIsUsedOnlyIfTheLogsContinueIt(t *testing.T) {
 				w.timeline, w.stamp = saved, time.Now().Add(time.Hour).UnixMilli()
 				f := w.restart(dir, "")
 				w.computes(t, week)
-				require.NoError(t, f.save())
+				require.NoError(t, f.save(t.Context()))
 
 				began := time.Now()
 				w.Cache, w.generation = New(w.limit, time.Hour, nil), 3
@@ -155,7 +157,7 @@ func TestAFileIsUsedOnlyIfTheLogsContinueIt(t *testing.T) {
 					}
 					return w.view()
 				}, map[entryKey]file{}}
-				f.load()
+				f.load(context.Background())
 				require.Equal(t, c.used, len(filesIn(t, dir)) > 0)
 				require.Equal(t, c.used, w.computes(t, week) == 0)
 			})
@@ -169,12 +171,12 @@ func TestANewGenerationHasNoEntryFileOrFlightOfTheOld(t *testing.T) {
 		f := w.restart(dir, "")
 		w.write(500, false)
 		w.computes(t, week)
-		require.NoError(t, f.save())
+		require.NoError(t, f.save(t.Context()))
 		go w.Reuse(t.Context(), w.reader(), count, week.Slice(0, 300), w.slowly(new(atomic.Int32)))
 		synctest.Wait()
 
 		w.changes, w.generation = nil, 1 // the sample is lost, and no change says so
-		require.NoError(t, f.save())
+		require.NoError(t, f.save(t.Context()))
 		require.Empty(t, filesIn(t, dir))
 		began := time.Now()
 		require.Equal(t, 300, w.computes(t, week.Slice(0, 300)))
@@ -198,7 +200,7 @@ func TestTheFolderIsBoundedAndASmallerCacheLoadsTheCostliest(t *testing.T) {
 			}
 			_, _, err := w.Reuse(t.Context(), w.reader(), plan.Key{Text: fmt.Sprint(i)}, g, w.compute)
 			require.NoError(t, err)
-			require.NoError(t, f.save())
+			require.NoError(t, f.save(t.Context()))
 			require.Equal(t, len(w.entries), len(filesIn(t, dir)))
 		}
 		w.limit /= 4
@@ -215,9 +217,9 @@ func TestSavingResumesOnceTheDiskWorksAgain(t *testing.T) {
 		require.NoError(t, os.WriteFile(dir, nil, 0o600))
 		f := w.restart(dir, "")
 		w.computes(t, g)
-		require.Error(t, f.save())
+		require.Error(t, f.save(t.Context()))
 		require.NoError(t, os.Remove(dir))
-		require.NoError(t, f.save())
+		require.NoError(t, f.save(t.Context()))
 		w.restart(dir, "")
 		require.Zero(t, w.computes(t, g))
 	})
@@ -230,11 +232,36 @@ func TestAFileIsUsedOnlyIfTheLogsHaveWhatWasReadButNotHeardOf(t *testing.T) {
 			w.timeline, w.read = feed.Timeline{{ID: 1, Entries: 9}}, feed.Ends{{Era: feed.Era{ID: 1, Entries: 10}}}
 			f := w.restart(dir, "")
 			w.computes(t, week)
-			require.NoError(t, f.save())
+			require.NoError(t, f.save(t.Context()))
 
 			w.timeline, w.read = feed.Timeline{{ID: 1, Entries: entries}, {ID: 2, Entries: 1}}, nil
 			w.restart(dir, "")
 			require.Equal(t, computed, w.computes(t, week))
 		})
 	}
+}
+
+// BN1.
+func TestANodeThatIsStoppingLeavesItsFilesAlone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, dir := newWorld(), t.TempDir()
+		before := w.view()
+		f := w.restart(dir, "ours")
+		w.write(501, false)
+		w.computes(t, steps.Range(0, 1000, 10))
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		require.NoError(t, f.save(stopped))
+		require.Empty(t, filesIn(t, dir), "the node waits for each file that is written")
+		require.NoError(t, f.save(t.Context()))
+		saved := filesIn(t, dir)
+		require.NotEmpty(t, saved)
+
+		ctx, cancel := context.WithTimeout(t.Context(), laggardPatience/10)
+		defer cancel()
+		began := time.Now()
+		New(w.limit, time.Hour, nil).Persist(ctx, dir, "ours", func() *feed.View { return before }, slog.New(slog.DiscardHandler))
+		require.Equal(t, saved, filesIn(t, dir), "it had no time to hear of the write")
+		require.Less(t, time.Since(began), laggardPatience/2)
+	})
 }
