@@ -1,16 +1,18 @@
-# BU4: loading a rule file was not bounded by the memory limit
+# BU4: loading rule files was not bounded by the memory limit
 
-**Showed.** A file of 120 KB, with 3,000 aliases of a rule whose annotation has 100 KB, took a query node of 128 MiB to 470 MiB. A template of 70,000 nested `if`s took it to 204 MiB.
-Only whoever writes the node's files can do that.
+**Showed.** A query node of 128 MiB went to 470 MiB with 3,000 aliases of a rule whose annotation has 100 KB, to 204 MiB with 70,000 nested `if`s, and to 190 MiB with such a template as `!!binary`.
+25,000 alerts took it to 128 MiB while it was idle, and an alert with a long name and 5,000 bad templates to 888 MiB. Only whoever writes the node's files can do that.
 
-**Cause.** Prometheus's library parses the whole file and its templates at once, and the text of the rules is then kept beside the pool.
+**Cause.** Prometheus's library parses a whole file and its templates at once, and the rules were then kept beside the pool, with no bound on their sum.
 
-**Fix.** The file's YAML is measured first, with each alias as large as its anchor. With its groups' labels counted for each rule, it may come to a quarter of the memory limit, and one template to 1/512.
-Otherwise it is a bad file. Both files above are refused, and three that were just under the bounds took that node to at most 99 MiB of anonymous memory. 25,000 recording rules in one file load there (92 MiB), and come to a fifth of the bound.
+**Fix.** Both are counted, and beyond a small part of their own both come out of the pool.
 
-**Cost.** A changed file's YAML is parsed three times, not twice.
+- *Parsing.* YAML's tree is bounded by the file's punctuation before it is built, and then measured with each alias as large as its anchor. A repeated key is refused there, since the library makes an error for each pair. Groups parse one rule at a time.
+- *Keeping.* The rules of all files may take 7/16 of the pool. An expression counts for all that its parsed form refers to, compiled matchers included.
 
-**Open.** Files are not added up, and what YAML's tree and the parsed expressions take is not counted.
-A closer estimate could refuse rules that run today, and a sum would let one file stop another.
+A file that does not fit is a bad file, and keeps its old rules. It is tried again when another file gives up room, or when requests do.
 
-**Test.** `rules.TestARuleFileThatCannotFitIsRefused`, `TestALargeOrdinaryRuleFileIsLoaded`, and `TestKnownRuleFilesAreBoundedTogether` for the rest.
+**Cost.** A node of 128 MiB has room for about 4,000 ordinary alerts. It used to load 25,000 recording rules, though only within its limit while its pool and cache were empty. 25,000 alerts load and reload at 1 GiB.
+Many rules leave less of the pool to requests.
+
+**Test.** `rules.TestARuleFileThatCannotFitIsRefused`, `TestRuleFilesAreBoundedTogether`, `TestOnlyALargeFileWaitsForThePool`, `TestLoadedRulesTakeAboutWhatIsCounted` and `TestALargeOrdinaryRuleFileIsLoaded`.

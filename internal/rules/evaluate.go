@@ -61,6 +61,13 @@ type rule struct {
 	bytes     int64 // all that it keeps
 }
 
+// parseRule is newRule for one rule at a time, since parsing may take far more than is kept.
+func (r *Ruler) parseRule(s *spec, text rulefmt.Rule) *rule {
+	r.parsing.Lock()
+	defer r.parsing.Unlock()
+	return newRule(&r.config, s, text)
+}
+
 func newRule(config *Config, s *spec, text rulefmt.Rule) *rule {
 	expr, err := config.Parser.ParseExpr(text.Expr)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -85,11 +87,12 @@ func knownLabels(r rulefmt.Rule, own labels.Labels) labels.Labels {
 	return b.Set(labels.AlertName, r.Alert).Labels()
 }
 
-// files follows the rule files. Each is loaded by itself, so a bad one holds up no other.
+// files follows the rule files. Each is loaded by itself, so a bad one holds up no other, and one that is loaded keeps its room.
 type files struct {
 	patterns []string
 	root     string // see Config
-	memory   int64  // the size of the pool
+	pool     *budget.Pool
+	kept     *budget.Account // of the pool's lasting one
 	parser   parser.Parser
 	logger   *slog.Logger
 	byPath   map[string]file    // nil before the first load
@@ -99,20 +102,39 @@ type files struct {
 type file struct {
 	content string  // a hash of it, or why it could not be read
 	specs   []*spec // as of when it was last good
+	bytes   int64   // what those take
 	problem error
+	room    int64 // that it had, if the problem is errNoRoom
+}
+
+// paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
+func (f *files) paths() []string {
+	sizes := map[string]int64{}
+	for _, pattern := range f.patterns {
+		paths, _ := filepath.Glob(pattern) // Options.Check has tried it.
+		for _, path := range paths {
+			sizes[path] = 0
+			if info, err := os.Stat(path); err == nil {
+				sizes[path] = info.Size()
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a, b)) })
 }
 
 // loadIfChanged returns nil if the files are as they last were.
 func (f *files) loadIfChanged() *ruleSet {
 	byPath, changed := map[string]file{}, f.byPath == nil
-	for _, pattern := range f.patterns {
-		paths, _ := filepath.Glob(pattern) // Options.Check has tried it.
-		for _, path := range paths {
-			if _, done := byPath[path]; !done {
-				byPath[path] = f.read(path)
-				changed = changed || byPath[path].content != f.byPath[path].content
-			}
-		}
+	paths, total := f.paths(), int64(0)
+	for _, path := range paths {
+		total += f.byPath[path].bytes
+	}
+	_ = f.keep(total) // It only gives back what the files that are gone took.
+	for _, path := range paths {
+		old := f.byPath[path]
+		now := f.read(path, total-old.bytes)
+		byPath[path], total = now, total-old.bytes+now.bytes
+		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
 	}
 	if !changed && len(byPath) == len(f.byPath) {
 		return nil
@@ -135,54 +157,67 @@ func (f *files) loadIfChanged() *ruleSet {
 	return set
 }
 
-// read parses a file, if it has changed. Its size and time do not say so.
-func (f *files) read(path string) file {
-	text, err := f.readText(path)
+// read parses a file if it has changed, which its size and time do not say, or if it may now find the memory that it lacked.
+// The other files take so many bytes.
+func (f *files) read(path string, others int64) file {
+	l := f.newLoading(f.part(loadedPart) - others)
+	defer l.close()
+	text, err := l.readText(path)
 	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text), err)
-	if content == old.content {
+	mayFit := errors.Is(old.problem, errBusy) || errors.Is(old.problem, errNoRoom) && l.room > old.room
+	if content == old.content && !mayFit {
 		return old
 	}
 	var parsed *rulefmt.RuleGroups
 	if err == nil {
-		parsed, err = f.parse(text)
+		parsed, err = f.parse(l, text)
+	}
+	if err == nil {
+		err = errors.Join(l.hold(0), f.keep(others+l.kept))
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
-		f.logger.Error("a rule file is refused", "groupsKept", len(old.specs), "err", err)
-		return file{content: content, specs: old.specs, problem: err}
+		if content != old.content || err.Error() != old.problem.Error() {
+			f.logger.Error("a rule file is refused", "groupsKept", len(old.specs), "err", err)
+		}
+		return file{content: content, specs: old.specs, bytes: old.bytes, problem: err, room: l.room}
 	}
-	loaded := file{content: content}
+	loaded := file{content: content, bytes: l.kept}
 	for _, g := range parsed.Groups {
 		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: path, id: xxhash.Sum64String(strings.TrimPrefix(path, f.root) + "\x00" + g.Name)})
 	}
 	return loaded
 }
 
-func (f *files) parse(text []byte) (_ *rulefmt.RuleGroups, err error) {
+func (f *files) parse(l *loading, text []byte) (_ *rulefmt.RuleGroups, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("it has met a bug: %.1000v", cause)
 		}
 	}()
-	size, err := f.measure(text)
-	if err != nil {
+	if err := l.measure(text); err != nil {
 		return nil, err
 	}
-	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, f.parser, f.logger)
+	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, l, f.logger)
+	if l.refusal != nil {
+		return nil, l.refusal
+	}
 	if len(problems) > 0 {
-		return nil, errors.Join(problems...)
+		const mostProblems = 20 // The text is kept, and may quote the file.
+		return nil, fmt.Errorf("%.4000s", errors.Join(problems[:min(len(problems), mostProblems)]...).Error())
 	}
 	for _, g := range parsed.Groups {
-		size += int64(len(g.Rules)) * int64(labels.FromMap(g.Labels).ByteSize())
-		if err := f.checkSize(size); err != nil {
-			return nil, fmt.Errorf("group %q: %w", g.Name, err)
+		if err := l.count(groupBytes + int64(len(g.Name)) + int64(labels.FromMap(g.Labels).ByteSize())); err != nil {
+			return nil, err
 		}
 		for _, r := range g.Rules {
 			own := prom.FromMaps(g.Labels, r.Labels)
 			if r.Record == samples.RuleState || own.Has(model.MetricNameLabel) {
 				return nil, fmt.Errorf("group %q: the metric %s and the label %s are reserved", g.Name, samples.RuleState, model.MetricNameLabel)
 			}
-			labels.FromMap(r.Annotations) // It panics if one is too long, and had better do so here.
+			if err := l.count(bytesOf(r, own)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return parsed, nil

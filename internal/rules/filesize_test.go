@@ -1,27 +1,53 @@
 package rules
 
 import (
+	"encoding/base64"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/test/known"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// loaded returns what a node with so large a pool makes of some files.
-func loaded(t *testing.T, memory int64, texts ...string) *ruleSet {
-	dir := t.TempDir()
+// A folder is the rule files of a node.
+type folder struct {
+	*files
+	t   *testing.T
+	dir string
+}
+
+func newFolder(t *testing.T, pool int64) folder {
+	p, dir := budget.NewPool("a", pool), t.TempDir()
+	return folder{&files{patterns: []string{dir + "/*"}, pool: p, kept: p.Lasting().Scope(), parser: plan.Features(0).Parser(), logger: slog.New(slog.DiscardHandler)}, t, dir}
+}
+
+// load writes the files 0, 1 and so on, and returns what the node makes of them.
+func (f folder) load(texts ...string) *ruleSet {
 	for i, text := range texts {
-		require.NoError(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), []byte(text), 0o600))
+		require.NoError(f.t, os.WriteFile(filepath.Join(f.dir, fmt.Sprint(i)), []byte(text), 0o600))
 	}
-	f := files{patterns: []string{dir + "/*"}, memory: memory, parser: parser.NewParser(parser.Options{}), logger: slog.New(slog.DiscardHandler)}
 	return f.loadIfChanged()
+}
+
+func loaded(t *testing.T, pool int64, texts ...string) *ruleSet {
+	return newFolder(t, pool).load(texts...)
+}
+
+// numbered returns a format so many times, each with its number.
+func numbered(times int, format string) string {
+	var text strings.Builder
+	for i := range times {
+		fmt.Fprintf(&text, format, i)
+	}
+	return text.String()
 }
 
 // repeated is a file that has one rule so many times.
@@ -31,19 +57,28 @@ func repeated(times int, annotation string) string {
 
 // BU4.
 func TestARuleFileThatCannotFitIsRefused(t *testing.T) {
-	const memory, tooLarge = 4 << 20, "comes to over 2.0 MiB"
+	const memory, tooLarge = 4 << 20, "parsing it takes over 2.3 MiB"
+	const tooMuchKept = "once parsed, its rules take over"
 	long, nested := strings.Repeat("x", 100_000), "a0: &a0 [x]\n"
 	for i := range 100 {
 		nested += fmt.Sprintf("a%d: &a%[1]d [*a%d, *a%[2]d]\n", i+1, i)
 	}
 	for name, c := range map[string]struct{ text, want string }{
-		"aliases of a rule":   {repeated(50, long), tooLarge},
-		"merges":              {`groups: [{name: g, rules: [&r {alert: A, expr: up, labels: {a: ` + long + `}}` + strings.Repeat(", {<<: *r}", 50) + `]}]`, tooLarge},
-		"a group's labels":    {`groups: [{name: g, labels: {a: ` + long + `}, rules: [` + strings.Repeat("{record: a, expr: up},", 50) + `]}]`, tooLarge},
-		"aliases of aliases":  {nested, tooLarge},
-		"a long file":         {"#" + strings.Repeat(long, 50), tooLarge},
-		"a long template":     {repeated(1, strings.Repeat("{{if 1}}", 2000)+strings.Repeat("{{end}}", 2000)), "line 1: the template is over 16 KiB"},
-		"an anchor in itself": {`groups: [&g {name: g, <<: *g}]`, "contains itself"},
+		"aliases of a rule":     {repeated(50, long), tooLarge},
+		"merges":                {`groups: [{name: g, rules: [&r {alert: A, expr: up, labels: {a: ` + long + `}}` + strings.Repeat(", {<<: *r}", 50) + `]}]`, tooLarge},
+		"a group's labels":      {`groups: [{name: g, labels: {a: ` + long + `}, rules: [` + strings.Repeat("{record: a, expr: up},", 50) + `]}]`, tooMuchKept},
+		"aliases of aliases":    {nested, tooLarge},
+		"a long file":           {"#" + strings.Repeat(long, 50), tooLarge},
+		"a long template":       {repeated(1, strings.Repeat("{{if 1}}", 1200)+strings.Repeat("{{end}}", 1200)), "line 1: the template is over 16 KiB"},
+		"a binary template":     {`groups: [{name: g, rules: [{alert: A, expr: up, labels: {a: !!binary ` + base64.StdEncoding.EncodeToString([]byte(strings.Repeat("{{1}}", 5000))) + `}}]}]`, "the template is over"},
+		"many values":           {"groups: [" + strings.Repeat("a,", 50_000) + "unclosed", tooLarge},
+		"a second document":     {"groups: []\n---\n" + nested, tooLarge},
+		"a key many times":      {"groups: [{" + strings.Repeat("a,", 1000) + "}]", `0: line 1: mapping key "a" already defined`},
+		"a name in many errors": {`groups: [{name: g, rules: [{alert: ` + long[:20_000] + `, expr: up, labels: {` + numbered(200, `a%d: "{{",`) + `}}]}]`, tooLarge},
+		"costly expressions":    {`groups: [{name: g, rules: [` + numbered(100, `{record: a%d, expr: 'a{b=~"x{1000}y+"}'},`) + `]}]`, tooMuchKept},
+		"deep expressions":      {`groups: [{name: g, rules: [` + numbered(10, `{record: a%d, expr: '`+strings.Repeat("(", 100)+"a"+strings.Repeat(")", 100)+`'},`) + `]}]`, tooMuchKept},
+		"many groups":           {`groups: [` + numbered(200, "{name: g%d},") + `]`, tooMuchKept},
+		"an anchor in itself":   {`groups: [&g {name: g, <<: *g}]`, "contains itself"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			set := loaded(t, memory, c.text, repeated(2, long))
@@ -54,35 +89,103 @@ func TestARuleFileThatCannotFitIsRefused(t *testing.T) {
 	}
 }
 
-// A tenth of 25,000 rules, for a tenth of the pool of a node of 128 MiB.
-func TestALargeOrdinaryRuleFileIsLoaded(t *testing.T) {
-	var text strings.Builder
-	text.WriteString(`groups:
-- name: g
-  labels: {team: storage, region: europe-west}
-  rules:
-  - &first
-    alert: Errors
-    expr: up == 0
+// ordinary returns groups of 50 alerts.
+func ordinary(groups int) string {
+	return "groups:\n" + numbered(groups, "- name: g%d\n  labels: {team: storage, region: europe-west}\n  rules:\n"+strings.ReplaceAll(numbered(50, `
+  - alert: Errors%d
+    expr: sum by (job) (rate(requests_total{job="api", status=~"5.."}[5m])) / sum by (job) (rate(requests_total{job="api"}[5m])) > 0.01
     for: 5m
     labels: {severity: page}
     annotations:
       summary: '{{ $labels.job }} fails {{ $value | humanizePercentage }} of its requests'
       runbook: https://example.com/runbooks/errors
-`)
-	for i := range 2500 {
-		fmt.Fprintf(&text, "  - {<<: *first, expr: 'sum(rate(errors_total{job=\"%d\"}[5m])) / sum(rate(requests_total{job=\"%[1]d\"}[5m])) > 0.01'}\n", i)
-	}
-	set := loaded(t, 64<<20/10, text.String())
-	require.Empty(t, set.refused)
-	require.Len(t, set.specs, 1)
+`), "%", "%%"))
 }
 
-func TestKnownRuleFilesAreBoundedTogether(t *testing.T) {
-	const memory, length = 4 << 20, 100_000
-	text, size := repeated(15, strings.Repeat("x", length)), 0
-	for _, s := range loaded(t, memory, text, text, text, text, text, text).specs {
-		size += len(s.Rules) * length
+// A tenth of 25,000 rules, for a tenth of the pool of a node of 1 GiB.
+func TestALargeOrdinaryRuleFileIsLoaded(t *testing.T) {
+	f := newFolder(t, 512<<20/10)
+	for _, text := range []string{ordinary(50), ordinary(50) + "# changed"} {
+		set := f.load(text)
+		require.Empty(t, set.refused)
+		require.Len(t, set.specs, 50)
 	}
-	known.Bug(t, "BU4", func(t known.T) { require.Less(t, size, 2*memory) })
+}
+
+// BU4.
+func TestRuleFilesAreBoundedTogether(t *testing.T) {
+	const pool = 4 << 20
+	f, small, large := newFolder(t, pool), repeated(1, "x"), repeated(3, strings.Repeat("x", 100_000))
+	rules := func(set *ruleSet) (counts []int) {
+		counts = make([]int, 4)
+		for _, s := range set.specs {
+			counts[filepath.Base(s.file)[0]-'0'] = len(s.Rules)
+		}
+		return counts
+	}
+	set := f.load(large, large, large, small)
+	require.Equal(t, []int{3, 3, 0, 1}, rules(set))
+	require.ErrorContains(t, set.refused[0], "which is what other files leave of the 1.8 MiB")
+	require.Greater(t, f.pool.Used(), int64(pool/8))
+	require.Nil(t, f.load())
+
+	require.Equal(t, []int{3, 3, 0, 1}, rules(f.load(large, large, large, large)), "a file that outgrows its room keeps its old rules")
+	require.Equal(t, []int{1, 3, 3, 1}, rules(f.load(small)), "one that has not changed gets the room that comes free")
+	require.NoError(t, os.RemoveAll(f.dir))
+	require.Empty(t, f.load().specs)
+	require.Zero(t, f.pool.Used())
+}
+
+// BU4.
+func TestOnlyALargeFileWaitsForThePool(t *testing.T) {
+	f := newFolder(t, 16<<20)
+	requests := f.pool.Open()
+	for requests.Reserve(1<<10) == nil {
+	}
+	set := f.load(ordinary(1), ordinary(5))
+	require.Len(t, set.specs, 1)
+	require.ErrorIs(t, set.refused[0], errBusy)
+	require.Nil(t, f.load())
+	requests.Close()
+	set = f.load()
+	require.Len(t, set.specs, 6)
+	require.Empty(t, set.refused)
+}
+
+// BU4.
+func TestLoadedRulesTakeAboutWhatIsCounted(t *testing.T) {
+	live := func() int64 {
+		runtime.GC()
+		runtime.GC() // which empties the pools of the first
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	group := func(times int, rule string) string {
+		return "groups: [{name: g, rules: [" + numbered(times, rule+",") + "]}]"
+	}
+	for name, text := range map[string]string{
+		"ordinary":  ordinary(10),
+		"small":     group(2000, "{alert: A%d, expr: up, labels: {a: b}, annotations: {a: b}}"),
+		"labels":    group(100, "{alert: A%d, expr: up, labels: {"+numbered(100, "a%d: b,")+"}}"),
+		"repeats":   group(50, `{record: a%d, expr: 'a{b=~"x{1000}y+"}'}`),
+		"lists":     group(200, `{record: a%d, expr: 'a{b=~"[a-p][a-p]x"}'}`),
+		"values":    group(20, `{record: a%d, expr: 'a{b=~"`+numbered(500, "%d-pod|")+`z"}'}`),
+		"matchers":  group(20, `{record: a%d, expr: 'a{`+numbered(200, `b=~"a.*%d",`)+`}'}`),
+		"templates": group(100, `{alert: A%d, expr: up, annotations: {a: '`+strings.Repeat("{{ 1 }}", 200)+`'}}`),
+	} {
+		f := newFolder(t, 1<<30)
+		config := Config{Options: Options{ExternalURL: new(url.URL)}, Parser: f.parser}
+		before, set := live(), f.load(text)
+		require.Empty(t, set.refused, name)
+		var rules []*rule
+		for _, s := range set.specs {
+			for _, r := range s.Rules {
+				rules = append(rules, newRule(&config, s, r))
+			}
+		}
+		taken, counted := live()-before, f.byPath[filepath.Join(f.dir, "0")].bytes
+		require.Less(t, taken, counted*3/2, name) // It leaves out how the allocator rounds.
+		runtime.KeepAlive([]any{rules, set})
+	}
 }

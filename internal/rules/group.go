@@ -130,7 +130,7 @@ func (g *group) install(s *spec) (gone []*rule) {
 	gone, g.rules = slices.Clone(g.rules), nil
 	earlier := map[string]int{}
 	for _, text := range s.Rules {
-		r := newRule(config, s, text)
+		r := g.ruler.parseRule(s, text)
 		r.key, r.resumed = fmt.Sprintf("%x-%d", xxhash.Sum64String(r.identity), earlier[r.identity]), g.placed()
 		earlier[r.identity]++
 		if i := slices.IndexFunc(gone, func(old *rule) bool { return old.identity == r.identity }); i >= 0 {

@@ -124,6 +124,7 @@ type Ruler struct {
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	parsing sync.Mutex
 
 	mu      sync.Mutex
 	loaded  *ruleSet
@@ -178,6 +179,7 @@ func Start(config Config) (*Ruler, error) {
 	for method, serve := range r.handlers() {
 		config.Server.Handle(method, serve)
 	}
+	config.Server.InTurn(methodHello, methodStatus, methodCopies)
 	return r, nil
 }
 
@@ -193,7 +195,7 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), startedAt: time.Now(),
-		files:  files{patterns: config.Files, root: config.root, memory: config.Pool.Size(), parser: config.Parser, logger: config.Logger},
+		files:  files{patterns: config.Files, root: config.root, pool: config.Pool, kept: config.Pool.Lasting().Scope(), parser: config.Parser, logger: config.Logger},
 		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
