@@ -48,6 +48,7 @@ func sendDeaf(t *testing.T, n *transporttest.Network, method string, calls int) 
 	var sent atomic.Int64
 	go func() {
 		for id := 0; id < calls; sent.Store(int64(id)) {
+			time.Sleep(time.Millisecond) // so that those calls that can end have ended
 			var e wire.Encoder
 			for end := id + 100; id < end; id++ {
 				frame{kind: kindCall, id: uint64(id), method: method}.encodeHead(&e)
@@ -84,7 +85,7 @@ func TestAFloodOfSmallCallsIsBoundedAndStarvesNothing(t *testing.T) {
 			go peer.Call(ctx, fmt.Sprint(i%methods), nil)
 		}
 		time.Sleep(time.Second)
-		require.InDelta(t, 13<<20, running.Load()*callBytes, 1<<20, "three own parts, half of the pool for each method, and the link's own")
+		require.InDelta(t, 13<<20, running.Load()*callBytes, 1<<20, "three own parts, the pool, and the link's own")
 		_, err := peer.Call(ctx, "0", nil)
 		require.Equal(t, failure.Busy, failure.KindOf(err))
 

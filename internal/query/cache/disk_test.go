@@ -245,9 +245,9 @@ func TestAFileIsUsedOnlyIfTheLogsHaveWhatWasReadButNotHeardOf(t *testing.T) {
 func TestANodeThatIsStoppingLeavesItsFilesAlone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, dir := newWorld(), t.TempDir()
-		before := w.view()
-		f := w.restart(dir, "ours")
-		w.write(501, false)
+		w.timeline = feed.Timeline{{ID: 1, Entries: 9}}
+		before, f := w.view(), w.restart(dir, "ours")
+		w.timeline = feed.Timeline{{ID: 1, Entries: 10}}
 		w.computes(t, steps.Range(0, 1000, 10))
 		stopped, stop := context.WithCancel(t.Context())
 		stop()
