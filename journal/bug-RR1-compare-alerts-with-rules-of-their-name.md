@@ -4,6 +4,6 @@
 
 **Cause.** The fix of [RT1](bug-RT1-for-counts-from-when-a-group-is-added.md) asks whether a series with other labels is another rule's, and went through all 25,000 rules for each.
 
-**Fix.** It goes through the rules of that name: 28 s.
+**Fix.** It went through the rules of that name: 28 s. Since [RS1](bug-RS1-an-alert-that-is-edited-during-a-stop.md) it does not ask at all.
 
-**Test.** Measured by hand, since only the time differs. `rules.TestAnAlertThatIsAddedDuringAStopCountsFromThen` fails if the rules of that name are not found.
+**Test.** `rules.TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules`, which goes by CPU time.

@@ -4,7 +4,7 @@
 
 **Cause.** A new group begins 15 s in the past, so that a renamed one leaves no gap. Its alerts did too.
 
-**Fix.** An alerting rule that has left no trace in the stores is not evaluated for times before the node loaded it. A trace is its mark, or `ALERTS` of its name that are no other rule's.
+**Fix.** An alerting rule that has left no trace in the stores is not evaluated for times before the node loaded it. Since [RS1](bug-RS1-an-alert-that-is-edited-during-a-stop.md), that trace is a hash of its definition.
 A first attempt went by whether the group had marks, so a second node took the rule for old. Now each node goes by the rule's own state, and the nodes need not agree.
 
 **Test.** `rules.TestForCountsFromWhenAGroupIsAdded`. The Prometheus of `TestRulesAreThoseOfOnePrometheusThatNeverStopped` now has its alerts from when the nodes start, and the tests of templates count from the first evaluation after that.

@@ -5,9 +5,9 @@
 **Cause.** The old group makes up for the stop with the rules that it has now. The new one makes up for nothing, and since [RU1](bug-RU1-an-added-group-leaves-no-hole.md) leaves its readers no hole.
 
 **Fix.** That of [RT1](bug-RT1-for-counts-from-when-a-group-is-added.md). A rule that has only been moved or given other labels still makes up for the stop, so that what reads its `ALERTS` finds them.
-A node that ran meanwhile knows that from its files, and one that starts from the rule's `ALERTS` in the hour before the stop.
+A node that ran meanwhile knows that from its files, and one that starts from the rule's stored definition.
 
 **Test.** `rules.TestAnAlertThatIsAddedDuringAStopCountsFromThen`, `TestAnAlertThatGetsOtherLabelsMakesUpForAStop`, `TestAnAlertThatBeginsDuringAStopCountsFromThen`.
 
-**Cost.** If such a rule had no alert in that hour, and all nodes were stopped, it counts as new: its `ALERTS` and its `for` begin at the start, as in Prometheus.
+**Cost.** If a rule was both moved and given other labels, and all nodes were stopped, it counts as new: its `ALERTS` and its `for` begin at the start, as in Prometheus.
 A rule that is edited, and not added, is [RS1](bug-RS1-an-alert-that-is-edited-during-a-stop.md).

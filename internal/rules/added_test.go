@@ -77,7 +77,7 @@ func TestAnAlertThatGetsOtherLabelsMakesUpForAStop(t *testing.T) {
 	}
 }
 
-// RT3. The rule has had no alert until the stop, so only its mark shows that it is old.
+// RT3. The rule has had no alert until the stop, so only its stored definition shows that it is old.
 func TestAnAlertThatBeginsDuringAStopCountsFromThen(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: A, expr: vector(time()) - start > 120, for: 5m}]}]`
 	inWorld(t, func(w *world) {

@@ -36,6 +36,9 @@ func (a alert) resolved(at time.Time) *alert {
 	return &a
 }
 
+// postpone keeps some time from counting toward the `for` of an alert that is pending.
+func (a *alert) postpone(d time.Duration) { a.ActiveAt, a.seenAt = a.ActiveAt.Add(d), a.seenAt.Add(d) }
+
 // advance returns a rule's alerts after an evaluation with some result, by Prometheus's rules. The library's own
 // can neither be given a state nor undo an evaluation, and forgets all alerts when there are too many.
 func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector) (alerts, error) {
@@ -44,8 +47,6 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 	forLabels, cancel := context.WithTimeout(ctx, e.group.ruler.config.Timeout)
 	defer cancel()
 	before, next, seen := r.alerts(), alerts{}, make([]*alert, len(result))
-	// Nothing is known of a long gap, so it cannot count toward `for`.
-	unbroken := e.at.Sub(r.at) <= max(outageTolerance, 2*e.group.interval)
 	for i, sample := range result {
 		own, err := x.labelsOf(forLabels, sample, e.at)
 		if err != nil {
@@ -56,7 +57,7 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 			return nil, prom.ErrDuplicateAlertLabelSet
 		}
 		a := &alert{Alert: prom.Alert{State: prom.StatePending, Labels: own, ActiveAt: e.at}}
-		if old := before[hash]; old != nil && old.active() && (unbroken || old.State == prom.StateFiring) {
+		if old := before[hash]; old != nil && old.active() && (e.continues(r) || old.State == prom.StateFiring) {
 			*a = *old
 		}
 		a.Value, a.KeepFiringSince, a.source, a.seenAt = sample.F, time.Time{}, sample.Metric, e.at
@@ -98,6 +99,11 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 		x.annotate(forAnnotations, a, result[i])
 	}
 	return next, nil
+}
+
+// continues reports whether the rule's pending alerts may go on. Nothing is known of a long gap, so it cannot count toward `for`.
+func (e *evaluation) continues(r *rule) bool {
+	return e.at.Sub(r.at) <= max(outageTolerance, 2*e.group.interval)
 }
 
 // samples returns the series that Prometheus records for some alerts of a rule with some labels. Where a

@@ -30,9 +30,9 @@ const linger = 50 * time.Millisecond
 // A rule is one of Prometheus's, with what its group knows of it.
 type rule struct {
 	prom.Rule
-	alerting  *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
-	text      rulefmt.Rule
-	identity  string
+	alerting *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
+	text     rulefmt.Rule
+	edition
 	key       string // names it in the stored state
 	selectors selectors
 	strong    bool     // it reads what its group writes
@@ -43,7 +43,7 @@ type rule struct {
 
 	labelTemplates, annotationTemplates []template
 
-	ran     bool                   // the stores show that it has been evaluated, maybe in another group or with other labels
+	inForce bool                   // its definition is known to hold from the evaluation that is due
 	resumed bool                   // its state is from a strong read, or its own evaluations
 	at      time.Time              // the evaluation that its state is of
 	stored  time.Time              // its last mark that is known
@@ -81,7 +81,7 @@ func newRule(config *Config, s *spec, text rulefmt.Rule) *rule {
 		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templatesOf(own), templatesOf(r.alerting.Annotations())
 	}
 	r.shown.Store(&alerts{})
-	r.identity, r.footprint = identity(text, own), footprintOf(r.Rule)
+	r.edition, r.footprint = edition{identity(text, own), definitionOf(text)}, footprintOf(r.Rule)
 	return r
 }
 
@@ -95,7 +95,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
-	r.ran = old.ran
+	r.inForce = old.inForce && r.definition == old.definition
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
 }
@@ -174,12 +174,18 @@ type evaluation struct {
 func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g := e.group
 	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
+	var definitions promql.Vector
+	for _, r := range g.rules {
+		if r.inForce = g.inForceAt(r, e.at); r.inForce && r.alerting != nil {
+			definitions = append(definitions, g.definitionSample(r, e.at))
+		}
+	}
 	for _, batch := range g.batches {
 		errs := g.each(batch, func(r *rule) error {
 			if !r.resumed || !r.at.Before(e.at) { // Resume has said why not, or the rule has made this evaluation.
 				return nil
 			}
-			if e.precedes(r) {
+			if !r.inForce && r.at.IsZero() { // It has no alerts to carry.
 				return nil
 			}
 			return e.evaluate(ctx, r)
@@ -199,7 +205,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	last := e.marks
 	whole := unreachable == nil || !e.insist
 	if whole {
-		last = append(append(last, g.groupMark(e.at)), g.orphans.staleMarkers(e.at.Add(-g.offset))...)
+		last = slices.Concat(last, promql.Vector{g.groupMark(e.at)}, definitions, g.orphans.staleMarkers(e.at.Add(-g.offset)))
 	}
 	conflict, err := g.ruler.record(ctx, last)
 	if whole && !outOfReach(err) {
@@ -214,22 +220,15 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	return unreachable
 }
 
-// precedes reports whether the evaluation is for a time at which an alerting rule is not known to have existed:
-// it has left no trace in the stores, and this node had yet to load it. Such a time must not count toward `for`.
-func (e *evaluation) precedes(r *rule) bool {
-	if r.alerting == nil || r.ran || !r.at.IsZero() {
-		return false
-	}
-	now, _ := e.group.ruler.cluster.Clocks()
-	loaded, has := e.group.ruler.ruleSet().rules[r.identity]
-	return !has || now.Sub(e.at) > time.Since(loaded.at) // Ages outlast a jump of the clock.
-}
-
 // evaluate runs one rule, stores the result and the rule's state, and then tells Alertmanager.
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
 	defer func() { g.conclude(ctx, r, began, err) }()
-	result, next, failed := e.compute(ctx, r)
+	compute := e.compute
+	if !r.inForce {
+		compute = e.carry
+	}
+	result, next, failed := compute(ctx, r)
 	if failed != nil && (r.alerting == nil || e.insist && outOfReach(failed)) || ctx.Err() != nil {
 		return cmp.Or(failed, ctx.Err())
 	}

@@ -41,25 +41,19 @@ func (s *spec) interval(config *Config) time.Duration {
 
 // A ruleSet is the groups of all files.
 type ruleSet struct {
-	specs   map[uint64]*spec
-	ids     []uint64            // ascending
-	version uint64              // a hash of ids
-	rules   map[string]arrival  // of all rules, by identity
-	writers map[string][]writer // of each metric
-	alerts  map[string][]writer // those of ALERTS, by the alert's name
-	refused []error             // one for each file that is not loaded as it is on disk
+	specs    map[uint64]*spec
+	ids      []uint64              // ascending
+	version  uint64                // a hash of ids
+	rules    map[string]bool       // the identities of all rules
+	arrivals map[edition]time.Time // when each alerting rule came into this node's files, on its monotonic clock
+	writers  map[string][]writer   // of each metric
+	refused  []error               // one for each file that is not loaded as it is on disk
 
 	// Which groups read which is found out only after an outage.
 	parser  parser.Parser
 	mu      sync.Mutex
 	reads   map[uint64][]uint64
 	sources map[uint64][]source
-}
-
-// An arrival is when a rule came into this node's files, on its monotonic clock.
-type arrival struct {
-	alert string // its name, unless it records
-	at    time.Time
 }
 
 // A writer is a rule's group, and the labels that all of the rule's series have.
@@ -95,8 +89,8 @@ type files struct {
 	kept     *budget.Account // of the pool's lasting one
 	parser   parser.Parser
 	logger   *slog.Logger
-	byPath   map[string]file    // nil before the first load
-	rules    map[string]arrival // of the last load
+	byPath   map[string]file       // nil before the first load
+	arrivals map[edition]time.Time // of the last load
 }
 
 type file struct {
@@ -140,13 +134,13 @@ func (f *files) loadIfChanged() *ruleSet {
 		return nil
 	}
 	f.byPath = byPath
-	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]arrival{}, writers: map[string][]writer{}, alerts: map[string][]writer{}}
+	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, arrivals: map[edition]time.Time{}, writers: map[string][]writer{}}
 	set.parser, set.reads, set.sources = f.parser, map[uint64][]uint64{}, map[uint64][]source{}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 	}
-	set.keepArrivals(f.rules)
-	f.rules = set.rules
+	set.keepArrivals(f.arrivals)
+	f.arrivals = set.arrivals
 	set.ids = slices.Sorted(maps.Keys(set.specs))
 	set.version = xxhash.Sum64(fmt.Append(nil, set.ids))
 	if len(byPath) > 0 {
@@ -223,16 +217,16 @@ func (f *files) parse(l *loading, text []byte) (_ *rulefmt.RuleGroups, err error
 	return parsed, nil
 }
 
-// keepArrivals takes over the times of the rules that are not new. Nor is an alert that replaces one of its name.
-func (set *ruleSet) keepArrivals(before map[string]arrival) {
-	replaced := map[string]arrival{}
-	for id, old := range before {
-		if _, stays := set.rules[id]; !stays && old.at.After(replaced[old.alert].at) {
-			replaced[old.alert] = old
+// keepArrivals takes over the times of the rules that are not new or edited. One that has only got other labels is neither.
+func (set *ruleSet) keepArrivals(before map[edition]time.Time) {
+	replaced := map[uint64]time.Time{}
+	for old, at := range before {
+		if _, stays := set.arrivals[old]; !stays {
+			replaced[old.definition] = latest(replaced[old.definition], at)
 		}
 	}
-	for id, now := range set.rules {
-		set.rules[id] = cmp.Or(before[id], replaced[now.alert], now)
+	for e, now := range set.arrivals {
+		set.arrivals[e] = cmp.Or(before[e], replaced[e.definition], now)
 	}
 }
 
@@ -244,9 +238,10 @@ func (set *ruleSet) add(f file) {
 		set.specs[s.id] = s
 		for _, r := range s.Rules {
 			own := prom.FromMaps(s.Labels, r.Labels)
-			set.rules[identity(r, own)] = arrival{r.Alert, time.Now()}
+			id := identity(r, own)
+			set.rules[id] = true
 			if r.Alert != "" {
-				set.alerts[r.Alert] = append(set.alerts[r.Alert], writer{s.id, knownLabels(r, own)})
+				set.arrivals[edition{id, definitionOf(r)}] = time.Now()
 			}
 			for _, metric := range outputs(r) {
 				set.writers[metric] = append(set.writers[metric], writer{s.id, knownLabels(r, own)})

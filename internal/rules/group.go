@@ -59,7 +59,7 @@ type group struct {
 	// These are times of evaluations.
 	due         time.Time // the next
 	stored      time.Time // the group's last mark that is known
-	assignedAt  time.Time // when this node was given the group
+	assignedAt  time.Time // when this node was given the group; but see keepBeginning
 	oldestState time.Time // what was stored before then does not count
 	first       time.Time // see findFirst
 	paceFrom    time.Time // due, when catchUpBy was set
@@ -183,7 +183,7 @@ func (g *group) change(ctx context.Context, s *spec) {
 	}
 	previous := g.due.Add(-g.interval)
 	for _, r := range g.install(s) {
-		if _, moved := g.ruler.ruleSet().rules[r.identity]; moved {
+		if moved := g.ruler.ruleSet().rules[r.identity]; moved {
 			g.retire(ctx, r.series)
 		} else {
 			g.orphans.add(r.series)

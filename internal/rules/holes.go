@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 )
 
@@ -91,14 +92,33 @@ func (g *group) findHole(marks []promql.FPoint) {
 // findFirst is for the same moment. It returns the group's first evaluation if that was lately, and it took over from another group.
 // The readers of one that is merely added miss nothing: before it there were no results to make up for.
 func (g *group) findFirst(ctx context.Context, marks []promql.FPoint, until time.Time) time.Time {
-	first := g.firstDue()
-	if len(marks) > 0 {
-		first = timeOf(marks[0].T)
+	first := func() time.Time {
+		if len(marks) > 0 {
+			return timeOf(marks[0].T)
+		}
+		return g.firstDue()
 	}
-	if first.Sub(g.oldestState) <= g.interval || !g.ranBefore(ctx, earliest(first.Add(-time.Millisecond), until)) {
+	if first().Sub(g.oldestState) <= g.interval || !g.ranBefore(ctx, earliest(first().Add(-time.Millisecond), until)) {
 		return time.Time{}
 	}
-	return first
+	if len(marks) == 0 {
+		g.keepBeginning(ctx, until)
+	}
+	return first()
+}
+
+// keepBeginning is for such a group that has yet to be evaluated. It stores when a node was first given it, or goes by what is stored.
+// So a stop of all nodes does not make it begin again. After an error it may, and its readers then leave the stop out.
+func (g *group) keepBeginning(ctx context.Context, until time.Time) {
+	var stored bool
+	err := g.ruler.read(ctx, g.oldestState, until, true, g.stateSelector(beginningPart), func(s promql.Series) {
+		if last := len(s.Floats) - 1; last >= 0 && !value.IsStaleNaN(s.Floats[last].F) {
+			stored, g.assignedAt = true, earliest(g.assignedAt, timeOf(s.Floats[last].T))
+		}
+	})
+	if err == nil && !stored {
+		_, _ = g.ruler.record(ctx, promql.Vector{{Metric: g.stateSeries(wholeGroup, beginningPart), T: g.assignedAt.UnixMilli()}})
+	}
 }
 
 // A beginning is that of a group which has taken over from another: its first evaluation, and since when it has been waiting for that or running.

@@ -350,6 +350,63 @@ func TestARenamedSlowGroupCostsItsLateReaderNothing(t *testing.T) {
 	}
 }
 
+// RT2. The renamed group has yet to make its first evaluation when all nodes stop, so only its beginning shows that the renaming came before.
+func TestARenamedSlowGroupCostsItsReaderNoStop(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const rules = `groups: [{name: %s, interval: 20m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10s, rules: [{record: z, expr: vector(1) or x}]}]`
+		w.save("rules", rules, "g")
+		w.start("a", "b")
+		time.Sleep(21 * time.Minute)
+		w.save("rules", rules, "renamed")
+		time.Sleep(30 * time.Second)
+		require.Greater(w, w.behind("x"), 30*time.Second)
+		began := time.Now()
+		w.loseQueryNodes(time.Minute)
+		time.Sleep(3 * time.Minute)
+		require.GreaterOrEqual(w, len(w.points("z", began)), int(time.Since(began)/(10*time.Second))-1)
+	})
+}
+
+// RT2. The stop comes before or after the renamed group's first evaluation. If the reader makes up for it, so must that group.
+func TestAGroupThatIsRenamedBeforeAStopMakesUpForIt(t *testing.T) {
+	tell(t, func(w *world, random *rand.Rand) {
+		const rules = `groups: [{name: %s, interval: 2m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10s, rules: [{record: z, expr: x or vector(0)}]}]`
+		w.save("rules", rules, "g")
+		w.start("a", "b")
+		time.Sleep(3 * time.Minute)
+		began := time.Now()
+		time.Sleep(upTo(random, 2*time.Minute))
+		w.save("rules", rules, "renamed")
+		time.Sleep(20*time.Second + upTo(random, time.Minute))
+		for range 1 + random.IntN(2) {
+			w.loseQueryNodes(time.Minute + upTo(random, 15*time.Minute))
+			time.Sleep(upTo(random, 90*time.Second))
+		}
+		time.Sleep(4 * time.Minute)
+		w.requireOnly("z", began, 1)
+		require.GreaterOrEqual(w, len(w.points("z", began)), int(time.Since(began)/(10*time.Second))-1)
+	})
+}
+
+// RT2. The group is removed before its first evaluation. When it comes back, it is new.
+func TestAGroupThatComesBackDoesNotGoByItsEarlierBeginning(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const rules = `groups: [{name: %s, interval: 10m, rules: [{record: x, expr: vector(1)}]}]`
+		w.save("rules", rules, "g")
+		w.start("a")
+		time.Sleep(11 * time.Minute)
+		w.save("rules", rules, "renamed")
+		time.Sleep(5 * time.Second)
+		require.Greater(w, w.behind("x"), time.Minute)
+		w.save("rules", "groups: []")
+		time.Sleep(25 * time.Minute)
+		began := time.Now()
+		w.save("rules", rules, "renamed")
+		time.Sleep(11 * time.Minute)
+		require.GreaterOrEqual(w, w.points("x", began.Add(-20*time.Minute))[0].T, began.Add(-handover).UnixMilli())
+	})
+}
+
 // RT2. The reader's first evaluation after the stop is due only after the renaming, and is late for the wait that follows a stop.
 func TestASlowReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
 	inWorld(t, func(w *world) {

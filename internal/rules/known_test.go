@@ -104,39 +104,3 @@ func TestKnownGroupsThatReadEachOtherGoOnAfterAHole(t *testing.T) {
 		}
 	})
 }
-
-// The rule keeps its state, and that does not say which expression it had.
-func TestKnownAnAlertThatIsEditedDuringAStopCountsFromThen(t *testing.T) {
-	var fired int
-	inWorld(t, func(w *world) {
-		const rules = `groups: [{name: reader, interval: 10s, rules: [{alert: Absent, expr: %s, for: 5m}]}%s]`
-		w.save("rules", rules, "vector(0) > 1", "")
-		w.start("a")
-		time.Sleep(time.Minute)
-		w.killAll()
-		time.Sleep(8 * time.Minute)
-		w.save("rules", rules, "absent(x)", ", {name: g, interval: 1m, rules: [{record: x, expr: vector(1)}]}")
-		w.start("a")
-		time.Sleep(4 * time.Minute)
-		w.set(func() { fired = w.fired["Absent"] })
-	})
-	known.Bug(t, "RS1", func(t known.T) { require.Zero(t, fired) })
-}
-
-// The renamed group has yet to make its first evaluation, so nothing stored says that the renaming came before the stop.
-func TestKnownARenamedSlowGroupCostsItsReaderNoStop(t *testing.T) {
-	var recorded, owed int
-	inWorld(t, func(w *world) {
-		const rules = `groups: [{name: %s, interval: 20m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10s, rules: [{record: z, expr: vector(1) or x}]}]`
-		w.save("rules", rules, "g")
-		w.start("a", "b")
-		time.Sleep(21 * time.Minute)
-		w.save("rules", rules, "renamed")
-		time.Sleep(30 * time.Second)
-		began := time.Now()
-		w.loseQueryNodes(time.Minute)
-		time.Sleep(3 * time.Minute)
-		recorded, owed = len(w.points("z", began)), int(time.Since(began)/(10*time.Second))-1
-	})
-	known.Bug(t, "RT2", func(t known.T) { require.GreaterOrEqual(t, recorded, owed) })
-}

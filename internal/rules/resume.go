@@ -62,6 +62,9 @@ func (g *group) resume(ctx context.Context) error {
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
 	}
+	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); outOfReach(err) {
+		return err
+	}
 	g.outdated, g.workedAt = false, time.Now()
 	return nil
 }
@@ -113,7 +116,6 @@ func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (ma
 // load gives a rule its stored state, unless it has that or a later one.
 func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until time.Time, strong bool) (err error) {
 	m, marked := marks[r.key]
-	r.ran = r.ran || !m.at.IsZero()
 	var s state
 	switch news := m.at.After(r.stored) && (m.writer != g.writer || m.at.After(r.at)); {
 	case !strong && r.alerting == nil:
@@ -122,7 +124,6 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until 
 		s, err = g.readState(ctx, r.key, m, strong)
 	case !marked && !r.resumed && r.alerting != nil && (strong || r.at.IsZero()):
 		s, err = g.readALERTS(ctx, r, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
-		r.ran = r.ran || s.ran
 	default:
 		r.resumed = r.resumed || strong
 		return nil

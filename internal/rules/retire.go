@@ -48,6 +48,7 @@ func (g *group) retireAll(ctx context.Context) {
 	}
 	if last := g.due.Add(-g.interval); g.placed() {
 		all.note(g.groupMark(last).Metric, last)
+		all.note(g.stateSeries(wholeGroup, beginningPart), g.assignedAt)
 	}
 	g.retirement(all).run(ctx)
 }

@@ -21,6 +21,7 @@
 //	senders.go   which senders are catching up
 //	group.go     when a group is evaluated
 //	evaluate.go  one evaluation
+//	edits.go     alerting rules that are added or edited while their group is late
 //	holes.go     evaluations that a group has left out
 //	meanwhile.go alerts while the wall clock is behind the last evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears

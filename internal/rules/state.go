@@ -41,7 +41,9 @@ const (
 
 	wholeGroup                  = "all" // as a rule
 	markPart, memberPart        = "mark", "member"
-	listingPart                 = "listing" // the mark of a rule that has members
+	listingPart                 = "listing"    // the mark of a rule that has members
+	definitionPart              = "definition" // see edits.go
+	beginningPart               = "beginning"  // see keepBeginning
 	writerBits, membersInAWrite = 24, 2000
 )
 
@@ -221,7 +223,6 @@ func store[T any](ctx context.Context, r *Ruler, batch promql.Vector, all []T, m
 // A state is a rule's, as it was stored.
 type state struct {
 	mark
-	ran    bool // see readALERTS
 	alerts alerts
 	series seriesSet // that have not ended, among them those of a later evaluation which was stored only in part
 }
@@ -267,25 +268,20 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 
 // readALERTS is for an alerting rule that has no stored state: an earlier version has evaluated it, or its file has been
 // renamed. As Prometheus does after a restart, it goes by the public series, but only by those that no other rule may have written.
-// With other labels than it has now, they still show that it ran before the evaluation that is due.
 func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, strong bool) (state, error) {
 	s := state{alerts: alerts{}, series: seriesSet{}}
-	set := g.ruler.ruleSet()
-	namesakes, firing := set.namesakes(g.spec.id, r), map[uint64]bool{}
-	since := earliest(from, g.due.Add(from.Sub(to))) // The group may be far behind.
-	err := g.ruler.read(ctx, since.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
+	namesakes, firing := g.ruler.ruleSet().namesakes(g.spec.id, r), map[uint64]bool{}
+	err := g.ruler.read(ctx, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),
 		labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, r.Name()),
 	}, func(stored promql.Series) {
 		fits := func(w writer) bool { return agree(w.labels, stored.Metric, true) }
-		if len(stored.Floats) == 0 || slices.ContainsFunc(namesakes, fits) {
+		if len(stored.Floats) == 0 || !fits(writer{labels: knownLabels(r.text, r.Labels())}) || slices.ContainsFunc(namesakes, fits) {
 			return
 		}
-		its := fits(writer{labels: knownLabels(r.text, r.Labels())})
-		s.ran = s.ran || timeOf(stored.Floats[0].T).Add(g.offset).Before(g.due) && (its || !slices.ContainsFunc(set.alerts[r.Name()], fits))
 		last := stored.Floats[len(stored.Floats)-1]
 		at := timeOf(last.T).Add(g.offset)
-		if !its || at.Before(from) || value.IsStaleNaN(last.F) || !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
+		if value.IsStaleNaN(last.F) || !g.dueAfter(at.Add(-time.Millisecond)).Equal(at) {
 			return
 		}
 		s.at = latest(s.at, at)
@@ -308,7 +304,7 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 			a.ActiveAt = earliest(a.ActiveAt, a.seenAt.Add(-r.alerting.HoldDuration()))
 			a.State, a.FiredAt = prom.StateFiring, a.ActiveAt.Add(r.alerting.HoldDuration())
 		} else { // The time in which nobody evaluated it does not count toward its `for`.
-			a.ActiveAt = a.ActiveAt.Add(max(g.due.Sub(a.seenAt)-g.interval, 0))
+			a.postpone(max(g.due.Sub(a.seenAt)-g.interval, 0))
 		}
 	}
 	return s, err

@@ -1,0 +1,108 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A group that is late makes its evaluations with the rules that it has now. But no alert may begin, fire or end by a
+// *definition* for a time before that was *in force*: before this node loaded it, unless the stores show that it held by then.
+// For such times a rule's alerts stay as they are, as they would in a Prometheus that was stopped.
+
+// An edition is a rule as it stands between two edits.
+type edition struct {
+	identity   string
+	definition uint64
+}
+
+// definitionOf returns a hash of what decides when a rule's alerts fire. A float holds it exactly.
+func definitionOf(r rulefmt.Rule) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d", r.Alert, r.Expr, r.For, r.KeepFiringFor)) >> 11
+}
+
+// inForceAt reports whether a rule may be evaluated for the time that is due. A recording rule always may.
+func (g *group) inForceAt(r *rule, at time.Time) bool {
+	if r.alerting == nil || r.inForce {
+		return true
+	}
+	now, _ := g.ruler.cluster.Clocks()
+	loaded, has := g.ruler.ruleSet().arrivals[r.edition]
+	return has && now.Sub(at) <= time.Since(loaded) // Ages outlast a jump of the clock.
+}
+
+// definitionSample says that an alerting rule was in force at an evaluation. It is written with the group's mark.
+func (g *group) definitionSample(r *rule, at time.Time) promql.Sample {
+	return promql.Sample{Metric: g.stateSeries(r.key, definitionPart), T: at.UnixMilli(), F: float64(r.definition)}
+}
+
+// readDefinitions finds the rules that were in force just before the evaluation that is due, though this node had yet to load them.
+// They may have had other labels in this group, or have been in another.
+func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
+	unknown := func() (keys []string) {
+		for _, r := range g.rules {
+			if !g.inForceAt(r, g.due) {
+				keys = append(keys, r.key)
+			}
+		}
+		return keys
+	}
+	until = earliest(g.due, until)
+	from := until.Add(-2*g.interval - slack) // The last write may have been cut short.
+	read := func(selector ...*labels.Matcher) error {
+		byKey, ofGone := map[string]*rule{}, map[uint64]bool{}
+		for _, r := range g.rules {
+			byKey[r.key] = r
+		}
+		err := g.ruler.read(ctx, from, until, true, selector, func(s promql.Series) {
+			if len(s.Floats) == 0 {
+				return
+			}
+			definition := uint64(s.Floats[len(s.Floats)-1].F)
+			if r := byKey[s.Metric.Get(ruleLabel)]; r == nil {
+				ofGone[definition] = true
+			} else if r.definition == definition {
+				r.inForce = true
+			}
+		})
+		for _, r := range g.rules {
+			r.inForce = r.inForce || ofGone[r.definition]
+		}
+		return err
+	}
+	if len(unknown()) == 0 {
+		return nil
+	}
+	if err := read(g.stateSelector(definitionPart)...); err != nil || len(unknown()) == 0 {
+		return err
+	}
+	return read(
+		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
+		labels.MustNewMatcher(labels.MatchEqual, partLabel, definitionPart),
+		labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(unknown(), "|")),
+	)
+}
+
+// carry is compute for a rule that is not in force. Its alerts get their samples, since other rules may read those.
+func (e *evaluation) carry(_ context.Context, r *rule) (promql.Vector, alerts, error) {
+	next := alerts{}
+	for hash, a := range r.alerts() {
+		if a.State != prom.StatePending {
+			next[hash] = a
+		} else if e.continues(r) {
+			next[hash] = new(*a)
+			next[hash].postpone(e.at.Sub(a.seenAt))
+		}
+	}
+	return next.samples(r.Labels(), e.at.Add(-e.group.offset)), next, nil
+}

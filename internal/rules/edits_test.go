@@ -1,0 +1,135 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+)
+
+// RS1. The old group makes up for the stop, at times for which the new group has no results.
+func TestAnAlertThatIsEditedDuringAStopCountsFromThen(t *testing.T) {
+	const before = `groups: [{name: reader, interval: 10s, rules: [{alert: Absent, expr: vector(0) > 1, for: 5m},
+		{alert: Replaced, expr: vector(1), labels: {of: old}}, {alert: Edited, expr: vector(0) > 1, for: 1m}]}]`
+	const after = `groups: [{name: reader, interval: 10s, rules: [{alert: Absent, expr: absent(x), for: 5m},
+		{alert: Replaced, expr: absent(x), for: 5m, labels: {of: new}}, {alert: Edited, expr: vector(1), for: 1m}]},
+		{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}]}]`
+	changeDuring(t, 8*time.Minute, before, after, func(w *world, _, changed time.Time) {
+		w.set(func() { require.Equal(w, map[string]int{"Replacedold": 1, "Edited": 1}, w.fired) })
+		require.WithinRange(w, w.lastHeard("Edited").FiredAt, changed.Add(time.Minute), changed.Add(72*time.Second))
+	})
+}
+
+// RS1. By the new expression the alerts would end during the stop. The pending one has served about a minute before it.
+func TestTheAlertsOfARuleThatIsEditedDuringAStopStayAsTheyAre(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: Firing, expr: %[1]s, for: 10s}, {alert: Pending, expr: %[1]s, for: 3m},
+		{record: z, expr: count(ALERTS) or vector(0)}]}]`
+	edited := fmt.Sprintf("vector(time() %% 3600) > %d", 4*60-1) // A world begins on the hour.
+	changeDuring(t, 3*time.Minute, fmt.Sprintf(rules, "vector(1)"), fmt.Sprintf(rules, edited), func(w *world, stopped, changed time.Time) {
+		w.requireFiring("Firing", "Pending")
+		require.WithinRange(w, w.lastHeard("Pending").FiredAt, changed.Add(2*time.Minute), changed.Add(140*time.Second))
+		w.requireOnly("z", stopped, 2)
+		require.GreaterOrEqual(w, len(w.points("z", stopped)), int(time.Since(stopped)/(10*time.Second))-1)
+	})
+}
+
+// RS1. The condition lasts for 3 minutes of the stop, while the rule asked for 5.
+func TestAShorterForDoesNotHoldForTheStopBeforeIt(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: A, expr: vector(time() %% 3600) > 120 < 300, for: %s}]}]`
+	changeDuring(t, 8*time.Minute, fmt.Sprintf(rules, "5m"), fmt.Sprintf(rules, "1m"), func(w *world, _, _ time.Time) { w.requireFiring() })
+}
+
+// RS1. The rule has had no alert, so only its stored definition shows that it is old. Its condition begins during the stop.
+func TestAnAlertThatIsOnlyMovedOrAnnotatedMakesUpForAStop(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 10s, rules: [%s]}, {name: other, interval: 10s, rules: [%s]}]`
+	const rule = `{alert: A, expr: vector(time() % 3600) >= 120, for: 5m`
+	for name, after := range map[string]string{
+		"moved":     fmt.Sprintf(rules, "", rule+"}"),
+		"labels":    fmt.Sprintf(rules, rule+", labels: {a: b}}", ""),
+		"annotated": fmt.Sprintf(rules, rule+", annotations: {a: b}}", ""),
+	} {
+		t.Run(name, func(t *testing.T) {
+			changeDuring(t, 8*time.Minute, fmt.Sprintf(rules, rule+"}", ""), after, func(w *world, stopped, _ time.Time) {
+				require.WithinRange(w, w.lastHeard("A").FiredAt, stopped.Add(6*time.Minute), stopped.Add(370*time.Second))
+			})
+		})
+	}
+}
+
+// RS1. Nodes restart, and lose the stores, before the group has made up for the stop in which its rules were edited, or while it does.
+func TestNoEditHoldsForTheTimeBeforeIt(t *testing.T) {
+	tell(t, func(w *world, random *rand.Rand) {
+		const rules = `groups: [{name: g, interval: %ds, query_offset: %ds, rules: [{alert: Steady, expr: %s, for: 20s}, {alert: Never, expr: %s},
+			{alert: Unedited, expr: vector(time()) > %d, for: 1m}, {record: z, expr: 'count(ALERTS{alertname="Steady"}) or vector(0)'}]}]`
+		interval, offset, nodes := oneOf(random, 5, 15, 30), oneOf(random, 0, 0, 20), []string{"a", "b", "c"}
+		w.before = func(string, promql.Vector) error { time.Sleep(200 * time.Millisecond); return nil }
+		begins := time.Now().Add(4 * time.Minute)
+		w.save("rules", rules, interval, offset, "vector(1)", "vector(0) > 1", begins.Unix()-int64(offset))
+		w.start(nodes...)
+		time.Sleep(2*time.Minute + upTo(random, time.Minute))
+		stopped, stores := time.Now(), random.IntN(2) == 0
+		if w.setQuorum(!stores); !stores {
+			w.killAll()
+		}
+		time.Sleep(upTo(random, 150*time.Second)) // Alertmanager keeps an alert for 4 minutes.
+		edit := time.Now().Unix() - int64(offset) - 1
+		w.save("rules", rules, interval, offset, fmt.Sprint("vector(time()) >= ", edit), fmt.Sprint("vector(time()) < ", edit), begins.Unix()-int64(offset))
+		if w.setQuorum(true); !stores {
+			w.start(nodes...)
+		}
+		for range 6 {
+			time.Sleep(upTo(random, 40*time.Second))
+			switch node := oneOf(random, nodes...); random.IntN(4) {
+			case 0:
+				w.loseQuorum(upTo(random, 15*time.Second))
+			case 1:
+				w.killAll()
+				w.start(nodes...)
+			default:
+				w.kill(node)
+				w.start(node)
+			}
+		}
+		time.Sleep(5 * time.Minute)
+		w.requireFiring("Steady", "Unedited")
+		require.WithinRange(w, w.lastHeard("Unedited").FiredAt, begins.Add(time.Minute), begins.Add(time.Minute+time.Duration(interval)*time.Second))
+		w.requireOnly("z", stopped, 1)
+	})
+}
+
+// RR1. The work must be about the sum of that for the rules and that for the alerts. Their product is a thousand times as much.
+func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano())
+	}
+	cpu := func(rules, alerts int) (took time.Duration) {
+		inWorld(t, func(w *world) {
+			w.start("a")
+			r := w.ruler("a")
+			var writers []writer
+			for n := range rules {
+				writers = append(writers, writer{1, labels.FromStrings(labels.AlertName, fmt.Sprint("B", n))})
+			}
+			r.ruleSet().writers[alertsMetric] = append(writers, writer{1, labels.FromStrings(labels.AlertName, "A", "of", "other")})
+			for n := range alerts {
+				w.put(time.Now().Add(-time.Minute), 1, alertsMetric, labels.AlertName, "A", "of", "other", "n", fmt.Sprint(n))
+			}
+			g := newGroup(r, &spec{RuleGroup: rulefmt.RuleGroup{Rules: []rulefmt.Rule{{Alert: "A", Expr: "up", Labels: map[string]string{"of": "own"}}}}}, time.Time{})
+			defer g.memory.account.Close()
+			began := used()
+			_, err := g.readALERTS(w.Context(), g.rules[0], time.Now().Add(-time.Hour), time.Now(), true)
+			took = used() - began
+			require.NoError(w, err)
+		})
+		return took
+	}
+	require.Less(t, cpu(50_000, 5_000), time.Second+20*(cpu(50_000, 0)+cpu(0, 5_000)))
+}
