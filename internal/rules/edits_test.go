@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -100,6 +101,32 @@ func TestNoEditHoldsForTheTimeBeforeIt(t *testing.T) {
 		w.requireFiring("Steady", "Unedited")
 		require.WithinRange(w, w.lastHeard("Unedited").FiredAt, begins.Add(time.Minute), begins.Add(time.Minute+time.Duration(interval)*time.Second))
 		w.requireOnly("z", stopped, 1)
+	})
+}
+
+// RM1. The groups never have time to spare. Each may finish the evaluation that it has begun.
+func TestAGroupThatIsLateTakesAChangeAtOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const groups, write = 20, 2 * time.Second
+		w.before = func(string, promql.Vector) error { time.Sleep(write); return nil }
+		for n := range groups {
+			w.save(fmt.Sprint(n), `groups: [{name: g, rules: [{record: x%d, expr: vector(1)}]}]`, n)
+		}
+		w.start("a")
+		time.Sleep(time.Minute + tick)
+		for n := range groups {
+			w.save(fmt.Sprint(n), `groups: []`)
+		}
+		time.Sleep(helloPeriod + write + tick)
+		recorded := func() (n int) {
+			for _, s := range w.selected(0, time.Now().UnixMilli(), labels.Selector{labels.MustNewMatcher(labels.MatchRegexp, "__name__", "x.*")}) {
+				n += len(slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return p.F != 1 }))
+			}
+			return n
+		}
+		before := recorded()
+		time.Sleep(time.Minute)
+		require.Equal(w, before, recorded())
 	})
 }
 

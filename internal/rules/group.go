@@ -160,8 +160,12 @@ func (g *group) run(ctx, owned context.Context) {
 		wait := g.step(owned)
 		g.memory.settle(g.rules)
 		g.show()
+		var next <-chan time.Time
+		if len(g.changes) == 0 { // A change goes first, or a group that is late might put it off again and again.
+			next = time.After(wait)
+		}
 		select {
-		case <-time.After(wait):
+		case <-next:
 		case <-owned.Done():
 		case s := <-g.changes:
 			if s == nil {
