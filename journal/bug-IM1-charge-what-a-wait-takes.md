@@ -6,6 +6,9 @@
 
 **Fix.** The map holds pointers, and the charges are what was measured with eight senders: 240, 624 and 42 bytes.
 
+A series is still charged 384 bytes. Its heap is 346 for a pair, and 506 once four senders have each held it; a checkpoint adds 70 to 160. A charge for the worst would refuse over a third of the series that fit today.
+Stores of 256 MiB that were filled with the worst peaked at 214 MiB, beside heavy queries.
+
 **Test.** `shard.TestWaitsAndTargetsTakeWhatTheyAreCharged`.
 
 **Cost.** A shard that is short of memory has room for about half as many waits, and beyond them standbys start series at once.

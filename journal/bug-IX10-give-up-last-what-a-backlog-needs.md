@@ -8,4 +8,6 @@
 
 **Test.** `shard.TestElectionsThatABacklogNeedsAreGivenUpLast`.
 
-**Open** when memory is that short. To keep the elections would refuse new series with 400, which loses them. `TestKnownABacklogForAnIdleSeriesIsNotStoredTwice`.
+**Open** when memory is that short. To keep the elections would refuse new series with 400, which loses them. Smaller records of idle series would only move the limit.
+Stored samples cannot stand in for an election, since they name no sender: a late sample beside them may as well be the same sender's, whose queue was stuck, and is then no duplicate.
+`TestKnownABacklogForAnIdleSeriesIsNotStoredTwice`.

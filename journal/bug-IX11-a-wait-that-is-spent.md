@@ -7,4 +7,7 @@
 **Open.** It is the other side of [IX4](bug-IX4-what-only-the-standby-saw.md). Until the elected sender's next scrape, this is also a series that only the standby ever sees.
 To wait each time would drop all of such a series, and a lost sample is worse than a count that is wrong for under a scrape.
 
+**Tried.** The standby got a 503 until the elected sender's next scrape was due. That mended all 4 of the 1,600 stories, and was not kept. It fails the writes of a healthy sender, and holds up its whole queue
+for a reach whenever such a series comes back. Whatever only that sender has is then missing from queries and rules until it is too late for an alert. Holding the sample in the shard would hide it as long.
+
 **Test.** `shard.TestKnownAStandbyWaitsForASeriesThatItOnceSawAlone`, expected to fail.

@@ -4,6 +4,7 @@
 
 **Cause.** It is the price of [I1](bug-I1-a-standby-starts-no-series.md): a standby starts no series for one reach while another sender has the target. Queries then read as in that sender alone.
 
-**Open.** No fix is possible that does not bring I1 back. The standby's sample gets its final answer before the elected sender's next scrape shows whether the series replaces another.
+**Open.** No fix is possible that does not bring I1 back. Until the elected sender's next scrape, a brief series and one that replaces another are the same samples, and a query must show the one and not the other.
+Putting the answer off, as was tried for IX11, does not help afterwards either: a version of a pod that came and went between two of the elected sender's scrapes is brief too, and would count twice.
 
 **Test.** `shard.TestKnownASeriesThatOnlyTheStandbySawOnceIsKept`, expected to fail.

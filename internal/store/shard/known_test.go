@@ -46,6 +46,13 @@ func TestKnownACounterSurvivesClocksThatDiffer(t *testing.T) {
 	known.Bug(t, "I15", func(t known.T) { require.IsNonDecreasing(t, values) })
 }
 
+// The job is scraped every minute, and the standby's scrape fails. In a quick job this would be the end of a dead sender's series.
+func TestKnownAStandbysFailedScrapeCutsNoHoleIntoANewJob(t *testing.T) {
+	s := newScene(t)
+	require.True(t, s.tell("a", "i", "x", 60))
+	known.Bug(t, "I15", func(t known.T) { require.False(t, s.tell("b", "i", "x", -95)) })
+}
+
 func TestKnownAFloodOfJobsAndNamesLeavesRoom(t *testing.T) {
 	l := limitedTo(t, 100)
 	for i := range 200 {

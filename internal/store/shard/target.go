@@ -157,11 +157,14 @@ func (tg *target) standsBy(o offer) bool {
 	return false
 }
 
-// leads reports whether a sender has the latest of the target's stored samples, or any at a time.
+// leads reports whether a sender's samples of the target were being stored at a time, or else are the latest.
+// That counts only once every better sender has long been without it: until then it may only have stood in for one.
 func (tg *target) leads(sender write.Sender, t int64) bool {
 	own := &tg.members[tg.place(sender)]
-	later := func(m member) bool { return m.through > own.through }
-	return own.sender == sender && own.through != 0 && (tg.holds(own, t) || !slices.ContainsFunc(tg.members[:], later))
+	claims := func(m member) bool {
+		return m.through > own.through || m.through != 0 && m.sender.Outranks(sender) && m.through > own.through-forgetAfter
+	}
+	return own.sender == sender && own.through != 0 && (tg.holds(own, t) || !slices.ContainsFunc(tg.members[:], claims))
 }
 
 // A ground is a series' target, its pool, which is a target that stands for all of one job, and its group, which stands for all pools.
@@ -184,8 +187,12 @@ func (g ground) patience(o offer) int64 {
 
 func (g ground) hear(c *cadence, o offer) {
 	if g.pool != nil {
-		if tg := g.target; tg.interval == 0 && g.pool.proven {
+		switch tg := g.target; {
+		case tg.shownAt != 0 || tg.proven:
+		case g.pool.proven:
 			tg.interval, tg.proven = g.pool.interval, true
+		case g.group.proven: // It is another job's, so it can only shorten a reach.
+			tg.interval = g.group.interval
 		}
 		g.pool.hear(c, o)
 		g.group.hear(c, o)

@@ -246,6 +246,21 @@ func TestStepsAreOutagesIfTheJobIsScrapedMoreOften(t *testing.T) {
 	}
 }
 
+// IX1.
+func TestStepsAreOutagesIfTheGroupIsScrapedMoreOften(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 90)
+	for i, sender := range []string{"a", "b", "a", "b", "a", "b"} {
+		require.True(t, s.tell(sender, "sparse/i", "lone", 600+int64(i)*300), i)
+	}
+	for n := range int64(8) {
+		require.True(t, s.tell("a", "slow/i", "x", 100+n*60))
+		require.Equal(t, n < 3, s.tell("b", "slow/i", "x", 140+n*60), "a slow job settles all the same")
+	}
+	require.True(t, s.tell("a", "slow/new", "x", 580))
+	require.False(t, s.tell("b", "slow/new", "x", 620), "and then lends its own interval")
+}
+
 func TestALargeGroupSettlesOnItsBestSender(t *testing.T) {
 	for _, interval := range []int64{15, 60, 300} {
 		for _, order := range []string{"abcde", "edcba", "hcafbgde"} {
@@ -360,11 +375,11 @@ func TestAWaitIsBoundedForAnySendersInAnyOrder(t *testing.T) {
 	}
 }
 
-// The job's last pod on this shard ended while the better sender was away. A job that only the standby has looks the same.
-func TestKnownAStandbyWaitsWhereItHadTheJobLast(t *testing.T) {
+// standIn has the job's last pod on this shard end while the better sender is away, which had it from that time on.
+func standIn(t *testing.T, from int64) scene {
 	s := newScene(t)
 	s.scrapes("up", 0, 90)
-	for at := int64(0); at < 150; at += 15 {
+	for at := from; at < 150; at += 15 {
 		if at < 90 {
 			s.tell("a", "shared/old", "x", at)
 		}
@@ -373,6 +388,27 @@ func TestKnownAStandbyWaitsWhereItHadTheJobLast(t *testing.T) {
 	require.True(t, s.tell("b", "shared/old", "x", -157))
 	s.scrapes("up", 300, 900)
 	require.False(t, s.tell("b", "other/new", "x", 607))
+	return s
+}
+
+// CY6.
+func TestAStandbyWaitsWhereItOnlyStoodIn(t *testing.T) {
+	s := standIn(t, 0)
+	require.False(t, s.tell("b", "shared/new", "x", 607))
+	require.False(t, s.tell("b", "shared/new", "x", 622))
+	require.True(t, s.tell("b", "shared/new", "x", 637), "the better sender does not have it")
+	require.True(t, s.tell("b", "shared/newer", "x", 652))
+
+	const later = forgetAfter/second + 300
+	s.wait(3 * hour)
+	s.scrapes("up", later-90, later+300)
+	require.True(t, s.tell("b", "shared/new", "x", later))
+	require.True(t, s.tell("b", "shared/newest", "x", later+200), "the job has long been the standby's own")
+}
+
+// The better sender never had the job on this shard. A job that only the standby has looks the same.
+func TestKnownAStandbyWaitsWhereItAloneHadTheJob(t *testing.T) {
+	s := standIn(t, 120)
 	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "shared/new", "x", 607)) })
 }
 
