@@ -178,7 +178,9 @@ func (f *files) read(path string, others int64) file {
 	}
 	loaded := file{content: content, bytes: l.kept}
 	for _, g := range parsed.Groups {
-		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: path, id: xxhash.Sum64String(strings.TrimPrefix(path, f.root) + "\x00" + g.Name)})
+		id := xxhash.Sum64String(strings.TrimPrefix(path, f.root) + "\x00" + g.Name)
+		g.Name = strings.ToValidUTF8(g.Name, "\uFFFD") // The labels of a metric must be UTF-8, and these names need not be.
+		loaded.specs = append(loaded.specs, &spec{RuleGroup: g, file: strings.ToValidUTF8(path, "\uFFFD"), id: id})
 	}
 	return loaded
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -756,4 +757,24 @@ func TestAnAlertWhoseNameIsNotUTF8StopsNoNode(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NotEmpty(t, w.points("z", began))
 	})
+}
+
+// GM3.
+func TestAGroupOrFileWhoseNameIsNotUTF8StopsNoNode(t *testing.T) {
+	for file, group := range map[string]string{"rules": "!!binary /w==", "caf\xe9": "g"} {
+		inWorld(t, func(w *world) {
+			if os.WriteFile(filepath.Join(w.dir, file), nil, 0o600) != nil {
+				return // some file systems refuse such a name
+			}
+			w.save(file, `groups: [{name: %s, interval: 10s, rules: [{record: z, expr: vector(1)}]}]`, group)
+			w.start("a")
+			time.Sleep(time.Minute)
+			w.setQuorum(false)
+			time.Sleep(time.Minute)
+			w.setQuorum(true)
+			began := time.Now()
+			time.Sleep(3 * time.Minute)
+			require.NotEmpty(t, w.points("z", began))
+		})
+	}
 }
