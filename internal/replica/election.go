@@ -183,6 +183,7 @@ func (g *Group) isRejoining(name string) bool {
 type follower struct {
 	incarnation uint64
 	awaits      uint64 // the id of the read index that is to confirm the lead; 0 once it has
+	askedAt     int    // the value of led when that was asked for
 }
 
 // counts reports whether a leader takes a peer's answers. Of two voters, the other can elect nobody alone.
@@ -194,7 +195,7 @@ func (g *Group) counts(p *peer) bool {
 func (g *Group) noteRestart(p *peer) {
 	if g.followers[p.id].incarnation != p.incarnation && g.leadsThisTerm() && g.log.configuration().has(p.name) {
 		g.nextID++
-		g.followers[p.id] = follower{p.incarnation, g.nextID}
+		g.followers[p.id] = follower{p.incarnation, g.nextID, g.led}
 		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.nextID))
 	}
 }
@@ -203,6 +204,14 @@ func (g *Group) noteRestart(p *peer) {
 func (g *Group) endTermIfAlone() {
 	if voters := len(g.log.configuration().voters); g.leadsThisTerm() && voters-g.unconfirmedVoters() < quorumOf(voters) {
 		g.logger.Info("stepping down, since its followers have restarted")
+		g.stopRaft()
+	}
+}
+
+// endTermIfOverdue is called for an answer that does not count. If a voter is ready and the confirmation is late, an election is quicker.
+func (g *Group) endTermIfOverdue(from *peer) {
+	if g.leadsThisTerm() && g.led-g.followers[from.id].askedAt >= heartbeatTicks && g.log.configuration().votes(from.name) {
+		g.logger.Info("stepping down, since a follower has restarted, and the others do not answer")
 		g.stopRaft()
 	}
 }

@@ -224,6 +224,7 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if m.GetTerm() == g.leaderTerm && !g.counts(from) {
+			g.endTermIfOverdue(from)
 			return nil
 		}
 		if g.leader == m.GetTo() {

@@ -65,6 +65,16 @@ func TestARestartBesideAVerySlowDiskKeepsTheLeader(t *testing.T) {
 	require.Equal(t, term, a.process.group(0).log.term)
 }
 
+// GU1. The slow follower would take several syncs to confirm the lead.
+func TestWritesDoNotWaitForASlowDiskOnceTheOtherFollowerIsBack(t *testing.T) {
+	t.Parallel()
+	w, _, b, c := busyWorld(t, 1)
+	c.syncsIn(2 * time.Second)
+	w.run(4 * time.Second)
+	b.restartWith(b.disk)
+	require.Less(t, w.longestStall(15*time.Second), 8*time.Second)
+}
+
 func TestACutBetweenFollowersIsARisk(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
