@@ -5,7 +5,7 @@
 **Cause.** A query node had one connection to each store, so a receipt waited behind every reply that was sent before it. To go [by way of a follower](bug-AV1-a-clogged-link-held-writes.md) helps only if that link has no backlog.
 
 **Fix.** Writes have a second link to each store, with its own health (`transport.Peers.Apart`). That alone left a tenth of them failing: see [AM1](bug-AM1-late-polls-deposed-leaders.md).
-With both, at 1 MB/s for each query node and 12 or 24 clients, no write failed in three runs, half took under 0.06 s, and the slowest 0.6 s. Before, 1 to 91 of 200 failed, and half took over 1 to 7 s.
+With both, at 1 MB/s for each query node and 12 or 24 clients, no write failed in three runs, half took about 0.05 s, and the slowest 0.6 s. Before, 1 to 91 of 200 failed, and half took over 1 to 7 s.
 
 **Test.** `ingest.TestAReceiptDoesNotWaitBehindRepliesToReads`. AV1's test now puts its backlog on the link of writes.
 

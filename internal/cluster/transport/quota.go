@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// linksPerPeer has room for a link that its peer has given up, beside the one that replaces it.
-	linksPerPeer = 2
+	// linksPerPeer has room for two links (see Peers.Apart) that their peer has given up, beside those that replace them.
+	linksPerPeer = 4
 	// callBytes is what a call takes beside its body: a context, and a goroutine if it waits.
 	callBytes = 12 << 10
 	// SmallReply is the part of that for its reply. For a larger one a handler must reserve memory, or run InTurn.

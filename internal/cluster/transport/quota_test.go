@@ -186,3 +186,20 @@ func TestKnownRaftsMessagesAreBounded(t *testing.T) {
 	})
 	known.Bug(t, "BV7", func(t known.T) { require.Zero(t, largest.Load(), "a message of eight times the pool was taken") })
 }
+
+// AS1. The server has not heard that the peer gave up its second link.
+func TestANewLinkForWritesDoesNotCloseTheLinkOfReads(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, _ := bounded(t, func(*Server) {})
+		var links []net.Conn
+		for range 3 {
+			links = append(links, dialAs(t, n))
+			require.NoError(t, greet(links[len(links)-1], "caller"))
+			time.Sleep(time.Millisecond)
+		}
+		_, err := links[0].Write([]byte{byte(kindPing), 0, 0, 0})
+		require.NoError(t, err)
+		_, err = links[0].Read(make([]byte, 4))
+		require.NoError(t, err)
+	})
+}
