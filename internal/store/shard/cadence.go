@@ -16,6 +16,8 @@ const (
 	safeReach = 30_200
 	// steadyRun is how many equal steps in a row outweigh a shorter one, and how many prompt samples in a row claim a series.
 	steadyRun = 3
+	// likelyInterval is the longest at which Prometheus does not lose sight of a series between two scrapes, and some slack.
+	likelyInterval = 5*60_000 + scrapeSlack
 	// A target follows mostSenders, with a bit of a byte for each. A series may always follow ownSenders; see elections.seat.
 	ownSenders, mostSenders = 4, 8
 )
@@ -191,9 +193,10 @@ func (c *cadence) gap() int64 {
 func (c *cadence) takeover() int64 { return 30_000 + 2*c.interval }
 
 // trusted reports whether two senders have both shown the interval. Three may have taken two turns before any
-// has made a step. So that they do not take a third, a rival that has made none yet is then taken to be on the beat.
+// has made a step. So that they do not take a third, a rival that has made none yet is then taken to be on the beat,
+// unless the step is so long that it is more likely an outage.
 func (c *cadence) trusted(sender, rival write.Sender) bool {
-	r, three := c.of(rival), len(c.seen) > 2
+	r, three := c.of(rival), len(c.seen) > 2 && c.interval <= likelyInterval
 	return c.of(sender).onBeat && (r.onBeat || three && r.run == 0)
 }
 

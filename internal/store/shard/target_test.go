@@ -261,6 +261,15 @@ func TestStepsAreOutagesIfTheGroupIsScrapedMoreOften(t *testing.T) {
 	require.False(t, s.tell("b", "slow/new", "x", 620), "and then lends its own interval")
 }
 
+// IM2. Each sender went down before it could send a marker.
+func TestOneLongStepOfThreeSendersIsNoInterval(t *testing.T) {
+	s := newScene(t)
+	for i, sender := range []string{"c", "b", "a"} {
+		require.True(t, s.tell(sender, "i", "x", int64(i)*600))
+	}
+	require.True(t, s.tell("c", "i", "x", 3000), "its nearest neighbour is half an hour away")
+}
+
 func TestALargeGroupSettlesOnItsBestSender(t *testing.T) {
 	for _, interval := range []int64{15, 60, 300} {
 		for _, order := range []string{"abcde", "edcba", "hcafbgde"} {
