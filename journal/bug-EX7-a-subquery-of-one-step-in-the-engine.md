@@ -22,4 +22,4 @@ so its results are handed back to the engine as the series of a subquery (`keepi
 **Cost.** The evaluator's version is 7, and the refusal below.
 
 **Still open** (`TestKnownARestoredTypeKeepsItsOrderInARange`), though no longer as a wrong answer. The engine marks a series whose name it has dropped, and `first_over_time` and `last_over_time` drop a marked series' name, type and unit again.
-A marked series that has one of those again would lose it in the handing back, and without the mark it would keep it too long. So inside those two functions such a query is refused, even if it has no tie. Without the hook, E9 would return.
+A marked series that has one of those again would lose it in the handing back, and without the mark it would keep it too long. So where the nearest function over a range around it is one of those two, such a query is refused, even if it has no tie. Any other drops those labels anyway (`TestARestoredTypeIsNotRefusedWhereItIsDroppedAnyway`). Without the hook, E9 would return.

@@ -10,4 +10,4 @@ A try begins only within 250 ms, but then has no limit beside the query's timeou
 
 **Test.** `query.TestAnAnswerThatWasOvertakenIsNotGivenIfTheNextTryFails`.
 
-**Cost.** Such a query fails where one that came up to 250 ms later would have.
+**Cost.** Such a query fails where one that came up to 450 ms later would have (the look for a write can take 200 ms). It also fails if the earlier tries have left too little of its timeout, or if it needs over seven eighths of a budget.

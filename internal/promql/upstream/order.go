@@ -60,7 +60,8 @@ type rewriter struct {
 	ctx       context.Context // of the run, as the engine gives a hook none
 	points    float64
 	atOneTime map[*parser.SubqueryExpr]bool
-	// dropsAgain says that rewrite is inside a first_over_time or last_over_time. Nothing else looks at a DropName.
+	// dropsAgain says that the nearest function over a range around rewrite is first_over_time or last_over_time.
+	// Nothing else looks at a DropName, and the other such functions set it anew.
 	dropsAgain bool
 	keys       []parser.Expr
 	calls      []*parser.Expr // the keys of watched
@@ -196,7 +197,9 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 	case *parser.Call:
 		ordered := keepsOrder(e, s.atOneTime)
 		outer := s.dropsAgain
-		s.dropsAgain = outer || e.Func.Name == "first_over_time" || e.Func.Name == "last_over_time"
+		if slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix) {
+			s.dropsAgain = e.Func.Name == "first_over_time" || e.Func.Name == "last_over_time"
+		}
 		for i, arg := range e.Args {
 			e.Args[i] = s.rewrite(arg, instant)
 		}

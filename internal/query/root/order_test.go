@@ -150,6 +150,19 @@ func TestAnOrderOutlastsRelabellingAndAggregationsInARange(t *testing.T) {
 	}
 }
 
+// Only the nearest function over a range decides whether a restored type is dropped again, and max_over_time drops any.
+func TestARestoredTypeIsNotRefusedWhereItIsDroppedAnyway(t *testing.T) {
+	samples := parseSamples(t, "primary{i=\"2\"} _ 1\nfallback{i=\"1\"} _ 1", minute)
+	const typed = `label_replace(max_over_time((primary @ 60 or fallback @ 60)[2m:1m]), "__type__", "gauge", "", "")`
+	q := suite.Query{Text: "topk(1, last_over_time(max_over_time(" + typed + "[2m:1m])[2m:1m]))", Start: minute, End: 2 * minute, Step: minute}
+	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
+	require.NoError(t, err)
+	require.Contains(t, want.Value.String(), `{i="2"}`)
+	answer, err := loaded(t, 2, samples).Ask(q)
+	require.NoError(t, err)
+	require.Equal(t, want.Value.String(), answer.Value.String())
+}
+
 // The engine remembers that max_over_time has dropped the type, and cannot be handed a series that has one again.
 func TestKnownARestoredTypeKeepsItsOrderInARange(t *testing.T) {
 	samples := parseSamples(t, "primary{i=\"2\"} _ 1\nfallback{i=\"1\"} _ 1", minute)
@@ -163,6 +176,19 @@ func TestKnownARestoredTypeKeepsItsOrderInARange(t *testing.T) {
 		require.ErrorContains(t, err, "cannot be restored")
 	}
 	known.Bug(t, "EX7", func(t known.T) { require.NoError(t, err) })
+}
+
+// The engine meets the two kinds of histogram before the float, and warns of those. Fanout warns of the float.
+func TestKnownASumWarnsInTheQuerysOrder(t *testing.T) {
+	samples := parseSamples(t, "a _ 1\nb _ {{count:1 buckets:[1]}}\nc _ {{schema:-53 custom_values:[1] count:1 buckets:[1]}}", minute)
+	q := suite.Query{Text: "sum(b or on (__name__) c or on (__name__) a)", Start: minute, End: minute}
+	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
+	require.NoError(t, err)
+	answer, err := loaded(t, 2, samples).Ask(q)
+	require.NoError(t, err)
+	require.Equal(t, want.Value.String(), answer.Value.String())
+	require.NotEmpty(t, answer.Warnings)
+	known.Bug(t, "QN1", func(t known.T) { require.ElementsMatch(t, want.Warnings, answer.Warnings) })
 }
 
 // The outer operator fails in most pieces, and its operand in one.
