@@ -16,6 +16,9 @@ func (n *node) followTopology(s *service, seen os.FileInfo) os.FileInfo {
 	}
 	if err := n.reloadTopology(s); err != nil {
 		n.log.Error("keeping the topology in use", "version", n.current.Load().Version, "err", err)
+		if errors.As(err, new(*os.PathError)) {
+			return seen // What could not be read has not been seen.
+		}
 	}
 	return info
 }
