@@ -102,6 +102,7 @@ type core struct {
 
 	topology *topology.Topology
 	listing  int64 // of the topology
+	unplaced bool  // a shard that it wants here could not be opened
 
 	file    *wal.Log
 	archive archive
@@ -202,7 +203,8 @@ func (c *core) remove(g *Group) {
 }
 
 func (c *core) replace(t *topology.Topology) {
-	if err := c.place(t); err != nil {
+	err := c.place(t)
+	if c.unplaced = err != nil; c.unplaced {
 		c.logger.Error("cannot take up a shard", "err", err)
 	}
 }
@@ -295,7 +297,7 @@ func (c *core) tick() {
 	for _, g := range c.held() {
 		g.tick()
 	}
-	if c.ticks%heartbeatTicks == 0 && c.missesAny() {
+	if c.ticks%heartbeatTicks == 0 && (c.unplaced || c.missesAny()) {
 		c.replace(c.topology)
 	}
 	if c.ticks%heartbeatTicks == 0 {

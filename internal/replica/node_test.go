@@ -163,6 +163,9 @@ func (c *cluster) start(name string) {
 			return "", fill(c.TempDir(), c.TempDir())
 		},
 		Open: func(int) (Machine, error) {
+			if os.Remove(c.folder(name)+".fails-once") == nil {
+				return nil, os.ErrPermission
+			}
 			m := &fileMachine{path: c.folder(name) + "/machine"}
 			m.load()
 			return m, nil
@@ -308,6 +311,20 @@ func TestAReplicaMoves(t *testing.T) {
 		c.stop["b"]()
 		c.write(3)
 		c.requireAllWritten("c", "d")
+	})
+}
+
+func TestAShardThatCouldNotBeOpenedIsTriedAgain(t *testing.T) {
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(3)
+		c.start("d")
+		require.NoError(t, os.WriteFile(c.folder("d")+".fails-once", nil, 0o644))
+		c.topology = &topology.Topology{Nodes: c.topology.Nodes, Shards: [][]string{{"d", "b", "c"}}}
+		for _, n := range c.nodes {
+			n.Place(c.topology)
+		}
+		c.eventually("a lets go", func() bool { return c.nodes["a"].Group(0) == nil })
+		c.requireAllWritten("d")
 	})
 }
 
