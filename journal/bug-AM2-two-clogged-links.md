@@ -1,6 +1,7 @@
 # AM2: a query node waits for a clogged owner if its link to its own zone's store is clogged too (open)
 
-**Showed.** With both of those links held to 100 kbit/s for 18 s, 6 to 35 of its 80 panels timed out. Its links to the other two stores were clear, and its own reads and writes succeeded.
+**Showed.** With both of those links held to 100 kbit/s for 18 s, 2 to 35 of its 80 panels timed out. Its links to the other two stores were clear, and its own reads and writes succeeded.
+The second link of [AS1](bug-AS1-receipts-wait-behind-reads.md) makes no difference: in eight runs each, 2 to 30 timed out without it (20 in the mean), and 3 to 33 with it (17).
 
 **Cause.** The link to the store in its zone decides whether it has room for an owner's work ([AR1](bug-AR1-a-zone-with-a-slow-uplink.md)), although its reads have long gone round that store.
 

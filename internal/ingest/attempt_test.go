@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -53,9 +54,9 @@ func TestAWriteDoesNotReturnToADeposedLeader(t *testing.T) {
 	})
 }
 
-// behindReplies writes while the links to some of a shard's stores are slow, and those that link returns hold large replies.
-func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, string) *transport.Peer) {
-	network, layout, holders := new(transporttest.Network), &topology.Topology{}, []string{"leader", "follower"}
+// writingTo returns a router that has written to a leader and a follower, on network and by way of dial.
+func writingTo(t *testing.T, network *transporttest.Network, dial func(context.Context, string) (net.Conn, error)) *cluster {
+	layout, holders := &topology.Topology{}, []string{"leader", "follower"}
 	commit := func(context.Context, []byte) ([]byte, error) {
 		var e wire.Encoder
 		new(write.Receipt).Encode(&e)
@@ -69,25 +70,31 @@ func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, stri
 		s.Handle(write.MethodLeader, func(context.Context, []byte) ([]byte, error) { return []byte("leader"), nil })
 		s.Handle("read", func(context.Context, []byte) ([]byte, error) { return make([]byte, 1000), nil })
 		go s.Serve(network.Listen(name))
-		defer s.Close()
+		t.Cleanup(s.Close)
 	}
-	var throttle transporttest.Throttle
 	peers := transport.NewPeers(transport.Identity{Cluster: "c", Node: "query-0"}, layout)
-	peers.Dial = throttle.Dial(network, slow...)
-	defer peers.Close()
+	peers.Dial = dial
+	t.Cleanup(peers.Close)
 	c := &cluster{t: t, router: New(Config{
 		Shards: 1, Holders: func(int) []string { return holders }, Peers: peers,
 		Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
 	})}
-	defer c.router.Close()
+	t.Cleanup(c.router.Close)
 	requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
+	return c
+}
+
+// behindReplies writes while the links to some of a shard's stores are slow, and those that link returns hold large replies.
+func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, string) *transport.Peer) {
+	network, throttle := new(transporttest.Network), new(transporttest.Throttle)
+	c := writingTo(t, network, throttle.Dial(network, slow...))
 
 	throttle.Set(true)
 	defer time.Sleep(time.Second)
 	defer throttle.Set(false)
 	for range 2 { // the first ends a read that began before
 		for _, name := range slow {
-			go link(peers, name).Call(t.Context(), "read", nil)
+			go link(c.router.peers, name).Call(t.Context(), "read", nil)
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -104,4 +111,33 @@ func TestAWriteGoesRoundALinkThatIsClogged(t *testing.T) {
 // AS1.
 func TestAReceiptDoesNotWaitBehindRepliesToReads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { behindReplies(t, []string{"leader", "follower"}, (*transport.Peers).Get) })
+}
+
+// A forgottenConn loses what it sends after some time, if it was made before. So does one that a firewall has forgotten.
+type forgottenConn struct {
+	net.Conn
+	made, forgotten time.Time
+}
+
+func (c forgottenConn) Write(b []byte) (int, error) {
+	if c.made.Before(c.forgotten) && !time.Now().Before(c.forgotten) {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// AN1. No poll finds out that the links of writes are dead, and an idle one is pinged only every 2.5 s.
+func TestAWriteGivesUpAllDeadLinksAtOnce(t *testing.T) {
+	for idle := 100 * time.Millisecond; idle < 3*time.Second; idle += 400 * time.Millisecond {
+		bubble.Test(t, func(t *testing.T) {
+			network, forgotten := new(transporttest.Network), time.Now().Add(idle)
+			c := writingTo(t, network, func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := network.Dial(ctx, address)
+				return forgottenConn{conn, time.Now(), forgotten}, err
+			})
+			time.Sleep(time.Until(forgotten))
+			requireStatus(t, http.StatusNoContent, c.write(point("a", forgotten.UnixMilli(), 1)))
+			require.Less(t, time.Since(forgotten), 6*time.Second)
+		})
+	}
 }

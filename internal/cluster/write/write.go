@@ -93,7 +93,7 @@ func Commit(ctx context.Context, to *transport.Peer, leader string, batch []byte
 func Leader(ctx context.Context, holder *transport.Peer, shard int) (string, error) {
 	var e wire.Encoder
 	e.Int(shard)
-	name, err := holder.Call(ctx, MethodLeader, e.B)
+	name, err := holder.Poll(ctx, MethodLeader, e.B) // nothing else would soon find out that an idle link is dead
 	return string(name), err
 }
 
