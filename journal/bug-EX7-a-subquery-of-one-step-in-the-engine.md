@@ -17,9 +17,18 @@
 **Fix.** Where their operand keeps a fixed order, aggregations and `label_join` have no hook. That order is the same in each run, and so are their last bits, which are then Prometheus's own. `label_replace` needs its hook to stop in time (E9),
 so its results are handed back to the engine as the series of a subquery (`keepingOrder`).
 
-**Test.** `TestAnOrderOutlastsRelabellingAndAggregationsInARange`, and a case of `TestWorkStopsWithItsContext`. 14,000 draws of these shapes over the fuzzer's data, with histograms, errors and annotations, found no other answer than Prometheus's; 5 were refused as below.
+**Test.** `TestAnOrderOutlastsRelabellingAndAggregationsInARange`, and a case of `TestWorkStopsWithItsContext`. 14,000 draws of these shapes over the fuzzer's data, with histograms, errors and annotations, found no other answer than Prometheus's; 5 were refused, which is mended below.
 
-**Cost.** The evaluator's version is 7, and the refusal below.
+**Cost.** The evaluator's version is 7.
 
-**Still open** (`TestKnownARestoredTypeKeepsItsOrderInARange`), though no longer as a wrong answer. The engine marks a series whose name it has dropped, and `first_over_time` and `last_over_time` drop a marked series' name, type and unit again.
-A marked series that has one of those again would lose it in the handing back, and without the mark it would keep it too long. So where the nearest function over a range around it is one of those two, such a query is refused, even if it has no tie. Any other drops those labels anyway (`TestARestoredTypeIsNotRefusedWhereItIsDroppedAnyway`). Without the hook, E9 would return.
+## A restored type or unit
+
+**Showed.** 422 where `label_replace` gave back a type or unit that had been dropped, inside `first_over_time` or `last_over_time`.
+
+**Cause.** The engine marks a series whose name it has dropped, and those two functions drop a marked series' type and unit again. The handing back is itself a `last_over_time`, so it would lose them too early; without the mark they would stay too long.
+
+**Fix.** The two labels pass under random names, and the engine's own `label_join`, which keeps order and mark, puts them back. The refusal is gone.
+
+**Test.** `TestARestoredTypeKeepsItsOrderInARange`.
+
+**Cost.** Four more passes over the labels of such a `label_replace`.

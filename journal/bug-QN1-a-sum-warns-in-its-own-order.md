@@ -5,4 +5,12 @@ The metric that such a warning names can differ too. It was found by drawing agg
 
 **Cause.** A sum reports what Prometheus would if it met floats first and histograms by name, and the engine's hook for it sorts by labels. That is one valid answer where the order is left open. An `or` or a sort leaves only one.
 
-**Still open** (`root.TestKnownASumWarnsInTheQuerysOrder`). No fix was tried. Partial sums would have to carry each sample's place in the query's order. To leave such queries to the engine instead would make every sum over an `or` gather raw samples, for the wording of a warning.
+**Fix.** A sum notes when a group's histograms clash, so that the order decides the warning (`partial.OrderDecides`, an annotation that no client sees). If the query may fix that sum's order, the root has Prometheus's engine evaluate the query again,
+and takes only its annotations. The engine's hook no longer sorts a fixed order. Floats beside histograms that fit each other have one warning in any order, and need none of this.
+
+**Test.** `root.TestASumWarnsInTheQuerysOrder` draws orders of floats and histograms, with and without the cache.
+
+**Cost.** Only a query with such a clash gathers raw samples, each time that it is asked, and it fails if that read times out or is shed. Rules do not. Values and warnings are then of two reads.
+
+**Still open** (`root.TestKnownASumTooLargeForTheEngineWarnsInTheQuerysOrder`). If the raw samples are over one of the query's budgets, the first warning stays. It is true of the group, but Prometheus may name another cause.
+A refusal would lose all the other groups' values for the wording of a warning. To be exact at any size, partial sums would have to carry each sample's place in the query's order; that changes their format, and was not tried.

@@ -233,7 +233,7 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 		defer stop()
 	}
 	from := q.sources()
-	from.Owner = q.askOwner
+	from.Owner, from.IgnoresWarnings = q.askOwner, r.Rule
 	if r.Linger > 0 && q.read.Cached { // A strong read needs read indexes of its own.
 		from.Fuser = n.fuser
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
@@ -131,6 +132,7 @@ func LiftAnnotations(account *budget.Account, to *steps.Annotations, n *plan.Nod
 // given once, at the last place that raised it; a count is given at the first.
 func Texts(p *plan.Plan, annos steps.Annotations) (warnings, infos []string) {
 	annos = slices.Concat(oneRival(p.Root, annos), p.Annotations)
+	annos = slices.DeleteFunc(annos, func(a steps.Annotation) bool { return a.Text == partial.OrderDecides })
 	slices.SortFunc(annos, func(a, b steps.Annotation) int {
 		return cmp.Or(cmp.Compare(a.Text, b.Text), a.Site.Operator-b.Site.Operator, lastStep(a)-lastStep(b), a.Site.Operand-b.Site.Operand)
 	})

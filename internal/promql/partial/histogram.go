@@ -58,6 +58,20 @@ const (
 
 func (s *histogramSums) has(cell int) bool { return cell < len(s.cells) && s.cells[cell] != nil }
 
+// clash reports whether a cell's histograms cannot be added, or have bounds to reconcile in a sum that floats spoil.
+func (s *histogramSums) clash(cell int, hasFloats bool) bool {
+	first := s.cells[cell] // custom buckets sort first
+	if !histogram.IsCustomBucketsSchema(first.schema) {
+		return false
+	}
+	for sum := first.next; sum != nil; sum = sum.next {
+		if hasFloats || sum.schema != first.schema {
+			return true
+		}
+	}
+	return false
+}
+
 // open counts histograms into the cell's sum for their layout, and returns that
 // sum with room for the buckets in s.wanted, or nil if there is no memory for it.
 func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name string) *layoutSum {

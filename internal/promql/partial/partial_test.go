@@ -264,6 +264,9 @@ func TestEqualsPrometheus(t *testing.T) {
 				}
 				var annos []string
 				for _, n := range got.Annotations {
+					if n.Text == OrderDecides { // no client sees it
+						continue
+					}
 					annos = append(annos, n.Text)
 					require.Equal(t, strings.HasPrefix(n.Text, "PromQL warning"), n.Warning)
 				}

@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"errors"
 	"math"
 	"math/big"
 
@@ -11,6 +12,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
+
+// OrderDecides is the text of an annotation that no client sees. It says that a sum has left a group out, and that
+// Prometheus's reason depends on the order in which it meets the series. The other annotations are right for one order.
+const OrderDecides = "the order of series decides the warning"
+
+var errOrderDecides = errors.New(OrderDecides)
 
 // total is sum and avg.
 type total struct {
@@ -69,6 +76,9 @@ func (t *total) finish(out *result, group labels.Labels, from, to int) {
 	for cell := from; cell < to && row != nil && out.goesOnAt(cell-from); cell++ {
 		step := cell - from
 		hasFloats, hasHistograms := t.floats.has(cell), t.histograms.has(cell)
+		if hasHistograms && t.histograms.clash(cell, hasFloats) {
+			out.raise(step, errOrderDecides)
+		}
 		switch {
 		case hasFloats && hasHistograms:
 			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))

@@ -104,14 +104,15 @@ type Plan struct {
 
 	nodes      []*Node // by ID
 	mint, maxt int64
+	span       Span
+	options    Options
 
 	approximable []parser.Expr // the calls whose nodes are Approximate
 }
 
 // New plans a query. A step of 0 means an instant query at start. Errors are
 // failure.BadData, and carry Prometheus's own message where it has one.
-func New(text string, start, end, step int64, o Options) (_ *Plan, err error) {
-	defer upstream.Recover(&err)
+func New(text string, start, end, step int64, o Options) (*Plan, error) {
 	if step == 0 {
 		end = start
 	}
@@ -119,14 +120,22 @@ func New(text string, start, end, step int64, o Options) (_ *Plan, err error) {
 		o.Lookback = defaultLookback
 	}
 	whole := Span{Start: start, End: end, Step: step}
+	return newPlan(text, whole, o, false)
+}
+
+// ForEngine returns a plan that leaves all of p's query to Prometheus's engine.
+func (p *Plan) ForEngine() (*Plan, error) { return newPlan(p.Text, p.span, p.options, true) }
+
+func newPlan(text string, whole Span, o Options, forEngine bool) (_ *Plan, err error) {
+	defer upstream.Recover(&err)
 	expr, err := prepare(text, whole, o)
 	if err != nil {
 		return nil, failure.New(failure.BadData, "%w", err)
 	}
 
-	p := &Plan{Text: text, Grid: whole.Grid(), Instant: step == 0, Lookback: o.Lookback}
+	p := &Plan{Text: text, Grid: whole.Grid(), Instant: whole.Step == 0, Lookback: o.Lookback, span: whole, options: o}
 	p.mint, p.maxt = window(expr, whole, o.Lookback)
-	if oddTimes(expr) {
+	if forEngine || oddTimes(expr) {
 		p.Root = p.raw(expr, whole)
 	} else {
 		p.approximable = approximableCalls(expr, allowedErrors)

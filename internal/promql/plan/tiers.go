@@ -23,6 +23,15 @@ func (b *builder) wantsTiers() {
 	}
 }
 
+// MayFixOrderFor reports whether the query may fix the order in which the operator with an ID meets its series.
+func (p *Plan) MayFixOrderFor(id int) bool {
+	n := p.Node(id)
+	if n == nil || !contains(n.source, upstream.FixesOrder) {
+		return false
+	}
+	return n.instant || upstream.Query{Expr: p.Root.source, Start: p.span.Start, End: p.span.End, Step: p.span.Step}.HasOrderInARange()
+}
+
 // vectorInput returns the first input that is a vector, or nil.
 func (n *Node) vectorInput() *Node {
 	if i := slices.IndexFunc(n.Inputs, func(in *Node) bool { return in.Expr.Type() == parser.ValueTypeVector }); i >= 0 {

@@ -2,11 +2,13 @@ package upstream
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -60,12 +62,9 @@ type rewriter struct {
 	ctx       context.Context // of the run, as the engine gives a hook none
 	points    float64
 	atOneTime map[*parser.SubqueryExpr]bool
-	// dropsAgain says that the nearest function over a range around rewrite is first_over_time or last_over_time.
-	// Nothing else looks at a DropName, and the other such functions set it anew.
-	dropsAgain bool
-	keys       []parser.Expr
-	calls      []*parser.Expr // the keys of watched
-	held       int64          // reserved by tallies, and for results that no hook has taken yet
+	keys      []parser.Expr
+	calls     []*parser.Expr // the keys of watched
+	held      int64          // reserved by tallies, and for results that no hook has taken yet
 }
 
 func (s *rewriter) close() {
@@ -101,17 +100,17 @@ func (s *rewriter) filter(expr parser.Expr, f func(t int64, v promql.Vector) pro
 // takes each step's own sample from there.
 func (s *rewriter) keepingOrder(like, operand parser.Expr, body hook) parser.Expr {
 	var made []promql.Series
-	places, number, dropsAgain := map[uint64]int{}, &parser.NumberLiteral{}, s.dropsAgain
+	places, number, b := map[uint64]int{}, &parser.NumberLiteral{}, labels.NewBuilder(labels.EmptyLabels())
 	gather := s.call(number, parser.Expressions{operand}, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		out, raised := body(in, args, h)
 		for i, sample := range out {
 			given := in[0][i].Metric.Hash()
 			if _, ok := places[given]; !ok {
-				sample.DropName = sample.DropName && dropsAgain // The engine acts on that mark here too.
-				if sample.DropName && sample.Metric.DropReserved(schema.IsMetadataLabel).Len() < sample.Metric.Len() {
-					check(Errorf("a name, type or unit that was dropped cannot be restored inside first_over_time or last_over_time, where series keep a fixed order over a range of time: use another label"))
+				b.Reset(sample.Metric)
+				for _, l := range sheltered {
+					b.Set(l.shelter, sample.Metric.Get(l.name)).Del(l.name)
 				}
-				places[given], made = len(made), append(made, promql.Series{Metric: sample.Metric, DropName: sample.DropName})
+				places[given], made = len(made), append(made, promql.Series{Metric: b.Labels(), DropName: sample.DropName})
 			}
 			if to := &made[places[given]]; sample.H == nil {
 				to.Floats = append(to.Floats, promql.FPoint{T: h.Ts, F: sample.F})
@@ -134,8 +133,24 @@ func (s *rewriter) keepingOrder(like, operand parser.Expr, body hook) parser.Exp
 		return nil, nil
 	})
 	e.Args = parser.Expressions{&parser.SubqueryExpr{Expr: nothing, Range: time.Millisecond, Step: 1 << 40 * time.Millisecond}, gather, handOver}
-	return e
+	join := func(in *parser.Call, to, from string) *parser.Call {
+		args := parser.Expressions{in, &parser.StringLiteral{Val: to}, &parser.StringLiteral{}}
+		if from != "" {
+			args = append(args, &parser.StringLiteral{Val: from})
+		}
+		return &parser.Call{Func: parser.Functions["label_join"], Args: args, PosRange: in.PosRange}
+	}
+	restored := e
+	for _, l := range sheltered {
+		restored = join(join(restored, l.name, l.shelter), l.shelter, "")
+	}
+	return restored
 }
+
+// The engine would drop these labels from a series that it is handed with a DropName. So they pass under names that no
+// series has, and label_join, which keeps both order and DropName, puts them back. A metric's name needs no shelter:
+// whatever gives one to series in such an order also clears their DropName.
+var sheltered = []struct{ name, shelter string }{{model.MetricTypeLabel, rand.Text()}, {model.MetricUnitLabel, rand.Text()}}
 
 // stepwise takes the operands out of e. It returns them, and a hook that runs e on
 // one sorted step of them: at an instant, the engine keeps their order.
@@ -196,14 +211,9 @@ func (s *rewriter) rewrite(expr parser.Expr, instant bool) parser.Expr {
 		}
 	case *parser.Call:
 		ordered := keepsOrder(e, s.atOneTime)
-		outer := s.dropsAgain
-		if slices.Contains(e.Func.ArgTypes, parser.ValueTypeMatrix) {
-			s.dropsAgain = e.Func.Name == "first_over_time" || e.Func.Name == "last_over_time"
-		}
 		for i, arg := range e.Args {
 			e.Args[i] = s.rewrite(arg, instant)
 		}
-		s.dropsAgain = outer
 		if hook := s.stoppable(e, instant, ordered); hook != nil {
 			return hook
 		}
@@ -301,7 +311,7 @@ func (s *rewriter) aggregation(e *parser.AggregateExpr, ordered bool) parser.Exp
 		return v
 	})
 	checked := parser.Expr(e)
-	if e.Op == parser.SUM || e.Op == parser.AVG { // what they raise depends on the order of histograms
+	if !ordered && (e.Op == parser.SUM || e.Op == parser.AVG) { // what they raise depends on the order of histograms
 		args, body := s.stepwise(e, &e.Expr)
 		checked = s.call(e, args, func(in []promql.Vector, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 			out, raised := body(in, args, h)

@@ -163,31 +163,76 @@ func TestARestoredTypeIsNotRefusedWhereItIsDroppedAnyway(t *testing.T) {
 	require.Equal(t, want.Value.String(), answer.Value.String())
 }
 
-// The engine remembers that max_over_time has dropped the type, and cannot be handed a series that has one again.
-func TestKnownARestoredTypeKeepsItsOrderInARange(t *testing.T) {
+// The engine remembers that max_over_time has dropped the type, and last_over_time drops it again.
+func TestARestoredTypeKeepsItsOrderInARange(t *testing.T) {
 	samples := parseSamples(t, "primary{i=\"2\"} _ 1\nfallback{i=\"1\"} _ 1", minute)
-	q := suite.Query{Text: `topk(1, last_over_time(label_replace(max_over_time((primary @ 60 or fallback @ 60)[2m:1m]), "__type__", "gauge", "", "")[2m:1m]))`, Start: minute, End: 2 * minute, Step: minute}
-	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
-	require.NoError(t, err)
-	answer, err := loaded(t, 2, samples).Ask(q)
-	if err == nil {
-		require.Equal(t, want.Value.String(), answer.Value.String())
-	} else {
-		require.ErrorContains(t, err, "cannot be restored")
+	c, j := loaded(t, 2, samples), newJudge(t, samples)
+	for _, label := range []string{"__type__", "__unit__", "__name__"} {
+		for _, form := range []string{"%s", "last_over_time(%s[2m:1m])", "first_over_time(%s[2m:1m])", `last_over_time(label_replace(%s, "was", "$1", "LABEL", "(.*)")[2m:1m])`,
+			`last_over_time(label_replace(%s, "__name__", "y", "", "")[2m:1m])`, "last_over_time(sum by (i, LABEL) (%s)[2m:1m])"} {
+			text := fmt.Sprintf("topk(1, "+form+")", `label_replace(max_over_time((primary @ 60 or fallback @ 60)[2m:1m]), "LABEL", "gauge", "", "")`)
+			q := suite.Query{Text: strings.ReplaceAll(text, "LABEL", label), Start: minute, End: 2 * minute, Step: minute}
+			want, err := suite.Ask(j.samples, q, 0)
+			require.NoError(t, err, q.Text)
+			answer, err := c.Ask(q)
+			require.NoError(t, err, q.Text)
+			require.Equal(t, want.Value.String(), answer.Value.String(), q.Text)
+		}
 	}
-	known.Bug(t, "EX7", func(t known.T) { require.NoError(t, err) })
 }
 
-// The engine meets the two kinds of histogram before the float, and warns of those. Fanout warns of the float.
-func TestKnownASumWarnsInTheQuerysOrder(t *testing.T) {
-	samples := parseSamples(t, "a _ 1\nb _ {{count:1 buckets:[1]}}\nc _ {{schema:-53 custom_values:[1] count:1 buckets:[1]}}", minute)
-	q := suite.Query{Text: "sum(b or on (__name__) c or on (__name__) a)", Start: minute, End: minute}
+// clashing has a float, and histograms of which only b and e can be added as they are.
+const clashing = `a{i="a",g="1"} 1x3
+b{i="b",g="1"} {{count:1 buckets:[1]}}x3
+c{i="c",g="1"} {{schema:-53 custom_values:[1] count:1 buckets:[1]}}x3
+d{i="d",g="1"} {{schema:-53 custom_values:[2] count:1 buckets:[1]}}x3
+e{i="e",g="1"} {{count:2 buckets:[2]}}x3
+f{i="f",g="2"} 1x3`
+
+// The engine warns of the first clash that it meets. The odd offset leaves a query to it from the start.
+func TestASumWarnsInTheQuerysOrder(t *testing.T) {
+	g, samples := generator{Rand: rand.New(rand.NewPCG(9, 9))}, parseSamples(t, clashing, minute)
+	c, twin, j := loaded(t, 2, samples), loaded(t, 5, samples), newJudge(t, samples)
+	twin.Limits.TaskBytes = 64
+	for range 300 {
+		q, pin := suite.Query{Start: 2 * minute, End: 2 * minute}, pick(g, "", "", "", " offset 0.0005", " @ 60")
+		var operands []string
+		for _, i := range g.Perm(6)[:2+g.IntN(5)] {
+			operands = append(operands, "abcdef"[i:i+1]+pin)
+		}
+		expr := fmt.Sprintf(pick(g, "%s", "%s", "-(%s)", `sort_by_label_desc(%s, "i")`, "last_over_time((%s)[1m:1m])"), strings.Join(operands, " or "))
+		expr = fmt.Sprintf("%s %s (%s)", pick(g, "sum", "avg"), pick(g, "", "by (g)", "without (i)", "without (le)"), expr)
+		q.Text = fmt.Sprintf(pick(g, "%s", "%s", "1 * %s", "count(%s)", "(%s)[1m:1m]"), expr)
+		if pin == " @ 60" && !strings.Contains(q.Text, "sort") && !strings.HasSuffix(q.Text, "]") {
+			q.End, q.Step = 3*minute, minute
+		}
+		want, err := suite.Ask(j.samples, q, 0)
+		require.NoError(t, err, q.Text)
+		for _, c := range []*querytest.Cluster{c, c, twin} { // the second time from the cache
+			answer, err := c.Ask(q)
+			require.NoError(t, err, q.Text)
+			require.True(t, outcomeOf(false, answer, nil).equal(outcomeOf(false, want, nil)), "%+v\n%v\n%v", q, want, answer)
+		}
+	}
+}
+
+// The engine meets the two kinds of histogram before the float, and warns of those. It is not given so many series.
+func TestKnownASumTooLargeForTheEngineWarnsInTheQuerysOrder(t *testing.T) {
+	text := clashing
+	for i := range 2000 {
+		text += fmt.Sprintf("\nf{i=\"%d\",g=\"2\"} 1x3", i)
+	}
+	samples := parseSamples(t, text, minute)
+	q := suite.Query{Text: "sum by (g) (b or c or a or f)", Start: minute, End: minute}
 	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
 	require.NoError(t, err)
-	answer, err := loaded(t, 2, samples).Ask(q)
+	c := loaded(t, 2, samples)
+	c.Limits.Transfer = 20_000
+	answer, err := c.Ask(q)
 	require.NoError(t, err)
 	require.Equal(t, want.Value.String(), answer.Value.String())
-	require.NotEmpty(t, answer.Warnings)
+	require.Len(t, answer.Warnings, 1)
+	require.Empty(t, answer.Infos)
 	known.Bug(t, "QN1", func(t known.T) { require.ElementsMatch(t, want.Warnings, answer.Warnings) })
 }
 

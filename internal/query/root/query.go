@@ -30,13 +30,16 @@ package root
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/cache"
@@ -54,6 +57,9 @@ type Sources struct {
 
 	// Fuser, if not nil, computes the aggregations of an instant query together with those of others.
 	Fuser *Fuser
+
+	// IgnoresWarnings says that nobody reads the annotations, so nothing is evaluated for their sake.
+	IgnoresWarnings bool
 
 	// Helpers, if not nil, returns the other nodes that may run tasks of a large stage.
 	Helpers func() []shuffle.Helper
@@ -94,8 +100,35 @@ func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Acco
 		}
 		result.Warnings, result.Infos = operator.Texts(p, annos)
 		result.CachedSteps = r.cachedSteps.Load()
+		inDoubt := func(a steps.Annotation) bool {
+			return a.Text == partial.OrderDecides && p.MayFixOrderFor(a.Site.Operator)
+		}
+		if !from.IgnoresWarnings && slices.ContainsFunc(annos, inDoubt) {
+			if err := result.annotateByEngine(ctx, p, from, account); err != nil {
+				return nil, err
+			}
+		}
 		return result, nil
 	}
+}
+
+// annotateByEngine replaces the annotations with those of Prometheus's engine, which meets series in the query's order
+// as shards cannot. If the raw samples are over a budget they stay: a warning's wording is not worth the values.
+func (result *Result) annotateByEngine(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) error {
+	whole, err := p.ForEngine()
+	if err != nil {
+		return err
+	}
+	r := newRoot(whole, Sources{Stores: from.Stores}, account) // whose stages are held to the account's limits
+	r.Account = account.Scope()
+	defer r.Account.Close()
+	_, annos, err := r.query(ctx)
+	if err == nil {
+		result.Warnings, result.Infos = operator.Texts(whole, annos)
+	} else if failure.KindOf(err) != failure.Execution {
+		return err
+	}
+	return nil
 }
 
 // QueryPart evaluates some steps of a plan whose root has a key, as its Owner. It returns no table
