@@ -12,7 +12,7 @@
 
 A file that does not fit is a bad file, and keeps its old rules. It is tried again when another file gives up room, or when requests do.
 
-**Cost.** A node of 128 MiB has room for about 4,000 ordinary alerts. It used to load 25,000 recording rules, though only within its limit while its pool and cache were empty. 25,000 alerts load and reload at 1 GiB.
+**Cost.** A node of 128 MiB has room for about 4,000 ordinary alerts. It used to load 25,000 recording rules, though only within its limit while its pool and cache were empty. 25,000 alerts load and reload at 1 GiB. The benchmark's 25,000 rules load at 768 MiB, and not at 512.
 Many rules leave less of the pool to requests.
 
 **Test.** `rules.TestARuleFileThatCannotFitIsRefused`, `TestRuleFilesAreBoundedTogether`, `TestOnlyALargeFileWaitsForThePool`, `TestLoadedRulesTakeAboutWhatIsCounted` and `TestALargeOrdinaryRuleFileIsLoaded`.

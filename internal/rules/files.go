@@ -99,6 +99,7 @@ type file struct {
 	bytes   int64   // what those take
 	problem error
 	room    int64 // that it had, if the problem is errNoRoom
+	waits   bool  // for memory that requests will give up
 }
 
 // paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
@@ -123,17 +124,25 @@ func (f *files) loadIfChanged() *ruleSet {
 	for _, path := range paths {
 		total += f.byPath[path].bytes
 	}
-	_ = f.keep(total) // It only gives back what the files that are gone took.
+	var waiting bool
 	for _, path := range paths {
 		old := f.byPath[path]
 		now := f.read(path, total-old.bytes)
-		byPath[path], total = now, total-old.bytes+now.bytes
+		lacked, busy := errors.AsType[busyError](now.problem)
+		now.waits = busy && f.pool.MakeRoom(int64(lacked))
+		byPath[path], total, waiting = now, total-old.bytes+now.bytes, waiting || now.waits
 		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
 	}
-	if !changed && len(byPath) == len(f.byPath) {
+	for path, old := range f.byPath {
+		if _, stays := byPath[path]; !stays && waiting { // The file that waits may be this one, under a new name.
+			byPath[path], total = old, total+old.bytes
+		}
+	}
+	_ = f.keep(total) // It gives back what the files that are gone took.
+	changed, f.byPath = changed || len(byPath) != len(f.byPath), byPath
+	if !changed {
 		return nil
 	}
-	f.byPath = byPath
 	set := &ruleSet{specs: map[uint64]*spec{}, rules: map[string]bool{}, arrivals: map[edition]time.Time{}, writers: map[string][]writer{}}
 	set.parser, set.reads, set.sources = f.parser, map[uint64][]uint64{}, map[uint64][]source{}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
@@ -158,7 +167,7 @@ func (f *files) read(path string, others int64) file {
 	defer l.close()
 	text, err := l.readText(path)
 	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text), err)
-	mayFit := errors.Is(old.problem, errBusy) || errors.Is(old.problem, errNoRoom) && l.room > old.room
+	mayFit := old.waits || errors.Is(old.problem, errNoRoom) && l.room > old.room
 	if content == old.content && !mayFit {
 		return old
 	}

@@ -45,10 +45,14 @@ const (
 	labelCopies = 8
 )
 
-var (
-	errNoRoom = errors.New("shorten or remove some, or raise --memory-limit")
-	errBusy   = errors.New("requests hold the memory that loading it takes: it is tried again each second")
-)
+var errNoRoom = errors.New("shorten or remove some, or raise --memory-limit")
+
+// A busyError says that the pool had no room for so many bytes.
+type busyError int64
+
+func (busyError) Error() string {
+	return "requests or alerts hold the memory that loading it takes, so it will be tried again: if this lasts, split it or raise --memory-limit"
+}
 
 func (f *files) part(sixteenths int64) int64 { return f.pool.Size() / 16 * sixteenths }
 
@@ -58,7 +62,7 @@ func (f *files) keep(total int64) error {
 	if more <= 0 {
 		f.kept.Release(-more)
 	} else if f.kept.Reserve(more) != nil {
-		return errBusy
+		return busyError(more)
 	}
 	return nil
 }
@@ -67,7 +71,7 @@ func (f *files) keep(total int64) error {
 type loading struct {
 	parser.Parser
 	share     *budget.Share
-	most      int64 // that the share can hold
+	own, most int64 // that the share has beside the pool, and can hold in all
 	held      int64
 	template  int64 // the longest that is allowed
 	room      int64 // for what is kept of the file
@@ -79,7 +83,7 @@ type loading struct {
 
 func (f *files) newLoading(room int64) *loading {
 	share := f.pool.Share(f.part(ownPart))
-	return &loading{Parser: f.parser, share: share, most: share.Left(), template: f.pool.Size() / templateCopies, room: room, loadedMax: f.part(loadedPart)}
+	return &loading{Parser: f.parser, share: share, own: f.part(ownPart), most: share.Left(), template: f.pool.Size() / templateCopies, room: room, loadedMax: f.part(loadedPart)}
 }
 
 func (l *loading) fits(size int64) error {
@@ -97,7 +101,7 @@ func (l *loading) hold(size int64) error {
 	if size < l.held {
 		l.share.Release(l.held - size)
 	} else if !l.share.Reserve(size - l.held) {
-		return errBusy
+		return busyError(size - l.own)
 	}
 	l.held = size
 	return nil

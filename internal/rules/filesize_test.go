@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"log/slog"
@@ -10,9 +11,12 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -144,12 +148,104 @@ func TestOnlyALargeFileWaitsForThePool(t *testing.T) {
 	}
 	set := f.load(ordinary(1), ordinary(5))
 	require.Len(t, set.specs, 1)
-	require.ErrorIs(t, set.refused[0], errBusy)
+	require.ErrorAs(t, set.refused[0], new(busyError))
 	require.Nil(t, f.load())
 	requests.Close()
 	set = f.load()
 	require.Len(t, set.specs, 6)
 	require.Empty(t, set.refused)
+}
+
+// crowd has clients' reads take all of the pool that they can get, and returns what ends them.
+func (f folder) crowd() (end func()) {
+	var reads []*budget.Account
+	for ok := true; ok; {
+		reads = append(reads, f.pool.OpenAs(budget.Bulk))
+		ok = reads[len(reads)-1].Reserve(f.pool.Size()/200) == nil
+	}
+	return func() {
+		for _, read := range reads {
+			read.Close()
+		}
+	}
+}
+
+// BP1.
+func TestReadsGiveWayToARuleFile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFolder(t, 16<<20)
+		require.Empty(t, f.load(ordinary(11)).refused)
+		end := f.crowd()
+		set := f.load(ordinary(12))
+		for range 3 { // It learns what it needs a step at a time.
+			time.Sleep(helloPeriod)
+			end()
+			end = f.crowd()
+			set = cmp.Or(f.load(), set)
+		}
+		require.Empty(t, set.refused)
+		require.Len(t, set.specs, 12)
+		time.Sleep(5 * time.Second)
+		f.crowd()
+		require.Greater(t, f.pool.Used(), f.pool.Size()*7/8, "reads have it all again")
+	})
+}
+
+// BP1.
+func TestReadsDoNotGiveWayToAFileThatAlertsLeaveNoRoom(t *testing.T) {
+	f := newFolder(t, 16<<20)
+	alerts := f.pool.Lasting().Scope()
+	require.NoError(t, alerts.Reserve(12<<20))
+	require.Len(t, f.load(ordinary(10)).refused, 1)
+	end := f.crowd()
+	require.Greater(t, f.pool.Used(), f.pool.Size()*29/32)
+	end()
+	alerts.Close()
+	require.Len(t, cmp.Or(f.load(), f.load()).specs, 10)
+}
+
+// BP1.
+func TestARenamedFileKeepsItsRulesWhileItWaitsForMemory(t *testing.T) {
+	f := newFolder(t, 16<<20)
+	before := f.load(ordinary(10))
+	used, end := f.pool.Used(), f.crowd()
+	require.NoError(t, os.Rename(f.dir+"/0", f.dir+"/new"))
+	set := f.load()
+	require.Len(t, set.refused, 1)
+	require.Equal(t, before.ids, set.ids)
+	require.Nil(t, f.load())
+	end()
+	set = f.load()
+	require.Empty(t, set.refused)
+	require.Len(t, set.ids, 10)
+	require.NotEqual(t, before.ids, set.ids)
+	require.InEpsilon(t, used, f.pool.Used(), 0.01)
+}
+
+// countingParser counts the expressions that it parses.
+type countingParser struct {
+	parser.Parser
+	parsed int
+}
+
+func (p *countingParser) ParseExpr(text string) (parser.Expr, error) {
+	p.parsed++
+	return p.Parser.ParseExpr(text)
+}
+
+// BP2.
+func TestAFileWithoutRoomIsNotParsedAgainAndAgain(t *testing.T) {
+	f, large := newFolder(t, 4<<20), repeated(5, strings.Repeat("x", 100_000))
+	counter := &countingParser{Parser: f.parser}
+	f.parser = counter
+	comment := "\n#" + strings.Repeat(large, 2) // which puts the file last
+	require.Empty(t, f.load(large+comment).refused)
+	require.Len(t, f.load(large+comment, large).refused, 1)
+	f.load(repeated(5, strings.Repeat("x", 99_999)) + comment) // That leaves a little more room.
+	f.load()
+	before := counter.parsed
+	require.Nil(t, f.load())
+	require.Equal(t, before, counter.parsed)
 }
 
 // BU4.

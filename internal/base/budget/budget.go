@@ -37,6 +37,7 @@ type Pool struct {
 	peak      atomic.Int64              // of used
 	reads     atomic.Int64              // of used, what clients' reads hold
 	refused   atomic.Pointer[time.Time] // when a write last found no room
+	claim     atomic.Pointer[claim]     // the last of MakeRoom
 	unchecked atomic.Int64              // bytes reserved since collectFor was last called
 	// collecting is locked by collectFor, also while it waits for the collector.
 	collecting sync.RWMutex
@@ -217,13 +218,33 @@ func (a *Account) Reserve(n int64) error {
 // pause. A write that is not small needs that, since many reads together would otherwise never leave it enough.
 const giveWayFor = 5 * time.Second
 
+// A claim has clients' reads keep to so many bytes, for giveWayFor.
+type claim struct {
+	at    time.Time
+	reads int64
+}
+
+// MakeRoom has clients' reads leave n bytes for work that will ask again soon, though they keep an eighth of the pool.
+// It does nothing, and reports false, if the Lasting account alone leaves too little.
+func (p *Pool) MakeRoom(n int64) bool {
+	rest := p.room(Vital, p.size) - p.lasting.Held() - n
+	if rest >= 0 {
+		p.claim.Store(&claim{time.Now(), max(rest-p.size/8, p.size/8)}) // Writes and rules need some of the rest.
+	}
+	return rest >= 0
+}
+
+// readsGiveWay reports whether clients' reads must stay below so many bytes for now.
+func (p *Pool) readsGiveWay(reads int64) bool {
+	at, c := p.refused.Load(), p.claim.Load()
+	return at != nil && reads > p.size/2 && time.Since(*at) < giveWayFor || c != nil && reads > c.reads && time.Since(c.at) < giveWayFor
+}
+
 // take takes n bytes from the pool, with which the account holds so many.
 func (a *ledger) take(n, held int64) bool {
 	p := a.pool
-	if a.class != Vital && held > p.size/512 && p.reads.Load()+n > p.size/2 {
-		if at := p.refused.Load(); at != nil && time.Since(*at) < giveWayFor {
-			return false
-		}
+	if a.class != Vital && held > p.size/512 && p.readsGiveWay(p.reads.Load()+n) {
+		return false
 	}
 	ok := p.take(n, p.room(a.class, held))
 	switch {
