@@ -116,6 +116,14 @@ func TestALargeOrdinaryRuleFileIsLoaded(t *testing.T) {
 	}
 }
 
+// A tenth of 3,500 alerts, for a tenth of the pool of a node of 128 MiB.
+func TestASmallNodeLoadsThousandsOfAlerts(t *testing.T) {
+	merged := strings.Replace(ordinary(1), "- alert:", "- &first\n    alert:", 1) + numbered(300, "  - {<<: *first, expr: 'sum(rate(errors_total{job=\"%d\"}[5m])) > 0.01'}\n")
+	for _, text := range []string{ordinary(7), merged} {
+		require.Empty(t, loaded(t, 64<<20/10, text).refused)
+	}
+}
+
 // BU4.
 func TestRuleFilesAreBoundedTogether(t *testing.T) {
 	const pool = 4 << 20

@@ -12,6 +12,8 @@ import (
 const (
 	// outboxBytes is how much may wait for a slow peer before senders are held.
 	outboxBytes = 4 << 20
+	// errorBytes is how much of errors a full outbox still takes. A link's reader queues its refusals, and Raft's messages wait if it does.
+	errorBytes = 256 << 10
 	// copyBytes is a body that is sent from where it lies.
 	copyBytes = 16 << 10
 )
@@ -25,6 +27,7 @@ type outbox struct {
 	parts net.Buffers  // the frames,
 	tail  wire.Encoder // but for those since the last body that was not copied
 	size  int
+	extra int             // of size, the errors that came when it was full
 	sent  []chan struct{} // of those frames
 	room  chan struct{}   // closed when a full outbox is emptied; nil while there is room
 }
@@ -46,7 +49,9 @@ func (o *outbox) flush() {
 func (o *outbox) offer(f frame) (first bool, room <-chan struct{}) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.room != nil && (len(f.body) > 0 || f.kind == kindPong || f.kind == kindReply) {
+	if o.room != nil && f.kind == kindError && o.extra+len(f.body) <= errorBytes {
+		o.extra += len(f.body)
+	} else if o.room != nil && (len(f.body) > 0 || f.kind == kindPong || f.kind == kindReply) {
 		return false, o.room
 	}
 	first = o.size == 0
@@ -98,7 +103,7 @@ func (o *outbox) take(spare []byte) (parts net.Buffers, tail []byte, sent []chan
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	parts, tail, sent = o.parts, o.tail.B, o.sent
-	o.parts, o.tail.B, o.sent, o.size = nil, spare, nil, 0
+	o.parts, o.tail.B, o.sent, o.size, o.extra = nil, spare, nil, 0, 0
 	if o.room != nil {
 		close(o.room)
 		o.room = nil

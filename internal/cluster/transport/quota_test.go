@@ -203,3 +203,32 @@ func TestANewLinkForWritesDoesNotCloseTheLinkOfReads(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// BP3.
+func TestRefusalsBehindLargeRepliesDoNotHoldUpRaft(t *testing.T) {
+	for calls, heard := range map[int]bool{2000: true, 20_000: false} {
+		bubble.Test(t, func(t *testing.T) {
+			var got atomic.Bool
+			n, _ := bounded(t, func(s *Server) {
+				s.Handle("scan", func(context.Context, []byte) ([]byte, error) { return make([]byte, outboxBytes), nil })
+				s.Handle("slow", func(ctx context.Context, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, nil })
+				s.Receive("raft", func(string, []byte) { got.Store(true) })
+			})
+			conn := dialAs(t, n)
+			require.NoError(t, greet(conn, "slow to read"))
+			var scans, rest wire.Encoder
+			for id := range 4 {
+				frame{kind: kindCall, id: uint64(id), method: "scan"}.encodeHead(&scans)
+			}
+			for id := range calls {
+				frame{kind: kindCall, id: uint64(4 + id), method: "slow"}.encodeHead(&rest)
+			}
+			frame{kind: kindMessage, method: "raft"}.encodeHead(&rest)
+			for _, frames := range [][]byte{scans.B, rest.B} {
+				go conn.Write(frames)
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, heard, got.Load(), "only a flood is left unread")
+		})
+	}
+}
