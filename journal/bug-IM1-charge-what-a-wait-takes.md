@@ -13,3 +13,4 @@ Stores of 256 MiB that were filled with the worst peaked at 214 MiB, beside heav
 
 **Cost.** A shard that is short of memory has room for about half as many waits, and beyond them standbys start series at once.
 `TestARunawayLeavesOtherJobsRoomForElections` had passed by one series, and failed in 10 of 13 rooms near its own: in batches of 100, one shard's runaway gets ahead of the others'. It now sends batches of 20, and holds in all 13.
+What failed was room for the runaway job's other metrics, as it had in 11 of 14 rooms before. Other jobs have room in batches of 100 too (`TestARunawayInLargeBatchesLeavesOtherJobsRoom`).

@@ -79,6 +79,22 @@ func TestARunawayLeavesOtherJobsRoomForElections(t *testing.T) {
 	shards[0].requireFollowerAgrees(rand.New(rand.NewPCG(1, 1)))
 }
 
+// In large batches one shard's runaway gets ahead of the others', and may have all of its job's share there.
+func TestARunawayInLargeBatchesLeavesOtherJobsRoom(t *testing.T) {
+	shards := leadersWith(t, 3, 1<<20)
+	for first := 0; first < 2000; first += 100 {
+		for _, l := range shards {
+			l.offer("a", many("runaway", "m", first, 100, l.now))
+		}
+	}
+	for _, l := range shards {
+		l.wait(second)
+		require.Equal(t, 100, l.offer("a", many("runaway", "m", 2000, 100, l.now)))
+		require.Zero(t, l.offer("a", many("web", "up", 0, 30, l.now)))
+		require.LessOrEqual(t, l.elections.bytes(), l.reserved)
+	}
+}
+
 func TestIdleSeriesGiveUpTheirElections(t *testing.T) {
 	l := leadersWith(t, 1, 1<<20)[0]
 	for rollout := range 10 {

@@ -158,13 +158,19 @@ func (tg *target) standsBy(o offer) bool {
 }
 
 // leads reports whether a sender's samples of the target were being stored at a time, or else are the latest.
-// That counts only once every better sender has long been without it: until then it may only have stood in for one.
-func (tg *target) leads(sender write.Sender, t int64) bool {
+// The latest do not count if they only stood in for a better sender: one that had the target lately, and was away from the group then.
+func (tg *target) leads(sender write.Sender, t int64, group *target) bool {
 	own := &tg.members[tg.place(sender)]
 	claims := func(m member) bool {
-		return m.through > own.through || m.through != 0 && m.sender.Outranks(sender) && m.through > own.through-forgetAfter
+		lately := m.through != 0 && m.sender.Outranks(sender) && m.through > own.through-forgetAfter
+		return m.through > own.through || lately && !group.had(m.sender, own.through-steadyRun*tg.reach()) // Taking a series back takes that long.
 	}
 	return own.sender == sender && own.through != 0 && (tg.holds(own, t) || !slices.ContainsFunc(tg.members[:], claims))
+}
+
+// had is holds for a sender. The target may be nil.
+func (tg *target) had(sender write.Sender, t int64) bool {
+	return tg != nil && slices.ContainsFunc(tg.members[:], func(m member) bool { return m.sender == sender && tg.holds(&m, t) })
 }
 
 // A ground is a series' target, its pool, which is a target that stands for all of one job, and its group, which stands for all pools.
@@ -178,7 +184,7 @@ func (g ground) patience(o offer) int64 {
 		case tg == nil:
 		case tg.standsBy(o):
 			return tg.reach()
-		case tg.leads(o.sender, o.t):
+		case tg.leads(o.sender, o.t, g.group):
 			return 0
 		}
 	}
@@ -191,7 +197,7 @@ func (g ground) hear(c *cadence, o offer) {
 		case tg.shownAt != 0 || tg.proven:
 		case g.pool.proven:
 			tg.interval, tg.proven = g.pool.interval, true
-		case g.group.proven: // It is another job's, so it can only shorten a reach.
+		case g.group.proven && c.interval > likelyInterval: // It is another job's, so it can only shorten a reach, and only an unlikely one.
 			tg.interval = g.group.interval
 		}
 		g.pool.hear(c, o)

@@ -253,12 +253,24 @@ func TestStepsAreOutagesIfTheGroupIsScrapedMoreOften(t *testing.T) {
 	for i, sender := range []string{"a", "b", "a", "b", "a", "b"} {
 		require.True(t, s.tell(sender, "sparse/i", "lone", 600+int64(i)*300), i)
 	}
-	for n := range int64(8) {
-		require.True(t, s.tell("a", "slow/i", "x", 100+n*60))
-		require.Equal(t, n < 3, s.tell("b", "slow/i", "x", 140+n*60), "a slow job settles all the same")
+	for n := range int64(6) {
+		require.True(t, s.tell("a", "slow/i", "x", 100+n*400))
+		require.Equal(t, n < 3, s.tell("b", "slow/i", "x", 140+n*400), "a slow job settles all the same")
 	}
-	require.True(t, s.tell("a", "slow/new", "x", 580))
-	require.False(t, s.tell("b", "slow/new", "x", 620), "and then lends its own interval")
+	require.True(t, s.tell("a", "slow/new", "x", 2500))
+	require.False(t, s.tell("b", "slow/new", "x", 2540), "and then lends its own interval")
+}
+
+// IN2.
+func TestAQuickJobDoesNotUnsettleANewOneWithALikelyInterval(t *testing.T) {
+	for _, interval := range []int64{60, 120, 300} {
+		s := newScene(t)
+		s.scrapes("up", 0, 90)
+		for n := range int64(8) {
+			require.True(t, s.tell("a", "slow/i", "x", 100+n*interval))
+			require.Equal(t, n == 0, s.tell("b", "slow/i", "x", 140+n*interval), "scrape %d at %d s", n, interval)
+		}
+	}
 }
 
 // IM2. Each sender went down before it could send a marker.
@@ -413,6 +425,22 @@ func TestAStandbyWaitsWhereItOnlyStoodIn(t *testing.T) {
 	s.scrapes("up", later-90, later+300)
 	require.True(t, s.tell("b", "shared/new", "x", later))
 	require.True(t, s.tell("b", "shared/newest", "x", later+200), "the job has long been the standby's own")
+}
+
+// IN1. The better sender stays, and loses one job. Its later pods are too brief to outlast a wait.
+func TestAJobThatMovesToTheStandbyLosesNoBriefSeries(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 900; at += 15 {
+		s.scrapes("up", at, at+15)
+		if at < 90 {
+			s.tell("a", "moved/old", "x", at)
+		}
+		if at < 150 {
+			s.tell("b", "moved/old", "x", at+7)
+		} else if at%150 == 0 {
+			require.True(t, s.tell("b", fmt.Sprint("moved/new", at), "x", at+7), at)
+		}
+	}
 }
 
 // The better sender never had the job on this shard. A job that only the standby has looks the same.
