@@ -14,3 +14,6 @@ and takes only its annotations. The engine's hook no longer sorts a fixed order.
 
 **Still open** (`root.TestKnownASumTooLargeForTheEngineWarnsInTheQuerysOrder`). If the raw samples are over one of the query's budgets, the first warning stays. It is true of the group, but Prometheus may name another cause.
 A refusal would lose all the other groups' values for the wording of a warning. To be exact at any size, partial sums would have to carry each sample's place in the query's order; that changes their format, and was not tried.
+
+Both evaluations draw on one budget, and a cached answer has spent less of it. So close to a budget, the same query has one wording uncached and the other cached; `data.result` is the same.
+With 206 series that was so for transfer budgets of 9,600 to 10,200 bytes. A budget of its own would let a query do twice the work, and leave an edge too: two cached answers also differed there.
