@@ -1,17 +1,23 @@
 package rules
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 // RS1. The old group makes up for the stop, at times for which the new group has no results.
@@ -102,6 +108,45 @@ func TestNoEditHoldsForTheTimeBeforeIt(t *testing.T) {
 		require.WithinRange(w, w.lastHeard("Unedited").FiredAt, begins.Add(time.Minute), begins.Add(time.Minute+time.Duration(interval)*time.Second))
 		w.requireOnly("z", stopped, 1)
 	})
+}
+
+// RN1. The rule is as it was, and its condition begins during the stop. Afterwards some read of its group's state fails.
+func TestAnUneditedAlertMakesUpForAStopThoughAReadFails(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: Other, expr: vector(1)}, {alert: A, expr: vector(time() %% 3600) >= 120, for: 5m}]}]`
+	other := fmt.Sprintf("%x-0", xxhash.Sum64String(identity(rulefmt.Rule{Alert: "Other"}, labels.EmptyLabels())))
+	for name, c := range map[string]struct {
+		part, rule string
+		times      int64
+		err        error
+	}{
+		"another rule's alerts, for good": {memberPart, other, math.MaxInt64, failure.New(failure.Busy, "no memory")},
+		"the definitions, at first":       {definitionPart, "", 3, context.DeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				began := time.Now()
+				w.save("rules", rules)
+				w.start("a")
+				time.Sleep(time.Minute)
+				w.killAll()
+				time.Sleep(8 * time.Minute)
+				var failed atomic.Int64
+				w.failsToRead = func(selector labels.Selector) error {
+					has := func(value string) bool {
+						return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Value == value })
+					}
+					if has(c.part) && (c.rule == "" || has(c.rule)) && failed.Add(1) <= c.times {
+						return c.err
+					}
+					return nil
+				}
+				w.start("a")
+				time.Sleep(6 * time.Minute)
+				require.Positive(w, failed.Load())
+				require.WithinRange(w, w.lastHeard("A").FiredAt, began.Add(7*time.Minute), began.Add(7*time.Minute+10*time.Second))
+			})
+		})
+	}
 }
 
 // RM1. The groups never have time to spare. Each may finish the evaluation that it has begun.

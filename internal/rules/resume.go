@@ -25,7 +25,7 @@ func (g *group) resumed() bool {
 func (g *group) placed() bool { return !g.placedAt.IsZero() }
 
 // resume brings the group up to what is stored, by strong reads. A rule that cannot be resumed shows why, keeps its
-// alerts firing, and holds up no other. The error says that the group's own mark, or the cluster, was out of reach.
+// alerts firing, and holds up no other. The error says that the group's own mark, its definitions or the cluster were out of reach.
 func (g *group) resume(ctx context.Context) error {
 	// If the wall clock has been set back, the last state is ahead of it. The shards' clock has not gone back.
 	now, later := g.ruler.cluster.Clocks()
@@ -59,11 +59,11 @@ func (g *group) resume(ctx context.Context) error {
 			}
 		}
 	}
+	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); err != nil && failure.KindOf(err) != failure.Execution { // That would fail again.
+		return err
+	}
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
-	}
-	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); outOfReach(err) {
-		return err
 	}
 	g.outdated, g.workedAt = false, time.Now()
 	return nil

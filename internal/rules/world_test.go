@@ -76,6 +76,7 @@ type world struct {
 	recordedAt  map[string]time.Time // by series and time, while readLag is set
 	beforeState func(group string)   // is called before each read of a group's state, with its id
 	fails       func(query.Request) error
+	failsToRead func(labels.Selector) error
 	heard       []prom.Alert // by Alertmanager
 	lateWindow  time.Duration
 	view        feed.View
@@ -463,6 +464,11 @@ func (n fakeNode) samples(_ context.Context, from, to time.Time, strong bool, _ 
 	}
 	if err := n.vouch(to.UnixMilli(), strong); err != nil {
 		return nil, err
+	}
+	if n.failsToRead != nil {
+		if err := n.failsToRead(selector); err != nil {
+			return nil, err
+		}
 	}
 	end := to.UnixMilli()
 	n.set(func() {
