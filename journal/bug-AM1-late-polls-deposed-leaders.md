@@ -10,4 +10,4 @@ To send all polls there was tried. It needs a ping more for each, and hides a cl
 **Test.** `feed.TestAPollDoesNotWaitBehindRepliesToReads`.
 
 **Cost.** A store that is slow to answer gets up to twice the polls.
-Leases now outlast a full network, so a read there waits for its replies, or for its timeout. It used to get 503 after 10 s. With 1 Mbit/s for a query node, 13 to 32 of 40 small reads took over 30 s. Before, 5 to 33 failed or took as long.
+Leases now outlast a full network, so a read there waits for its replies, or for its timeout. It used to get 503 after 10 s. With 1 Mbit/s for a query node, 13 to 32 of 40 small reads took over 30 s in five runs (24 in the mean). Before, 0 to 33 failed or took as long (20).
