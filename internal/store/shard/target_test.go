@@ -381,7 +381,7 @@ func TestAWaitIsBoundedForAnySendersInAnyOrder(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var w wait
 		dropped := map[write.Sender][]int64{}
-		senders := 1 + random.IntN(2*mostSenders)
+		senders := 1 + random.IntN(6*mostSenders) // With fewer, one that a wait has room for nearly always ends it.
 		for _, n := range random.Perm(senders * 30) {
 			o := offer{sender: write.SenderOf("g", string(rune('a'+n%senders))), t: hour + int64(n/senders)*10*second + int64(n%senders)*second}
 			if w.extend(o, hour) {
