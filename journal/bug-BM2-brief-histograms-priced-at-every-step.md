@@ -7,4 +7,4 @@ Where their hashes put over 60 ms on one store, the query was heavier. The same 
 
 **Fix.** A series is charged for histograms only from its first sample until a window after its last. That query now stays under 50 ms on both stores together.
 
-**Test.** `scan.TestAHistogramIsPricedOnlyForTheStepsThatItLivesToSee`.
+**Test.** `scan.TestASeriesIsPricedForTheTimeThatItIsSeen`.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -104,14 +105,22 @@ type file struct {
 
 // paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
 func (f *files) paths() []string {
-	sizes := map[string]int64{}
+	var paths []string
 	for _, pattern := range f.patterns {
-		paths, _ := filepath.Glob(pattern) // Options.Check has tried it.
-		for _, path := range paths {
-			sizes[path] = 0
-			if info, err := os.Stat(path); err == nil {
-				sizes[path] = info.Size()
-			}
+		matches, _ := filepath.Glob(pattern) // Options.Check has tried it.
+		paths = append(paths, matches...)
+	}
+	// Glob takes a folder that it cannot read for an empty one, so a file stays until it is known to be gone.
+	for path := range f.byPath {
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			paths = append(paths, path)
+		}
+	}
+	sizes := map[string]int64{}
+	for _, path := range paths {
+		sizes[path] = 0
+		if info, err := os.Stat(path); err == nil {
+			sizes[path] = info.Size()
 		}
 	}
 	return slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a, b)) })

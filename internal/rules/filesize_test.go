@@ -293,3 +293,18 @@ func TestLoadedRulesTakeAboutWhatIsCounted(t *testing.T) {
 		runtime.KeepAlive([]any{rules, set})
 	}
 }
+
+// BQ3. Not even root can read through a link to itself.
+func TestRulesOutliveAFolderThatCannotBeRead(t *testing.T) {
+	f := newFolder(t, 1<<30)
+	require.Len(t, f.load("groups: [{name: a, rules: [{record: a, expr: up}]}]").specs, 1)
+
+	require.NoError(t, os.Rename(f.dir, f.dir+".away"))
+	require.NoError(t, os.Symlink(f.dir, f.dir))
+	set := f.load()
+	require.Len(t, set.specs, 1)
+	require.Len(t, set.refused, 1)
+
+	require.NoError(t, os.Remove(f.dir))
+	require.Empty(t, f.load().specs, "but not one that is gone")
+}

@@ -78,13 +78,16 @@ func (id identity) moveAside(dir, label string, now time.Time, folders ...string
 	if err != nil {
 		return "", err
 	}
-	for _, from := range folders {
+	for i, from := range folders {
 		name, err := filepath.Rel(dir, from)
 		if err != nil {
 			return "", err
 		}
 		to := filepath.Join(path, name)
 		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o755), os.Rename(from, to), fsync.Path(filepath.Dir(to)), fsync.Path(path), fsync.Path(filepath.Dir(from))); err != nil {
+			if _, absent := os.Lstat(to); i == 0 && errors.Is(absent, fs.ErrNotExist) {
+				err = errors.Join(err, os.RemoveAll(path)) // Nothing has moved, and the caller may try again each second.
+			}
 			return "", err
 		}
 	}

@@ -171,3 +171,17 @@ func TestAFolderWithoutItsIdentityIsSetAside(t *testing.T) {
 	require.Equal(t, shard.Founding.Applied, kept.Shard(0).Samples().Checkpoint().Applied)
 	require.Empty(t, copiesSetAside(copies[0]))
 }
+
+// BQ4.
+func TestAFolderThatCannotBeMovedLeavesNoEmptyCopy(t *testing.T) {
+	dir := t.TempDir()
+	movable, stuck := filepath.Join(dir, "movable"), filepath.Join(dir, "stuck")
+	_, err := identity{}.moveAside(dir, "a", time.Now(), stuck)
+	require.Error(t, err)
+	require.Empty(t, copiesSetAside(dir))
+
+	require.NoError(t, os.Mkdir(movable, 0o755))
+	_, err = identity{}.moveAside(dir, "a", time.Now(), movable, stuck)
+	require.Error(t, err)
+	require.DirExists(t, filepath.Join(copiesSetAside(dir)[0], "movable"), "what has moved is kept")
+}

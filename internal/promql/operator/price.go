@@ -133,8 +133,9 @@ func SidePrice(packed, inflated float64) float64 {
 	return (packed*receiveByte + inflated*inflateByte) / 1e9
 }
 
-// A priced node has at most so many rows in so many classes, some of them of histograms at an average step, and takes so long with all beneath it.
-type priced struct{ rows, classes, histograms, nanos float64 }
+// A priced node has at most so many rows in so many classes, and takes so long with all beneath it.
+// Some rows have histograms at an average step, and more may have one at some step.
+type priced struct{ rows, classes, histograms, everHistograms, nanos float64 }
 
 func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan.Node) Load) (out priced) {
 	if g.Len == 0 || n.Kind == plan.Broadcast || n.Calls("start_timestamp") { // none is stored
@@ -142,7 +143,7 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 	}
 	for i, in := range n.Inputs {
 		p := price(in, n.InputGrid(i, g), lookback, loadOf)
-		out = priced{max(out.rows, p.rows), max(out.classes, p.classes), max(out.histograms, p.histograms), out.nanos + p.nanos}
+		out = priced{max(out.rows, p.rows), max(out.classes, p.classes), max(out.histograms, p.histograms), max(out.everHistograms, p.everHistograms), out.nanos + p.nanos}
 	}
 	g = n.Steps(g)
 	switch {
@@ -152,6 +153,7 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 		inner := n.InputGrid(0, g)
 		load := Load{Series: out.rows, Volume: samples.Volume{Samples: out.rows * float64(inner.Len)}}
 		out.nanos += priceWindows(n, g, load, float64(inner.Len)*float64(inner.Step)+1)
+		out.histograms = out.everHistograms // One inner step may be in every window.
 	default:
 		out.nanos += out.rows * (passRow + max(passPoint, pointCosts[nameOf(n)])*float64(g.Len))
 	}
@@ -171,13 +173,13 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 	// Only the steps that see a histogram are dear. A series has none before its first sample, or a window after its last.
 	span, stepped := float64(maxt)-float64(mint)+1, float64(g.End()-g.Start)
 	histograms := load.Histograms
-	if stepped > 0 {
+	if stepped > 0 && n.Selector.Timestamp == nil {
 		histograms = min(histograms, (load.Lived*span+histograms*(max(span-stepped, 0)+float64(g.Step)))/stepped)
 	}
 	out.nanos += histograms * seekHistogram * float64(g.Len)
 	sweep := load.Bytes * sweepByte
 	if histograms > 0 && !n.Selector.SkipHistogramBuckets {
-		out.histograms, sweep = histograms, sweep*sweepHistogram
+		out.histograms, out.everHistograms, sweep = histograms, load.Histograms, sweep*sweepHistogram
 	}
 	out.nanos += sweep
 	if load.Tabled > 0 && !fewSteps(g) {

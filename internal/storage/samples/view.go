@@ -257,6 +257,14 @@ func (v *View) Overlaps(id ID, mint, maxt int64) bool {
 	return v.spans.overlaps(id, max(mint, v.floor), maxt)
 }
 
+// Lifetime returns how many milliseconds of [mint, maxt] lie between a series' first and last samples.
+func (v *View) Lifetime(id ID, mint, maxt int64) float64 {
+	if first, last, alive := v.spans.get(id); alive {
+		return max(float64(min(last, maxt))-float64(max(first, mint))+1, 0)
+	}
+	return 0
+}
+
 // present returns the series that the blocks and heads of a window have, and so all that have a sample in it.
 func (v *View) present(mint, maxt int64) *index.Set {
 	return seriesIn(slices.Collect(v.blocksIn(mint, maxt)), v.heads, mint, maxt, v.next)

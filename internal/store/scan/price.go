@@ -42,9 +42,35 @@ func (s *Scan) priceLookup() {
 		s.price.CPU += float64(s.mostMatches([][]*labels.Matcher{nil})) * listSeries.Seconds()
 	}
 	if s.fragment.Output == plan.SendSamples {
-		const interval, longest = 15_000, 30 * 24 * 3600_000 // the usual ones, in ms
-		s.price.CPU += series * min(max(float64(l.MaxT)-float64(l.MinT), 0), longest) / interval * copySample.Seconds()
+		s.price.CPU += s.priceSamples(series)
 	}
+}
+
+// priceSamples prices the samples of a look-up that matches at most so many series. If that
+// is dear, and they are few enough to select at once, each pays only for the time that it lived.
+func (s *Scan) priceSamples(series float64) float64 {
+	const (
+		interval, longest = 15_000, 30 * 24 * 3600_000 // the usual ones, in ms
+		few, dear         = 10_000, time.Millisecond
+	)
+	l, perMilli := s.fragment.Lookup, copySample.Seconds()/interval
+	most := series * min(max(float64(l.MaxT)-float64(l.MinT), 0), longest) * perMilli
+	if most < dear.Seconds() || series > few || len(l.Matchers) != 1 {
+		return most
+	}
+	scope := s.account.Scope()
+	defer scope.Close()
+	var lived float64
+	for _, p := range s.parts {
+		ids, err := p.view.SelectWithin(l.Matchers[0], l.MinT, l.MaxT, scope)
+		if err != nil {
+			return most // The look-up itself will say what is wrong.
+		}
+		for _, id := range ids {
+			lived += p.view.Lifetime(id, l.MinT, l.MaxT)
+		}
+	}
+	return min(most, lived*perMilli)
 }
 
 // priceProgram prices a program whose series have been selected.

@@ -272,9 +272,11 @@ func linesOf(a suite.Answer) []string {
 	return slices.Sorted(slices.Values(slices.Concat(strings.Split(strings.ReplaceAll(text, "-0 ", "0 "), "\n"), a.Warnings, a.Infos)))
 }
 
-// BM2.
-func TestAHistogramIsPricedOnlyForTheStepsThatItLivesToSee(t *testing.T) {
-	const step, length = 600_000, 432
+// livesStep and livesEnd are those of three days at ten minutes.
+const livesStep, livesEnd = 600_000, 431 * livesStep
+
+// pricesOfLives returns what prices the queries of 60 series of histograms that are lasting, and of 60 that are brief.
+func pricesOfLives(t *testing.T) func(suite.Query) time.Duration {
 	c := newCluster(t, 3, 1)
 	var all []promql.Sample
 	add := func(kind string, id int, t int64) {
@@ -282,21 +284,41 @@ func TestAHistogramIsPricedOnlyForTheStepsThatItLivesToSee(t *testing.T) {
 		all = append(all, promql.Sample{Metric: labels.FromStrings("__name__", kind, "id", fmt.Sprint(id), "digit", fmt.Sprint(id%10)), T: t, H: h})
 	}
 	for id := range 60 {
-		for i := range int64(length) {
-			add("lasting", id, i*step)
+		for i := range int64(livesEnd/livesStep + 1) {
+			add("lasting", id, i*livesStep)
 		}
 		for i := range int64(16) {
-			add("brief", id, int64(1+id)*step-i*500)
+			add("brief", id, int64(1+id)*livesStep-i*500)
 		}
 	}
 	c.Load(all)
-	price := func(kind string) time.Duration {
-		_, err := c.Ask(suite.Query{Text: "avg by (digit) (increase(" + kind + "[5s]))", End: (length - 1) * step, Step: step})
+	for _, shard := range c.Shards {
+		shard.Samples.Cut(samples.Checkpoint{Applied: 1})
+		require.NoError(t, shard.Samples.Flush())
+	}
+	return func(q suite.Query) time.Duration {
+		_, err := c.Ask(q)
 		require.NoError(t, err)
-		answer, err := scan.Answer(t.Context(), c.programsSent(t)[0], c.Shards, nil, scan.Inline)
+		answer, err := scan.Answer(t.Context(), c.Sent[len(c.Sent)-1], c.Shards, nil, scan.Inline)
 		require.NoError(t, err)
 		return time.Duration(answer.Price.CPU * float64(time.Second))
 	}
-	require.Greater(t, price("lasting"), 50*time.Millisecond)
-	require.Less(t, price("brief"), 5*time.Millisecond)
+}
+
+func TestASeriesIsPricedForTheTimeThatItIsSeen(t *testing.T) {
+	price := pricesOfLives(t)
+	ranged := func(text string) time.Duration { return price(suite.Query{Text: text, End: livesEnd, Step: livesStep}) }
+	t.Run("BM2: histograms only at the steps that they live to see", func(t *testing.T) {
+		require.Greater(t, ranged("avg by (digit) (increase(lasting[5s]))"), 50*time.Millisecond)
+		require.Less(t, ranged("avg by (digit) (increase(brief[5s]))"), 5*time.Millisecond)
+	})
+	t.Run("BQ1: raw samples only while it lives", func(t *testing.T) {
+		require.Greater(t, price(suite.Query{Text: "lasting[3d]", Start: livesEnd, End: livesEnd}), 20*time.Millisecond)
+		require.Less(t, price(suite.Query{Text: "brief[3d]", Start: livesEnd, End: livesEnd}), time.Millisecond)
+	})
+	for _, text := range []string{"sum by (id) (last_over_time(%s[3d]))", "sum by (id) (last_over_time(%s[3d:10m]))", "sum(predict_linear(%s[3d] @ 200000, 1))"} {
+		t.Run("BQ2: every step sees a brief one in "+text, func(t *testing.T) {
+			require.InEpsilon(t, ranged(fmt.Sprintf(text, "lasting")), ranged(fmt.Sprintf(text, "brief")), 0.25)
+		})
+	}
 }
