@@ -10,4 +10,4 @@ Look-ups are priced in the rules' class. With a burst of over 400,000 series the
 
 **Test.** `admit.TestLightReadsGiveWayOnlyToHeavyOnesThatCameThroughTheirLane`. `overload.TestASurgeOfMixedSizes` still holds the refusals to their time.
 
-**Cost.** If both queues are overloaded and heavy queries of new shapes are rarer than that, one of those can get its 429 after the light queue's usual wait: 3 s, or 8 s in a burst.
+**Cost.** If heavy queries of new shapes are rarer than that, one can get its 429 after the light queue's usual wait, until that queue first refuses: see [BQ5](bug-BQ5-rare-heavy-queries-refused-late.md).

@@ -305,6 +305,20 @@ func TestLightReadsGiveWayOnlyToHeavyOnesThatCameThroughTheirLane(t *testing.T) 
 	}
 }
 
+// BQ5. A heavy read of a new shape, however rare, must get through the light lane in time to be refused in its own.
+func TestALightLaneThatRefusesAnywayIsShortBesideAHeavyOneThatStands(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, scatter.Heavier, nil)
+		n.sendMany(3, func(int) *read { return from("a", 0).in(scatter.Heavier) })
+		light := n.flood(10*ms, 18*time.Second, func(int) *read { return from("a", 25*ms).in(scatter.Light) })
+		require.NotEmpty(t, n.refused(light...))
+		end(0)
+		for _, r := range light[len(light)-200:] {
+			require.Less(t, r.waited, 2*time.Second)
+		}
+	})
+}
+
 func TestADashboardOfHeavyPanelsIsNotRefusedOnAnIdleCluster(t *testing.T) {
 	for _, cost := range []time.Duration{50 * ms, 300 * ms, 800 * ms} {
 		onNode(t, func(t *testing.T, n *node) {

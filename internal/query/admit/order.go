@@ -112,11 +112,12 @@ func (q *Queue) noteFull(since, now time.Time) {
 
 // lightPatience is short while the queue of a heavy class stands or refuses, and is fed from the light one. A fragment of a new
 // shape waits there until a store has priced it, and its refusal is due no later for that. Heavy work that comes
-// by another way gains nothing if light work is refused.
+// by another way gains nothing if light work is refused. But a light queue that refuses anyway loses nothing by being short.
 func (q *Queue) lightPatience(now time.Time) time.Duration {
+	refusing := now.Sub(q.lanes[scatter.Light].refusedAt) < surgeMemory
 	for c := scatter.Heavy; c < scatter.Classes; c++ {
 		l := &q.lanes[c]
-		if now.Sub(l.fromLight[0]) < surgeMemory && (l.stands(now) || now.Sub(l.refusedAt) < surgeMemory) {
+		if (refusing || now.Sub(l.fromLight[0]) < surgeMemory) && (l.stands(now) || now.Sub(l.refusedAt) < surgeMemory) {
 			return unpricedWait
 		}
 	}
