@@ -165,6 +165,16 @@ func (c *core) newIncarnation() {
 	}
 }
 
+// runOf returns the half of an incarnation that changes only when the store may have forgotten a term.
+func runOf(incarnation uint64) uint32 { return uint32(incarnation >> 32) }
+
+// newIncarnationInRun is newIncarnation for a store that keeps all its terms, so that leaders need not take it for restarted.
+func (c *core) newIncarnationInRun() {
+	run := runOf(c.incarnation)
+	c.newIncarnation()
+	c.incarnation = uint64(run)<<32 | uint64(uint32(c.incarnation))
+}
+
 func (c *core) lists(store string) bool {
 	_, listed := c.topology.Node(store)
 	return listed

@@ -136,7 +136,7 @@ func (g *Group) noteLeader() {
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
 		g.answeredAt, g.followers = map[uint64]int{}, map[uint64]follower{}
 		for _, p := range g.core.peers {
-			g.followers[p.id] = follower{incarnation: p.incarnation}
+			g.followers[p.id] = follower{run: runOf(p.incarnation)}
 		}
 		if !g.core.holdUps.crawls() { // or else this lead is not the cause
 			g.heavyLeads++
@@ -181,21 +181,21 @@ func (g *Group) isRejoining(name string) bool {
 // this one was paused. So its answers count only once the others have confirmed the lead without it. If they cannot, the term ends, and
 // only that tells the writes that follow from those that a deposed leader has left unfinished, which are dropped (showsAll).
 type follower struct {
-	incarnation uint64
-	awaits      uint64 // the id of the read index that is to confirm the lead; 0 once it has
-	askedAt     int    // the value of led when that was asked for
+	run     uint32
+	awaits  uint64 // the id of the read index that is to confirm the lead; 0 once it has
+	askedAt int    // the value of led when that was asked for
 }
 
 // counts reports whether a leader takes a peer's answers. Of two voters, the other can elect nobody alone.
 func (g *Group) counts(p *peer) bool {
-	return g.followers[p.id] == follower{incarnation: p.incarnation} || len(g.log.configuration().voters) == 2
+	return g.followers[p.id] == follower{run: runOf(p.incarnation)} || len(g.log.configuration().voters) == 2
 }
 
 // noteRestart has a leader ask for that confirmation, if a member's process is new to it.
 func (g *Group) noteRestart(p *peer) {
-	if g.followers[p.id].incarnation != p.incarnation && g.leadsThisTerm() && g.log.configuration().has(p.name) {
+	if g.followers[p.id].run != runOf(p.incarnation) && g.leadsThisTerm() && g.log.configuration().has(p.name) {
 		g.nextID++
-		g.followers[p.id] = follower{p.incarnation, g.nextID, g.led}
+		g.followers[p.id] = follower{runOf(p.incarnation), g.nextID, g.led}
 		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.nextID))
 	}
 }
@@ -219,7 +219,7 @@ func (g *Group) endTermIfOverdue(from *peer) {
 func (g *Group) confirmFollower(read raft.ReadState) {
 	for id, f := range g.followers {
 		if f.awaits == binary.LittleEndian.Uint64(read.RequestCtx) {
-			g.followers[id] = follower{incarnation: f.incarnation}
+			g.followers[id] = follower{run: f.run}
 		}
 	}
 }

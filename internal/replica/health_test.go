@@ -75,6 +75,23 @@ func TestWritesDoNotWaitForASlowDiskOnceTheOtherFollowerIsBack(t *testing.T) {
 	require.Less(t, w.longestStall(15*time.Second), 8*time.Second)
 }
 
+// GN1. b draws a new incarnation when it deletes shard 1, and c is not there to confirm any lead.
+func TestAMoveBesideADeadStoreKeepsTheLeadersOfOtherShards(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d")
+	term := a.process.group(0).log.term
+	c.kill()
+	w.shards = [][]string{w.shards[0], {"a", "d", "c"}, w.shards[2]}
+	for _, s := range w.stores {
+		s.readTopology()
+	}
+	w.until("b deletes shard 1", 20*time.Second, func() bool { return b.process.group(1) == nil })
+	require.Equal(t, 3, a.status(0).Voters)
+	require.Less(t, w.untilWritesSucceed(), 3*tick)
+	w.run(3 * time.Second)
+	require.Equal(t, term, a.process.group(0).log.term)
+}
+
 func TestACutBetweenFollowersIsARisk(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)

@@ -215,12 +215,12 @@ func (l *log) enterTerm(term, self uint64) {
 	}
 }
 
-// forget gives up the log, and starts over as an empty disk would.
+// forget gives up the log but for its term and vote, and starts over as an empty disk would.
 func (g *Group) forget() {
 	g.stopRaft()
 	g.log.erase(g.newestConfiguration())
 	g.rejoin = rejoin{}
-	g.core.newIncarnation()
+	g.core.newIncarnationInRun()
 }
 
 func (g *Group) caughtUp() bool {
