@@ -201,7 +201,7 @@ func sleepThroughAMove(t *testing.T, how sleep, last string) (kept bool) {
 	}
 	w.run(2 * tick)
 	for start := w.time; !acknowledged; w.run(20 * time.Microsecond) {
-		require.Less(t, w.time-start, 20*time.Second)
+		require.Less(t, w.time-start, 10*time.Second)
 		for _, s := range []*store{a, b} {
 			if !sent && s.status(0).Leader {
 				send(s)
@@ -223,6 +223,7 @@ func sleepThroughAMove(t *testing.T, how sleep, last string) (kept bool) {
 	w.listAllBut()
 	w.run(10 * time.Second)
 	if s.process.group(0) != nil { // it has committed past the move
+		require.True(t, how.clockStops, "it does not let go")
 		require.Contains(t, s.status(0).Problem, "has a second history")
 		return w.writesOn(s.disk, 0)["first"]
 	}
