@@ -149,6 +149,32 @@ func TestAnUneditedAlertMakesUpForAStopThoughAReadFails(t *testing.T) {
 	}
 }
 
+func readsDefinitions(selector labels.Selector) bool {
+	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Value == definitionPart })
+}
+
+// RN3. Each read of the definitions takes until its timeout. The group must not wait for one before each evaluation that it owes.
+func TestAGroupMakesUpForAStopThoughItsDefinitionsTimeOut(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}, {alert: A, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		stopped := time.Now()
+		w.killAll()
+		time.Sleep(8 * time.Minute)
+		w.failsToRead = func(selector labels.Selector) error {
+			if !readsDefinitions(selector) {
+				return nil
+			}
+			time.Sleep(15 * time.Second)
+			return context.DeadlineExceeded
+		}
+		w.start("a")
+		time.Sleep(3 * time.Minute)
+		require.GreaterOrEqual(w, len(w.points("x", stopped)), int(time.Since(stopped)/(10*time.Second))-1)
+	})
+}
+
 // RM1. The groups never have time to spare. Each may finish the evaluation that it has begun.
 func TestAGroupThatIsLateTakesAChangeAtOnce(t *testing.T) {
 	inWorld(t, func(w *world) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
@@ -103,4 +104,38 @@ func TestKnownGroupsThatReadEachOtherGoOnAfterAHole(t *testing.T) {
 			require.Equal(t, 1.0, p.F)
 		}
 	})
+}
+
+// The rule is unchanged, and its condition begins during the stop. But no definition in reach shows that the rule is older than that.
+func TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
+	const rules = `groups: [{name: slow, interval: 5m, rules: [%s]}, {name: fast, interval: 10s, rules: [%s]}]`
+	const rule = `{alert: A, expr: vector(time() % 3600) >= 600, for: 5m}` // A world begins on the hour.
+	for how, before := range map[string][]any{"refused": {"", rule}, "unreadable": {"", rule}, "moved": {rule, ""}} {
+		t.Run(how, func(t *testing.T) {
+			var late time.Duration
+			inWorld(t, func(w *world) {
+				owed := time.Now().Add(15 * time.Minute)
+				w.refuses = func(l labels.Labels) bool { return how == "refused" && l.Get(partLabel) == definitionPart }
+				w.save("rules", rules, before...)
+				w.start("a")
+				time.Sleep(5*time.Minute + tick)
+				if how == "moved" { // The stop begins long after the slow group's last evaluation.
+					time.Sleep(4*time.Minute - w.behind(`{`+partLabel+`="`+definitionPart+`"}`))
+				}
+				w.killAll()
+				time.Sleep(time.Until(owed))
+				w.save("rules", rules, "", rule)
+				w.failsToRead = func(selector labels.Selector) error {
+					if how == "unreadable" && readsDefinitions(selector) && time.Since(owed) < 3*time.Minute {
+						return errNoQuorum
+					}
+					return nil
+				}
+				w.start("a")
+				time.Sleep(7 * time.Minute)
+				late = w.lastHeard("A").FiredAt.Sub(owed)
+			})
+			known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
+		})
+	}
 }

@@ -59,7 +59,9 @@ func (g *group) resume(ctx context.Context) error {
 			}
 		}
 	}
-	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); err != nil && failure.KindOf(err) != failure.Execution { // That would fail again.
+	// After resumeBy the group does without them, or each evaluation that it owes would wait for a read that fails.
+	patient := g.resumeBy.IsZero() || time.Now().Before(g.resumeBy)
+	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); err != nil && patient && failure.KindOf(err) != failure.Execution { // That would fail again.
 		return err
 	}
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
