@@ -9,4 +9,4 @@ and at about 170 series on a store it is *heavier*, so it waits behind the flood
 
 **Test.** `scan.TestASeriesIsPricedForTheTimeThatItIsSeen`.
 
-**Cost.** Such a look-up selects its series twice. With more series or selectors, the price is as high as before.
+**Cost.** Such a look-up selects its series twice. With more series or selectors, or for `info` over a range ([BR1](bug-BR1-info-looks-at-every-step.md)), the price is as high as before.

@@ -58,6 +58,9 @@ func (s *Scan) priceSamples(series float64) float64 {
 	if most < dear.Seconds() || series > few || len(l.Matchers) != 1 {
 		return most
 	}
+	if s.fragment.Grid.Len > 1 { // Each series is looked at for every step, however briefly it lived.
+		return most
+	}
 	scope := s.account.Scope()
 	defer scope.Close()
 	var lived float64

@@ -284,6 +284,9 @@ func pricesOfLives(t *testing.T) func(suite.Query) time.Duration {
 		all = append(all, promql.Sample{Metric: labels.FromStrings("__name__", kind, "id", fmt.Sprint(id), "digit", fmt.Sprint(id%10)), T: t, H: h})
 	}
 	for id := range 60 {
+		for _, name := range []string{"up", "target_info"} { // for info
+			all = append(all, promql.Sample{Metric: labels.FromStrings("__name__", name, "job", "a", "instance", fmt.Sprint(id)), T: livesStep, F: 1})
+		}
 		for i := range int64(livesEnd/livesStep + 1) {
 			add("lasting", id, i*livesStep)
 		}
@@ -315,6 +318,9 @@ func TestASeriesIsPricedForTheTimeThatItIsSeen(t *testing.T) {
 	t.Run("BQ1: raw samples only while it lives", func(t *testing.T) {
 		require.Greater(t, price(suite.Query{Text: "lasting[3d]", Start: livesEnd, End: livesEnd}), 20*time.Millisecond)
 		require.Less(t, price(suite.Query{Text: "brief[3d]", Start: livesEnd, End: livesEnd}), time.Millisecond)
+	})
+	t.Run("BR1: but info looks at it for every step", func(t *testing.T) {
+		require.Greater(t, ranged("info(up)"), 20*time.Millisecond)
 	})
 	for _, text := range []string{"sum by (id) (last_over_time(%s[3d]))", "sum by (id) (last_over_time(%s[3d:10m]))", "sum(predict_linear(%s[3d] @ 200000, 1))"} {
 		t.Run("BQ2: every step sees a brief one in "+text, func(t *testing.T) {
