@@ -15,16 +15,13 @@ Three tables had room for four senders, and forgot one at every scrape. A target
 Of 36 stories with five or eight senders, all failed before, and 26 with room in targets and waits alone; now none of 180 does. Room for eight in every series worked too, but took a third more memory from every pair.
 The tests are `TestALargeGroupReadsAsItsBestSender`, `TestSevenStandbysWaitForOneScrape`, `TestAStandbyWaitsBesideOtherPairsOfItsGroup` and `TestLargeGroupsCostNoSeries`.
 
-**Standing in.** A job whose last pod on a shard ended while the better sender was away looked like the standby's own. Now it is that only while the standby's samples of it are being stored,
-or were while the better sender delivered other jobs ([IN1](bug-IN1-a-job-that-moves-to-the-standby.md)), or three hours after that sender's last (`TestAStandbyWaitsWhereItOnlyStoodIn`). Of 225 stories of small jobs whose better sender fails, 69 read wrongly after the fault, and now 3.
-A job that only the standby ever had loses no more than before. One that moves to the standby while the better sender is away is as a new job of its own: each series loses its first reach, until one outlasts that.
-
-**Open** in three cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup`, `TestKnownAStandbyWaitsWhereItAloneHadTheJob` and `TestKnownEightStandbysWaitForOneScrape` are expected to fail.
+**Open** in three cases. `TestKnownAStandbyWaitsWhereAShardHasNothingOfTheGroup`, `TestKnownAStandbyWaitsWhereItHadTheJobLast` and `TestKnownEightStandbysWaitForOneScrape` are expected to fail.
 
 - The shard has no scraped series of the group, so the standby is a lone sender to it. A query node knows no better, since each sender may have its own.
   Series without an `instance` do not count: that was tried, and lost lone samples in 9 of the 200 stories of `TestEverySeriesEnds`. `ha-churn` has only such series, so it can still fail.
   On a fake clock it does in 16 of 60 stories, each time where the shard had stored none of that metric from the better sender for 15 s.
-- Only the standby has had the job on that shard, as when its first pod there came and went while the better sender was away, or it had the job last while that sender delivered others. The job then looks like its own, until the better sender's next sample of it there.
+- The standby had the job last on that shard, as when its last pod there ended while the better sender was away. The job then looks like its own, until the better sender's next sample of it there.
+  Making such a standby wait was tried. Of 225 stories of small jobs whose better sender fails, 3 read wrongly after the fault, not 69. But it lost series ([IN1](bug-IN1-a-job-that-moves-to-the-standby.md), [IP1](bug-IP1-two-senders-waited-for-each-other.md)), and was undone.
   Waiting again after each return of the better sender was tried: of 7,800 short pods in a job that really is the standby's own, it dropped 678 whole, not 451.
 - Nine senders of one job take each other's place, and so do five in a series while memory is short. A sender that was forgotten looks unrelated, or as if it had seen the series all along, and making those wait would lose samples.
   Bounded memory has some such limit.

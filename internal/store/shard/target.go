@@ -157,20 +157,11 @@ func (tg *target) standsBy(o offer) bool {
 	return false
 }
 
-// leads reports whether a sender's samples of the target were being stored at a time, or else are the latest.
-// The latest do not count if they only stood in for a better sender: one that had the target lately, and was away from the group then.
-func (tg *target) leads(sender write.Sender, t int64, group *target) bool {
+// leads reports whether a sender has the latest of the target's stored samples, or any at a time.
+func (tg *target) leads(sender write.Sender, t int64) bool {
 	own := &tg.members[tg.place(sender)]
-	claims := func(m member) bool {
-		lately := m.through != 0 && m.sender.Outranks(sender) && m.through > own.through-forgetAfter
-		return m.through > own.through || lately && !group.had(m.sender, own.through-steadyRun*tg.reach()) // Taking a series back takes that long.
-	}
-	return own.sender == sender && own.through != 0 && (tg.holds(own, t) || !slices.ContainsFunc(tg.members[:], claims))
-}
-
-// had is holds for a sender. The target may be nil.
-func (tg *target) had(sender write.Sender, t int64) bool {
-	return tg != nil && slices.ContainsFunc(tg.members[:], func(m member) bool { return m.sender == sender && tg.holds(&m, t) })
+	later := func(m member) bool { return m.through > own.through }
+	return own.sender == sender && own.through != 0 && (tg.holds(own, t) || !slices.ContainsFunc(tg.members[:], later))
 }
 
 // A ground is a series' target, its pool, which is a target that stands for all of one job, and its group, which stands for all pools.
@@ -184,7 +175,7 @@ func (g ground) patience(o offer) int64 {
 		case tg == nil:
 		case tg.standsBy(o):
 			return tg.reach()
-		case tg.leads(o.sender, o.t, g.group):
+		case tg.leads(o.sender, o.t):
 			return 0
 		}
 	}

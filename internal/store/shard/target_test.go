@@ -396,11 +396,11 @@ func TestAWaitIsBoundedForAnySendersInAnyOrder(t *testing.T) {
 	}
 }
 
-// standIn has the job's last pod on this shard end while the better sender is away, which had it from that time on.
-func standIn(t *testing.T, from int64) scene {
+// The job's last pod on this shard ended while the better sender was away. A job that only the standby has looks the same.
+func TestKnownAStandbyWaitsWhereItHadTheJobLast(t *testing.T) {
 	s := newScene(t)
 	s.scrapes("up", 0, 90)
-	for at := from; at < 150; at += 15 {
+	for at := int64(0); at < 150; at += 15 {
 		if at < 90 {
 			s.tell("a", "shared/old", "x", at)
 		}
@@ -409,22 +409,23 @@ func standIn(t *testing.T, from int64) scene {
 	require.True(t, s.tell("b", "shared/old", "x", -157))
 	s.scrapes("up", 300, 900)
 	require.False(t, s.tell("b", "other/new", "x", 607))
-	return s
+	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "shared/new", "x", 607)) })
 }
 
-// CY6.
-func TestAStandbyWaitsWhereItOnlyStoodIn(t *testing.T) {
-	s := standIn(t, 0)
-	require.False(t, s.tell("b", "shared/new", "x", 607))
-	require.False(t, s.tell("b", "shared/new", "x", 622))
-	require.True(t, s.tell("b", "shared/new", "x", 637), "the better sender does not have it")
-	require.True(t, s.tell("b", "shared/newer", "x", 652))
-
-	const later = forgetAfter/second + 300
-	s.wait(3 * hour)
-	s.scrapes("up", later-90, later+300)
-	require.True(t, s.tell("b", "shared/new", "x", later))
-	require.True(t, s.tell("b", "shared/newest", "x", later+200), "the job has long been the standby's own")
+// IP1. The better sender is just back, and waits because the standby has the job. So the standby must not wait for it in turn.
+func TestTwoSendersDoNotWaitForEachOther(t *testing.T) {
+	s := newScene(t)
+	s.scrapes("up", 0, 90)
+	for at := int64(0); at < 150; at += 15 {
+		if at < 90 {
+			s.tell("a", "shared/old", "x", at)
+		}
+		s.tell("b", "shared/old", "x", at+7)
+	}
+	require.True(t, s.tell("b", "shared/old", "x", -157))
+	require.True(t, s.tell("a", "i", "up", 159))
+	a, b := s.tell("a", "shared/brief", "x", 160), s.tell("b", "shared/brief", "x", 167)
+	require.True(t, a || b, "both senders saw the series")
 }
 
 // IN1. The better sender stays, and loses one job. Its later pods are too brief to outlast a wait.
@@ -441,12 +442,6 @@ func TestAJobThatMovesToTheStandbyLosesNoBriefSeries(t *testing.T) {
 			require.True(t, s.tell("b", fmt.Sprint("moved/new", at), "x", at+7), at)
 		}
 	}
-}
-
-// The better sender never had the job on this shard. A job that only the standby has looks the same.
-func TestKnownAStandbyWaitsWhereItAloneHadTheJob(t *testing.T) {
-	s := standIn(t, 120)
-	known.Bug(t, "CY6", func(t known.T) { require.False(t, s.tell("b", "shared/new", "x", 607)) })
 }
 
 // startsEarly has so many standbys scrape every minute, and each see a new series before the best sender does.
