@@ -428,6 +428,21 @@ func TestTwoSendersDoNotWaitForEachOther(t *testing.T) {
 	require.True(t, a || b, "both senders saw the series")
 }
 
+// The job changes hands between the two scrapes of a brief series, so each sender is the standby at the time of its own.
+func TestKnownABriefSeriesSurvivesAHandover(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 150; at += 15 {
+		if at < 90 {
+			s.tell("a", "shared/old", "x", at)
+		}
+		s.tell("b", "shared/old", "x", at+7)
+	}
+	a := s.tell("a", "shared/brief", "x", 160)
+	require.True(t, s.tell("a", "shared/old", "x", 165))
+	b := s.tell("b", "shared/brief", "x", 167)
+	known.Bug(t, "IP2", func(t known.T) { require.True(t, a || b, "both senders saw the series") })
+}
+
 // IN1. The better sender stays, and loses one job. Its later pods are too brief to outlast a wait.
 func TestAJobThatMovesToTheStandbyLosesNoBriefSeries(t *testing.T) {
 	s := newScene(t)
