@@ -73,6 +73,10 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		MemoryPath: filepath.Join(n.data, feed.MemoryFile), Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
 		ShortOfCores: query.ShortOfCores,
 	})
+	if err := reads.MemoryError(); err != nil {
+		reads.Close()
+		return nil, err
+	}
 	described := metadata.Open(metadata.Config{
 		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,

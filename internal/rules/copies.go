@@ -64,7 +64,9 @@ func openCopies(config *Config) *copies {
 	files, _ := os.ReadDir(c.dir) // The first copy makes the folder.
 	for _, file := range files {
 		path := filepath.Join(c.dir, file.Name())
-		if held, ok := readCopy(path, config.Pool.Size()/copyShare); !ok || held.expired() || path != c.path(copyKey{held.Group, held.Rule}) || c.put(held) != nil {
+		if held, ok, err := readCopy(path, config.Pool.Size()/copyShare); err != nil {
+			c.logger.Warn("cannot read a copy of the firing alerts, so it is left for the next start", "err", err)
+		} else if !ok || held.expired() || path != c.path(copyKey{held.Group, held.Rule}) || c.put(held) != nil {
 			_ = os.Remove(path) // If it stays, it is passed over again.
 		}
 	}
@@ -81,15 +83,16 @@ func header(body []byte) []byte {
 	return fmt.Appendf(nil, "%d %016x", copyFormat, xxhash.Sum64(body))
 }
 
-func readCopy(path string, longest int64) (held heldCopy, ok bool) {
+// readCopy reports whether a file is a sound copy. An error says nothing about that.
+func readCopy(path string, longest int64) (held heldCopy, ok bool, err error) {
 	info, err := os.Stat(path)
-	if err != nil || info.Size() > longest {
-		return held, false
+	if err != nil || info.IsDir() || info.Size() > longest {
+		return held, false, err
 	}
 	text, err := os.ReadFile(path)
 	first, body, _ := bytes.Cut(text, []byte("\n"))
 	held.since = earliest(info.ModTime(), time.Now())
-	return held, err == nil && bytes.Equal(first, header(body)) && json.Unmarshal(body, &held.alertsCopy) == nil
+	return held, err == nil && bytes.Equal(first, header(body)) && json.Unmarshal(body, &held.alertsCopy) == nil, err
 }
 
 // put holds a copy in place of any other of its rule. The caller holds mu.

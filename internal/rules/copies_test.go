@@ -126,3 +126,27 @@ func TestAlertsNeedNoDisk(t *testing.T) {
 		w.requireUndisturbed(w.watch(sender{}, "a").Add(-30 * time.Second))
 	})
 }
+
+// LM1. The file cannot be read while the link that leads to it is a loop.
+func TestACopyOutlastsAFailedRead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 15s, rules: [{alert: Up, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		files, err := filepath.Glob(filepath.Join(w.ruler("a").config.Dir, "*"))
+		require.NoError(t, err)
+		require.Len(t, files, 1)
+		w.kill("a")
+		dir := t.TempDir()
+		link, moved := filepath.Join(dir, "link"), filepath.Join(dir, "moved")
+		require.NoError(t, os.Rename(files[0], moved))
+		require.NoError(t, os.Symlink(link, files[0]))
+		require.NoError(t, os.Symlink(link, link))
+		w.loseAll(0, "a")
+		time.Sleep(10 * time.Second)
+		require.NoError(t, os.Rename(moved, link))
+		w.loseAll(0, "a")
+		time.Sleep(6 * time.Minute)
+		w.requireFiring("Up")
+	})
+}

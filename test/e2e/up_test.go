@@ -177,6 +177,20 @@ func TestFoldersOfOtherClustersAreRefused(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(ours.Dir, "cluster.json"))
 }
 
+// LM2.
+func TestAQueryNodeDoesNotStartWhileItCannotReadItsHistories(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	c.Stop()
+	path := filepath.Join(c.Node("query-0").Data, "histories")
+	require.NoError(t, os.RemoveAll(path))
+	require.NoError(t, os.Symlink(path, path))
+	out, err := harness.Run(t, fanout("up", "--dir", c.Dir, "--listen", "127.0.0.1:0")...)
+	require.Error(t, err)
+	require.Contains(t, out, "query-0 did not start")
+	require.Contains(t, out, "move that file away")
+}
+
 func TestInitIsRefusedBesideAClusterThatRunsOnOtherStores(t *testing.T) {
 	t.Parallel()
 	c := small(t)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -165,18 +166,26 @@ func (w *Watcher) logLosses() {
 	}
 }
 
-// recall reads the file. One that is missing, damaged or of another cluster leaves the node as new.
-func recall(path string, t *topology.Topology) map[int]memory {
+// readMemories reads the file. One that is missing, damaged or of another cluster leaves the node as new.
+// One that cannot be read may be sound, so that is an error.
+func readMemories(path string, t *topology.Topology) (map[int]memory, error) {
 	b, err := os.ReadFile(path)
-	var recalled map[int]memory
-	if err == nil {
-		recalled, err = decodeMemories(b, t.Cluster)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, syscall.EISDIR) {
+		return nil, fmt.Errorf("cannot read what this node had heard of the shards' logs (%w): mend the cause and start it again, "+
+			"or move that file away, and the node takes the word of the other query nodes and the stores", err)
+	}
+	recalled, err := decodeMemories(b, t.Cluster)
+	if err != nil {
 		slog.Warn("cannot read what this node had heard of the shards' logs, so it takes the stores' word", "file", path, "err", err)
 	}
-	return recalled
+	return recalled, nil
 }
+
+// MemoryError says why the MemoryFile could not be read, or is nil. The watcher then leaves the file alone, and the node must not start.
+func (w *Watcher) MemoryError() error { return w.memoryErr }
 
 // remember keeps the file up to date until the watcher is closed. A new history is saved at once.
 // It writes nothing until the node has heard more than what it began with.

@@ -391,3 +391,37 @@ func TestANodeGoesBackToAnAncestorButToNoOtherHistoryThatItHasLeft(t *testing.T)
 		}
 	})
 }
+
+func recall(path string, t *topology.Topology) map[int]memory {
+	recalled, _ := readMemories(path, t)
+	return recalled
+}
+
+// LM2. A link to itself cannot be read, even by root.
+func TestAFileThatCannotBeReadIsNotReplaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		layout, err := topology.New(3, 1)
+		require.NoError(t, err)
+		layout.Nodes = nil
+		path := filepath.Join(t.TempDir(), MemoryFile)
+		require.NoError(t, os.Symlink(path, path))
+		w := Watch("query-0", path, layout, nil, time.Now)
+		w.mu.Lock()
+		w.witnessed[0] = memory{history: 1, root: 1}
+		w.mu.Unlock()
+		time.Sleep(2 * rememberEvery)
+		w.Close()
+		_, err = os.Readlink(path)
+		require.NoError(t, err, "it was replaced")
+		require.ErrorContains(t, w.MemoryError(), path)
+	})
+}
+
+func TestAMissingOrDamagedFileIsNoError(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "torn"), []byte("torn"), 0o600))
+	for _, name := range []string{"missing", "torn", "."} {
+		_, err := readMemories(filepath.Join(dir, name), &topology.Topology{})
+		require.NoError(t, err, name)
+	}
+}

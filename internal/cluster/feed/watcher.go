@@ -36,6 +36,8 @@ const (
 
 // A Watcher is a query node's end of the feed.
 type Watcher struct {
+	memoryErr error // see MemoryError
+
 	name    string
 	cluster string
 	peers   *transport.Peers
@@ -123,7 +125,11 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.ancestors, w.parted, w.rivals = map[int]string{}, map[int]bool{}, map[int][]memory{}
 	w.recalled, w.witnessed = map[int]memory{}, make([]memory, len(t.Shards))
 	if memoryPath != "" {
-		maps.Copy(w.recalled, recall(memoryPath, t))
+		var recalled map[int]memory
+		recalled, w.memoryErr = readMemories(memoryPath, t)
+		maps.Copy(w.recalled, recalled)
+	}
+	if memoryPath != "" && w.memoryErr == nil {
 		for shard, m := range w.recalled {
 			w.rivals[shard], m.besides = m.besides, nil
 			w.recalled[shard] = m
