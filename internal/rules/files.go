@@ -101,7 +101,11 @@ type file struct {
 	problem error
 	room    int64 // that it had, if the problem is errNoRoom
 	waits   bool  // for memory that requests will give up
+	waited  int   // how many times, with this content
 }
+
+// mostClaims is how many times, a second apart, reads give way to a file. If that has not helped, other work holds the memory.
+const mostClaims = 60
 
 // paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
 func (f *files) paths() []string {
@@ -133,17 +137,25 @@ func (f *files) loadIfChanged() *ruleSet {
 	for _, path := range paths {
 		total += f.byPath[path].bytes
 	}
-	var waiting bool
+	waiting := map[string]bool{} // by content
 	for _, path := range paths {
 		old := f.byPath[path]
 		now := f.read(path, total-old.bytes)
 		lacked, busy := errors.AsType[busyError](now.problem)
-		now.waits = busy && f.pool.MakeRoom(int64(lacked))
-		byPath[path], total, waiting = now, total-old.bytes+now.bytes, waiting || now.waits
+		if now.content == old.content {
+			now.waited = old.waited
+		}
+		if now.waits = busy && f.pool.CanMakeRoom(int64(lacked)); now.waits {
+			waiting[now.content] = true
+			if now.waited++; now.waited <= mostClaims {
+				f.pool.MakeRoom(int64(lacked))
+			}
+		}
+		byPath[path], total = now, total-old.bytes+now.bytes
 		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
 	}
 	for path, old := range f.byPath {
-		if _, stays := byPath[path]; !stays && waiting { // The file that waits may be this one, under a new name.
+		if _, stays := byPath[path]; !stays && len(old.specs) > 0 && waiting[old.content] { // It waits under a new name.
 			byPath[path], total = old, total+old.bytes
 		}
 	}

@@ -308,3 +308,50 @@ func TestRulesOutliveAFolderThatCannotBeRead(t *testing.T) {
 	require.NoError(t, os.Remove(f.dir))
 	require.Empty(t, f.load().specs, "but not one that is gone")
 }
+
+// BS1.
+func TestOnlyTheRenamedFileOutlivesItsName(t *testing.T) {
+	f := newFolder(t, 16<<20)
+	require.Len(t, f.load(ordinary(10), "groups: [{name: deleted}]", "groups: [{name: small}]").ids, 12)
+	defer f.crowd()()
+	require.NoError(t, os.Remove(f.dir+"/1"))
+	large, small := f.dir+"/0", f.dir+"/2"
+	for range 3 {
+		require.NoError(t, os.Rename(large, large+"x"))
+		require.NoError(t, os.Rename(small, small+"x"))
+		large, small = large+"x", small+"x"
+		set := f.load()
+		require.Len(t, set.ids, 11, "the large file's old groups, and the small one's once")
+		require.Len(t, set.refused, 1)
+	}
+}
+
+// BS2.
+func TestReadsGiveWayToTheLargestFileButNotForEver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFolder(t, 4<<20)
+		require.Empty(t, f.load(ordinary(5)).refused)
+		end := f.crowd()
+		edit := func(comment string, seconds int) *ruleSet {
+			set := f.load(ordinary(5) + comment)
+			for range seconds {
+				time.Sleep(helloPeriod)
+				end()
+				end = f.crowd()
+				set = cmp.Or(f.load(), set)
+			}
+			return set
+		}
+		require.Empty(t, edit("#a", 3).refused)
+
+		end()
+		end = func() {}
+		other := f.pool.Open() // work that does not give way
+		require.NoError(t, other.Reserve(f.pool.Size()/4))
+		require.Len(t, edit("#b", mostClaims+5).refused, 1)
+		require.Greater(t, f.pool.Used(), f.pool.Size()*7/8, "reads have it all again")
+		end()
+		other.Close()
+		require.Empty(t, f.load().refused)
+	})
+}

@@ -224,14 +224,16 @@ type claim struct {
 	reads int64
 }
 
-// MakeRoom has clients' reads leave n bytes for work that will ask again soon, though they keep an eighth of the pool.
-// It does nothing, and reports false, if the Lasting account alone leaves too little.
-func (p *Pool) MakeRoom(n int64) bool {
-	rest := p.room(Vital, p.size) - p.lasting.Held() - n
-	if rest >= 0 {
-		p.claim.Store(&claim{time.Now(), max(rest-p.size/8, p.size/8)}) // Writes and rules need some of the rest.
-	}
-	return rest >= 0
+// beside returns what the Lasting account and work of n bytes leave.
+func (p *Pool) beside(n int64) int64 { return p.room(Vital, p.size) - p.lasting.Held() - n }
+
+// CanMakeRoom reports whether the Lasting account leaves n bytes.
+func (p *Pool) CanMakeRoom(n int64) bool { return p.beside(n) >= 0 }
+
+// MakeRoom has clients' reads, but for small ones, leave n bytes for work that will ask again soon.
+func (p *Pool) MakeRoom(n int64) {
+	rest := p.beside(n)
+	p.claim.Store(&claim{time.Now(), max(rest-p.size/8, rest/2)}) // Writes and rules need some of the rest.
 }
 
 // readsGiveWay reports whether clients' reads must stay below so many bytes for now.
