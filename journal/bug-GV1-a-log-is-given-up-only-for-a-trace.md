@@ -9,3 +9,7 @@
 **Test.** `replica.TestALogIsNotGivenUpForPeersThatLackItsEntries`, `TestOneOfTwoVotersKeepsALogThatTheOtherLacks`.
 
 **Cost.** Reports to a replica that is catching up carry a trace. One that is damaged, and was also away for 32 changes of leader, leaves a copy for an operator to delete.
+
+**Not a loss.** Seed 9000038 of `TestOperatorsLoseNothing`, far beyond those that CI runs, says that a write was erased. A replica that still awaited its samples cut its log on a peer's trace, a moment after the operator had moved both peers' folders away.
+The write is in that replica's archive, which the test does not read, and in both folders. Had the cut come a moment earlier, the disks would be the same and the test content; no replica can know that a peer has gone since its last report.
+The test is unchanged: if it counted the archive, it would miss a cut without a trace.

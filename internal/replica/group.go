@@ -24,6 +24,7 @@ type Group struct {
 	core             *core
 	logger           *slog.Logger
 	log              *log
+	found            position      // where the log ended when the replica started
 	raft             *raft.RawNode // nil until it has joined and has a log, and while the disk fails
 	wanted           []string      // the stores that the topology names
 	preferredLeaders []string      // the same, by their claim to lead
@@ -46,7 +47,7 @@ type Group struct {
 }
 
 func newGroup(c *core, shard int, l *log, machine Machine) *Group {
-	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l}
+	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l, found: l.last()}
 	g.applied = machine.Durable()
 	g.nextID = c.rand.Uint64()
 	g.removalAcks = map[string]removalAck{}

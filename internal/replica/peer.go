@@ -18,6 +18,7 @@ import (
 type report struct {
 	summary
 	last          position      // of its log
+	found         position      // see Group
 	commit        uint64        // of its log
 	knownCommit   position      // the latest that it has evidence of, or has been told of
 	applied       uint64        // by a machine that it trusts
@@ -68,6 +69,7 @@ func (r *report) encode(e *wire.Encoder) {
 		e.Bool(*flag)
 	}
 	r.last.encode(e)
+	r.found.encode(e)
 	r.knownCommit.encode(e)
 	e.Uvarint(r.commit)
 	e.Uvarint(r.applied)
@@ -88,7 +90,7 @@ func decodeReport(d *wire.Decoder) *report {
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
-	r.last, r.knownCommit, r.commit, r.applied = decodePosition(d), decodePosition(d), d.Uvarint(), d.Uvarint()
+	r.last, r.found, r.knownCommit, r.commit, r.applied = decodePosition(d), decodePosition(d), decodePosition(d), d.Uvarint(), d.Uvarint()
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime, r.slowestSync = time.Duration(d.Varint()), time.Duration(d.Varint())
@@ -421,7 +423,7 @@ func (c *core) asked(p *peer, shard int) bool {
 func (g *Group) report() *report {
 	l := g.log
 	r := &report{
-		summary: g.summary(), last: l.last(), commit: l.commit, knownCommit: later(g.ownCommit(), g.knownCommit),
+		summary: g.summary(), last: l.last(), found: g.found, commit: l.commit, knownCommit: later(g.ownCommit(), g.knownCommit),
 		applied: g.applied, configuration: l.knownConfiguration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
 		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork, founder: l.founder,
 	}

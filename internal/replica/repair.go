@@ -58,7 +58,7 @@ func (g *Group) askForExcerpt() {
 // takeExcerpt overwrites entries as a follower would. A log that ends later than
 // ours holds whatever ours has helped to commit, so no such entry is overwritten.
 func (g *Group) takeExcerpt(x excerpt, after uint64) error {
-	l := g.log
+	l, held := g.log, g.heldByQuorum()
 	switch {
 	case g.phase != repairing && g.phase != recovering:
 		return nil
@@ -74,7 +74,7 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 		g.checkpoint()
 		g.askAt = g.core.ticks + 1
 		return nil
-	case x.start.index > after && g.isAwaited() && !g.peersShowLog(l.commit):
+	case x.start.index > after && (g.isAwaited() || held > l.commit) && !g.peersShowLog(min(held, x.start.index)):
 		g.askAt = g.core.ticks + 1
 		return nil
 	case x.start.index > after && g.isAwaited() && !g.hasUnjudgedFiles():
@@ -92,7 +92,7 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	}
 	var fresh []*raftpb.Entry
 	if i := slices.IndexFunc(x.entries, func(e *raftpb.Entry) bool { return !l.has(position{e.GetTerm(), e.GetIndex()}) }); i >= 0 {
-		if fresh = x.entries[i:]; fresh[0].GetIndex() <= l.commit {
+		if fresh = x.entries[i:]; fresh[0].GetIndex() <= held {
 			return g.contradicted(fresh[0].GetIndex())
 		}
 	}
@@ -103,6 +103,22 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	}
 	g.matched = matched
 	return nil
+}
+
+// heldByQuorum returns the commit index or, during a repair, a later one that this log and another voter's both had when
+// they started. Those entries may have been acknowledged, although neither had time to save that they were committed.
+func (g *Group) heldByQuorum() uint64 {
+	l, held := g.log, g.log.commit
+	own := l.configurationAt(l.last().index)
+	if g.phase != repairing || !own.votes(g.core.name) || quorumOf(len(own.voters)) > 2 {
+		return held
+	}
+	for _, name := range own.voters {
+		if r := g.reportOf(name); r != nil && r.found.term == g.found.term && l.has(g.found) {
+			held = max(held, min(r.found.index, g.found.index))
+		}
+	}
+	return held
 }
 
 // contradicted handles a better log of the same history that lacks a committed entry. The shard has then gone on

@@ -63,7 +63,7 @@ func (g *Group) peersShowMachine() bool {
 
 // peersShowLog compares as late an entry as it can, since a trace drops early leaders. That entry vouches for all before it.
 func (g *Group) peersShowLog(through uint64) bool {
-	return g.showsLog(nil, through) || g.peersShow(through, func(r *report) bool { return g.showsLog(r.trace, min(g.log.commit, r.applied)) })
+	return g.showsLog(nil, through) || g.peersShow(through, func(r *report) bool { return g.showsLog(r.trace, min(g.heldByQuorum(), r.applied)) })
 }
 
 // mayLackEntries reports whether a peer may have to give up its machine or its log for this replica's, and so needs its trace.
@@ -79,7 +79,7 @@ func (g *Group) wouldDropWrites(dir string, at base) bool {
 		return false
 	}
 	trace := g.machine.TraceOf(dir)
-	return trace != nil && (!g.showsLog(trace, g.log.commit) || g.hasUnjudgedFiles())
+	return trace != nil && (!g.showsLog(trace, g.heldByQuorum()) || g.hasUnjudgedFiles())
 }
 
 // keepUnjudgedFiles sets them aside once a peer could replace them, unless the log goes on, and so can come to vouch for them.

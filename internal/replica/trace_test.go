@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -248,9 +250,8 @@ func TestALeaderThatSleptThroughAMoveLosesNoWrite(t *testing.T) {
 	}
 }
 
-// The shard goes on from two old disks and the third log, which lacks one write. Then the folders with that write are put back.
-func TestKnownAFolderThatIsPutBackKeepsItsLastWrite(t *testing.T) {
-	t.Parallel()
+// goOnWithoutLastWrite has the shard go on from two old disks and c's log, which lacks one write. It returns the folders with that write.
+func goOnWithoutLastWrite(t *testing.T) (w *world, latest map[*store]disk) {
 	w, a, b, c := busyWorld(t, 1)
 	w.manyHistories = true
 	oldA, oldB := a.disk.clone(), b.disk.clone()
@@ -265,21 +266,69 @@ func TestKnownAFolderThatIsPutBackKeepsItsLastWrite(t *testing.T) {
 	}
 	a.kill()
 	b.kill()
-	latest := map[*store]disk{a: a.disk, b: b.disk}
+	latest = map[*store]disk{a: a.disk, b: b.disk}
+	for _, d := range latest {
+		require.True(t, w.writesOn(d, 0)["last"])
+		require.False(t, w.committedOn(d, 0)["last"])
+	}
 	a.restartWith(oldA)
 	b.restartWith(oldB)
 	c.start()
 	w.untilWritesSucceed()
-	kept := false
-	for _, s := range []*store{a, b} {
-		require.True(t, w.writesOn(latest[s], 0)["last"])
-		s.restartWith(latest[s])
-		w.run(5 * time.Second)
-		for _, d := range append(s.aside[0], s.disk) {
-			kept = kept || w.writesOn(d, 0)["last"]
+	return w, latest
+}
+
+func (s *store) keepsLastWrite() bool {
+	return slices.ContainsFunc(append(s.aside[0], s.disk), func(d disk) bool { return s.writesOn(d, 0)["last"] })
+}
+
+// GM2. After a minute, c's log no longer reaches back to those folders'.
+func TestFoldersThatArePutBackKeepTheirLastWrite(t *testing.T) {
+	t.Parallel()
+	oneByOne := func(order ...string) func(*world, map[*store]disk) {
+		return func(w *world, latest map[*store]disk) {
+			for _, name := range order {
+				w.store(name).restartWith(latest[w.store(name)])
+				w.run(5 * time.Second)
+			}
 		}
 	}
-	known.Bug(t, "GM2", func(t known.T) { require.True(t, kept) })
+	for name, putBack := range map[string]func(*world, map[*store]disk){
+		"the leader's first":   oneByOne("a", "b"),
+		"the follower's first": oneByOne("b", "a"),
+		"while all are stopped": func(w *world, latest map[*store]disk) {
+			for _, s := range w.stores {
+				s.kill()
+			}
+			for s, d := range latest {
+				s.disk = d
+			}
+			for _, s := range w.stores {
+				s.start()
+			}
+			w.run(5 * time.Second)
+			w.store("c").recoverAll() // if both have given way
+		},
+	} {
+		for _, after := range []time.Duration{time.Second, time.Minute} {
+			t.Run(fmt.Sprint(name, " after ", after), func(t *testing.T) {
+				w, latest := goOnWithoutLastWrite(t)
+				w.run(after)
+				putBack(w, latest)
+				w.untilWhole()
+				require.True(t, slices.ContainsFunc(w.stores, (*store).keepsLastWrite))
+			})
+		}
+	}
+}
+
+func TestKnownAFolderThatIsPutBackAloneKeepsItsLastWrite(t *testing.T) {
+	t.Parallel()
+	w, latest := goOnWithoutLastWrite(t)
+	a := w.store("a")
+	a.restartWith(latest[a])
+	w.untilWhole()
+	known.Bug(t, "GM2", func(t known.T) { require.True(t, a.keepsLastWrite()) })
 }
 
 // GU5. The archive has what b lacks.
