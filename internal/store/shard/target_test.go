@@ -443,6 +443,19 @@ func TestKnownABriefSeriesSurvivesAHandover(t *testing.T) {
 	known.Bug(t, "IP2", func(t known.T) { require.True(t, a || b, "both senders saw the series") })
 }
 
+// Only the standby's samples of the job are being stored, so the better sender waits as a standby does.
+func TestKnownABriefSeriesOfTheBestSenderSurvivesAHandover(t *testing.T) {
+	s := newScene(t)
+	for at := int64(0); at < 150; at += 15 {
+		if at < 90 {
+			s.tell("a", "shared/old", "x", at)
+		}
+		s.tell("b", "shared/old", "x", at+7)
+	}
+	stored := s.tell("a", "shared/brief", "x", 160)
+	known.Bug(t, "IP2", func(t known.T) { require.True(t, stored) })
+}
+
 // IN1. The better sender stays, and loses one job. Its later pods are too brief to outlast a wait.
 func TestAJobThatMovesToTheStandbyLosesNoBriefSeries(t *testing.T) {
 	s := newScene(t)
