@@ -8,10 +8,10 @@ When their latest folders are put back, the write is overwritten on both, and no
 **Fix.** Each report says where its replica's log ended at the start. While a replica repairs its log, an entry that it and another voter were both found with counts as committed, since a quorum had it.
 So the second of the two folders is set aside, or both if they return together. No peer has to remember anything, and no sync is added.
 
-**Test.** `replica.TestFoldersThatArePutBackKeepTheirLastWrite`.
+**Test.** `replica.TestFoldersThatArePutBackKeepTheirLastWrite`, `TestAFolderThatIsPutBackIsJudgedBeforeItsSnapshotComes`.
 
 **Cost.** A field in each report. If both folders give way at once, the shard waits for `fanout recover`, as it does when they know of the commit.
-Raft may overwrite an entry that a quorum has, if it got there after its term had ended. If both stores also restart just then, one leaves a needless copy.
+Raft may overwrite an entry that a quorum has, if it got there after its term had ended. If both stores also restart just then, one leaves a needless copy. A repair no longer brings that about ([GQ1](bug-GQ1-a-repair-spread-an-unfinished-write.md)).
 
 **What stays.** The first folder to return alone is overwritten. The write is then only on the other, and is erased there too if the first store restarts before that one returns.
 `replica.TestKnownAFolderThatIsPutBackAloneKeepsItsLastWrite` is expected to fail.

@@ -25,6 +25,7 @@ func (g *Group) isAwaited() bool {
 
 // askForExcerpt asks the peer in reach that has the best log. A replica with no log, or one that the
 // peers' logs no longer reach, first gets their machine's state, unless it is awaited.
+// A repair copies no log that falls short of the poll's best: its end may be due to be overwritten, and must not reach a quorum (heldByQuorum).
 func (g *Group) askForExcerpt() {
 	outrun := !g.log.exists() || g.outrunAt > g.log.commit
 	if outrun && !g.isAwaited() || g.core.ticks < g.askAt || g.recentReport(g.asked) != nil {
@@ -32,7 +33,7 @@ func (g *Group) askForExcerpt() {
 	}
 	source, best := "", g.log.last()
 	for _, p := range g.core.peers {
-		if r := g.recentReport(p.name); r != nil && best.before(r.last) {
+		if r := g.recentReport(p.name); r != nil && best.before(r.last) && (g.phase != repairing || !r.last.before(g.rejoinAt)) {
 			source, best = p.name, r.last
 		}
 	}

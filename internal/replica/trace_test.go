@@ -322,6 +322,58 @@ func TestFoldersThatArePutBackKeepTheirLastWrite(t *testing.T) {
 	}
 }
 
+// GQ1. Only a has the write, and only the next leader has its own first entry. The third store must not copy the write while that leader is down.
+func TestKillsDuringAnElectionSetNothingAside(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	last := func(s *store) position { return s.process.group(0).log.last() }
+	w.isolate("a", true, true)
+	a.process.do(func() { a.process.group(0).propose([]byte("unfinished"), func(uint64, any, error) {}) })
+	w.run(tick)
+	a.kill()
+	clear(w.cut)
+	for start, term := w.time, last(b).term; last(b).term == term && last(c).term == term; w.run(20 * time.Microsecond) {
+		require.Less(t, w.time-start, 10*time.Second)
+	}
+	leader, voter := b, c
+	if last(b).before(last(c)) {
+		leader, voter = c, b
+	}
+	require.Less(t, last(voter).term, last(leader).term)
+	voter.kill()
+	w.run(time.Second)
+	voter.start()
+	w.run(time.Second)
+	leader.kill()
+	w.run(3 * time.Second)
+	a.start()
+	w.run(time.Second)
+	voter.restartWith(voter.disk)
+	w.run(time.Second)
+	leader.start()
+	w.requireHealthy(20 * time.Second)
+	for _, s := range w.stores {
+		require.Empty(t, s.aside, s.name)
+	}
+}
+
+// GM2. The second folder is judged at once, since its peer may restart, and so forget, while a snapshot is on its way.
+func TestAFolderThatIsPutBackIsJudgedBeforeItsSnapshotComes(t *testing.T) {
+	t.Parallel()
+	w, latest := goOnWithoutLastWrite(t)
+	a, b := w.store("a"), w.store("b")
+	w.run(time.Minute)
+	a.restartWith(latest[a])
+	w.run(5 * time.Second)
+	w.slowCopy = map[int]time.Duration{0: 5 * time.Second}
+	b.restartWith(latest[b])
+	w.run(2 * time.Second)
+	a.restartWith(a.disk)
+	w.slowCopy = nil
+	w.untilWhole()
+	require.True(t, b.keepsLastWrite())
+}
+
 func TestKnownAFolderThatIsPutBackAloneKeepsItsLastWrite(t *testing.T) {
 	t.Parallel()
 	w, latest := goOnWithoutLastWrite(t)
