@@ -161,7 +161,8 @@ func (c *Cluster) recovered() error {
 }
 
 // Record runs the workload, and returns the first few requests and replies of each method in each of its steps.
-func (c *Cluster) Record() (seen []Message) {
+func (c *Cluster) Record() []Message {
+	var seen []Message // A message under way may add to it after the return.
 	var mu sync.Mutex
 	c.recording = true
 	defer func() { c.recording = false }()

@@ -67,6 +67,7 @@ func (t *trial) restartInOutage(time.Duration) error {
 			if role == "follower" {
 				name = without(pair, name)[0]
 			}
+			t.wounds[len(t.wounds)-1].Healed = witness.Now() // The zone was still away while the leader was looked for.
 			w := witness.Wound{Name: fmt.Sprintf("restart the %s %s with %s disk", role, name, disk), Stalls: true}
 			if err := t.strike(w, t.upTo(4*time.Second), t.kill([]string{name}, disks[name][disk])); err != nil {
 				return err
