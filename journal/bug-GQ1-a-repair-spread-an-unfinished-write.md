@@ -10,4 +10,4 @@ even if its poll had shown a better one. So it could spread an entry that was du
 
 **Test.** `replica.TestKillsDuringAnElectionSetNothingAside`.
 
-**Cost.** While the store with the best log is away, a replica that waits for it no longer copies ahead from the third.
+**Cost.** While the store with the best log is away, a replica that waits for it no longer copies ahead from the third. After 40 s away, in simulation, it then joined 2 to 3 s later, and `fanout recover` on it took 2 s longer.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -136,6 +138,37 @@ func TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
 				late = w.lastHeard("A").FiredAt.Sub(owed)
 			})
 			known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
+		})
+	}
+}
+
+// Reads of a second each keep the pool full. In the second case other work holds some of it too, for as long as reads give way.
+func TestKnownALargeRuleFileIsLoadedAtOnceBesideReads(t *testing.T) {
+	for name, crowdedFor := range map[string]int{"at once": 0, "after a minute": mostClaims + 5} {
+		t.Run(name, func(t *testing.T) {
+			var set *ruleSet
+			bubble.Test(t, func(t *testing.T) {
+				f := newFolder(t, 4<<20)
+				require.Empty(t, f.load(ordinary(5)).refused)
+				other := f.pool.Open()
+				if crowdedFor > 0 {
+					require.NoError(t, other.Reserve(f.pool.Size()/4))
+				}
+				end := f.crowd()
+				set = f.load(ordinary(5) + "# edited")
+				for second := range 2 * crowdedFor {
+					time.Sleep(helloPeriod)
+					end()
+					if second == crowdedFor {
+						other.Close()
+					}
+					end = f.crowd()
+					set = cmp.Or(f.load(), set)
+				}
+				end()
+				require.Empty(t, cmp.Or(f.load(), set).refused, "once the reads have ended")
+			})
+			known.Bug(t, "BS3", func(t known.T) { require.Empty(t, set.refused) })
 		})
 	}
 }
