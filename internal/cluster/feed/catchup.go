@@ -114,7 +114,7 @@ func (w *Watcher) catchUp(last Mark) Mark {
 	heard := w.pollAll(ctx)
 	w.view = w.build(monotonic.Now())
 	mark.Whole = w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
-	furthest := slices.Clone(w.shards)
+	furthest := ofEachShard(w.shards, func(r *shardRecord) Progress { return r.best })
 	applied, led := w.appliedBy(heard)
 	holders := w.view.Shards
 	// Without a leader, followers would not soon hear of the commit. Nor would one that is not fit soon get there.

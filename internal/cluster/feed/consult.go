@@ -37,7 +37,7 @@ func (w *Watcher) holdsBack(s *store, r report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.heldBack = slices.ContainsFunc(r.replicas, func(r Replica) bool {
-		return r.Serving && r.Shard < len(w.shards) && r.SafeTime > w.shards[r.Shard].SafeTime+outOfSight && r.Timeline.End().ID != w.timelines[r.Shard].End().ID
+		return r.Serving && r.Shard < len(w.shards) && r.SafeTime > w.shards[r.Shard].best.SafeTime+outOfSight && r.Timeline.End().ID != w.shards[r.Shard].timeline.End().ID
 	})
 	return s.heldBack
 }
@@ -103,8 +103,8 @@ func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 				w.keepRival(shard, m)
 			}
 		}
-		if w.recalled[shard].history == 0 { // the answer may be late
-			w.heedRivals(shard, w.histories[shard], w.timelines[shard])
+		if w.shards[shard].recalled.history == 0 { // the answer may be late
+			w.heedRivals(shard, w.shards[shard].history, w.shards[shard].timeline)
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 // heedRivals reports whether a log has gone on without what some node has heard of its history, and then recalls that.
 // It needs no order between memories, so it does not matter which came first.
 func (w *Watcher) heedRivals(shard int, history uint64, l Timeline) bool {
-	for _, m := range w.rivals[shard] {
+	for _, m := range w.shards[shard].rivals {
 		if m.history == history && l.Lacks(m.timeline) && !m.timeline.Reaches(l.End()) {
 			w.adopt(shard, m)
 			return true
@@ -124,17 +124,17 @@ func (w *Watcher) heedRivals(shard int, history uint64, l Timeline) bool {
 // adopt recalls a memory in place of this node's, which becomes a rival.
 func (w *Watcher) adopt(shard int, m memory) {
 	own := w.memoryOf(shard)
-	if own.history != m.history && own.history == w.witnessed[shard].history {
-		own.timeline = w.witnessed[shard].timeline // it will be saved, and one store's word is not enough for that
+	if own.history != m.history && own.history == w.shards[shard].witnessed.history {
+		own.timeline = w.shards[shard].witnessed.timeline // it will be saved, and one store's word is not enough for that
 	}
 	w.keepRival(shard, own)
-	w.recalled[shard] = m.after(w.witnessed[shard])
-	w.witnessed[shard] = w.recalled[shard]
+	w.shards[shard].recalled = m.after(w.shards[shard].witnessed)
+	w.shards[shard].witnessed = w.shards[shard].recalled
 }
 
 func (w *Watcher) keepRival(shard int, m memory) {
 	covered := func(o memory) bool { return o.history == m.history && m.timeline.Reaches(o.timeline.End()) }
-	w.rivals[shard] = append(slices.DeleteFunc(w.rivals[shard], covered), m)
+	w.shards[shard].rivals = append(slices.DeleteFunc(w.shards[shard].rivals, covered), m)
 }
 
 // laterThan reports whether m certainly has all of another memory, and more.

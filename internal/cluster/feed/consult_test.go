@@ -108,7 +108,7 @@ func TestANodeTakesOverOnlyALaterMemory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, _, _ := watcherOfFour()
-			w.recalled, w.witnessed[0] = map[int]memory{0: c.own}, c.own
+			w.shards[0].recalled, w.shards[0].witnessed = c.own, c.own
 			w.takeOver(map[int]memory{0: c.theirs}, []memory{c.own})
 			saved := w.memories()
 			saved[0].besides = nil
@@ -183,7 +183,7 @@ func TestARivalLastsUntilAnotherHistoryCommits(t *testing.T) {
 	for lag, refused := range map[time.Duration]bool{0: false, 2 * liveLag: true} {
 		bubble.Test(t, func(t *testing.T) {
 			w, own, _ := watcherOfFour()
-			w.recalled = map[int]memory{}
+			w.shards[0].recalled = memory{}
 			hear := func(r Replica) {
 				for _, s := range slices.Concat(own, own) {
 					time.Sleep(pollTime)
@@ -205,7 +205,7 @@ func TestARivalLastsUntilAnotherHistoryCommits(t *testing.T) {
 func lossAfter(t *testing.T, file memory, told ...memory) (loss error) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
-		w.recalled, w.witnessed[0] = map[int]memory{0: file}, file
+		w.shards[0].recalled, w.shards[0].witnessed = file, file
 		for _, m := range told {
 			w.takeOver(map[int]memory{0: m}, []memory{file})
 		}
@@ -288,9 +288,9 @@ func TestALateMemoryIsTakenOnlyIfItShowsALoss(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, _, _ := watcherOfFour()
-			w.recalled, w.histories[0], w.timelines[0], w.witnessed[0] = map[int]memory{}, now.history, now.timeline, now
+			w.shards[0].recalled, w.shards[0].history, w.shards[0].timeline, w.shards[0].witnessed = memory{}, now.history, now.timeline, now
 			w.takeOver(map[int]memory{0: c.theirs}, []memory{c.asked})
-			require.Equal(t, c.taken, len(w.recalled) > 0)
+			require.Equal(t, c.taken, w.shards[0].recalled.history != 0)
 		})
 	}
 }
@@ -336,7 +336,7 @@ func TestKnownANewNodeServesBesideOneWithAStaleMemory(t *testing.T) {
 
 func newNodeThatIsTold(logs ...Timeline) (*Watcher, []*store) {
 	w, own, _ := watcherOfFour()
-	w.recalled = map[int]memory{}
+	w.shards[0].recalled = memory{}
 	for _, l := range logs {
 		w.takeOver(map[int]memory{0: {history: 1, root: 1, timeline: l}}, []memory{{}})
 	}

@@ -301,7 +301,7 @@ func TestTheFirstStoreToAnswerANewNodeMayHaveAnotherHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				now, stores := time.Now(), []*store{{}, {}, {}}
-				w := &Watcher{now: time.Now, began: now, placed: map[int][]*store{0: stores}, shards: []Progress{{SafeTime: math.MinInt64}}, timelines: []Timeline{nil}, frontier: NewFrontier([]Timeline{nil}), histories: []uint64{0}, witnessed: []memory{{}}, rivals: map[int][]memory{}, roots: []uint64{0}, seals: []int64{0}, ledger: newSealLedger(now)}
+				w := &Watcher{now: time.Now, began: now, shards: []shardRecord{{placed: stores, best: Progress{SafeTime: math.MinInt64}}}, frontier: NewFrontier([]Timeline{nil}), ledger: newSealLedger(now)}
 				hear := func(i int, history uint64, err error) {
 					w.take(stores[i], report{replicas: []Replica{{History: history, Progress: Progress{Serving: true, SafeTime: 1000}}}}, time.Now(), err)
 				}

@@ -25,12 +25,12 @@ const (
 
 // vet returns a replica's report, or what is left of it if the replica must not be used.
 func (w *Watcher) vet(s *store, r Replica) Replica {
-	switch root := w.roots[r.Shard]; {
+	switch root := w.shards[r.Shard].root; {
 	case root != 0 && r.Root != 0 && r.Root != root:
 		return r.refused(otherRoot)
 	case w.outvoted(r.Shard, r.History) || w.unvouched(r.Shard, r.History):
 		return r.refused(cmp.Or(r.Problem, otherHistory))
-	case w.tooEarlyFor(r) || !slices.Contains(w.placed[r.Shard], s) && w.awaitsOwnStores(r.Shard):
+	case w.tooEarlyFor(r) || !slices.Contains(w.shards[r.Shard].placed, s) && w.awaitsOwnStores(r.Shard):
 		return Replica{Shard: r.Shard, History: r.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
 	}
 	if why := w.objection(r); why != "" {
@@ -46,12 +46,12 @@ func (r Replica) refused(why string) Replica {
 
 // unvouched reports whether a history is new to this node, and none of the stores that should have the shard has it.
 func (w *Watcher) unvouched(shard int, history uint64) bool {
-	return history != 0 && history != w.histories[shard] && w.ownStoresWith(shard, history) == 0
+	return history != 0 && history != w.shards[shard].history && w.ownStoresWith(shard, history) == 0
 }
 
 // ownStoresWith counts the stores that should have a shard, and were last heard to have that history of it.
 func (w *Watcher) ownStoresWith(shard int, history uint64) (n int) {
-	for _, s := range w.placed[shard] {
+	for _, s := range w.shards[shard].placed {
 		if slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.History == history }) {
 			n++
 		}
@@ -63,7 +63,7 @@ func (w *Watcher) ownStoresWith(shard int, history uint64) (n int) {
 // that a shard has left can fork it under an old topology, and then look as fit as those that have its writes.
 func (w *Watcher) outvoted(shard int, history uint64) bool {
 	others := make([]uint64, 0, topology.Replicas)
-	for _, s := range w.placed[shard] {
+	for _, s := range w.shards[shard].placed {
 		for i := range s.replicas {
 			if o := &s.replicas[i]; o.Shard == shard && o.History != 0 && o.History != history {
 				if slices.Contains(others, o.History) {
@@ -78,16 +78,16 @@ func (w *Watcher) outvoted(shard int, history uint64) bool {
 
 // tooEarlyFor reports whether r may yet be outvoted, because this node has just started and r's store answered first.
 func (w *Watcher) tooEarlyFor(r Replica) bool {
-	if r.History == 0 || w.shards[r.Shard].SafeTime != math.MinInt64 {
+	if r.History == 0 || w.shards[r.Shard].best.SafeTime != math.MinInt64 {
 		return false
 	}
-	return slices.ContainsFunc(w.placed[r.Shard], w.awaits) && w.ownStoresWith(r.Shard, r.History) < 2
+	return slices.ContainsFunc(w.shards[r.Shard].placed, w.awaits) && w.ownStoresWith(r.Shard, r.History) < 2
 }
 
 // awaitsOwnStores reports whether this node has yet to learn a shard's log, and may soon from a store that should have it. Old
 // disks of stores that the shard has left can go on in the same history, and the first log that it hears of is the one that it goes by.
 func (w *Watcher) awaitsOwnStores(shard int) bool {
-	return w.histories[shard] == 0 && slices.ContainsFunc(w.placed[shard], func(s *store) bool {
+	return w.shards[shard].history == 0 && slices.ContainsFunc(w.shards[shard].placed, func(s *store) bool {
 		return w.awaits(s) || s.problem == nil && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.unproven })
 	})
 }

@@ -18,10 +18,8 @@ import (
 func watcherOfFour() (w *Watcher, own []*store, left *store) {
 	now, own, left := monotonic.Now(), []*store{{}, {}, {}}, &store{node: topology.Node{Name: "left"}}
 	return &Watcher{
-		now: time.Now, began: now, stores: append(own, left), placed: map[int][]*store{0: own}, shards: []Progress{{SafeTime: math.MinInt64}},
-		seals: []int64{math.MinInt64}, timelines: []Timeline{nil}, frontier: NewFrontier([]Timeline{nil}), histories: []uint64{0}, roots: []uint64{0}, ledger: newSealLedger(now),
-		witnessed: []memory{{}},
-		ancestors: map[int]string{}, parted: map[int]bool{}, rivals: map[int][]memory{},
+		now: time.Now, began: now, stores: append(own, left), frontier: NewFrontier([]Timeline{nil}), ledger: newSealLedger(now),
+		shards: []shardRecord{{placed: own, best: Progress{SafeTime: math.MinInt64}, seal: math.MinInt64}},
 	}, own, left
 }
 

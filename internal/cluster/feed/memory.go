@@ -75,17 +75,18 @@ func (m memory) ancestorsSharedWith(r Replica) (shared string) {
 
 // memoryOf returns what the node has heard of a shard, before its start or since.
 func (w *Watcher) memoryOf(shard int) memory {
-	if m := w.recalled[shard]; m.history != 0 {
+	known := &w.shards[shard]
+	if m := known.recalled; m.history != 0 {
 		return m
 	}
-	return memory{w.histories[shard], w.roots[shard], w.timelines[shard], w.ancestors[shard], w.witnessed[shard].left, nil}
+	return memory{known.history, known.root, known.timeline, known.ancestors, known.witnessed.left, nil}
 }
 
 // objection says why a replica must not be used, by what the node has heard. It is empty if there is no reason. Only an operator's command
 // begins a history that is not a root, so the word of two stores is enough for that. But two old disks can go back to an ancestor, so that takes all three.
 // To any other history that the shard has left they take the third store with them, so then no number is enough.
 func (w *Watcher) objection(r Replica) string {
-	restarted := w.recalled[r.Shard].history != 0 // otherwise trace compares the logs, and unvouched has found a witness
+	restarted := w.shards[r.Shard].recalled.history != 0 // otherwise trace compares the logs, and unvouched has found a witness
 	switch m := w.memoryOf(r.Shard); {
 	case m.history == 0 || r.History == 0:
 	case r.History == m.history:
@@ -107,31 +108,31 @@ func (w *Watcher) objection(r Replica) string {
 // allHave reports whether each store that should have a shard has that history of it now. An old report may be from before a fork.
 func (w *Watcher) allHave(shard int, history uint64) bool {
 	silent := func(s *store) bool { return !monotonic.Now().Before(s.leased) }
-	return w.ownStoresWith(shard, history) == len(w.placed[shard]) && !slices.ContainsFunc(w.placed[shard], silent)
+	return w.ownStoresWith(shard, history) == len(w.shards[shard].placed) && !slices.ContainsFunc(w.shards[shard].placed, silent)
 }
 
 // goBy takes a replica's log for the shard's. It drops what was recalled, unless the replica merely lags behind that.
 // A rival that it lags behind is recalled, so that it is saved. Those of other histories last until this one is seen to commit.
 func (w *Watcher) goBy(r Replica) {
+	known := &w.shards[r.Shard]
 	switch m := w.memoryOf(r.Shard); {
 	case r.Ancestors != "" && w.ownStoresWith(r.Shard, r.History) >= 2:
-		w.ancestors[r.Shard] = r.Ancestors
+		known.ancestors = r.Ancestors
 	case m.ancestors != "" && (r.History == m.history || memory{ancestors: r.Ancestors}.descendsFrom(m.history)):
-		w.ancestors[r.Shard] = m.ancestors
+		known.ancestors = m.ancestors
 	case m.ancestorsSharedWith(r) != "":
-		w.ancestors[r.Shard] = m.ancestorsSharedWith(r)
+		known.ancestors = m.ancestorsSharedWith(r)
 	default:
-		delete(w.ancestors, r.Shard)
+		known.ancestors = ""
 	}
-	w.timelines[r.Shard], w.histories[r.Shard], w.roots[r.Shard] = r.Timeline, r.History, r.Root
-	if m := w.recalled[r.Shard]; r.History != m.history || r.Timeline.Reaches(m.timeline.End()) || !m.timeline.Reaches(r.Timeline.End()) {
-		delete(w.recalled, r.Shard)
-		delete(w.parted, r.Shard)
+	known.timeline, known.history, known.root = r.Timeline, r.History, r.Root
+	if m := known.recalled; r.History != m.history || r.Timeline.Reaches(m.timeline.End()) || !m.timeline.Reaches(r.Timeline.End()) {
+		known.recalled, known.parted = memory{}, false
 	}
-	w.rivals[r.Shard] = slices.DeleteFunc(w.rivals[r.Shard], func(m memory) bool { return m.history != r.History && w.commits(r.Shard, monotonic.Now()) })
+	known.rivals = slices.DeleteFunc(known.rivals, func(m memory) bool { return m.history != r.History && w.commits(r.Shard, monotonic.Now()) })
 	later := func(m memory) bool { return m.history == r.History && m.laterThan(w.memoryOf(r.Shard)) }
-	if i := slices.IndexFunc(w.rivals[r.Shard], later); i >= 0 {
-		w.adopt(r.Shard, w.rivals[r.Shard][i])
+	if i := slices.IndexFunc(known.rivals, later); i >= 0 {
+		w.adopt(r.Shard, known.rivals[i])
 	}
 }
 
@@ -224,7 +225,8 @@ func (w *Watcher) memories() []memory {
 	logs := make([][]Timeline, len(w.shards))
 	for _, s := range w.stores {
 		for _, r := range s.replicas {
-			if r.Serving && !r.strays && r.History == w.histories[r.Shard] && r.Root == w.roots[r.Shard] && w.timelines[r.Shard].Reaches(r.Timeline.End()) {
+			known := &w.shards[r.Shard]
+			if r.Serving && !r.strays && r.History == known.history && r.Root == known.root && known.timeline.Reaches(r.Timeline.End()) {
 				logs[r.Shard] = append(logs[r.Shard], r.Timeline)
 				if w.isAlone(s, r.Shard) {
 					logs[r.Shard] = append(logs[r.Shard], s.goneOnFrom(r)...)
@@ -233,29 +235,30 @@ func (w *Watcher) memories() []memory {
 		}
 	}
 	for shard, heard := range logs {
-		if m := w.recalled[shard]; m.history != 0 {
-			for _, rival := range w.rivals[shard] {
+		known := &w.shards[shard]
+		if m := known.recalled; m.history != 0 {
+			for _, rival := range known.rivals {
 				if rival.history != m.history && rival.history != 0 {
 					m.besides = append(m.besides, rival)
 				}
 			}
-			w.witnessed[shard] = m
+			known.witnessed = m
 			continue
 		}
 		for i, l := range heard {
 			reaches := func(other Timeline) bool { return other.Reaches(l.End()) }
 			seconded := slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches)
-			if m := &w.witnessed[shard]; seconded && (m.history != w.histories[shard] || !m.timeline.Reaches(l.End())) {
-				*m = memory{w.histories[shard], w.roots[shard], l, w.ancestors[shard], nil, nil}.after(*m)
+			if m := &known.witnessed; seconded && (m.history != known.history || !m.timeline.Reaches(l.End())) {
+				*m = memory{known.history, known.root, l, known.ancestors, nil, nil}.after(*m)
 			}
 		}
 	}
-	return slices.Clone(w.witnessed)
+	return ofEachShard(w.shards, func(r *shardRecord) memory { return r.witnessed })
 }
 
 // isAlone reports whether no other store that should have a shard has been heard for a while.
 func (w *Watcher) isAlone(s *store, shard int) bool {
-	return monotonic.Since(w.began) >= aloneAfter && !slices.ContainsFunc(w.placed[shard], func(other *store) bool {
+	return monotonic.Since(w.began) >= aloneAfter && !slices.ContainsFunc(w.shards[shard].placed, func(other *store) bool {
 		return other != s && !other.heardAt.IsZero() && monotonic.Since(other.heardAt) < aloneAfter
 	})
 }

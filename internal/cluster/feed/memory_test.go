@@ -47,7 +47,7 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				w, own, _ := watcherOfFour()
-				w.recalled, w.witnessed = map[int]memory{0: heard}, []memory{heard}
+				w.shards[0].recalled, w.shards[0].witnessed = heard, heard
 				for _, s := range own {
 					w.take(s, report{}, monotonic.Now(), io.EOF)
 				}
@@ -84,7 +84,7 @@ func TestOneFalseReportDoesNotOutliveARestart(t *testing.T) {
 		require.Equal(t, Timeline{{1, 5}}, saved.timeline)
 
 		w, own, _ = watcherOfFour()
-		w.recalled = map[int]memory{0: saved}
+		w.shards[0].recalled = saved
 		for _, s := range own {
 			hearLog(w, s, Timeline{{1, 6}, {2, 1}})
 		}
@@ -197,7 +197,7 @@ func TestANodeIsNotHeldToAForkThatOnlyOneStoreHasHad(t *testing.T) {
 		hear := func(s *store, history uint64, ancestors string) bool {
 			r := Replica{History: history, Root: 1, Ancestors: ancestors, Timeline: Timeline{{history, 1}}, Progress: Progress{Serving: true, SafeTime: 1000}}
 			w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)
-			return !s.replicas[0].outvoted && w.histories[0] == history
+			return !s.replicas[0].outvoted && w.shards[0].history == history
 		}
 		time.Sleep(Lease)
 		require.True(t, hear(own[0], 2, ofFirst))
@@ -306,7 +306,7 @@ func TestTheFileFollowsWhileTheNodeRuns(t *testing.T) {
 		for entries, wait := range []time.Duration{2 * idleViewLife, rememberEvery + idleViewLife} {
 			m := memory{1, 1, Timeline{{1, uint64(entries + 1)}}, "", nil, nil}
 			w.mu.Lock()
-			w.histories[0], w.roots[0], w.timelines[0] = m.history, m.root, m.timeline
+			w.shards[0].history, w.shards[0].root, w.shards[0].timeline = m.history, m.root, m.timeline
 			w.stores = slices.Repeat([]*store{{replicas: []Replica{{History: 1, Root: 1, Timeline: m.timeline, Progress: Progress{Serving: true}}}}}, 2)
 			w.mu.Unlock()
 			time.Sleep(wait)
@@ -324,7 +324,7 @@ func hearHistory(w *Watcher, history uint64, ancestors string, stores ...*store)
 			w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)
 		}
 	}
-	return w.histories[0] == history
+	return w.shards[0].history == history
 }
 
 // PW1. Its last report is from before the fork, and says nothing of what it has now.
@@ -407,7 +407,7 @@ func TestAFileThatCannotBeReadIsNotReplaced(t *testing.T) {
 		require.NoError(t, os.Symlink(path, path))
 		w := Watch("query-0", path, layout, nil, time.Now)
 		w.mu.Lock()
-		w.witnessed[0] = memory{history: 1, root: 1}
+		w.shards[0].witnessed = memory{history: 1, root: 1}
 		w.mu.Unlock()
 		time.Sleep(2 * rememberEvery)
 		w.Close()

@@ -14,7 +14,7 @@ func TestKnownANodeLosesNothingWithItsFolder(t *testing.T) {
 	refuses := func(recalled map[int]memory) (refused bool) {
 		bubble.Test(t, func(t *testing.T) {
 			w, own, _ := watcherOfFour()
-			w.recalled = recalled
+			w.shards[0].recalled = recalled[0]
 			for _, s := range own {
 				r := Replica{History: 1, Root: 1, Timeline: Timeline{{1, 4}, {2, 1}}, Progress: Progress{Serving: true, SafeTime: 1000}}
 				w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil)

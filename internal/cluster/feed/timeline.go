@@ -77,7 +77,7 @@ func DecodeTimeline(d *wire.Decoder) (l Timeline) {
 func (w *Watcher) trace(s *store, sent, now time.Time) {
 	changed := false
 	for i, r := range s.replicas {
-		known := w.timelines[r.Shard]
+		known := w.shards[r.Shard].timeline
 		switch {
 		case !r.Serving, r.Timeline.End() != known.End() && known.Reaches(r.Timeline.End()):
 			continue
@@ -85,7 +85,7 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 		case r.Lag > liveLag.Milliseconds() || w.commits(r.Shard, now):
 			s.replicas[i] = Replica{Shard: r.Shard, History: r.History, Problem: otherTimeline, strays: true}
 			continue
-		case r.History != 0 && r.History == w.histories[r.Shard] && w.wentBack(r, known):
+		case r.History != 0 && r.History == w.shards[r.Shard].history && w.wentBack(r, known):
 			s.replicas[i] = r.refused(wentBack)
 			continue
 		}
@@ -109,7 +109,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	heard := func() bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		return w.timelines[shard].End().ID == era || w.timelines[shard].Reaches(Era{era, entries})
+		return w.shards[shard].timeline.End().ID == era || w.shards[shard].timeline.Reaches(Era{era, entries})
 	}
 	if heard() {
 		return true
@@ -117,7 +117,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	ctx, cancel := context.WithTimeout(ctx, Lease)
 	defer cancel()
 	w.mu.Lock()
-	for _, s := range w.placed[shard] {
+	for _, s := range w.shards[shard].placed {
 		select {
 		case s.hurry <- nil:
 		default: // a poll is about to begin anyway
@@ -134,17 +134,17 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 func (w *Watcher) wentBack(r Replica, heard Timeline) bool {
 	lacks := r.Timeline.Lacks(heard)
 	if lacks && r.Lag <= liveLag.Milliseconds() {
-		w.parted[r.Shard] = true
+		w.shards[r.Shard].parted = true
 	}
-	return lacks || w.parted[r.Shard] && !r.Timeline.Reaches(heard.End())
+	return lacks || w.shards[r.Shard].parted && !r.Timeline.Reaches(heard.End())
 }
 
 // commits reports whether some replica has lately had a new entry of the log that this node goes by.
 func (w *Watcher) commits(shard int, now time.Time) bool {
 	return slices.ContainsFunc(w.stores, func(s *store) bool {
 		return now.Before(s.leased) && slices.ContainsFunc(s.replicas, func(r Replica) bool {
-			current := r.Lag <= liveLag.Milliseconds() && r.SafeTime+staleAfter >= w.shards[shard].SafeTime
-			return r.Shard == shard && r.Serving && current && w.timelines[shard].Reaches(r.Timeline.End())
+			current := r.Lag <= liveLag.Milliseconds() && r.SafeTime+staleAfter >= w.shards[shard].best.SafeTime
+			return r.Shard == shard && r.Serving && current && w.shards[shard].timeline.Reaches(r.Timeline.End())
 		})
 	})
 }
@@ -152,10 +152,10 @@ func (w *Watcher) commits(shard int, now time.Time) bool {
 // forget leaves the node as if it had just started, but for the timelines. The changes of
 // all shards are in one log, so all must be heard again.
 func (w *Watcher) forget(now time.Time) {
-	w.generation, w.forgotAt, w.frontier, w.view = w.generation+1, now, NewFrontier(w.timelines), nil
+	w.generation, w.forgotAt, w.frontier, w.view = w.generation+1, now, NewFrontier(w.timelines()), nil
 	w.heard, w.writable, w.changes, w.ledger = math.MinInt64, math.MinInt64, changeLog{}, newSealLedger(now)
 	for shard := range w.shards {
-		w.shards[shard], w.seals[shard] = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64}, math.MinInt64
+		w.shards[shard].forgetProgress()
 	}
 	for _, s := range w.stores {
 		w.void(s)
@@ -169,7 +169,7 @@ func (w *Watcher) forget(now time.Time) {
 func (w *Watcher) void(s *store) {
 	s.leased, s.replicas = time.Time{}, slices.Clone(s.replicas)
 	for i, r := range s.replicas {
-		s.replicas[i].Progress, s.replicas[i].strays = Progress{}, r.strays || r.Serving && !w.timelines[r.Shard].Reaches(r.Timeline.End())
+		s.replicas[i].Progress, s.replicas[i].strays = Progress{}, r.strays || r.Serving && !w.shards[r.Shard].timeline.Reaches(r.Timeline.End())
 	}
 }
 

@@ -54,19 +54,9 @@ type Watcher struct {
 
 	mu          sync.Mutex
 	zone        string
-	stores      []*store         // in the topology's order
-	placed      map[int][]*store // by shard, those that the topology gives it to
-	shards      []Progress       // the furthest that any replica has been heard to get
-	seals       []int64          // for each shard, the highest seal that its replicas have had in common
-	timelines   []Timeline       // for each shard, of the log that all of this is about
-	histories   []uint64         // and its Replica.History
-	roots       []uint64         // and its Replica.Root
-	ancestors   map[int]string   // and see memory.ancestors
-	recalled    map[int]memory   // by shard, what it had heard before its start, or another query node has, until it hears as much
-	rivals      map[int][]memory // what it or they have heard besides; see heedRivals
-	witnessed   []memory         // by shard, as much of all that as two stores have told it
-	parted      map[int]bool     // the shards that it has seen commit without that; see wentBack
-	generation  uint64           // how often it has had to forget all that
+	stores      []*store      // in the topology's order
+	shards      []shardRecord // by shard
+	generation  uint64        // how often it has had to forget their progress
 	forgotAt    time.Time
 	frontier    *Frontier
 	queryPeers  map[string]*queryPeer // by name
@@ -118,21 +108,17 @@ type store struct {
 func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
 	w := &Watcher{name: name, cluster: t.Cluster, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(monotonic.Now())}
 	w.ctx, w.close = context.WithCancel(context.Background())
-	w.shards = slices.Repeat([]Progress{{SafeTime: math.MinInt64, Seal: math.MinInt64}}, len(t.Shards))
-	w.seals = slices.Repeat([]int64{math.MinInt64}, len(t.Shards))
-	w.timelines, w.histories = make([]Timeline, len(t.Shards)), make([]uint64, len(t.Shards))
-	w.roots, w.frontier = make([]uint64, len(t.Shards)), NewFrontier(w.timelines)
-	w.ancestors, w.parted, w.rivals = map[int]string{}, map[int]bool{}, map[int][]memory{}
-	w.recalled, w.witnessed = map[int]memory{}, make([]memory, len(t.Shards))
+	w.shards = newShardRecords(len(t.Shards))
+	w.frontier = NewFrontier(w.timelines())
+	var recalled map[int]memory
 	if memoryPath != "" {
-		var recalled map[int]memory
 		recalled, w.memoryErr = readMemories(memoryPath, t)
-		maps.Copy(w.recalled, recalled)
 	}
 	if memoryPath != "" && w.memoryErr == nil {
-		for shard, m := range w.recalled {
-			w.rivals[shard], m.besides = m.besides, nil
-			w.recalled[shard] = m
+		for shard := range w.shards {
+			r := &w.shards[shard]
+			r.recalled = recalled[shard]
+			r.rivals, r.recalled.besides = r.recalled.besides, nil
 		}
 		known := encodeMemories(w.memories(), t.Cluster)
 		w.polls.Go(func() { w.remember(memoryPath, t.Cluster, known) })
@@ -165,7 +151,10 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	for _, s := range w.stores {
 		gone[s.node.Name] = s
 	}
-	w.stores, w.placed = nil, map[int][]*store{}
+	w.stores = nil
+	for shard := range w.shards {
+		w.shards[shard].placed = nil
+	}
 	for _, node := range t.WithRole(topology.Store) {
 		s := gone[node.Name]
 		delete(gone, node.Name)
@@ -177,7 +166,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 		s.node, s.placed = node, t.ShardsOn(node.Name)
 		w.stores = append(w.stores, s)
 		for _, shard := range s.placed {
-			w.placed[shard] = append(w.placed[shard], s)
+			w.shards[shard].placed = append(w.shards[shard].placed, s)
 		}
 	}
 	for _, s := range gone {
@@ -270,10 +259,10 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 		p.clocks.Shards = w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
 	}
 	for _, shard := range s.placed {
-		p.since[shard] = w.shards[shard].SafeTime
+		p.since[shard] = w.shards[shard].best.SafeTime
 	}
 	for _, r := range s.replicas {
-		p.since[r.Shard] = w.shards[r.Shard].SafeTime
+		p.since[r.Shard] = w.shards[r.Shard].best.SafeTime
 	}
 	return p
 }
@@ -328,10 +317,10 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 				w.view = nil
 			}
 		}
-		if replica.Seal > w.seals[replica.Shard]+sealLeap.Milliseconds() {
+		if replica.Seal > w.shards[replica.Shard].seal+sealLeap.Milliseconds() {
 			w.view = nil
 		}
-		best := &w.shards[replica.Shard]
+		best := &w.shards[replica.Shard].best
 		if replica.SafeTime >= best.SafeTime {
 			best.HiddenBefore = replica.HiddenBefore
 		}
@@ -340,8 +329,8 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 	w.changes.trim()
 	w.heard = math.MaxInt64
-	for _, best := range w.shards {
-		w.heard = min(w.heard, best.SafeTime)
+	for shard := range w.shards {
+		w.heard = min(w.heard, w.shards[shard].best.SafeTime)
 	}
 	if s.heardAt.After(w.stalledTill) {
 		w.writable = w.heard
@@ -409,7 +398,7 @@ func (w *Watcher) Doubts(shard int, store string) bool {
 func (w *Watcher) Contradicted(shard int, history uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.outvoted(shard, history) || w.histories[shard] != 0 && w.unvouched(shard, history)
+	return w.outvoted(shard, history) || w.shards[shard].history != 0 && w.unvouched(shard, history)
 }
 
 // Wall reads this node's wall clock.
@@ -447,8 +436,10 @@ func jumped(from, to time.Time, apart time.Duration) bool {
 
 func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now, wall: w.Wall()}
-	v.Timelines, v.Histories, v.Generation = slices.Clone(w.timelines), digestOf(w.histories), w.generation
-	v.packedHistories, v.Frontier, v.Roots = packHistories(w.histories), w.frontier, slices.Clone(w.roots)
+	histories := ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.history })
+	v.Timelines, v.Histories, v.Generation = w.timelines(), digestOf(histories), w.generation
+	v.packedHistories, v.Frontier = packHistories(histories), w.frontier
+	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
 	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
@@ -473,7 +464,7 @@ func (w *Watcher) build(now time.Time) *View {
 			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem, outvoted: r.outvoted}
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
-			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].SafeTime
+			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].best.SafeTime
 			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)
 		}
 		for _, r := range s.replicas {
@@ -491,10 +482,10 @@ func (w *Watcher) build(now time.Time) *View {
 		slices.SortStableFunc(holders, func(a, b Holder) int {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
-		w.seals[shard] = max(w.seals[shard], min(commonSeal(holders, now), mostSeal))
-		common, v.sealHeard = min(common, w.seals[shard]), min(v.sealHeard, w.shards[shard].Seal)
-		v.Present = min(v.Present, presentOf(holders, w.shards[shard]))
-		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].HiddenBefore)
+		w.shards[shard].seal = max(w.shards[shard].seal, min(commonSeal(holders, now), mostSeal))
+		common, v.sealHeard = min(common, w.shards[shard].seal), min(v.sealHeard, w.shards[shard].best.Seal)
+		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
+		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
 	}
 	v.Seal, v.SealBound = w.seal(common, now)
 	v.sealDue = w.ledger.leaptTo

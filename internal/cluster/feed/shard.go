@@ -1,0 +1,48 @@
+package feed
+
+import "math"
+
+// A shardRecord is all that a Watcher knows of one shard. Watcher.mu guards it.
+type shardRecord struct {
+	placed []*store // the stores that the topology gives it to
+
+	best Progress // the furthest that any replica has been heard to get
+	seal int64    // the highest seal that its replicas have had in common
+
+	// These name the log that the node goes by, and that best and seal are about.
+	timeline      Timeline
+	history, root uint64 // as in a Replica
+	ancestors     string // see memory.ancestors
+
+	// recalled is what the node had heard before its start, or what another query node has
+	// heard. It is the zero memory once the node has heard as much from the stores.
+	recalled  memory
+	rivals    []memory // what it or they have heard besides; see heedRivals
+	witnessed memory   // as much of all that as two stores have told it
+	parted    bool     // the shard has been seen to commit without that; see wentBack
+}
+
+func newShardRecords(n int) []shardRecord {
+	records := make([]shardRecord, n)
+	for i := range records {
+		records[i].forgetProgress()
+	}
+	return records
+}
+
+func (r *shardRecord) forgetProgress() {
+	r.best, r.seal = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64}, math.MinInt64
+}
+
+// ofEachShard returns one field of every record, by shard.
+func ofEachShard[T any](records []shardRecord, field func(*shardRecord) T) []T {
+	all := make([]T, len(records))
+	for i := range records {
+		all[i] = field(&records[i])
+	}
+	return all
+}
+
+func (w *Watcher) timelines() []Timeline {
+	return ofEachShard(w.shards, func(r *shardRecord) Timeline { return r.timeline })
+}
