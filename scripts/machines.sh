@@ -13,7 +13,8 @@
 # DIR      this host's data (/var/tmp/fanout)
 # LOGS     its logs (DIR/logs)
 # BIN      the folder of fanout and fanout-lab (bin)
-# DATASET  and STORES, for seed (standin and 300)
+# DATASET  standin or full (standin). Give seed and start the same
+# STORES   how many there are (402 of 1.5 GiB for full, else 300 of 1 GiB)
 set -euo pipefail
 
 usage() { sed -n '2,/^set/ s/^# \?//p' "$0" >&2 && exit 2; }
@@ -21,6 +22,10 @@ usage() { sed -n '2,/^set/ s/^# \?//p' "$0" >&2 && exit 2; }
 hosts=$1 index=$2 action=$3
 shift 3
 : "${DIR:=/var/tmp/fanout}" "${LOGS:=$DIR/logs}" "${BIN:=$(dirname "$0")/../bin}"
+case ${DATASET:=standin} in
+full) stores=${STORES:-402} store_memory=1536MiB ;;
+*) stores=${STORES:-300} store_memory=1GiB ;;
+esac
 topology=$DIR/topology.yaml sender_port=9000 generator_port=9001
 mkdir -p "$DIR" "$LOGS"
 
@@ -33,14 +38,16 @@ nodes() { awk -v at="$host:" '$2 == "name:" { name = $3 } $1 == "http:" && index
 seed() {
 	local end=$1 zones=(a b c) flags=() i in_zone
 	shift
-	for ((i = 0; i < ${STORES:-300}; i++)); do
+	for ((i = 0; i < stores; i++)); do
 		mapfile -t in_zone < <(with "store-${zones[i % 3]}")
 		flags+=("--store=${in_zone[i / 3 % ${#in_zone[@]}]}:$((10000 + i / 3 / ${#in_zone[@]}))")
 	done
+	mapfile -t -O "${#flags[@]}" flags < <(with query | sed 's/^/--query=/')
 	# The first part of the cluster's name is random, and every host must have the same.
-	"$BIN/fanout" topology "${flags[@]}" $(with query | sed 's/^/--query=/') | sed "s/^cluster: .*-/cluster: lab$end-/" >"$topology"
-	[ "$role" = query ] || "$BIN/fanout-lab" seed --dir "$DIR" --dataset "${DATASET:-standin}" --late-region --topology "$topology" --end "$end" \
-		$(nodes | sed 's/^/--store=/') "$@" 2>"$LOGS/seed.log" || { tail -n 3 "$LOGS/seed.log" >&2 && exit 1; }
+	"$BIN/fanout" topology "${flags[@]}" | sed "s/^cluster: .*-/cluster: lab$end-/" >"$topology"
+	mapfile -t flags < <(nodes | sed 's/^/--store=/')
+	[ "$role" = query ] || "$BIN/fanout-lab" seed --dir "$DIR" --dataset "$DATASET" --late-region --topology "$topology" --end "$end" \
+		"${flags[@]}" "$@" 2>"$LOGS/seed.log" || { tail -n 3 "$LOGS/seed.log" >&2 && exit 1; }
 }
 
 start() {
@@ -50,7 +57,7 @@ start() {
 		"$BIN/fanout-lab" write --dir "$DIR" --topology "$topology" --late-region --share "$share" --listen ":$sender_port" "$@" >>"$LOGS/sender.log" 2>&1 &
 	fi
 	# By default a node takes half of the machine, which several stores share.
-	[[ $role != store-* || " $*" == *" --memory-limit"* ]] || set -- --memory-limit 1GiB "$@"
+	[[ $role != store-* || " $*" == *" --memory-limit"* ]] || set -- --memory-limit "$store_memory" "$@"
 	for name in $(nodes); do
 		"$BIN/fanout" "${role%-*}" --name "$name" --topology "$topology" --data "$DIR/$name" --insecure "$@" >>"$LOGS/$name.log" 2>&1 &
 	done
@@ -58,11 +65,12 @@ start() {
 }
 
 load() {
-	local flags=(--begin "$1" --share "$share" --writes external $(with sender | sed "s|.*|--sender=http://&:$sender_port|"))
+	local flags=(--begin "$1" --share "$share" --writes external)
 	shift
+	mapfile -t -O "${#flags[@]}" flags < <(with sender | sed "s|.*|--sender=http://&:$sender_port|")
 	[[ " $*" =~ " --fault"[\ =] ]] || flags+=(--fault external)
 	if [ "$rank" = 0 ]; then
-		flags+=($(with generator | sed "1d; s|.*|--peer=http://&:$generator_port|"))
+		mapfile -t -O "${#flags[@]}" flags < <(with generator | sed "1d; s|.*|--peer=http://&:$generator_port|")
 	else
 		flags+=(--listen ":$generator_port")
 	fi

@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
 # Seeds a cluster on this machine, starts it, loads it, checks the answers and cleans up.
 #
-#   scripts/measure.sh two-cores|one-machine [FLAGS OF fanout-lab load]
+#   scripts/measure.sh two-cores|slice|one-machine [FLAGS OF fanout-lab load]
 #
 # FANOUT       the program to measure (bin/fanout). The fanout-lab beside it seeds, since it knows its formats
 # BUILT_IN     rules a second that the cluster evaluates itself, in place of those that are asked through HTTP
-# UP_FLAGS     more flags for `fanout up`
-# CORES        where everything runs (two-cores: 2-7, and at most nine, or stores start more threads; one-machine: all)
-# STORE_CORES  but the stores of two-cores (0-1)
+# SEED_FLAGS   flags for `fanout-lab seed`, such as "--history 8d". Like all flags here, they override the set-up's
+# UP_FLAGS     flags for `fanout up`
+# STORE_CORES  where the stores run (two-cores: 0-1; slice: 0-12)
+# CORES        where the rest runs (two-cores: 2-7, and at most nine, or stores start more threads; slice: 13-20; one-machine: all)
 # KEEP         a folder to seed once and keep. It can be used again until its last write is 100 minutes old
 # REPORT       where the report is saved, as .txt, .json and .svg (reports/SETUP-TIME)
 set -euo pipefail
@@ -18,13 +19,19 @@ setup=${1:-}
 case $setup in
 two-cores)
 	: "${CORES:=2-7}" "${STORE_CORES:=0-1}"
-	scratch=${TMPDIR:-/tmp} seed=(--dataset medium) up=()
+	scratch=${TMPDIR:-/tmp} seed=(--dataset=medium) up=()
 	defaults=(--rate=300 --rule-rate=56 --fault=none --warm-up=2m --duration=2m --timeout=30s --checks=20)
+	;;
+slice)
+	: "${CORES:=13-20}" "${STORE_CORES:=0-12}"
+	# The history ends about when the cluster is up, so that the sender begins without a backlog.
+	scratch=${TMPDIR:-/dev/shm} seed=(--dataset=slice --aged --short-history=25m --end=+60s) up=(--memory-limit=1536MiB --query-memory-limit=8GiB)
+	defaults=(--warm-up=2m --checks=40)
 	;;
 one-machine)
 	: "${CORES:=0-$(($(nproc --all) - 1))}"
 	STORE_CORES=$CORES
-	scratch=${TMPDIR:-/dev/shm} seed=(--dataset standin --short-history 25m) up=(--memory-limit 144MiB --query-memory-limit 4GiB)
+	scratch=${TMPDIR:-/dev/shm} seed=(--dataset=standin --short-history=25m) up=(--memory-limit=144MiB --query-memory-limit=4GiB)
 	defaults=(--writes=long --warm-up=3m --duration=4m --checks=20)
 	;;
 *)
@@ -34,12 +41,22 @@ one-machine)
 esac
 shift
 
+# Prints the arguments after the first, but for the flags that the first already has.
+missing_from() {
+	local given=" $1 " flag
+	for flag in "${@:2}"; do
+		[[ $given =~ " ${flag%%=*}"[\ =] ]] || printf '%s ' "$flag"
+	done
+}
+read -ra seed <<<"${SEED_FLAGS:-} $(missing_from "${SEED_FLAGS:-}" "${seed[@]}")"
+read -ra up <<<"${UP_FLAGS:-} $(missing_from "${UP_FLAGS:-}" "${up[@]}")"
+
 flags=("$@")
 [ -z "${BUILT_IN:-}" ] || flags+=(--rule-rate=0)
 [[ " $* " != *" --cold "* ]] || flags+=(--warm-up=0s --fresh)
-for flag in "${defaults[@]}" "--out=${REPORT:-reports/$setup-$(date -u +%Y%m%d-%H%M%S)}"; do
-	[[ " ${flags[*]}" =~ " ${flag%%=*}"[\ =] ]] || flags+=("$flag")
-done
+read -ra defaults <<<"$(missing_from "${flags[*]}" "${defaults[@]}")"
+flags+=("${defaults[@]}")
+[ -z "$(missing_from "$*" --out)" ] || flags+=("--out=${REPORT:-reports/$setup-$(date -u +%Y%m%d-%H%M%S)}")
 
 dir=${KEEP:-$(mktemp -d "$scratch/fanout-XXXXXX")}
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
@@ -51,13 +68,12 @@ if [ -n "${BUILT_IN:-}" ]; then
 	"$root/bin/fanout-lab" rules --dir "$dir" --rule-rate "$BUILT_IN" >/dev/null
 	up+=(--rule-files "$dir/rules.yml")
 fi
-# shellcheck disable=SC2086
-taskset -c "$CORES" "$fanout" up --dir "$dir" --listen 127.0.0.1:0 "${up[@]}" ${UP_FLAGS:-} 2>"$dir/up.log" >&2 &
+taskset -c "$CORES" "$fanout" up --dir "$dir" --listen 127.0.0.1:0 "${up[@]}" 2>"$dir/up.log" >&2 &
 until [ -e "$dir/cluster.json" ]; do
 	kill -0 $! 2>/dev/null || { tail "$dir/up.log" >&2; exit 1; }
 	sleep 0.2
 done
-for pid in $(awk '/"role"/ { store = /"store"/ } store && /"pid"/ { print $2 + 0 }' "$dir/cluster.json"); do
+awk '/"role"/ { store = /"store"/ } store && /"pid"/ { print $2 + 0 }' "$dir/cluster.json" | while read -r pid; do
 	# Twice, for the threads that began meanwhile.
 	taskset -apc "$STORE_CORES" "$pid" >/dev/null
 	taskset -apc "$STORE_CORES" "$pid" >/dev/null

@@ -22,7 +22,7 @@ type fleetFlags struct {
 
 func newFleetFlags(cmd *kingpin.CmdClause, size string) *fleetFlags {
 	f := &fleetFlags{}
-	cmd.Flag("dataset", "The fleet: small has 80,000 series, medium a million, and standin 20 million. In kinds, each job has one kind of data.").Default(size).EnumVar(&f.spec.Size, dataset.Sizes...)
+	cmd.Flag("dataset", "The fleet: small has 80,000 series, medium a million, slice 7.5 million, standin 20 million and full 150 million. In kinds, each job has one kind of data.").Default(size).EnumVar(&f.spec.Size, dataset.Sizes...)
 	cmd.Flag("seed", "What the fleet is drawn from.").Default("1").Uint64Var(&f.spec.Seed)
 	cmd.Flag("aged", "Give the fleet 31 days, so that retention is at work, and replace half of its targets each day.").BoolVar(&f.spec.Aged)
 	cmd.Flag("history", "How far back the long families go.").PlaceHolder("7d").DurationVar(&f.history)

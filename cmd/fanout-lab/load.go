@@ -24,7 +24,7 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident. uncached: week-long panels past every cache.").Default("week").EnumVar(&c.Mix, workload.Mixes...)
 	cmd.Flag("rate", "Dashboard queries a second.").Default(fmt.Sprint(workload.FullRate)).Float64Var(&c.Rate)
 	cmd.Flag("rule-rate", "Rules a second.").Default("417").Float64Var(&c.RuleRate)
-	cmd.Flag("without", "Leave out wild-shapes (one panel or rule in seven), long-rules or scripts. May be repeated.").PlaceHolder("PART").EnumsVar(&c.Without, workload.Parts...)
+	cmd.Flag("without", "Leave out wild-shapes (one panel or rule in seven), long-rules, scripts or app-metrics. May be repeated.").PlaceHolder("PART").EnumsVar(&c.Without, workload.Parts...)
 	cmd.Flag("incident", "The job that the day mix's incident befalls: median, largest or none.").Default("median").EnumVar(&c.Incident, workload.Incidents...)
 	cmd.Flag("headers", "named: requests name their user and dashboard. anonymous: only the dashboard. bare: neither.").Default("named").EnumVar(&c.Headers, workload.Headers...)
 	burst := func(class workload.Class, help string) {

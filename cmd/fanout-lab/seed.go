@@ -12,16 +12,13 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/seed"
 )
 
-var defaultStores = map[string]int{dataset.Kinds: 6, "small": 6, "medium": 30, "standin": 300}
-
 func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	dir := cmd.Flag("dir", "The folder to fill.").Required().String()
-	stores := cmd.Flag("stores", "The number of stores. By default 6, 30 or 300, by dataset.").Int()
+	stores := cmd.Flag("stores", "The number of stores. By default 6 for small, 30 for medium, 21 for slice, 300 for standin and 402 for full.").Int()
 	flags := newFleetFlags(cmd, "small")
 	end := momentFlag(cmd, "end", "Where the history ends, if not now.")
 	late := cmd.Flag("late-region", "Leave out one region's last 20 minutes, for a sender that runs that late.").Bool()
@@ -43,7 +40,7 @@ func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		var l *ledger.Ledger
 		if *topologyFile == "" {
-			l, err = s.Cluster(ctx, cmp.Or(*stores, defaultStores[fleet.Spec().Size]))
+			l, err = s.Cluster(ctx, cmp.Or(*stores, fleet.Stores()))
 		} else {
 			var t *topology.Topology
 			if t, err = topology.Load(*topologyFile); err == nil {

@@ -66,6 +66,40 @@ func TestShape(t *testing.T) {
 	}
 }
 
+func TestDenseFleetsHaveSixThousandSeriesATarget(t *testing.T) {
+	for size, want := range map[string]int{"slice": 7_500_000, "full": 150_000_000} {
+		f, series := newFleet(t, size), 0
+		var last *Target
+		for target := range f.Targets(testEnd, testEnd) {
+			if !target.AliveAt(testEnd) {
+				continue
+			}
+			last = target
+			for _, family := range Families {
+				series += target.seriesIn(family)
+			}
+		}
+		require.Equal(t, want, series)
+		distinct := map[string]bool{}
+		for s := range f.SelectFrom([]*Target{last}, testEnd) {
+			distinct[s.Labels().String()] = true
+		}
+		require.Len(t, distinct, 6_000)
+	}
+}
+
+func TestAJobHasTheAppMetricsThatAreDrawnForIt(t *testing.T) {
+	f, r := newFleet(t, "slice"), rand.New(rand.NewPCG(1, 2))
+	for _, job := range f.Jobs() {
+		name, counter := f.AppMetric(job, r)
+		series := slices.Collect(f.Select(testEnd, testEnd, named(name), labels.MustNewMatcher(labels.MatchEqual, "job", job.Name)))
+		require.NotEmpty(t, series, "%s of %s", name, job.Name)
+		if _, values := series[0].Append(nil, nil, testEnd-8*Interval, testEnd); counter {
+			require.True(t, slices.IsSorted(slices.DeleteFunc(values, math.IsNaN)), "%s falls", name)
+		}
+	}
+}
+
 func TestSelectAgreesWithLabels(t *testing.T) {
 	f := newFleet(t, "small")
 	all := slices.Collect(f.Select(testEnd-hour, testEnd))

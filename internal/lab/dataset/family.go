@@ -3,6 +3,7 @@ package dataset
 import (
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"sort"
 	"strconv"
 
@@ -22,7 +23,7 @@ const (
 	Up                      // up: 1
 	RPCs                    // rpc_duration_seconds, a native histogram: 1, on one target in ten
 	Shipments               // shipment_events_total: 200
-	Apps                    // app_metric_0000 to app_metric_1999: 502, less the native histogram
+	Apps                    // app_metric_0000 to app_metric_1999: 502 or 5,702, less the native histogram
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 	routesPerJob = 8
 	appMetrics   = 2_000
 	lanes        = 400
+
+	// With so many app series, a target has 800 series in all, or 6,000.
+	fewAppSeries, manyAppSeries = 502, 5_702
 )
 
 // Families lists every family, the long ones first.
@@ -39,7 +43,9 @@ var Families = []Family{Requests, Durations, CPU, Memory, PodInfo, Up, RPCs, Shi
 func (f Family) Long() bool { return f < Shipments }
 
 // PerTarget returns how many series of the family a target has at most.
-func (f Family) PerTarget() int { return [...]int{80, 14, 1, 1, 1, 1, 1, 200, 502}[f] }
+func (f *Fleet) PerTarget(family Family) int {
+	return [...]int{80, 14, 1, 1, 1, 1, 1, 200, f.size.appSeries}[family]
+}
 
 func (f Family) names() []string { return metricNames[f] }
 
@@ -66,7 +72,7 @@ var (
 	bucketNames    = [...]string{"0.005", "0.01", "0.025", "0.05", "0.1", "0.25", "0.5", "1.0", "2.5", "5.0", "10.0", "+Inf"}
 	containerNames = [...]string{"app", "server", "worker", "main"}
 	laneNames      = names(lanes, func(i int) string { return fmt.Sprintf("lane-%03d", i) })
-	kindNames      = names(Apps.PerTarget(), func(i int) string { return "kind-" + strconv.Itoa(i) })
+	kindNames      = names(manyAppSeries, func(i int) string { return "kind-" + strconv.Itoa(i) })
 )
 
 func names(n int, name func(i int) string) []string {
@@ -87,10 +93,21 @@ type Series struct {
 
 // Series yields the target's series of one family.
 func (t *Target) Series(family Family) iter.Seq[Series] {
+	return t.seriesOf(metricRange{family, 0, len(family.names())})
+}
+
+// A metricRange is the metrics from first to before end, among a family's names.
+type metricRange struct {
+	family     Family
+	first, end int
+}
+
+func (t *Target) seriesOf(metrics metricRange) iter.Seq[Series] {
 	return func(yield func(Series) bool) {
-		for i := range t.seriesIn(family) {
+		family, count := metrics.family, t.seriesIn(metrics.family)
+		for i := sort.Search(count, func(i int) bool { return t.metricOf(family, i) >= metrics.first }); i < count; i++ {
 			s := Series{t, family, uint16(i), uint16(t.metricOf(family, i))}
-			if t.job.exposes(s.Name()) && !yield(s) {
+			if int(s.metric) >= metrics.end || t.job.exposes(s.Name()) && !yield(s) {
 				return
 			}
 		}
@@ -105,9 +122,9 @@ func (t *Target) seriesIn(family Family) int {
 	switch {
 	case t.job.metrics != nil:
 	case family == RPCs && !native, family == Apps && native:
-		return family.PerTarget() - 1
+		return t.fleet.PerTarget(family) - 1
 	}
-	return family.PerTarget()
+	return t.fleet.PerTarget(family)
 }
 
 // Labels returns the series' labels.
@@ -145,7 +162,7 @@ func (s Series) appendOwnLabels(dst []labels.Label) []labels.Label {
 		}
 		add("route", t.job.routes[t.Slot%routesPerJob])
 	case Apps:
-		add("kind", kindNames[(t.appPosition(i)-t.fleet.appFirst[s.metric])/t.fleet.Slots()])
+		add("kind", kindNames[(t.fleet.appPosition(t.Slot, i)-t.fleet.appFirst[s.metric])/t.fleet.Slots()])
 	case Requests:
 		add("method", methods[i/len(statuses)/routesPerJob])
 		add("route", t.job.routes[i/len(statuses)%routesPerJob])
@@ -171,11 +188,20 @@ func (t *Target) metricOf(family Family, index int) int {
 	case Durations:
 		return max(0, index-len(bucketNames)+1)
 	case Apps:
-		return sort.SearchInts(t.fleet.appFirst, t.appPosition(index)+1) - 1
+		return t.fleet.appMetricAt(t.fleet.appPosition(t.Slot, index))
 	}
 	return 0
 }
 
 // appPosition lays the fleet's app series out in rows of one a slot. Each metric
 // has a stretch of them, and its rows are its kinds.
-func (t *Target) appPosition(index int) int { return index*t.fleet.Slots() + t.Slot }
+func (f *Fleet) appPosition(slot, index int) int { return index*f.Slots() + slot }
+
+func (f *Fleet) appMetricAt(position int) int { return sort.SearchInts(f.appFirst, position+1) - 1 }
+
+// AppMetric draws one of a job's app series, and returns its metric. So the job
+// always has that metric, and large metrics are drawn more often than small ones.
+func (f *Fleet) AppMetric(job Job, r *rand.Rand) (name string, counter bool) {
+	metric := f.appMetricAt(f.appPosition(job.firstSlot+r.IntN(job.Targets), r.IntN(f.PerTarget(Apps)-1)))
+	return Apps.names()[metric], metric%2 == 0
+}

@@ -41,9 +41,19 @@ var regionNames = [...]string{
 }
 
 // Sizes lists the names that Spec.Size accepts.
-var Sizes = []string{"small", "medium", "standin", Kinds}
+var Sizes = []string{"small", "medium", "standin", "slice", "full", Kinds}
 
-var slotsBySize = map[string]int{"small": 100, "medium": 1_250, "standin": 25_000}
+// A size is a fleet's number of targets, the app series of each, and the stores that it is meant for.
+type size struct{ slots, appSeries, stores int }
+
+var sizes = map[string]size{
+	"small":   {100, fewAppSeries, 6},
+	"medium":  {1_250, fewAppSeries, 30},
+	"standin": {25_000, fewAppSeries, 300},
+	"slice":   {1_250, manyAppSeries, 21},
+	"full":    {25_000, manyAppSeries, 402},
+	Kinds:     {appSeries: fewAppSeries, stores: 6}, // kindsJobs gives its targets
+}
 
 // Spec names one fleet and says where its history begins. Times are Unix
 // milliseconds. Series go on for ever after End.
@@ -66,9 +76,10 @@ type Job struct {
 	Name, Namespace string
 	Targets         int // alive at any one time
 
-	team   string
-	routes [routesPerJob]string
-	key    uint64
+	firstSlot int
+	team      string
+	routes    [routesPerJob]string
+	key       uint64
 
 	timing             timing
 	replacedPer100Days int
@@ -84,6 +95,7 @@ func (j *Job) exposes(metric string) bool {
 // safe for concurrent use.
 type Fleet struct {
 	spec      Spec
+	size      size
 	key       uint64
 	jobs      []Job
 	jobOfSlot []*Job
@@ -95,7 +107,7 @@ type Fleet struct {
 // New returns the fleet that spec names.
 func New(spec Spec) (*Fleet, error) {
 	var jobs []Job
-	switch slots := slotsBySize[spec.Size]; {
+	switch slots := sizes[spec.Size].slots; {
 	case spec.Size == Kinds && spec.Aged:
 		return nil, fmt.Errorf("the dataset %s cannot be aged: it has a churned job instead", Kinds)
 	case spec.Size == Kinds:
@@ -108,11 +120,11 @@ func New(spec Spec) (*Fleet, error) {
 		jobs, spec.History = services(slots, replacedPer100Days), cmp.Or(spec.History, 7*24*hour)
 	}
 	spec.ShortHistory = min(cmp.Or(spec.ShortHistory, hour), spec.History)
-	f := &Fleet{spec: spec, key: hash(spec.Seed, 0)}
+	f := &Fleet{spec: spec, size: sizes[spec.Size], key: hash(spec.Seed, 0)}
 	f.tables = &eventTables{seed: f.key}
 	f.placeJobs(jobs)
 	f.appFirst = []int{0}
-	for m, n := range zipf(appMetrics, f.Slots()*Apps.PerTarget()) {
+	for m, n := range zipf(appMetrics, f.Slots()*f.PerTarget(Apps)) {
 		f.appFirst = append(f.appFirst, f.appFirst[m]+n)
 	}
 	return f, nil
@@ -120,11 +132,11 @@ func New(spec Spec) (*Fleet, error) {
 
 // services deals the slots to as many jobs as leaves the smallest big enough.
 func services(slots, replacedPer100Days int) (jobs []Job) {
-	sizes := zipf(maxJobs, slots)
-	for sizes[len(sizes)-1] < minJobTargets {
-		sizes = zipf(len(sizes)-1, slots)
+	targets := zipf(maxJobs, slots)
+	for targets[len(targets)-1] < minJobTargets {
+		targets = zipf(len(targets)-1, slots)
 	}
-	for i, n := range sizes {
+	for i, n := range targets {
 		jobs = append(jobs, Job{Name: fmt.Sprintf("service-%03d", i), Targets: n, replacedPer100Days: replacedPer100Days})
 	}
 	return jobs
@@ -143,6 +155,7 @@ func (f *Fleet) placeJobs(jobs []Job) {
 			const choices = len(routeNames) / routesPerJob
 			job.routes[r] = routeNames[r*choices+int(hash(job.key, int64(r))%uint64(choices))]
 		}
+		job.firstSlot = len(f.jobOfSlot)
 		f.jobOfSlot = append(f.jobOfSlot, slices.Repeat([]*Job{job}, job.Targets)...)
 	}
 }
@@ -169,6 +182,12 @@ func (f *Fleet) Spec() Spec { return f.spec }
 
 // Slots returns the number of targets alive at any one time.
 func (f *Fleet) Slots() int { return len(f.jobOfSlot) }
+
+// Stores returns the number of stores that the fleet is meant for.
+func (f *Fleet) Stores() int { return f.size.stores }
+
+// Dense reports whether each target has 6,000 series, nearly all of app metrics, and not 800.
+func (f *Fleet) Dense() bool { return f.size.appSeries == manyAppSeries }
 
 // Jobs returns the jobs, largest first. The caller must not change them.
 func (f *Fleet) Jobs() []Job { return f.jobs }

@@ -11,8 +11,8 @@ import (
 // A selector applies each matcher at the coarsest level that decides it, so
 // that a narrow selection never builds the labels of the whole fleet.
 type selector struct {
-	families []Family
-	start    int64 // of the oldest of the families
+	metrics  []metricRange // of each family, from the first name that matches to the last
+	start    int64         // of the oldest of the families
 	onTarget []*labels.Matcher
 	onOwn    []*labels.Matcher
 }
@@ -28,10 +28,16 @@ func newSelector(f *Fleet, maxt int64, matchers []*labels.Matcher) *selector {
 	}
 	selected := func(name string) bool { return nameMatches(matchers, name) }
 	for _, family := range Families {
-		if f.Start(family) <= maxt && slices.ContainsFunc(family.names(), selected) {
-			sel.families = append(sel.families, family)
-			sel.start = min(sel.start, f.Start(family))
+		names := family.names()
+		first, end := slices.IndexFunc(names, selected), len(names)
+		if first < 0 || f.Start(family) > maxt {
+			continue
 		}
+		for !selected(names[end-1]) {
+			end--
+		}
+		sel.metrics = append(sel.metrics, metricRange{family, first, end})
+		sel.start = min(sel.start, f.Start(family))
 	}
 	return sel
 }
@@ -47,8 +53,12 @@ func (sel *selector) from(targets iter.Seq[*Target]) iter.Seq[Series] {
 			if !matchesAll(sel.onTarget, t.labels[:]) {
 				continue
 			}
-			for _, family := range sel.families {
-				for s := range t.Series(family) {
+			for _, metrics := range sel.metrics {
+				// In an aged fleet, most targets ended before the short families begin.
+				if (t.ended+2)*Interval < t.fleet.Start(metrics.family) {
+					continue
+				}
+				for s := range t.seriesOf(metrics) {
 					own = s.appendOwnLabels(own[:0])
 					if matchesAll(sel.onOwn, own) && !yield(s) {
 						return

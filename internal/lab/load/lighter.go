@@ -23,7 +23,7 @@ func (r *run) lighter() (ways []string) {
 		}
 	}
 	spec, report := r.Fleet.Spec(), &r.report
-	note(spec.Size != "standin", "the dataset is %s, not standin", spec.Size)
+	note(spec.Size != "full", "the dataset is %s, not full", spec.Size)
 	note(spec.History < workload.Week.Milliseconds(), "the history is %s long, not a week", time.Duration(spec.History)*time.Millisecond)
 	note(spec.ShortHistory < time.Hour.Milliseconds(), "the short families' history is under an hour")
 	if stores := report.Usage[string(topology.Store)].Processes; stores > 0 {
@@ -43,6 +43,7 @@ func (r *run) lighter() (ways []string) {
 	note(r.Mix == "uncached", "the mix has single panels only, and is neither week nor day")
 	note(!r.Has(workload.WildShapes), "every panel and rule is a plain aggregation, where one in seven should not be")
 	note(!r.Has(workload.LongRules), "no rule has a range of 6 hours or more")
+	note(!r.Has(workload.AppMetrics), "no panel or rule reads the app metrics")
 	note(r.Mix == "day" && !r.Has(workload.Scripts), "there are no scripts")
 	note(r.Mix == "day" && r.Incident == "none", "there is no incident")
 	note(r.Rate < workload.FullRate, "dashboards ask %g queries a second, not %d", r.Rate, workload.FullRate)

@@ -16,7 +16,7 @@ import (
 const (
 	// FullHealing is how long before the end the fault heals.
 	FullHealing  = 2 * time.Minute
-	fullStores   = 300
+	fullStores   = 402
 	fullDuration = 10 * time.Minute
 
 	window     = 10 * time.Second // of the worst p99

@@ -107,6 +107,11 @@ func (r *run) awaitWrites(ctx context.Context) {
 	if !r.Begin.IsZero() {
 		return
 	}
+	// A history may be seeded a little past the present. Until its end there is nothing to write.
+	select {
+	case <-time.After(time.Until(time.UnixMilli(r.Fleet.Spec().End))):
+	case <-ctx.Done():
+	}
 	if r.Writes == "external" {
 		// The first answer that is checked is held to what was acknowledged some time before.
 		select {

@@ -31,7 +31,7 @@ func (d *drawer) burst(b Burst) {
 		default:
 			// It ends with the seeded history, since a run need not write the short families.
 			text := "sum by (shipment_id) (rate(shipment_events_total" + d.novelWindow() + "))"
-			d.add(due, d.visitor(), &Question{Class: b.Class, Text: text, Span: 10 * time.Minute, Step: 5 * time.Minute, End: d.seeded})
+			d.add(due, d.visitor(), &Question{Class: b.Class, Text: text, Span: 10 * time.Minute, Step: 5 * time.Minute, End: d.fleet.Spec().End})
 		}
 	}
 }

@@ -44,6 +44,8 @@ type slot struct {
 	weekStep     time.Duration
 	rateInterval bool
 	wild         bool
+	// app, if it has a template, takes the panel's place on ranges of up to appSpan.
+	app Panel
 }
 
 func (s slot) question(class Class, filter string, span time.Duration) *Question {
@@ -51,6 +53,9 @@ func (s slot) question(class Class, filter string, span time.Duration) *Question
 	step, window := max(scrape, (s.weekStep/(Week/span)).Round(scrape)), FlagshipWindow
 	if s.rateInterval {
 		window = RateInterval(step)
+	}
+	if s.app.Template != "" && span <= appSpan {
+		s.panel = s.app
 	}
 	return &Question{Class: class, Text: s.panel.Text(filter, window), Span: span, Step: step, FleetWide: filter == ""}
 }
@@ -66,7 +71,11 @@ func (d *drawer) dashboard(filter string) dashboard {
 	b := dashboard{uid: uid(d.boards), filter: filter}
 	d.boards++
 	for i, p := range d.rand.Perm(len(Panels))[:minPanels+d.rand.IntN(maxPanels-minPanels+1)] {
-		b.slots = append(b.slots, d.place(Panels[p], i%2 == 1))
+		s := d.place(Panels[p], i%2 == 1)
+		if !s.wild {
+			s.app, _ = d.appInPlace(filter)
+		}
+		b.slots = append(b.slots, s)
 	}
 	return b
 }
@@ -81,7 +90,7 @@ func (d *drawer) place(p Panel, rateInterval bool) slot {
 	if wild {
 		p = wildPanel
 	}
-	return slot{p, pick(d, weekSteps), rateInterval, wild}
+	return slot{panel: p, weekStep: pick(d, weekSteps), rateInterval: rateInterval, wild: wild}
 }
 
 func (d *drawer) job() string       { return equals("job", pick(d, d.jobs).Name) }

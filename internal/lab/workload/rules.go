@@ -97,6 +97,8 @@ func (d *drawer) rule() (text string, limit float64) {
 	if wild {
 		// The long rules are those above, so a panel's window of a day is cut to an hour.
 		kind = ruleKind{Panel{Template: strings.ReplaceAll(wildPanel.Template, "[1d]", "[1h]")}, 1}
+	} else if app, ok := d.appInPlace(filter); ok {
+		kind = ruleKind{app, 100}
 	}
 	return kind.Text(filter, pick(d, shortWindows)), kind.limit
 }

@@ -116,10 +116,11 @@ const (
 	WildShapes = "wild-shapes"
 	LongRules  = "long-rules"
 	Scripts    = "scripts"
+	AppMetrics = "app-metrics"
 )
 
 // Parts lists them.
-var Parts = []string{WildShapes, LongRules, Scripts}
+var Parts = []string{WildShapes, LongRules, Scripts, AppMetrics}
 
 // Incidents lists the jobs that the day mix's incident can befall, by their size.
 var Incidents = []string{"median", "largest", "none"}
@@ -150,7 +151,7 @@ func (c Config) Has(part string) bool { return !slices.Contains(c.Without, part)
 func Schedule(fleet *dataset.Fleet, c Config) []Request {
 	d := &drawer{
 		Config: c, end: c.WarmUp + c.Duration + c.After,
-		rand: rand.New(rand.NewPCG(c.Seed, 0)), jobs: fleet.Jobs(), seeded: fleet.Spec().End, asked: map[string]bool{},
+		rand: rand.New(rand.NewPCG(c.Seed, 0)), fleet: fleet, jobs: fleet.Jobs(), asked: map[string]bool{},
 	}
 	d.drawn = d.rand.IntN(wildEvery * len(WildPanels))
 	switch {
@@ -174,8 +175,8 @@ type drawer struct {
 	Config
 	end      time.Duration
 	rand     *rand.Rand
+	fleet    *dataset.Fleet
 	jobs     []dataset.Job
-	seeded   int64           // where the history ends
 	boards   int             // how many dashboards there are
 	asked    map[string]bool // texts
 	drawn    int             // panels and rules

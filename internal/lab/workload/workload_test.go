@@ -246,3 +246,13 @@ func TestAGreedyClientChangesNobodyElsesRequests(t *testing.T) {
 		return a.Due == b.Due && a.User == b.User && *a.Question == *b.Question
 	}))
 }
+
+func TestOnADenseFleetRulesAndShortPanelsReadAppMetrics(t *testing.T) {
+	app := regexp.MustCompile(`app_metric_`)
+	requests := schedule(t, "slice", "day", func(c *Config) { c.Duration = 2 * time.Minute })
+	require.InDelta(t, 0.19, share(requests, app, Rule), 0.02)
+	long := slices.DeleteFunc(slices.Clone(requests), func(r Request) bool { return r.Span <= time.Hour })
+	require.Zero(t, share(long, app, Cached, Incident, Unaligned))
+	short := slices.DeleteFunc(requests, func(r Request) bool { return r.Span > time.Hour })
+	require.Greater(t, share(short, app, Cached, Incident), 0.1)
+}

@@ -88,7 +88,7 @@ func (w *Writer) addQueues(region int) {
 	perTarget := 0
 	for _, family := range dataset.Families {
 		if (family.Long() || !w.LongOnly) && (family != dataset.RPCs || !w.FloatsOnly) {
-			families, perTarget = append(families, family), perTarget+family.PerTarget()
+			families, perTarget = append(families, family), perTarget+w.Fleet.PerTarget(family)
 		}
 	}
 	var slots []int
