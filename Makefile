@@ -33,3 +33,9 @@ lint:
 # Rebuilds the page's bundle, which is committed. This alone needs npm.
 web:
 	cd internal/api/web/ui && npm ci --ignore-scripts && npm run build
+
+# Regenerates the Go code of every .proto file, which is committed. This alone needs protoc.
+.PHONY: proto
+proto:
+	go build -o bin/ google.golang.org/protobuf/cmd/protoc-gen-go
+	protoc --plugin=bin/protoc-gen-go --go_out=. --go_opt=paths=source_relative $$(find internal -name '*.proto' -not -path '*/node_modules/*')

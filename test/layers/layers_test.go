@@ -44,6 +44,9 @@ func (s source) folder() string { return strings.Split(s.pkg, "/")[0] }
 // servesTests reports whether the package exists only for tests, and so may bring both roles together.
 func (s source) servesTests() bool { return strings.HasSuffix(s.pkg, "test") && s.pkg != "ingest" }
 
+// isGenerated reports whether `make proto` wrote the file. Its package counts as part of the one above it.
+func (s source) isGenerated() bool { return strings.HasSuffix(s.name, ".pb.go") }
+
 func sources(t *testing.T) (all []source) {
 	err := fs.WalkDir(os.DirFS(internal), ".", func(name string, d fs.DirEntry, err error) error {
 		switch {
@@ -126,7 +129,7 @@ func TestEveryPackageIsOnTheMap(t *testing.T) {
 	}
 	seen := map[string]bool{}
 	for _, s := range sources(t) {
-		if !seen[s.pkg] && !s.servesTests() && !strings.Contains(string(page), "(../internal/"+s.pkg+")") {
+		if !seen[s.pkg] && !s.servesTests() && !s.isGenerated() && !strings.Contains(string(page), "(../internal/"+s.pkg+")") {
 			t.Errorf("docs/architecture.md has no link to internal/%s", s.pkg)
 		}
 		seen[s.pkg] = true

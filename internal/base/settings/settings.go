@@ -19,7 +19,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 const (
@@ -45,6 +45,9 @@ type Settings struct {
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.
 	ConfirmedThrough int64
+
+	// ClusterVersion is the one that the cluster was founded at, or that an upgrade has raised it to. It is 0 in settings from version 1.
+	ClusterVersion version.Cluster
 }
 
 // A Field is one setting. Its name is that of its flag, and of its HTTP parameter.
@@ -56,7 +59,7 @@ type Field struct {
 	in         func(*Settings) *int64
 }
 
-// Fields lists the settings, in the order of their encoding.
+// Fields lists the settings that an operator can change.
 var Fields = []Field{
 	{
 		Name: "retention", Help: "How long samples are kept.",
@@ -206,27 +209,4 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--retention is %s, but must be at least --late-window, %s", model.Duration(s.Retention), model.Duration(s.LateWindow))
 	}
 	return nil
-}
-
-func (s Settings) Encode(e *wire.Encoder) {
-	e.Uvarint(s.Version)
-	e.Varint(s.ConfirmedThrough)
-	for _, f := range Fields {
-		e.Varint(f.Of(s))
-	}
-}
-
-// Decode reads what Encode wrote. It accepts valid settings, and the zero
-// value, which a node sends while it has heard of none.
-func Decode(d *wire.Decoder) Settings {
-	s := Settings{Version: d.Uvarint(), ConfirmedThrough: d.Varint()}
-	for _, f := range Fields {
-		*f.in(&s) = d.Varint()
-	}
-	if s != (Settings{}) {
-		if err := s.Validate(); err != nil {
-			d.Fail(err)
-		}
-	}
-	return s
 }

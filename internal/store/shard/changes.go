@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 const (
@@ -133,25 +133,34 @@ func (l *changeLog) reset(changes []Change, forgotten int64) {
 	l.pending, l.late, l.places, l.kept, l.forgotten = nil, nil, nil, changes, forgotten
 }
 
-// encode is for the applying goroutine, which needs no lock to read.
-func (l *changeLog) encode(e *wire.Encoder) {
-	e.Count(len(l.kept))
-	for _, change := range l.kept {
-		e.Varint(change.MinT)
-		e.Varint(change.MaxT - change.MinT)
-		e.Varint(change.Stamp - change.MinT)
-		e.Bool(change.Backfill)
-		e.Byte(change.Lateness)
-		e.Labels(change.Shared)
+// proto is for the applying goroutine, which needs no lock to read.
+func (l *changeLog) proto() *shardpb.ChangeLog {
+	p := &shardpb.ChangeLog{Forgotten: l.forgotten}
+	for _, c := range l.kept {
+		p.Kept = append(p.Kept, &shardpb.Change{
+			MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: labelsProto(c.Shared),
+		})
 	}
-	e.Varint(l.forgotten)
+	return p
 }
 
-func (l *changeLog) decode(d *wire.Decoder) {
-	changes := make([]Change, d.Count())
-	for i := range changes {
-		minT := d.Varint()
-		changes[i] = Change{MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()}
+func (l *changeLog) set(p *shardpb.ChangeLog) {
+	changes := make([]Change, len(p.GetKept()))
+	for i, c := range p.GetKept() {
+		changes[i] = Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: labelsFromProto(c.Shared)}
 	}
-	l.reset(changes, d.Varint())
+	l.reset(changes, p.GetForgotten())
+}
+
+func labelsProto(ls labels.Labels) (p []*shardpb.Label) {
+	ls.Range(func(l labels.Label) { p = append(p, &shardpb.Label{Name: []byte(l.Name), Value: []byte(l.Value)}) })
+	return p
+}
+
+func labelsFromProto(p []*shardpb.Label) labels.Labels {
+	var b labels.ScratchBuilder
+	for _, l := range p {
+		b.Add(string(l.Name), string(l.Value))
+	}
+	return b.Labels()
 }

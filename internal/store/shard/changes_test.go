@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -33,10 +32,8 @@ func TestChangeLogCoversEveryWrite(t *testing.T) {
 	}
 	require.Len(t, log.kept, maxChanges)
 
-	var e wire.Encoder
-	log.encode(&e)
 	var loaded changeLog
-	loaded.decode(wire.NewDecoder(e.B))
+	loaded.set(log.proto())
 
 	for _, since := range []int64{0, log.forgotten, log.forgotten + 1, stamp - 100, stamp} {
 		changes := log.since(since)

@@ -4,16 +4,21 @@ import (
 	"fmt"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
-// formatVersion leads every log entry and every checkpoint's state.
-const formatVersion = 15
+// versionOffset plus a cluster version is the first byte of every log entry, and of every checkpoint's state.
+// Lower bytes belong to builds before the first release.
+const versionOffset = 14
 
 // A header is all that applying an entry needs to know of its sender and its
-// leader. The entry's records follow it; a tick has none.
+// leader. The entry's body follows it.
 type header struct {
+	version version.Cluster // the entry is applied by this version's rules, whichever build applies it
+	kind    entryKind
 	write.Origin
 	offered  settings.Settings // the newest that the leader knew of
 	writable int64             // every shard took writes through this time; 0 if unknown
@@ -23,23 +28,55 @@ type header struct {
 }
 
 func (h header) encode(e *wire.Encoder) {
-	e.Byte(formatVersion)
-	h.Origin.Encode(e)
-	e.Varint(h.writable)
-	e.Varint(h.room.bytes)
-	e.Bool(h.cramped)
-	e.Uint64(h.proposer)
-	h.offered.Encode(e)
-	h.ids.encode(e)
+	encodeVersion(e, h.version)
+	e.Byte(byte(h.kind))
+	e.Message(&shardpb.Header{
+		Backfill:  h.Backfill,
+		Again:     h.Again,
+		After:     h.After,
+		Writable:  h.writable,
+		RoomBytes: h.room.bytes,
+		Cramped:   h.room.cramped,
+		Proposer:  h.proposer,
+		Offered:   h.offered.Proto(),
+		Ids:       h.ids.proto(),
+	})
 }
 
 func decodeHeader(d *wire.Decoder) header {
-	checkVersion(d)
-	return header{Origin: write.DecodeOrigin(d), writable: d.Varint(), room: room{d.Varint(), d.Bool()}, proposer: d.Uint64(), offered: settings.Decode(d), ids: decodeNumbering(d)}
+	v, k, p := decodeVersion(d), kindSamples, &shardpb.Header{}
+	if v == version.V1 {
+		p = decodeHeaderV1(d)
+	} else {
+		k = entryKind(d.Byte())
+		d.Message(p)
+	}
+	if commands[k] == nil {
+		d.Fail(fmt.Errorf("it is of kind %d, which this build does not know: run the build that wrote it, or a later one", k))
+	}
+	offered, err := settings.FromProto(p.Offered)
+	if err != nil {
+		d.Fail(err)
+	}
+	return header{
+		version:  v,
+		kind:     k,
+		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After},
+		offered:  offered,
+		writable: p.Writable,
+		proposer: p.Proposer,
+		room:     room{p.RoomBytes, p.Cramped},
+		ids:      numberingOf(p.Ids),
+	}
 }
 
-func checkVersion(d *wire.Decoder) {
-	if version := d.Byte(); version != formatVersion {
-		d.Fail(fmt.Errorf("it has format version %d, and this build knows only %d: run the build that wrote it, or a later one", version, formatVersion))
+func encodeVersion(e *wire.Encoder, v version.Cluster) { e.Byte(versionOffset + byte(v)) }
+
+func decodeVersion(d *wire.Decoder) version.Cluster {
+	format, oldest, newest := d.Byte(), versionOffset+byte(version.V1), versionOffset+byte(version.Newest)
+	if format < oldest || format > newest {
+		d.Fail(fmt.Errorf("it has format version %d, and this build knows only %d to %d: run the build that wrote it", format, oldest, newest))
+		return 0
 	}
+	return version.Cluster(format - versionOffset)
 }

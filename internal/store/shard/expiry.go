@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 const (
@@ -128,27 +128,24 @@ func (x *expiry) hide(before int64) {
 	}
 }
 
-func (x *expiry) encode(e *wire.Encoder) {
-	e.Varint(x.lastStamp)
-	e.Varint(x.uptime)
-	e.Varint(x.gap.Millis)
-	e.Varint(x.gap.End)
-	e.Varint(x.deleted)
-	e.Varint(x.behind)
-	e.Varint(x.claimed)
-	e.Varint(x.confirmed)
-	e.Count(len(x.pending))
-	for _, h := range x.pending {
-		e.Varint(h.before)
-		e.Varint(h.since)
+func (x *expiry) proto() *shardpb.Expiry {
+	p := &shardpb.Expiry{
+		LastStamp: x.lastStamp, Uptime: x.uptime, GapMillis: x.gap.Millis, GapEnd: x.gap.End, Deleted: x.deleted,
+		Behind: x.behind, Claimed: x.claimed, Confirmed: x.confirmed,
 	}
+	for _, h := range x.pending {
+		p.Pending = append(p.Pending, &shardpb.HiddenRange{Before: h.before, Since: h.since})
+	}
+	return p
 }
 
-func decodeExpiry(d *wire.Decoder) expiry {
-	x := expiry{lastStamp: d.Varint(), uptime: d.Varint(), gap: Gap{d.Varint(), d.Varint()}, deleted: d.Varint()}
-	x.behind, x.claimed, x.confirmed = d.Varint(), d.Varint(), d.Varint()
-	for range d.Count() {
-		x.pending = append(x.pending, hiddenRange{d.Varint(), d.Varint()})
+func expiryOf(p *shardpb.Expiry) expiry {
+	x := expiry{
+		lastStamp: p.GetLastStamp(), uptime: p.GetUptime(), gap: Gap{p.GetGapMillis(), p.GetGapEnd()}, deleted: p.GetDeleted(),
+		behind: p.GetBehind(), claimed: p.GetClaimed(), confirmed: p.GetConfirmed(),
+	}
+	for _, h := range p.GetPending() {
+		x.pending = append(x.pending, hiddenRange{h.Before, h.Since})
 	}
 	return x
 }

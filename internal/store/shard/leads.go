@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 // leads says how far the machine has applied the entries of each of its last leaders. A timeline can be compared only
@@ -43,6 +44,15 @@ func (l *leads) encode(e *wire.Encoder) {
 		e.Uint64(each.id)
 		e.Uvarint(each.through)
 	}
+}
+
+func (l *leads) proto() (p []*shardpb.Lead) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, each := range l.last {
+		p = append(p, &shardpb.Lead{Id: each.id, Through: each.through})
+	}
+	return p
 }
 
 func decodeLeads(d *wire.Decoder) (last []lead) {

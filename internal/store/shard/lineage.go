@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 // A lineage lets a replica notice that its ids stand for other series than its leader's do.
@@ -60,34 +61,29 @@ func (l *lineage) check(theirs numbering) error {
 	return fmt.Errorf("%w: its first %d series ids do not stand for the same series as its leader's", replica.ErrCorrupt, theirs.next)
 }
 
-func (n numbering) encode(e *wire.Encoder) {
-	if e.Uvarint(uint64(n.next)); n.next > 0 {
-		e.Uint64(n.sum)
-	}
+func (n numbering) proto() *shardpb.Numbering {
+	return &shardpb.Numbering{Next: uint32(n.next), Sum: n.sum}
 }
 
-func decodeNumbering(d *wire.Decoder) (n numbering) {
-	if n.next = samples.ID(d.Uvarint()); n.next > 0 {
-		n.sum = d.Uint64()
-	}
-	return n
+func numberingOf(p *shardpb.Numbering) numbering {
+	return numbering{samples.ID(p.GetNext()), p.GetSum()}
 }
 
-func (l *lineage) encode(e *wire.Encoder) {
-	l.now.encode(e)
-	e.Count(len(l.recent))
+func (l *lineage) proto() *shardpb.Lineage {
+	p := &shardpb.Lineage{Now: l.now.proto()}
 	for _, n := range l.recent {
-		n.encode(e)
+		p.Recent = append(p.Recent, n.proto())
 	}
+	return p
 }
 
-func decodeLineage(d *wire.Decoder) lineage {
-	l := lineage{now: decodeNumbering(d)}
-	for range d.Count() {
-		l.recent = append(l.recent, decodeNumbering(d))
+func lineageOf(p *shardpb.Lineage) (lineage, error) {
+	l := lineage{now: numberingOf(p.GetNow())}
+	for _, n := range p.GetRecent() {
+		l.recent = append(l.recent, numberingOf(n))
 	}
 	if len(l.recent) == 0 {
-		d.Fail(wire.ErrMalformed)
+		return l, wire.ErrMalformed
 	}
-	return l
+	return l, nil
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -23,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -58,7 +58,8 @@ func NoteRestored(dir string, owner Owner) error {
 	}
 	m := &Machine{config: Config{Owner: owner, Dir: dir, OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
 	meta := db.Checkpoint().Meta
-	owner.Cluster = decodeOwner(wire.NewDecoder(meta)).Cluster
+	found, _ := ownerOf(meta) // load reports a state that cannot be decoded
+	owner.Cluster = found.Cluster
 	if err = cmp.Or(owner.check(dir, meta), m.load()); err == nil {
 		m.timeline.reset(0, nil)
 		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
@@ -73,17 +74,16 @@ type Owner struct {
 	Shard   int
 }
 
-// decodeOwner reads the very start of a checkpoint's state.
-func decodeOwner(d *wire.Decoder) Owner {
-	checkVersion(d)
-	return Owner{d.String(), d.Int()}
+// ownerOf reads whose a checkpoint's state is.
+func ownerOf(meta []byte) (Owner, error) {
+	s, err := decodeState(meta)
+	return Owner{s.Cluster, int(s.Shard)}, err
 }
 
 // check refuses the state of another's checkpoint. It must come before any of that is loaded. A state
 // that is empty is anybody's, and one that cannot be decoded is left for load to report.
 func (o Owner) check(dir string, meta []byte) error {
-	d := wire.NewDecoder(meta)
-	if found := decodeOwner(d); d.Err() == nil && found != o {
+	if found, err := ownerOf(meta); err == nil && found != o {
 		return fmt.Errorf("%s is of another shard: %d of cluster %s", dir, found.Shard, found.Cluster)
 	}
 	return nil
@@ -116,6 +116,7 @@ type Machine struct {
 	applied   uint64
 	stamp     int64             // of that entry
 	settings  settings.Settings // zero before the first entry
+	reached   version.Cluster   // the highest of any entry or settings so far
 	expiry    expiry
 	seal      seal
 	period    period
@@ -140,6 +141,7 @@ type Machine struct {
 	reserved    int64                     // of config.Elections
 
 	shownSettings atomic.Pointer[settings.Settings] // follows settings
+	shownVersion  atomic.Uint32                     // follows reached
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 
@@ -244,15 +246,25 @@ func markCorrupt(err error) error {
 }
 
 func (m *Machine) header(origin write.Origin) header {
-	return header{origin, m.config.Settings(), m.writable.Load(), m.proposer.Load(), *m.room.Load(), *m.shownIDs.Load()}
+	return header{
+		version:  m.Version(),
+		Origin:   origin,
+		offered:  m.config.Settings(),
+		writable: m.writable.Load(),
+		proposer: m.proposer.Load(),
+		room:     *m.room.Load(),
+		ids:      *m.shownIDs.Load(),
+	}
 }
 
 // Tick returns an entry with no records, which keeps the seal moving.
 func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
 
 func (m *Machine) tickOffering(s settings.Settings) []byte {
+	h := m.header(write.Origin{})
+	h.offered, h.ids = s, numbering{}
 	var e wire.Encoder
-	header{offered: s, writable: m.writable.Load(), proposer: m.proposer.Load(), room: *m.room.Load()}.encode(&e)
+	h.encode(&e)
 	return e.B
 }
 
@@ -287,6 +299,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.adopt(a.offered)
+	m.reach(a.version)
 	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e)
 	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
@@ -311,7 +324,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
 	err := m.settleEndings(e.Stamp)
 	if err == nil {
-		err = a.run(d.B)
+		err = commands[a.kind](&a, d.B)
 	}
 	m.noteLate()
 	if len(m.changes.pending) == 0 {
@@ -554,72 +567,4 @@ func (m *Machine) Close() error {
 	m.config.Elections.Release(m.reserved)
 	m.reserved = 0
 	return m.db.Close()
-}
-
-// encodeState returns the part of a checkpoint that is not samples.
-func (m *Machine) encodeState() []byte {
-	var e wire.Encoder
-	e.Byte(formatVersion)
-	e.String(m.config.Cluster)
-	e.Int(m.config.Shard)
-	e.Uvarint(m.recovery)
-	m.timeline.encode(&e)
-	m.leads.encode(&e)
-	e.Varint(m.stamp)
-	m.seal.encode(&e)
-	e.Varint(m.limitedAt)
-	e.Varint(m.lapsed)
-	e.Varint(m.period.began)
-	e.Varint(m.period.last)
-	e.Varint(m.period.elapsed)
-	m.settings.Encode(&e)
-	m.expiry.encode(&e)
-	m.changes.encode(&e)
-	m.elections.encode(&e)
-	m.lineage.encode(&e)
-	return e.B
-}
-
-// load takes the state from the durable checkpoint. A founding one has none.
-func (m *Machine) load() (err error) {
-	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
-	m.proposer.Store(rand.Uint64())
-	checkpoint := m.db.Checkpoint()
-	m.applied, m.seal, m.limitedAt, m.lapsed = checkpoint.Applied, newSeal(), 0, 0
-	m.settings, m.expiry, m.period, m.recovery, m.stamp = settings.Settings{}, newExpiry(), period{}, 0, 0
-	if len(checkpoint.Meta) == 0 {
-		m.timeline.reset(0, nil)
-		m.leads.reset(nil)
-		m.changes.reset(nil, 0)
-		m.elections = newElections()
-		view := m.db.View()
-		m.lineage = newLineage(view.Generation().Next)
-		view.Close()
-	} else {
-		d := wire.NewDecoder(checkpoint.Meta)
-		m.decodePast(d)
-		m.stamp = d.Varint()
-		m.seal = decodeSeal(d)
-		m.limitedAt, m.lapsed = d.Varint(), d.Varint()
-		m.period = period{began: d.Varint(), last: d.Varint(), elapsed: d.Varint()}
-		m.settings, m.expiry = settings.Decode(d), decodeExpiry(d)
-		m.changes.decode(d)
-		m.elections = decodeElections(d)
-		m.lineage = decodeLineage(d)
-		if err := d.Finish(); err != nil {
-			return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
-		}
-	}
-	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
-	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
-	m.written.Store(m.applied)
-	m.shownSeal.Store(m.seal.through)
-	m.showPolicy()
-	m.showIDs()
-	for p := range samples.Populations {
-		m.limiter.reset(p, m.settings)
-	}
-	m.reserveElections()
-	m.config.OnSettings(m.settings)
-	return nil
 }

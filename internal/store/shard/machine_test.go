@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -383,6 +384,7 @@ func TestDamagedFolderWaitsForAPeer(t *testing.T) {
 }
 
 func TestUnknownEntryVersionIsAClearError(t *testing.T) {
+	const formatVersion = versionOffset + byte(version.Newest)
 	_, err := found(t, testLimits).Apply(replica.Entry{Index: 2, Stamp: epoch, Data: []byte{formatVersion + 1}})
 	require.ErrorContains(t, err, fmt.Sprint("format version ", formatVersion+1))
 }

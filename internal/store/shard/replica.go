@@ -126,20 +126,14 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if len(unknown) > 0 {
 		return write.Receipt{Unknown: unknown}, nil
 	}
-	_, result, err := r.group.Propose(ctx, entry)
-	if err != nil {
-		return write.Receipt{}, err
-	}
-	return result.(outcome).receipt, nil
+	result, err := r.propose(ctx, entry)
+	return result.receipt, err
 }
 
 // ProposeSettings commits an entry that offers s, and returns the settings in force after it.
 func (r *Replica) ProposeSettings(ctx context.Context, s settings.Settings) (settings.Settings, error) {
-	_, result, err := r.group.Propose(ctx, r.machine.tickOffering(s))
-	if err != nil {
-		return settings.Settings{}, err
-	}
-	return result.(outcome).inForce, nil
+	result, err := r.propose(ctx, r.machine.tickOffering(s))
+	return result.inForce, err
 }
 
 // prepare turns a batch into a log entry, in which a series that the shard

@@ -3,8 +3,8 @@ package shard
 import (
 	"math"
 
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 const (
@@ -120,13 +120,13 @@ func catchUp(lag, stride, remaining int64) int64 {
 	return min(lag, stride+max(stride, share))
 }
 
-func (s *seal) encode(e *wire.Encoder) {
-	for _, v := range []int64{s.through, s.paced, s.clock, s.inStepBy, s.window, s.setting} {
-		e.Varint(v)
-	}
-	e.Uvarint(s.settingAt)
+func (s *seal) proto() *shardpb.Seal {
+	return &shardpb.Seal{Through: s.through, Paced: s.paced, Clock: s.clock, InStepBy: s.inStepBy, Window: s.window, Setting: s.setting, SettingAt: s.settingAt}
 }
 
-func decodeSeal(d *wire.Decoder) seal {
-	return seal{d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Uvarint()}
+func sealOf(p *shardpb.Seal) seal {
+	return seal{
+		through: p.GetThrough(), paced: p.GetPaced(), clock: p.GetClock(), inStepBy: p.GetInStepBy(),
+		window: p.GetWindow(), setting: p.GetSetting(), settingAt: p.GetSettingAt(),
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 // A timeline names the shard's log, so that a query node can tell whether it continues what that node has heard.
@@ -84,25 +85,34 @@ func (m *Machine) partsFrom(snapshot string) bool {
 	return other.recovery == m.recovery && own.Lacks(theirs) && theirs.Lacks(own)
 }
 
-// pastOf returns a machine that has only what decodePast reads of a snapshot, or nil if that is damaged.
+// pastOf returns a machine that has only what setPast takes from a snapshot, or nil if that is damaged.
 func pastOf(snapshot string) *Machine {
 	checkpoint, err := samples.CheckpointIn(snapshot)
-	m, d := &Machine{}, wire.NewDecoder(checkpoint.Meta)
-	if len(checkpoint.Meta) > 0 {
-		m.decodePast(d)
+	state := &shardpb.State{}
+	if err == nil && len(checkpoint.Meta) > 0 {
+		state, err = decodeState(checkpoint.Meta)
 	}
-	if err != nil || d.Err() != nil {
+	if err != nil {
 		return nil
 	}
+	m := &Machine{}
+	m.setPast(state)
 	return m
 }
 
-// decodePast reads the start of a checkpoint's state, which says what entries led to it.
-func (m *Machine) decodePast(d *wire.Decoder) {
-	decodeOwner(d)
-	m.recovery = d.Uvarint()
-	m.timeline.decode(d)
-	m.leads.reset(decodeLeads(d))
+// setPast takes the part of a checkpoint's state that says what entries led to it.
+func (m *Machine) setPast(s *shardpb.State) {
+	var eras feed.Timeline
+	for _, era := range s.Eras {
+		eras = append(eras, feed.Era{ID: era.Id, Entries: era.Entries})
+	}
+	var last []lead
+	for _, each := range s.Leads {
+		last = append(last, lead{each.Id, each.Through})
+	}
+	m.recovery = s.Recovery
+	m.timeline.reset(s.Proposer, eras)
+	m.leads.reset(last)
 }
 
 // Trace returns the timeline and the leads.
@@ -131,9 +141,9 @@ func (m *Machine) LeadsTo(trace []byte) bool {
 	return err == nil && other.Reaches(m.timeline.get().End())
 }
 
-func (l *timeline) encode(e *wire.Encoder) {
-	e.Uint64(l.proposer)
-	l.get().Encode(e)
+func (l *timeline) proto() (p []*shardpb.Era) {
+	for _, era := range l.get() {
+		p = append(p, &shardpb.Era{Id: era.ID, Entries: era.Entries})
+	}
+	return p
 }
-
-func (l *timeline) decode(d *wire.Decoder) { l.reset(d.Uint64(), feed.DecodeTimeline(d)) }

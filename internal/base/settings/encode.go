@@ -1,0 +1,58 @@
+package settings
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/settings/settingspb"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// Proto returns the settings as a field for another message.
+func (s Settings) Proto() *settingspb.Settings {
+	return &settingspb.Settings{
+		Version:              s.Version,
+		ConfirmedThrough:     s.ConfirmedThrough,
+		RetentionNanos:       int64(s.Retention),
+		LateWindowNanos:      int64(s.LateWindow),
+		MaxSeries:            s.MaxSeries,
+		MaxSeriesPerJob:      s.MaxSeriesPerJob,
+		MaxSeriesPerMetric:   s.MaxSeriesPerMetric,
+		SeriesIdleAfterNanos: int64(s.SeriesIdleAfter),
+		ClusterVersion:       uint32(s.ClusterVersion),
+	}
+}
+
+// FromProto is the inverse of Proto. It accepts valid settings, and the zero
+// value, which a node sends while it has heard of none.
+func FromProto(p *settingspb.Settings) (Settings, error) {
+	s := Settings{
+		Version:            p.GetVersion(),
+		ConfirmedThrough:   p.GetConfirmedThrough(),
+		Retention:          time.Duration(p.GetRetentionNanos()),
+		LateWindow:         time.Duration(p.GetLateWindowNanos()),
+		MaxSeries:          p.GetMaxSeries(),
+		MaxSeriesPerJob:    p.GetMaxSeriesPerJob(),
+		MaxSeriesPerMetric: p.GetMaxSeriesPerMetric(),
+		SeriesIdleAfter:    time.Duration(p.GetSeriesIdleAfterNanos()),
+		ClusterVersion:     version.Cluster(p.GetClusterVersion()),
+	}
+	if s == (Settings{}) {
+		return s, nil
+	}
+	return s, s.Validate()
+}
+
+// Encode writes the settings into a hand-coded message.
+func (s Settings) Encode(e *wire.Encoder) { e.Message(s.Proto()) }
+
+// Decode reads what Encode wrote.
+func Decode(d *wire.Decoder) Settings {
+	var p settingspb.Settings
+	d.Message(&p)
+	s, err := FromProto(&p)
+	if err != nil {
+		d.Fail(err)
+	}
+	return s
+}

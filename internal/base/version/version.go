@@ -1,0 +1,25 @@
+// Package version names the cluster versions that this build can run.
+//
+// One number covers every format on disk, every message between nodes and every rule by which a log entry is applied.
+// A build speaks, writes and decides as the cluster's version, even if it knows a newer one. So its predecessor can run
+// beside it, and replace it again, until `fanout upgrade --finish` raises the cluster's version.
+package version
+
+// Cluster is a cluster version. The zero value means that none is known.
+type Cluster uint8
+
+const (
+	V1 Cluster = 1 // release 0.1.0
+	V2 Cluster = 2 // release 0.2.0
+)
+
+const (
+	// Oldest is the oldest version that this build speaks and writes. It reads the stored data of every version.
+	Oldest = V2
+	// Newest is the version at which this build starts a new cluster, and to which it can raise an older one.
+	Newest = V2
+)
+
+// Prerelease tells apart the builds whose stored formats differ although their Newest is the same. Raise it with each such change,
+// and set it back to 0 when Newest rises. Data in version Newest is refused, untouched, unless it carries this number.
+const Prerelease = 0

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// An entryKind says what the body of a log entry is. Kinds are stored in logs, so a number is never given to another.
+type entryKind uint8
+
+const (
+	kindSamples entryKind = 0 // records to store; a tick has none. See admit.go
+)
+
+// commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
+// After an error, a command is called again with the same entry, and must end in the same state.
+var commands = map[entryKind]func(a *entryWriter, body []byte) error{
+	kindSamples: (*entryWriter).run,
+}
+
+// command returns an entry whose body is a protobuf message.
+func (m *Machine) command(k entryKind, body proto.Message) []byte {
+	h := m.header(write.Origin{})
+	h.kind = k
+	var e wire.Encoder
+	h.encode(&e)
+	return append(e.B, wire.Marshal(body)...)
+}
+
+// propose commits an entry, and returns what came of it on this replica.
+func (r *Replica) propose(ctx context.Context, entry []byte) (outcome, error) {
+	_, result, err := r.group.Propose(ctx, entry)
+	if err != nil {
+		return outcome{}, err
+	}
+	return result.(outcome), nil
+}

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
+)
+
+// encodeState returns the part of a checkpoint that is not samples.
+func (m *Machine) encodeState() []byte {
+	var e, elections wire.Encoder
+	m.elections.encode(&elections)
+	encodeVersion(&e, m.Version())
+	e.Message(&shardpb.State{
+		Version:     uint32(m.reached),
+		Cluster:     m.config.Cluster,
+		Shard:       uint32(m.config.Shard),
+		Recovery:    m.recovery,
+		Stamp:       m.stamp,
+		Proposer:    m.timeline.proposer,
+		Eras:        m.timeline.proto(),
+		Leads:       m.leads.proto(),
+		Seal:        m.seal.proto(),
+		LimitedAt:   m.limitedAt,
+		Lapsed:      m.lapsed,
+		Period:      &shardpb.Period{Began: m.period.began, Last: m.period.last, Elapsed: m.period.elapsed},
+		Settings:    m.settings.Proto(),
+		Expiry:      m.expiry.proto(),
+		Changes:     m.changes.proto(),
+		ElectionsV1: elections.B,
+		Lineage:     m.lineage.proto(),
+	})
+	return e.B
+}
+
+// decodeState reads what encodeState wrote, in any cluster version.
+func decodeState(meta []byte) (*shardpb.State, error) {
+	d, s := wire.NewDecoder(meta), &shardpb.State{}
+	if decodeVersion(d) == version.V1 {
+		s = decodeStateV1(d)
+	} else {
+		d.Message(s)
+	}
+	return s, d.Finish()
+}
+
+// load takes the state from the durable checkpoint. A founding one has none.
+func (m *Machine) load() (err error) {
+	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
+	m.proposer.Store(rand.Uint64())
+	checkpoint := m.db.Checkpoint()
+	m.applied = checkpoint.Applied
+	if len(checkpoint.Meta) == 0 {
+		m.resetState()
+	} else if err := m.setState(checkpoint.Meta); err != nil {
+		return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
+	}
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
+	m.written.Store(m.applied)
+	m.shownSeal.Store(m.seal.through)
+	m.showVersion()
+	m.showPolicy()
+	m.showIDs()
+	for p := range samples.Populations {
+		m.limiter.reset(p, m.settings)
+	}
+	m.reserveElections()
+	m.config.OnSettings(m.settings)
+	return nil
+}
+
+// resetState gives the machine the state of a shard that has applied nothing.
+func (m *Machine) resetState() {
+	m.reached, m.recovery, m.stamp, m.limitedAt, m.lapsed = 0, 0, 0, 0, 0
+	m.seal, m.settings, m.expiry, m.period = newSeal(), settings.Settings{}, newExpiry(), period{}
+	m.timeline.reset(0, nil)
+	m.leads.reset(nil)
+	m.changes.reset(nil, 0)
+	m.elections = newElections()
+	view := m.db.View()
+	defer view.Close()
+	m.lineage = newLineage(view.Generation().Next)
+}
+
+// setState is the inverse of encodeState.
+func (m *Machine) setState(meta []byte) error {
+	s, err := decodeState(meta)
+	if err != nil {
+		return err
+	}
+	m.setPast(s)
+	m.reached, m.stamp, m.limitedAt, m.lapsed = version.Cluster(s.Version), s.Stamp, s.LimitedAt, s.Lapsed
+	m.seal = sealOf(s.Seal)
+	m.period = period{began: s.Period.GetBegan(), last: s.Period.GetLast(), elapsed: s.Period.GetElapsed()}
+	m.expiry = expiryOf(s.Expiry)
+	m.changes.set(s.Changes)
+	elections := wire.NewDecoder(s.ElectionsV1)
+	m.elections = decodeElections(elections)
+	var settingsErr, lineageErr error
+	m.settings, settingsErr = settings.FromProto(s.Settings)
+	m.lineage, lineageErr = lineageOf(s.Lineage)
+	return cmp.Or(elections.Finish(), settingsErr, lineageErr)
+}
