@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fanoutdb/fanout/internal/base/release"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -32,12 +33,11 @@ type Build struct {
 
 // ThisBuild describes the running program.
 func ThisBuild() Build {
-	b := Build{Application: "Fanout", GoVersion: runtime.Version()}
+	b := Build{Application: "Fanout", FanoutVersion: release.Version(), GoVersion: runtime.Version()}
 	info, ok := debug.ReadBuildInfo()
 	if !ok {
 		return b
 	}
-	b.FanoutVersion = info.Main.Version
 	for _, dep := range info.Deps {
 		// Prometheus 3.16.0 is the module v0.316.0.
 		if rest, ok := strings.CutPrefix(dep.Version, "v0.3"); ok && dep.Path == "github.com/prometheus/prometheus" {
