@@ -1,5 +1,5 @@
 # Alerts for Fanout itself. Evaluate them in a Prometheus that does not depend
-# on Fanout, and scrape every node as job="fanout". docs/operating.md has the remedies.
+# on Fanout, and scrape every node as job="fanout". docs/monitoring.md has the remedies.
 groups:
   - name: fanout
     rules:

@@ -28,7 +28,7 @@ receipt says to send it again, which only a sender that still waits will do. So 
 A query node stops trusting an unplaced replica that trails by 20 s. The other replicas confirm no backfill until a dropped voter shows
 that it knows, or 35 s have passed.
 
-Two gaps remain. A query node that is cut off before it gets the new topology cannot know, which [operating.md](../docs/operating.md#limits)
+Two gaps remain. A query node that is cut off before it gets the new topology cannot know, which [operating.md](../docs/reference.md#limits)
 says. And the 35 s are counted in memory, so they are cut short if all three replicas restart within them.
 [029](029-remember-leavers-in-the-roster.md) closes both, and replaces this defence.
 

@@ -8,7 +8,7 @@ pauses, kills and surges, and 822 across a backfill. What broke is among [the kn
 request got 429 and not 503, 2.5 s after its shard was lost. Cold starts, and partitions during a surge, were not audited.
 
 **From `ead8803` to `2a21096`, an auditor who wrote none of the system ran 33 of the faults, 47 times in all, and none broke a promise:** 8.2 million samples and 430,000 answers, on one busy machine.
-The slowest answer took 3.3 s and the slowest write 2.8 s. One more run, of a first draft of `rules`, demanded answers where [a 503 is documented](../docs/operating.md#errors): with two replicas and a query node dead at once.
+The slowest answer took 3.3 s and the slowest write 2.8 s. One more run, of a first draft of `rules`, demanded answers where [a 503 is documented](../docs/reference.md#errors): with two replicas and a query node dead at once.
 
 Scripts outside this repository found what the checker had missed. Rules stopped after a jump of the wall clocks, and kept alerts outside any budget (mended in `3596a9d`). OTLP, `parse_query`,
 `status/tsdb` and `/federate` took nodes of 128 MiB to as much as 430 MiB (`a381c0a`). A subtraction magnified the last bits of a long window past 1e-9 (`db65bb0`). Two findings were still open at `543494e`:

@@ -1,4 +1,4 @@
-# Three stores and two query nodes. docs/operating.md has the steps.
+# Three stores and two query nodes. docs/first-cluster.md has the steps.
 resources: [services.yaml, network.yaml, stores.yaml, queries.yaml]
 configMapGenerator:
   - name: fanout-topology

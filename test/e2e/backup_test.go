@@ -273,9 +273,7 @@ func TestBackupToABucket(t *testing.T) {
 }
 
 func TestTheManualRestoresIntoTheStoresOwnFolder(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/operating.md")
-	require.NoError(t, err)
-	data := regexp.MustCompile(`fanout store --name store-0 .*--data (\S+)`).FindSubmatch(manual)
-	dir := regexp.MustCompile(`fanout restore .*--name store-0 .*--dir (\S+)`).FindSubmatch(manual)
+	data := regexp.MustCompile(`fanout store --name store-0 .*--data (\S+)`).FindSubmatch(source(t, "docs/first-cluster.md"))
+	dir := regexp.MustCompile(`fanout restore .*--name store-0 .*--dir (\S+)`).FindSubmatch(source(t, "docs/backups.md"))
 	require.Equal(t, string(data[1]), string(dir[1]))
 }

@@ -3,9 +3,11 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -101,14 +103,20 @@ func TestDashboardAndAlerts(t *testing.T) {
 
 func TestEveryCommandAndFlagIsDocumented(t *testing.T) {
 	t.Parallel()
-	manual, help := string(source(t, "docs/operating.md")), harness.MustRun(t, fanout("--help-long")...)
+	manual, help := "", harness.MustRun(t, fanout("--help-long")...)
+	pages, err := fs.Glob(os.DirFS(root), "docs/*.md")
+	require.NoError(t, err)
+	internals := regexp.MustCompile(`architecture|benchmarks|formats|glossary|promises|pushdown|replication|testing|workload`)
+	for _, page := range slices.DeleteFunc(pages, internals.MatchString) {
+		manual += string(source(t, page))
+	}
 	for _, flag := range regexp.MustCompile(`(?m)^ {4}--(?:\[no-\])?([\w.-]+)`).FindAllStringSubmatch(help, -1) {
-		require.True(t, strings.Contains(manual, "--"+flag[1]), "docs/operating.md lacks --%s", flag[1])
+		require.True(t, strings.Contains(manual, "--"+flag[1]), "the manual lacks --%s", flag[1])
 	}
 	for _, command := range regexp.MustCompile(`(?m)^([a-z]+)( [-\[<].*)?$`).FindAllStringSubmatch(help, -1) {
-		require.True(t, command[1] == "help" || strings.Contains(manual, "fanout "+command[1]), "docs/operating.md lacks fanout %s", command[1])
+		require.True(t, command[1] == "help" || strings.Contains(manual, "fanout "+command[1]), "the manual lacks fanout %s", command[1])
 	}
-	_, err := topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
+	_, err = topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
 	require.NoError(t, err)
 }
 

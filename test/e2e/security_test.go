@@ -72,7 +72,7 @@ func forge(t *testing.T, topology, dir, node string) string {
 	return file(t, "%s%s", forged, certificate)
 }
 
-// machines lays out a cluster as docs/operating.md does, with no `fanout up`.
+// machines lays out a cluster as docs/first-cluster.md does, with no `fanout up`.
 func machines(t *testing.T) (*topology.Topology, string) {
 	path := file(t, "%s", harness.MustRun(t, fanout("topology", "--store", "a", "--store", "b", "--store", "c:80", "--query", "d", "--query", "e", "--shards", "5")...))
 	layout, err := topology.Load(path)
@@ -163,7 +163,7 @@ func TestStrangersCanReadAndWriteNothing(t *testing.T) {
 	require.Len(t, admin.Strong().Query("x", now).Vector(), 1)
 }
 
-// The steps of docs/operating.md, with RPC on every interface.
+// The steps of docs/first-cluster.md, with RPC on every interface.
 func TestOffLoopbackANodeNeedsCredentials(t *testing.T) {
 	t.Parallel()
 	layout, path := machines(t)

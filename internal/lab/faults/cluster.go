@@ -25,7 +25,7 @@ const (
 	healing = time.Minute
 )
 
-// A cluster is processes on this machine, set up as docs/operating.md says.
+// A cluster is processes on this machine, set up as docs/first-cluster.md says.
 type cluster struct {
 	Config
 	*topology.Topology
