@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/backup"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 )
@@ -19,13 +20,14 @@ const placeHelp = "A folder, or s3://BUCKET/PREFIX with ?endpoint=URL unless it 
 
 func backupCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	job := backup.Job{Logger: slog.Default()}
-	to := cmd.Flag("to", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().String()
+	var to typed.Location
+	cmd.Flag("to", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().SetValue(parsed(&to, typed.Place))
 	cmd.Flag("keep", "Then delete all but this many backups. By default all are kept.").PlaceHolder("N").SetValue(count{&job.Keep, 1})
 	cmd.Flag("verify", "Read back the files that this backup shares with the last, and copy again any that is damaged.").BoolVar(&job.Verify)
 	cmd.Flag("parallel", "How many shards are copied at once.").Default("8").SetValue(count{&job.Parallel, 1})
 	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
 		job.Client = c
-		if job.To, err = backup.OpenPlace(*to); err != nil {
+		if job.To, err = backup.OpenPlace(to); err != nil {
 			return err
 		}
 		done, err := job.Run(ctx)
@@ -45,16 +47,17 @@ func describe(c *backup.Catalogue) string {
 
 func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var id identityFlags
-	from := cmd.Flag("from", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().String()
+	var from typed.Location
+	cmd.Flag("from", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().SetValue(parsed(&from, typed.Place))
 	name := cmd.Flag("backup", "Which backup, if not the newest. All stores of a cluster must get the same.").PlaceHolder("NAME").String()
-	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").Required().StringVar(&id.data)
+	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").Required().SetValue(parsed(&id.data, typed.Path))
 	cmd.Flag("name", "Restore only this store of --topology.").StringVar(&id.name)
-	cmd.Flag("topology", "The cluster's topology, with as many shards as the backup.").PlaceHolder("FILE").StringVar(&id.topology)
+	cmd.Flag("topology", "The cluster's topology, with as many shards as the backup.").PlaceHolder("FILE").SetValue(optional(&id.topology, typed.Path))
 	return func(ctx context.Context) error {
 		if (id.name == "") != (id.topology == "") {
 			return errors.New("give both --name and --topology, or neither")
 		}
-		place, err := backup.OpenPlace(*from)
+		place, err := backup.OpenPlace(from)
 		if err != nil {
 			return err
 		}

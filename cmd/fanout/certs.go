@@ -9,13 +9,14 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 func certsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	path := cmd.Flag("topology", "The cluster's topology.").PlaceHolder("FILE").Required().String()
-	out := cmd.Flag("out", "Where the credentials go. Those that are already there are kept, so give the same folder again after adding nodes.").PlaceHolder("DIR").Required().String()
+	path := localPath(cmd.Flag("topology", "The cluster's topology.").PlaceHolder("FILE").Required())
+	out := localPath(cmd.Flag("out", "Where the credentials go. Those that are already there are kept, so give the same folder again after adding nodes.").PlaceHolder("DIR").Required())
 	return func(context.Context) error {
 		t, err := topology.Load(*path)
 		if err != nil {
@@ -41,7 +42,7 @@ type credentialFlags struct {
 }
 
 func (f *credentialFlags) add(cmd flagger) {
-	cmd.Flag("credentials", "This node's file from `fanout certs`. Traffic between nodes then uses mutual TLS.").PlaceHolder("FILE").StringVar(&f.credentials)
+	cmd.Flag("credentials", "This node's file from `fanout certs`. Traffic between nodes then uses mutual TLS.").PlaceHolder("FILE").SetValue(optional(&f.credentials, typed.Path))
 	cmd.Flag("insecure", "Serve other nodes off loopback without credentials. Whoever reaches the RPC port can then read, change and destroy all data.").BoolVar(&f.insecure)
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/importer"
 	"github.com/fanoutdb/fanout/internal/cli/terminal"
@@ -27,16 +28,14 @@ import (
 
 // withClient adds the flags that reach a query node, and hands run a client of it.
 func withClient(cmd *kingpin.CmdClause, run func(context.Context, *client.Client) error) func(context.Context) error {
-	base := cmd.Flag("url", "A query node.").Envar("FANOUT_URL").Default("http://127.0.0.1:9090").String()
-	file := cmd.Flag("http.config.file", "Credentials and TLS settings, in promtool's format.").PlaceHolder("FILE").String()
+	var base *url.URL
+	var file string
+	cmd.Flag("url", "A query node.").Envar("FANOUT_URL").Default("http://127.0.0.1:9090").SetValue(parsed(&base, typed.APIURL))
+	cmd.Flag("http.config.file", "Credentials and TLS settings, in promtool's format.").PlaceHolder("FILE").SetValue(optional(&file, typed.Path))
 	return func(ctx context.Context) error {
-		u, err := url.Parse(*base)
-		if err != nil || u.Host == "" {
-			return errors.New("--url is not a URL such as http://127.0.0.1:9090")
-		}
-		c := &client.Client{URL: u, HTTP: http.DefaultClient}
-		if *file != "" {
-			settings, _, err := config.LoadHTTPConfigFile(*file)
+		c := &client.Client{URL: base, HTTP: http.DefaultClient}
+		if file != "" {
+			settings, _, err := config.LoadHTTPConfigFile(file)
 			if err == nil {
 				c.HTTP, err = config.NewClientFromConfig(*settings, "fanout")
 			}
@@ -85,7 +84,7 @@ type question struct {
 
 func (q *question) add(cmd *kingpin.CmdClause) {
 	cmd.Arg("query", "PromQL.").Required().StringVar(&q.text)
-	cmd.Flag("time", "When to evaluate it, or where its range ends, in RFC 3339.").PlaceHolder("NOW").SetValue(instant{&q.end})
+	cmd.Flag("time", "When to evaluate it, or where its range ends, in RFC 3339 or Unix seconds.").PlaceHolder("NOW").SetValue(parsed(&q.end, typed.Time))
 	cmd.Flag("range", "Evaluate it over this long, and not at one instant.").PlaceHolder("7d").SetValue(duration{&q.span, time.Second})
 	cmd.Flag("step", "The range's resolution.").PlaceHolder("RANGE/250").SetValue(duration{&q.step, time.Millisecond})
 }
@@ -158,9 +157,10 @@ func queriesCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 func cancelCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	id := cmd.Arg("id", "The query's id, from `fanout queries`.").Required().Uint64()
+	var id uint64
+	cmd.Arg("id", "The query's id, from `fanout queries`.").Required().SetValue(parsed(&id, typed.ID))
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		return c.Delete(ctx, fmt.Sprint("queries/", *id))
+		return c.Delete(ctx, fmt.Sprint("queries/", id))
 	})
 }
 
@@ -168,10 +168,10 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cfg := importer.Config{Since: math.MinInt64, Labels: map[string]string{}, Logger: slog.Default()}
 	var since time.Time
 	paths := cmd.Arg("dir", "A TSDB block, or a folder of them, such as a snapshot.").Required().Strings()
-	cmd.Flag("since", "Leave out samples before this time, in RFC 3339.").PlaceHolder("TIME").SetValue(instant{&since})
-	cmd.Flag("label", "A label for series that lack it. Repeat the server's external labels here: blocks do not have them.").PlaceHolder("NAME=VALUE").StringMapVar(&cfg.Labels)
+	cmd.Flag("since", "Leave out samples before this time, in RFC 3339 or Unix seconds.").PlaceHolder("TIME").SetValue(parsed(&since, typed.Time))
+	cmd.Flag("label", "A label for series that lack it. Repeat the server's external labels here: blocks do not have them.").PlaceHolder("NAME=VALUE").SetValue(each(func(text string) error { return typed.Labels(text, cfg.Labels) }))
 	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict, duplicates of another HA sender's, or invalid.").BoolVar(&cfg.SkipRefused)
-	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").StringVar(&cfg.State)
+	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").SetValue(parsed(&cfg.State, typed.Path))
 
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
 		target, err := importer.Target(ctx, c)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/rules"
@@ -31,7 +32,7 @@ type commonFlags struct {
 func (f *commonFlags) add(cmd flagger) {
 	cmd.Flag("log-level", "The least level that is logged: debug, info, warn or error.").Default("info").EnumVar(&f.logLevel, "debug", "info", "warn", "error")
 	cmd.Flag("log-format", "logfmt or json.").Default("logfmt").EnumVar(&f.logFormat, "logfmt", "json")
-	cmd.Flag("web.route-prefix", "Also serve every path under this one, such as /prometheus.").PlaceHolder("PATH").StringVar(&f.routePrefix)
+	cmd.Flag("web.route-prefix", "Also serve every path under this one, such as /prometheus.").PlaceHolder("PATH").SetValue(optional(&f.routePrefix, typed.RoutePrefix))
 	cmd.Flag("enable-profiling", "Serve Go's profiles under /debug/pprof/.").BoolVar(&f.profiling)
 }
 
@@ -76,7 +77,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
 	f.addRules(cmd)
-	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, X-Dashboard-Uid, the HTTP user or the address does.").Default("X-Grafana-User").StringVar(&f.clientHeader)
+	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, X-Dashboard-Uid, the HTTP user or the address does.").Default("X-Grafana-User").SetValue(optional(&f.clientHeader, typed.HeaderName))
 	cmd.Flag("ha-replica-label", "The label that tells the senders of an HA group apart. It is dropped, and one sender's samples are kept.").Default("__replica__").StringVar(&f.ha.Replica)
 	cmd.Flag("ha-cluster-label", "The label that names an HA group.").Default("cluster").StringVar(&f.ha.Cluster)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
@@ -88,7 +89,7 @@ func (f *queryFlags) add(cmd flagger) {
 
 func (f *queryFlags) addLimits(cmd flagger) {
 	l := &f.limits
-	cmd.Flag("max-query-series", "The most series that one stage of a query may select.").Default("15M").SetValue(amount{&l.Series})
+	cmd.Flag("max-query-series", "The most series that one stage of a query may select.").Default("15M").SetValue(parsed(&l.Series, positiveCount))
 	cmd.Flag("max-query-cpu", "The most CPU time that a query may take on all stores together, by their price for it.").Default("30m").SetValue(duration{&l.CPU, time.Millisecond})
 	cmd.Flag("max-query-transfer", "The most bytes that a query may move between nodes.").Default("64GiB").SetValue(amount{&l.Transfer})
 	cmd.Flag("max-result-size", "The most bytes of JSON in a response, before compression.").Default("256MiB").SetValue(amount{&l.Result})
@@ -96,11 +97,11 @@ func (f *queryFlags) addLimits(cmd flagger) {
 
 func (f *queryFlags) addRules(cmd flagger) {
 	o := &f.rules
-	cmd.Flag("rule-files", "Prometheus's rule files. They are followed as they change. May be repeated.").PlaceHolder("GLOB").SetValue(list{&o.Files})
+	cmd.Flag("rule-files", "Prometheus's rule files. They are followed as they change. May be repeated.").PlaceHolder("GLOB").SetValue(list(&o.Files, single(typed.Glob)))
 	cmd.Flag("rule-interval", "How often a group is evaluated, unless it says.").Default("1m").SetValue(duration{&o.Interval, time.Second})
 	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says.").Default("0s").SetValue(duration{&o.QueryOffset, 0})
-	cmd.Flag("alertmanager-url", "Where alerts go. Give it for each Alertmanager of a cluster.").PlaceHolder("URL").SetValue(list{&o.Alertmanagers})
-	cmd.Flag("web.external-url", "The query page as people reach it, for the links in alerts.").PlaceHolder("URL").URLVar(&o.ExternalURL)
+	cmd.Flag("alertmanager-url", "Where alerts go. Name each Alertmanager of a cluster, with commas or by repeating the flag.").PlaceHolder("URL").SetValue(list(&o.Alertmanagers, typed.APIURLs))
+	cmd.Flag("web.external-url", "The query page as people reach it, for the links in alerts.").PlaceHolder("URL").SetValue(optional(&o.ExternalURL, typed.PublicURL))
 }
 
 func (f *queryFlags) check() (err error) {

@@ -1,13 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
@@ -22,20 +24,24 @@ import (
 const storePort, queryPort, rpcOffset = 9095, 9090, 100
 
 func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	stores := cmd.Flag("store", "A store's HTTP address (port 9095 unless given; RPC is 100 higher). Stores take zones a, b and c in turn.").
-		PlaceHolder("HOST[:PORT]").Required().Strings()
-	queries := cmd.Flag("query", "A query node's HTTP address (port 9090 unless given; RPC is 100 higher).").
-		PlaceHolder("HOST[:PORT]").Required().Strings()
+	var stores, queries []string
+	cmd.Flag("store", "A store's HTTP address (port 9095 unless given; RPC is 100 higher). Stores take zones a, b and c in turn.").
+		PlaceHolder("HOST[:PORT]").Required().SetValue(addresses(&stores))
+	cmd.Flag("query", "A query node's HTTP address (port 9090 unless given; RPC is 100 higher).").
+		PlaceHolder("HOST[:PORT]").Required().SetValue(addresses(&queries))
 	var shards int
 	cmd.Flag("shards", "The number of shards, which never changes. Give as many as the stores that the cluster may grow to.").
 		PlaceHolder("STORES").SetValue(count{&shards, 1})
 
 	return func(context.Context) error {
-		t, err := topology.New(len(*stores), len(*queries))
+		if shards > topology.MaxShards {
+			return fmt.Errorf("--shards: a cluster may have at most %d", topology.MaxShards)
+		}
+		t, err := topology.New(len(stores), len(queries))
 		if err != nil {
 			return err
 		}
-		for i, addr := range append(*stores, *queries...) {
+		for i, addr := range append(stores, queries...) {
 			if err := setAddresses(&t.Nodes[i], addr); err != nil {
 				return err
 			}
@@ -46,24 +52,56 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if shards > 0 {
 			t.Shards = t.Shards[:shards]
 		}
+		if err := cmp.Or(t.Validate(), checkAddressesDiffer(t.Nodes)); err != nil {
+			return err
+		}
 		return yaml.NewEncoder(os.Stdout).Encode(t)
 	}
 }
 
-func setAddresses(n *topology.Node, addr string) error {
-	host, port := strings.Trim(addr, "[]"), storePort
+// addresses is a flag that takes nodes' addresses. One that is given twice stays, to be refused later.
+func addresses(all *[]string) each {
+	return func(text string) error {
+		given, err := typed.List(func(addr string) (string, error) { return addr, setAddresses(new(topology.Node), addr) })(text)
+		*all = append(*all, given...)
+		return err
+	}
+}
+
+// setAddresses reads a node's HTTP address, and its RPC address if that is given.
+func setAddresses(n *topology.Node, addr string, rpc ...string) error {
+	port := storePort
 	if n.Role == topology.Query {
 		port = queryPort
 	}
-	if h, p, err := net.SplitHostPort(addr); err == nil {
-		host = h
-		port, _ = strconv.Atoi(p)
-	}
-	if host == "" || port <= 0 || port+rpcOffset > 65535 {
-		return fmt.Errorf("--%s %q is not HOST or HOST:PORT", n.Role, addr)
+	host, port, err := typed.Address(addr, port)
+	if err != nil {
+		return err
 	}
 	n.HTTP = net.JoinHostPort(host, strconv.Itoa(port))
-	n.RPC = net.JoinHostPort(host, strconv.Itoa(port+rpcOffset))
+	port += rpcOffset
+	if len(rpc) > 0 {
+		if host, port, err = typed.Address(rpc[0], port); err != nil {
+			return err
+		}
+	}
+	if port > math.MaxUint16 {
+		return fmt.Errorf("%q leaves no room for the RPC port, which is %d higher", addr, rpcOffset)
+	}
+	n.RPC = net.JoinHostPort(host, strconv.Itoa(port))
+	return nil
+}
+
+func checkAddressesDiffer(nodes []topology.Node) error {
+	users := map[string]string{}
+	for _, n := range nodes {
+		for _, addr := range []string{n.HTTP, n.RPC} {
+			if other, taken := users[addr]; taken {
+				return fmt.Errorf("%s and %s would both listen on %s: give one of them another port", other, n.Name, addr)
+			}
+			users[addr] = n.Name
+		}
+	}
 	return nil
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -36,8 +37,8 @@ type identityFlags struct {
 
 func (f *identityFlags) add(cmd flagger) {
 	cmd.Flag("name", "This node's name in the topology.").Required().StringVar(&f.name)
-	cmd.Flag("topology", "The cluster's topology. A running node follows it when its version rises.").PlaceHolder("FILE").Required().StringVar(&f.topology)
-	cmd.Flag("data", "This node's data folder.").PlaceHolder("DIR").Required().StringVar(&f.data)
+	cmd.Flag("topology", "The cluster's topology. A running node follows it when its version rises.").PlaceHolder("FILE").Required().SetValue(parsed(&f.topology, typed.Path))
+	cmd.Flag("data", "This node's data folder.").PlaceHolder("DIR").Required().SetValue(parsed(&f.data, typed.Path))
 }
 
 func (f *identityFlags) load(role topology.Role) (*topology.Topology, topology.Node, error) {
@@ -73,11 +74,11 @@ type nodeFlags struct {
 
 func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	f.identityFlags.add(cmd)
-	cmd.Flag("listen", "Where HTTP is served, if not at the topology's address.").PlaceHolder("HOST:PORT").StringVar(&f.listen)
-	cmd.Flag("rpc-listen", "Where other nodes are served, if not at the topology's address.").PlaceHolder("HOST:PORT").StringVar(&f.rpcListen)
+	cmd.Flag("listen", "Where HTTP is served, if not at the topology's address.").PlaceHolder("HOST:PORT").SetValue(optional(&f.listen, typed.ListenAddress))
+	cmd.Flag("rpc-listen", "Where other nodes are served, if not at the topology's address.").PlaceHolder("HOST:PORT").SetValue(optional(&f.rpcListen, typed.ListenAddress))
 	cmd.Flag("memory-limit", "The most memory that this node uses, page cache aside. By default, half of the machine's or cgroup's.").PlaceHolder("SIZE").SetValue(&f.memory)
 	cmd.Flag("cpus", "The most threads that run at once. By default, the machine's or cgroup's cores.").PlaceHolder("N").SetValue(count{&f.cpus, 1})
-	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").StringVar(&f.webConfig)
+	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").SetValue(optional(&f.webConfig, typed.Path))
 	cmd.Flag("readers", "A user of --web.config.file who may query, and scrape /metrics. May be repeated.").PlaceHolder("USER").StringsVar(&f.users.Readers)
 	cmd.Flag("writers", "A user who may write samples.").PlaceHolder("USER").StringsVar(&f.users.Writers)
 	cmd.Flag("admins", "A user who may do everything. If none of these three flags is given, every user may.").PlaceHolder("USER").StringsVar(&f.users.Admins)

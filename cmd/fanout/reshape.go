@@ -11,11 +11,12 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
 func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	path := cmd.Flag("topology", "The topology to rewrite. Copy it to every machine afterwards.").PlaceHolder("FILE").Required().String()
+	path := localPath(cmd.Flag("topology", "The topology to rewrite. Copy it to every machine afterwards.").PlaceHolder("FILE").Required())
 	add := cmd.Flag("add", "A new store: its name, its zone, and its HTTP address (RPC is 100 higher, unless given).").
 		PlaceHolder("NAME,ZONE,HOST[:PORT][,RPC]").Strings()
 	retire := cmd.Flag("retire", "A store to move every shard off. Keep it running, if it can, until it holds none.").PlaceHolder("NAME").Strings()
@@ -77,15 +78,21 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 	if len(parts) < 3 || len(parts) > 4 {
 		return topology.Node{}, fmt.Errorf("--add %q is not NAME,ZONE,HOST[:PORT][,RPC]", spec)
 	}
-	n := topology.Node{Name: parts[0], Role: topology.Store, Zone: parts[1]}
+	n := topology.Node{Name: strings.TrimSpace(parts[0]), Role: topology.Store, Zone: strings.TrimSpace(parts[1])}
 	if !slices.ContainsFunc(t.WithRole(topology.Store), func(s topology.Node) bool { return s.Zone == n.Zone }) {
 		return n, fmt.Errorf("--add: no store is in zone %q, and replicas move only within a zone", n.Zone)
 	}
-	if len(parts) == 4 {
-		n.HTTP, n.RPC = parts[2], parts[3]
-		return n, nil
+	if err := setAddresses(&n, parts[2], parts[3:]...); err != nil {
+		return n, fmt.Errorf("--add: %w", err)
 	}
-	err := setAddresses(&n, parts[2])
+	return n, nil
+}
+
+func shardNumber(text string) (uint64, error) {
+	n, err := typed.ID(text)
+	if n >= topology.MaxShards {
+		return 0, fmt.Errorf("no cluster has a shard %d", n)
+	}
 	return n, err
 }
 
@@ -96,12 +103,13 @@ const recoverAftercare = "If a store was taken out of the topology for this, emp
 	"that folder knows nothing of the recovery."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	data := cmd.Flag("data", "The data folder of the store that has the most of the shard. Every store of the topology must be running.").PlaceHolder("DIR").Required().String()
-	shards := cmd.Flag("shard", "A shard that has stopped. Repeat it for each.").PlaceHolder("N").Required().Uint16List()
+	data := localPath(cmd.Flag("data", "The data folder of the store that has the most of the shard. Every store of the topology must be running.").PlaceHolder("DIR").Required())
+	var shards []uint64
+	cmd.Flag("shard", "A shard that has stopped. Repeat it for each.").PlaceHolder("N").Required().SetValue(list(&shards, typed.List(shardNumber)))
 	return func(ctx context.Context) error {
-		refusals := make([]error, len(*shards))
+		refusals := make([]error, len(shards))
 		var asking sync.WaitGroup
-		for i, shard := range *shards {
+		for i, shard := range shards {
 			asking.Go(func() {
 				if err := store.Recover(ctx, *data, int(shard)); err != nil {
 					refusals[i] = fmt.Errorf("shard %d was not recovered: %w", shard, err)

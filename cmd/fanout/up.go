@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/store"
@@ -23,10 +24,10 @@ import (
 func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cfg := launch.Config{Init: store.Init}
 	var memory, queryMemory size
-	cmd.Flag("dir", "The cluster's folder. A cluster that is already there starts again, with its data.").Required().StringVar(&cfg.Dir)
+	cmd.Flag("dir", "The cluster's folder. A cluster that is already there starts again, with its data.").Required().SetValue(parsed(&cfg.Dir, typed.Path))
 	cmd.Flag("stores", "How many stores, and shards, a new cluster has.").PlaceHolder("6").SetValue(count{&cfg.Stores, topology.Replicas})
 	cmd.Flag("queries", "How many query nodes run.").PlaceHolder("2").SetValue(count{&cfg.Queries, 1})
-	cmd.Flag("listen", "The first query node's address. Port 0 is any free port.").Default("127.0.0.1:9090").StringVar(&cfg.Listen)
+	cmd.Flag("listen", "The first query node's address. Port 0 is any free port.").Default("127.0.0.1:9090").SetValue(parsed(&cfg.Listen, typed.ListenAddress))
 	cmd.Flag("memory-limit", "The memory of each node.").Default("1GiB").SetValue(&memory)
 	cmd.Flag("query-memory-limit", "The memory of each query node, if not --memory-limit.").PlaceHolder("SIZE").SetValue(&queryMemory)
 
@@ -42,9 +43,6 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	common.add(toAll)
 
 	return func(ctx context.Context) (err error) {
-		if cfg.Dir == "" {
-			return errors.New("--dir is empty: name a folder")
-		}
 		for i, pattern := range queries.rules.Files { // A node's argv must work from any folder.
 			if queries.rules.Files[i], err = filepath.Abs(pattern); err != nil {
 				return err
@@ -109,9 +107,9 @@ func (r *relay) args() []string {
 	var args []string
 	for _, f := range r.given {
 		m := f.Model()
-		switch l, repeated := m.Value.(list); {
+		switch l, repeated := m.Value.(interface{ texts() []string }); {
 		case repeated:
-			for _, value := range *l.values {
+			for _, value := range l.texts() {
 				args = append(args, "--"+m.Name, value)
 			}
 		case !m.IsBoolFlag():

@@ -3,14 +3,20 @@ package main
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	"github.com/alecthomas/kingpin/v2"
 	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
+
+// This file adapts the parsers of package typed to flags. Each String is a form that Set takes.
 
 // duration is a flag that takes Prometheus's durations, and Go's.
 type duration struct {
@@ -20,16 +26,9 @@ type duration struct {
 
 func (d duration) String() string { return model.Duration(*d.value).String() }
 
-func (d duration) Set(text string) error {
-	v, err := time.ParseDuration(text)
-	if m, promErr := model.ParseDuration(text); promErr == nil {
-		v, err = time.Duration(m), nil
-	}
-	if err != nil || v < d.least {
-		return fmt.Errorf("%q is not a duration of %s or more, such as 90s, 2h or 30d", text, model.Duration(d.least))
-	}
-	*d.value = v
-	return nil
+func (d duration) Set(text string) (err error) {
+	*d.value, err = typed.Duration(text, d.least)
+	return err
 }
 
 // count is a flag that takes a whole number.
@@ -41,26 +40,21 @@ type count struct {
 func (c count) String() string { return strconv.Itoa(*c.value) }
 
 func (c count) Set(text string) error {
-	n, err := strconv.Atoi(text)
-	if err != nil || n < c.least {
-		return fmt.Errorf("%q is not a whole number of %d or more", text, c.least)
-	}
-	*c.value = n
-	return nil
+	n, err := typed.CountBetween(text, int64(c.least), math.MaxInt32)
+	*c.value = int(n)
+	return err
 }
 
-// amount is a flag that takes a positive number, perhaps with a suffix such as M or MiB.
+func positiveCount(text string) (int64, error) { return typed.CountBetween(text, 1, math.MaxInt64) }
+
+// amount is a flag that takes a positive number of bytes.
 type amount struct{ value *int64 }
 
 func (a amount) String() string { return strconv.FormatInt(*a.value, 10) }
 
-func (a amount) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n < 1 || n > 1<<55 {
-		return fmt.Errorf("%q is not a positive amount, such as 500000, 10M or 4GiB", text)
-	}
-	*a.value = int64(n)
-	return nil
+func (a amount) Set(text string) (err error) {
+	*a.value, err = typed.Size(text, 1)
+	return err
 }
 
 // size is a flag that takes bytes, in an amount that a node can work with.
@@ -74,33 +68,98 @@ func (s *size) String() string {
 }
 
 func (s *size) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n < 16<<20 || n > math.MaxInt64/2 {
-		return fmt.Errorf("%q is not a size of 16MiB or more, such as 256MiB or 4GiB", text)
-	}
+	n, err := typed.Size(text, 16<<20)
 	*s = size(n)
-	return nil
+	return err
 }
 
-// instant is a flag that takes a time.
-type instant struct{ value *time.Time }
+// parsed makes a flag of any parser, such as typed.Path.
+func parsed[T any](value *T, parse func(string) (T, error)) parsedValue[T] {
+	return parsedValue[T]{value, parse}
+}
 
-func (i instant) String() string { return i.value.Format(time.RFC3339Nano) }
+// optional is parsed for a flag that templates may leave empty, which then means that it is not set.
+func optional[T any](value *T, parse func(string) (T, error)) parsedValue[T] {
+	return parsed(value, func(text string) (none T, err error) {
+		if text == "" {
+			return none, nil
+		}
+		return parse(text)
+	})
+}
 
-func (i instant) Set(text string) (err error) {
-	if *i.value, err = time.Parse(time.RFC3339Nano, text); err != nil {
-		return fmt.Errorf("%q is not a time such as 2026-01-31T12:00:00Z", text)
+// localPath makes a flag take the name of a file or a folder.
+func localPath(flag *kingpin.FlagClause) *string {
+	name := new(string)
+	flag.SetValue(parsed(name, typed.Path))
+	return name
+}
+
+type parsedValue[T any] struct {
+	value *T
+	parse func(string) (T, error)
+}
+
+func (p parsedValue[T]) Set(text string) (err error) {
+	*p.value, err = p.parse(text)
+	return err
+}
+
+func (p parsedValue[T]) String() string {
+	if v := reflect.ValueOf(*p.value); v.Kind() == reflect.Pointer && v.IsNil() {
+		return ""
+	}
+	return fmt.Sprint(*p.value)
+}
+
+// list makes a flag that may be repeated, and each time gives one or more values. A value counts once.
+func list[T comparable](values *[]T, parse func(string) ([]T, error)) listValue[T] {
+	return listValue[T]{values, parse}
+}
+
+// single makes a parser of one value fit list.
+func single[T any](parse func(string) (T, error)) func(string) ([]T, error) {
+	return func(text string) ([]T, error) {
+		value, err := parse(text)
+		return []T{value}, err
+	}
+}
+
+type listValue[T comparable] struct {
+	values *[]T
+	parse  func(string) ([]T, error)
+}
+
+func (listValue[T]) IsCumulative() bool { return true }
+
+func (l listValue[T]) Set(text string) error {
+	values, err := l.parse(text)
+	if err != nil {
+		return err
+	}
+	for _, value := range values {
+		if !slices.Contains(*l.values, value) {
+			*l.values = append(*l.values, value)
+		}
 	}
 	return nil
 }
 
-// A list is a flag that may be repeated, and whose values may have commas.
-type list struct{ values *[]string }
-
-func (l list) Set(text string) error { *l.values = append(*l.values, text); return nil }
-func (l list) IsCumulative() bool    { return true }
+func (l listValue[T]) texts() (texts []string) {
+	for _, value := range *l.values {
+		texts = append(texts, fmt.Sprint(value))
+	}
+	return texts
+}
 
 // String leaves out passwords in URLs, since the API shows it.
-func (l list) String() string {
-	return regexp.MustCompile(`://[^/ ]*@`).ReplaceAllString(strings.Join(*l.values, " "), "://")
+func (l listValue[T]) String() string {
+	return regexp.MustCompile(`://[^/ ]*@`).ReplaceAllString(strings.Join(l.texts(), " "), "://")
 }
+
+// each is a flag that may be repeated, and hands each text to a function.
+type each func(text string) error
+
+func (e each) Set(text string) error { return e(text) }
+func (each) String() string          { return "" }
+func (each) IsCumulative() bool      { return true }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
@@ -96,20 +97,10 @@ var Fields = []Field{
 // Parse reads a value of the field. A duration may be in Prometheus's form or in Go's.
 func (f Field) Parse(text string) (int64, error) {
 	if !f.isDuration {
-		n, err := strconv.ParseInt(text, 10, 32)
-		if err != nil || n < f.least {
-			return 0, fmt.Errorf("%q is not a whole number from %d to %d", text, f.least, math.MaxInt32)
-		}
-		return n, nil
+		return typed.CountBetween(text, f.least, math.MaxInt32)
 	}
-	d, err := time.ParseDuration(text)
-	if m, promErr := model.ParseDuration(text); promErr == nil {
-		d, err = time.Duration(m), nil
-	}
-	if err != nil || int64(d) < f.least {
-		return 0, fmt.Errorf("%q is not a duration of %s or more, such as 90s, 2h or 30d", text, f.Format(f.least))
-	}
-	return int64(d.Truncate(time.Millisecond)), nil
+	d, err := typed.Duration(text, time.Duration(f.least))
+	return int64(d.Truncate(time.Millisecond)), err
 }
 
 // Format is the inverse of Parse.

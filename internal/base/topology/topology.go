@@ -7,6 +7,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
 // Replicas is the number of copies of each shard, and the number of zones.
@@ -104,12 +106,28 @@ func Load(path string) (*Topology, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err = decoder.Decode(&t); err == nil {
-		err = t.Validate()
+		err = cmp.Or(t.Validate(), t.readAddresses())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("topology file %s: %w", path, err)
 	}
 	return &t, nil
+}
+
+// readAddresses checks the addresses of a file, which people edit. A node may have none yet.
+func (t *Topology) readAddresses() (err error) {
+	for i := range t.Nodes {
+		n := &t.Nodes[i]
+		for _, addr := range []*string{&n.HTTP, &n.RPC} {
+			if *addr == "" {
+				continue
+			}
+			if *addr, err = typed.ListenAddress(*addr); err != nil {
+				return fmt.Errorf("node %s: %w", n.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // Save replaces the file at path, whole or not at all.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
 // A Place keeps files by key.
@@ -31,27 +31,24 @@ type Place interface {
 	remove(ctx context.Context, key string) error
 }
 
-// OpenPlace takes the path of a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
-// The endpoint, the region and the credentials are otherwise found where AWS's own tools look.
-func OpenPlace(text string) (Place, error) {
-	if !strings.Contains(text, "://") {
-		path, err := filepath.Abs(text)
-		return folder(path), err
+// OpenPlace opens a folder or a bucket.
+// The endpoint, the region and the credentials are found where AWS's own tools look, unless at has them.
+func OpenPlace(at typed.Location) (_ Place, err error) {
+	if at.Folder != "" {
+		return folder(at.Folder), nil
 	}
-	u, err := url.Parse(text)
-	if err != nil || u.Scheme != "s3" || u.Host == "" {
-		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", text)
-	}
-	endpoint, err := url.Parse(cmp.Or(u.Query().Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Host == "" {
-		return nil, fmt.Errorf("the endpoint of %s is not a URL such as https://s3.example.com", text)
+	endpoint := at.Endpoint
+	if endpoint == nil {
+		if endpoint, err = typed.S3Endpoint(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")); err != nil {
+			return nil, fmt.Errorf("AWS_ENDPOINT_URL: %w", err)
+		}
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
 		Secure: endpoint.Scheme != "http",
-		Region: cmp.Or(u.Query().Get("region"), os.Getenv("AWS_REGION")),
+		Region: cmp.Or(at.Region, os.Getenv("AWS_REGION")),
 	})
-	return bucket{client, u.Host, strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")}, err
+	return bucket{client, at.Bucket, at.Prefix}, err
 }
 
 type folder string
