@@ -3,14 +3,13 @@ package shard
 import (
 	"errors"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 )
 
 // An entryWriter stores the records of one log entry.
@@ -35,9 +34,7 @@ type entryWriter struct {
 	key []byte
 	id  samples.ID
 
-	// The last sender of an HA group that a record had, and whether its takeovers must wait.
-	sender write.Sender
-	waits  bool
+	electing elections.Entry
 
 	outcome
 }
@@ -69,9 +66,16 @@ func (a *entryWriter) run(encoded []byte) error {
 			if reason != write.Accepted {
 				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number, Reason: reason})
 			}
+			switch reason {
+			case write.Standby:
+				a.standby++
+			case write.TakeoverWaits, write.NoMemory:
+				a.waiting++
+			}
 			number, lastT = number+1, records[i].T
 		}
 	}
+	a.takeovers = a.electing.Takeovers
 	if a.stored > 0 && a.key == nil && !a.Backfill {
 		a.probe(a.id, lastT)
 	}
@@ -102,104 +106,9 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 		a.receipt.Again = true
 		return write.Accepted, nil
 	case r.Sender != 0:
-		return a.storeIfElected(r)
+		return a.electing.Store(r)
 	}
 	return a.store(r)
-}
-
-// storeIfElected is store for a sample from an HA group. Only a sample that is stored gives its sender a tenure.
-//
-// What it does to the elections depends only on them, and never on which samples or series there are:
-// a second try finds the elections as the first did, but also finds what the first has stored.
-func (a *entryWriter) storeIfElected(r *write.Record) (write.Reason, error) {
-	es := &a.elections
-	if r.Sender != a.sender {
-		a.sender = r.Sender
-		a.waits = !a.Backfill && es.comeback.hear(r.Sender, r.T, a.stamp)
-	}
-	o := offer{sender: r.Sender, t: r.T, marker: isMarker(r), zero: r.Histogram == nil && r.F == 0, backfill: a.Backfill}
-	if !a.resolve() || es.of(a.id) == nil {
-		return a.startElection(r, o)
-	}
-	e := es.open(a.id, a.index, a.stamp)
-	g := es.openGround(e.home, a.index, a.stamp)
-	es.seat(e, o.sender)
-	e.hear(g, o)
-	if e.drops(g.target, o) || e.defers(g, o) {
-		if o.marker && !a.Backfill {
-			if err := a.hold(e, g.target, r.T); err != nil {
-				return write.Accepted, err
-			}
-		}
-		return a.standBy(r, o.marker || e.borders(o))
-	}
-	holder := e.deposes(o)
-	if holder != 0 && a.waits && holder.Outranks(o.sender) && r.T > a.seal.through+comebackWait { // A sample does not wait until it is sealed.
-		a.waiting++
-		return write.TakeoverWaits, nil
-	}
-	if reason, err := a.store(r); reason != write.Accepted || err != nil {
-		return reason, err
-	}
-	es.keep(e, g, o)
-	if holder != 0 && !o.marker {
-		a.takeovers++
-	}
-	return write.Accepted, nil
-}
-
-// startElection is storeIfElected for a series that has no election. It gets one with its first stored sample.
-func (a *entryWriter) startElection(r *write.Record, o offer) (write.Reason, error) {
-	es, key := &a.elections, a.key
-	if key == nil {
-		switch result, err := a.check(r); {
-		case err != nil:
-			return write.Accepted, err
-		case result == samples.Unknown || result == samples.Expired: // It may have no labels any more, and nothing is stored.
-			return a.store(r)
-		}
-		key = a.seriesKey()
-	}
-	home, hash := homeOf(r.Group, key), xxhash.Sum64(key)
-	if es.defers(home, hash, o, a.stamp) {
-		return a.standBy(r, true)
-	}
-	switch fits := es.fits(home); {
-	case !fits && es.lean:
-		a.limitedAt = a.stamp
-		return a.refuseUnlessStored(r, write.HALimit)
-	case !fits || a.header.cramped:
-		a.waiting++
-		return write.NoMemory, nil
-	}
-	if reason, err := a.store(r); reason != write.Accepted || err != nil {
-		return reason, err
-	}
-	e, g := es.start(a.id, home, hash, a.index, a.stamp), es.openGround(home, a.index, a.stamp)
-	e.hear(g, o)
-	es.keep(e, g, o)
-	return write.Accepted, nil
-}
-
-// standBy drops a sample. The rule may have changed its mind about one that comes again, so it looks if it may be stored.
-func (a *entryWriter) standBy(r *write.Record, mayBeStored bool) (reason write.Reason, err error) {
-	reason = write.Standby
-	if mayBeStored {
-		reason, err = a.refuseUnlessStored(r, reason)
-	}
-	if reason == write.Standby {
-		a.standby++
-	}
-	return reason, err
-}
-
-// isMarker reports whether a record is a stale marker.
-func isMarker(r *write.Record) bool {
-	if r.Histogram == nil {
-		return value.IsStaleNaN(r.F)
-	}
-	h, _, err := write.ParseHistogram(r.Histogram)
-	return err == nil && value.IsStaleNaN(h.Sum)
 }
 
 func (a *entryWriter) store(r *write.Record) (write.Reason, error) {

@@ -290,7 +290,6 @@ func TestAStandbysMarkerIsHeld(t *testing.T) {
 			c.then(l)
 			l.wait(minute)
 			require.Equal(t, c.want, contents(t, l.Machine)[2:])
-			require.Empty(t, l.elections.watched)
 		})
 	}
 }

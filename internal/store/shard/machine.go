@@ -28,6 +28,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 )
 
 // flushRetry is the pause after a checkpoint could not be written.
@@ -128,7 +129,7 @@ type Machine struct {
 	leads     leads
 	changes   changeLog
 	written   atomic.Uint64 // see Replica.Written
-	elections elections
+	elections elections.State
 	lineage   lineage
 
 	shownSeal   atomic.Int64              // follows seal once the entry's samples are visible
@@ -300,7 +301,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.adopt(a.offered)
 	m.reach(a.version)
-	m.elections.comeback.advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
+	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e)
 	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
 		if err := m.reopen(); err != nil {
@@ -315,14 +316,14 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
-		m.elections.endPeriod(began, m.seal.through)
+		m.elections.EndPeriod(began, m.seal.through)
 		m.makeRoom(samples.ActiveSeries)
 	}
-	if m.elections.resize(a.header.room.bytes) {
+	if m.elections.Resize(a.header.room.bytes) {
 		m.lapsed = m.limitedAt
 	}
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
-	err := m.settleEndings(e.Stamp)
+	err := a.openElections()
 	if err == nil {
 		err = commands[a.kind](&a, d.B)
 	}
@@ -332,10 +333,10 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
-		m.elections.rollBack()
+		m.elections.RollBack()
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
-	m.elections.commit()
+	m.elections.Commit()
 	m.lineage.commit()
 	m.showIDs()
 	m.reserveElections()

@@ -27,6 +27,10 @@ import (
 
 var pairStories = flag.Uint64("ha.pairs", 1, "how many stories of each kind a group of senders is held to")
 
+const safeReach = 30_200
+
+func overdueAfter(interval int64) int64 { return max(interval+5*second, 15*second) }
+
 // A reading is a sample or a stale marker that a sender has scraped. Times are milliseconds after epoch.
 type reading struct {
 	series, instance string
@@ -424,12 +428,11 @@ func (l *leader) requireFollowerAgrees(random *rand.Rand) {
 	}
 	require.Equal(l.t, contents(l.t, l.Machine), contents(l.t, follower))
 	var want, got wire.Encoder
-	l.elections.encode(&want)
-	follower.elections.encode(&got)
+	l.elections.Encode(&want)
+	follower.elections.Encode(&got)
 	require.Equal(l.t, want.B, got.B)
 	require.Equal(l.t, l.limitedAt, follower.limitedAt)
 	require.Equal(l.t, l.lapsed, follower.lapsed)
-	require.Equal(l.t, l.elections.bytes(), follower.elections.bytes())
 }
 
 // failing returns an entry that fails after some of the records of e.

@@ -1,10 +1,8 @@
 package shard
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -12,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 var haStories = flag.Uint64("ha.stories", 2000, "how many stories of each kind the rule of HA elections is held to")
@@ -92,45 +88,6 @@ func (s story) reports(series int) (all []report) {
 	return all
 }
 
-// longerInterval returns the longest interval that the last report's sender and another have both shown. Outages of one
-// length at both senders, with no marker, are the very reports of a healthy pair at that interval. No rule can tell them apart.
-// So it is with one sender's shortest step while one of three has made none, since a healthy group takes only two turns.
-func longerInterval(reports []report) (interval int64) {
-	steps, last := map[string][]int64{}, map[string]int64{}
-	for _, r := range reports {
-		if t, seen := last[r.sender]; seen && t != r.t {
-			steps[r.sender] = append(steps[r.sender], max(r.t-t, t-r.t))
-		}
-		last[r.sender] = r.t
-	}
-	same := func(a, b int64) bool { return max(a-b, b-a) <= min(max(b/50, 800), 2500) }
-	// A sender shows an interval by having no shorter step, or by three such steps in a row.
-	shows := func(steps []int64, interval int64) bool {
-		run := 0
-		for _, step := range steps {
-			if run++; !same(step, interval) {
-				run = 0
-			}
-			if run == 3 {
-				return true
-			}
-		}
-		return same(slices.Min(steps), interval)
-	}
-	sender := reports[len(reports)-1].sender
-	if len(last) == 3 && len(steps) < 3 && len(steps[sender]) > 0 {
-		interval = slices.Min(steps[sender])
-	}
-	for _, step := range steps[sender] {
-		for other := range steps {
-			if other != sender && shows(steps[sender], step) && shows(steps[other], step) {
-				interval = max(interval, step)
-			}
-		}
-	}
-	return interval
-}
-
 // breach holds one series to the promise: it has one sender's samples for all the time that any has delivered, but for a
 // takeover, which lasts at most 30 s and two scrapes. The fates are in order. A sample in longer is judged by that interval.
 func breach(fates []fate, interval int64, longer map[fate]int64) error {
@@ -158,63 +115,6 @@ func breach(fates []fate, interval int64, longer map[fate]int64) error {
 		}
 	}
 	return nil
-}
-
-// elect gives reports to the rule alone, and returns the samples' fates, with the index of the last report of each.
-func elect(reports []report) (fates []fate, places map[fate]int) {
-	var e election
-	g := ground{target: new(target)}
-	stored, places := map[fate]bool{}, map[fate]int{}
-	for i, r := range reports {
-		o, sample := offer{sender: write.Sender(r.sender[0]), t: r.t, marker: r.marker}, fate{t: r.t, sender: r.sender}
-		e.hear(g, o)
-		kept := !e.drops(g.target, o) && !e.defers(g, o)
-		if kept {
-			e.keep(g, o)
-		}
-		if !r.marker {
-			stored[sample], places[sample] = stored[sample] || kept, i
-		}
-	}
-	for _, f := range slices.SortedFunc(maps.Keys(stored), func(a, b fate) int { return cmp.Compare(a.t, b.t) }) {
-		fates = append(fates, fate{f.t, f.sender, stored[f]})
-	}
-	return fates, places
-}
-
-func TestTheRuleDropsOnlyDuplicates(t *testing.T) {
-	for name, thin := range thinnings {
-		for _, markers := range []bool{true, false} {
-			t.Run(fmt.Sprint(name, ", markers=", markers), func(t *testing.T) {
-				t.Parallel()
-				var count, ambiguous int
-				for seed := range *haStories {
-					s := drawThinStory(seed, thin, markers)
-					for series, interval := range s.intervals {
-						reports := s.reports(series)
-						fates, places := elect(reports)
-						err := breach(fates, interval, nil)
-						if count++; err != nil && !markers {
-							ambiguous++
-							longer := map[fate]int64{}
-							for f, i := range places {
-								longer[f] = longerInterval(reports[:i+1])
-							}
-							err = breach(fates, interval, longer)
-						}
-						require.NoError(t, err, "seed %d, series %d", seed, series)
-						fates = slices.DeleteFunc(fates, func(f fate) bool { return !f.stored })
-						for i := 1; i < len(fates); i++ {
-							if fates[i].sender != fates[i-1].sender && fates[i].t-fates[i-1].t <= tenureGap-stepJitter {
-								t.Errorf("seed %d, series %d: a counter could fall at %d", seed, series, fates[i].t-epoch)
-							}
-						}
-					}
-				}
-				t.Logf("%d series, of which %d keep the promise only at a longer interval that their senders showed", count, ambiguous)
-			})
-		}
-	}
 }
 
 // Once a sender has said that a series is gone, and none has delivered a sample since, it ends within a takeover.

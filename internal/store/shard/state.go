@@ -11,13 +11,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 // encodeState returns the part of a checkpoint that is not samples.
 func (m *Machine) encodeState() []byte {
-	var e, elections wire.Encoder
-	m.elections.encode(&elections)
+	var e, elected wire.Encoder
+	m.elections.Encode(&elected)
 	encodeVersion(&e, m.Version())
 	e.Message(&shardpb.State{
 		Version:     uint32(m.reached),
@@ -35,7 +36,7 @@ func (m *Machine) encodeState() []byte {
 		Settings:    m.settings.Proto(),
 		Expiry:      m.expiry.proto(),
 		Changes:     m.changes.proto(),
-		ElectionsV1: elections.B,
+		ElectionsV1: elected.B,
 		Lineage:     m.lineage.proto(),
 	})
 	return e.B
@@ -85,7 +86,7 @@ func (m *Machine) resetState() {
 	m.timeline.reset(0, nil)
 	m.leads.reset(nil)
 	m.changes.reset(nil, 0)
-	m.elections = newElections()
+	m.elections = elections.New()
 	view := m.db.View()
 	defer view.Close()
 	m.lineage = newLineage(view.Generation().Next)
@@ -103,10 +104,10 @@ func (m *Machine) setState(meta []byte) error {
 	m.period = period{began: s.Period.GetBegan(), last: s.Period.GetLast(), elapsed: s.Period.GetElapsed()}
 	m.expiry = expiryOf(s.Expiry)
 	m.changes.set(s.Changes)
-	elections := wire.NewDecoder(s.ElectionsV1)
-	m.elections = decodeElections(elections)
+	d := wire.NewDecoder(s.ElectionsV1)
+	m.elections = elections.Decode(d)
 	var settingsErr, lineageErr error
 	m.settings, settingsErr = settings.FromProto(s.Settings)
 	m.lineage, lineageErr = lineageOf(s.Lineage)
-	return cmp.Or(elections.Finish(), settingsErr, lineageErr)
+	return cmp.Or(d.Finish(), settingsErr, lineageErr)
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -51,7 +52,7 @@ func decodeStateV1(d *wire.Decoder) *shardpb.State {
 
 	// The elections have no length, so only decoding them shows where they end.
 	rest := d.B
-	decodeElections(d)
+	elections.Decode(d)
 	s.ElectionsV1 = rest[:len(rest)-len(d.B)]
 
 	s.Lineage = &shardpb.Lineage{Now: decodeNumberingV1(d)}

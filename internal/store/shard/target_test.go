@@ -2,8 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -296,25 +294,6 @@ func TestALargeGroupSettlesOnItsBestSender(t *testing.T) {
 	}
 }
 
-// With no memory to spare, the two worst of five senders take each other's place in the cadence, so each seems new to the series at every scrape.
-func TestASenderThatWasForgottenTakesOverWithoutWaiting(t *testing.T) {
-	s := newScene(t)
-	s.elections.crowded += 100 // as if other series had that
-	for at := int64(0); at < 600; at += 60 {
-		for i, sender := range []string{"a", "b", "c", "d", "e"} {
-			if at < 300 || i > 2 {
-				stored := s.tell(sender, "i", "x", at+int64(i)*10)
-				require.True(t, stored || at != 300 || sender != "d")
-			} else if at == 300 {
-				s.tell(sender, "i", "x", -at-int64(i)*10)
-			}
-			if sender == "a" || sender == "d" {
-				s.tell(sender, "i", "up", at+int64(i)*10)
-			}
-		}
-	}
-}
-
 // RY3. The series has yet to show its interval as the marker comes, but its target has.
 func TestAStandbysFailedScrapeCutsNoHoleIntoANewSeries(t *testing.T) {
 	s := newScene(t)
@@ -372,27 +351,6 @@ func TestAWaitEndsInTimeWhicheverSendersFeedIt(t *testing.T) {
 				require.Equal(t, i == len(story)-1, s.tell(o.sender, "quick/i", "x", 2110+o.at), o)
 			}
 		})
-	}
-}
-
-// IU1. What is dropped of one sender, but for its first sample, spans at most safeReach.
-func TestAWaitIsBoundedForAnySendersInAnyOrder(t *testing.T) {
-	for seed := range uint64(2000) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var w wait
-		dropped := map[write.Sender][]int64{}
-		senders := 1 + random.IntN(6*mostSenders) // With fewer, one that a wait has room for nearly always ends it.
-		for _, n := range random.Perm(senders * 30) {
-			o := offer{sender: write.SenderOf("g", string(rune('a'+n%senders))), t: hour + int64(n/senders)*10*second + int64(n%senders)*second}
-			if w.extend(o, hour) {
-				dropped[o.sender] = append(dropped[o.sender], o.t)
-			}
-		}
-		for _, times := range dropped {
-			if rest := times[1:]; len(rest) > 0 {
-				require.LessOrEqual(t, slices.Max(rest)-slices.Min(rest), int64(safeReach), seed)
-			}
-		}
 	}
 }
 

@@ -1,4 +1,4 @@
-package shard
+package elections
 
 import "github.com/fanoutdb/fanout/internal/cluster/write"
 

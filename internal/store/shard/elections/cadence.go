@@ -1,4 +1,4 @@
-package shard
+package elections
 
 import (
 	"math"
@@ -18,7 +18,7 @@ const (
 	steadyRun = 3
 	// likelyInterval is the longest at which Prometheus does not lose sight of a series between two scrapes, and some slack.
 	likelyInterval = 5*60_000 + scrapeSlack
-	// A target follows mostSenders, with a bit of a byte for each. A series may always follow ownSenders; see elections.seat.
+	// A target follows mostSenders, with a bit of a byte for each. A series may always follow ownSenders; see State.seat.
 	ownSenders, mostSenders = 4, 8
 )
 

@@ -1,4 +1,4 @@
-package shard
+package elections
 
 import (
 	"math"
@@ -41,7 +41,7 @@ type election struct {
 	marked   int64        // the time of the first stored stale marker after the last sample, or else of the latest
 	markedBy write.Sender // 0 if that marker was held first, or the series has changed hands since
 	written  int64        // the stamp of the last entry that had a sample of the series
-	savedAt  uint64       // see elections.undo; no part of the state
+	savedAt  uint64       // see State.undo; no part of the state
 }
 
 // place returns the index of the first tenure that starts after t.

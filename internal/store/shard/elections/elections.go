@@ -1,4 +1,4 @@
-package shard
+package elections
 
 import (
 	"iter"
@@ -21,8 +21,8 @@ const (
 	pageSeries = 64
 )
 
-// elections are those of the shard's series that come from HA groups.
-type elections struct {
+// A State has the elections of the shard's series that come from HA groups.
+type State struct {
 	pages    map[samples.ID]*[pageSeries]*election // by series id over pageSeries; only those with an election
 	count    int
 	shared   int // of sharedTenures, those in use
@@ -31,7 +31,7 @@ type elections struct {
 	waits    map[uint64]*datedWait // for series that have no election, by the hash of their labels
 	comeback comeback
 
-	room       int64 // in bytes; see resize
+	room       int64 // in bytes; see Resize
 	idleBefore int64 // a series is idle if no entry has had it since this stamp
 	lean       bool  // idle series have lost their elections in this period
 	// sizes counts the elections of each job, each metric and each pair of them. It follows from the rest.
@@ -62,8 +62,8 @@ type datedWait struct {
 	written int64
 }
 
-func newElections() elections {
-	es := elections{
+func New() State {
+	es := State{
 		targets: map[uint64]*target{}, waits: map[uint64]*datedWait{},
 		comeback: comeback{senders: map[write.Sender]presence{}}, watched: map[samples.ID]struct{}{},
 	}
@@ -74,14 +74,14 @@ func newElections() elections {
 }
 
 // of returns a series' election, or nil.
-func (es *elections) of(id samples.ID) *election {
+func (es *State) of(id samples.ID) *election {
 	if page := es.pages[id/pageSeries]; page != nil {
 		return page[id%pageSeries]
 	}
 	return nil
 }
 
-func (es *elections) add(id samples.ID, e *election) {
+func (es *State) add(id samples.ID, e *election) {
 	page := id / pageSeries
 	if es.pages == nil {
 		es.pages = map[samples.ID]*[pageSeries]*election{}
@@ -93,7 +93,7 @@ func (es *elections) add(id samples.ID, e *election) {
 	es.tally(e, 1)
 }
 
-func (es *elections) remove(id samples.ID) {
+func (es *State) remove(id samples.ID) {
 	page := es.pages[id/pageSeries]
 	es.tally(page[id%pageSeries], -1)
 	page[id%pageSeries] = nil
@@ -103,7 +103,7 @@ func (es *elections) remove(id samples.ID) {
 }
 
 // tally counts an election in or out.
-func (es *elections) tally(e *election, sign int) {
+func (es *State) tally(e *election, sign int) {
 	es.count += sign
 	es.shared += sign * e.borrowed()
 	if len(e.cadence.seen) > ownSenders {
@@ -117,7 +117,7 @@ func (es *elections) tally(e *election, sign int) {
 }
 
 // all yields the elections in the order of their series.
-func (es *elections) all() iter.Seq2[samples.ID, *election] {
+func (es *State) all() iter.Seq2[samples.ID, *election] {
 	return func(yield func(samples.ID, *election) bool) {
 		for _, n := range slices.Sorted(maps.Keys(es.pages)) {
 			page := es.pages[n]
@@ -131,7 +131,7 @@ func (es *elections) all() iter.Seq2[samples.ID, *election] {
 }
 
 // start gives a series its election, which the entry with that index and stamp may change.
-func (es *elections) start(id samples.ID, h home, hash, index uint64, stamp int64) *election {
+func (es *State) start(id samples.ID, h home, hash, index uint64, stamp int64) *election {
 	e := &election{home: h, written: stamp, savedAt: index}
 	es.add(id, e)
 	es.undo = append(es.undo, saved[samples.ID, election]{key: id})
@@ -144,7 +144,7 @@ func (es *elections) start(id samples.ID, h home, hash, index uint64, stamp int6
 }
 
 // open returns a series' election, for the entry with that index and stamp to change.
-func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
+func (es *State) open(id samples.ID, index uint64, stamp int64) *election {
 	e := es.of(id)
 	if e.savedAt != index {
 		old, start := *e, len(es.undoTenures)
@@ -159,7 +159,7 @@ func (es *elections) open(id samples.ID, index uint64, stamp int64) *election {
 }
 
 // openGround is open for a series' target, pool and group, which need not exist. One that is unscraped only reads its group.
-func (es *elections) openGround(h home, index uint64, stamp int64) ground {
+func (es *State) openGround(h home, index uint64, stamp int64) ground {
 	g := ground{target: es.openTarget(h.target, index, stamp)}
 	if h.pool == 0 {
 		g.group = es.targets[h.group]
@@ -169,7 +169,7 @@ func (es *elections) openGround(h home, index uint64, stamp int64) ground {
 	return g
 }
 
-func (es *elections) openTarget(key, index uint64, stamp int64) *target {
+func (es *State) openTarget(key, index uint64, stamp int64) *target {
 	tg, existed := es.targets[key]
 	if !existed {
 		tg = new(target)
@@ -183,7 +183,7 @@ func (es *elections) openTarget(key, index uint64, stamp int64) *target {
 }
 
 // defers is election.defers for a series that has no election, and whose labels have that hash.
-func (es *elections) defers(h home, hash uint64, o offer, stamp int64) bool {
+func (es *State) defers(h home, hash uint64, o offer, stamp int64) bool {
 	patience := ground{es.targets[h.target], es.targets[h.pool], es.targets[h.group]}.patience(o)
 	if patience == 0 {
 		return false
@@ -205,14 +205,14 @@ func (es *elections) defers(h home, hash uint64, o offer, stamp int64) bool {
 	return lasts
 }
 
-// commit ends an entry.
-func (es *elections) commit() {
+// Commit ends an entry.
+func (es *State) Commit() {
 	es.undo, es.undoTenures, es.undoSeen = es.undo[:0], es.undoTenures[:0], es.undoSeen[:0]
 	es.undoTargets, es.undoWaits = es.undoTargets[:0], es.undoWaits[:0]
 }
 
-// rollBack ends an entry that has failed.
-func (es *elections) rollBack() {
+// RollBack ends an entry that has failed.
+func (es *State) RollBack() {
 	for _, old := range es.undo {
 		if es.remove(old.key); old.existed {
 			old.value.tenures, old.value.cadence.seen = slices.Clone(old.value.tenures), slices.Clone(old.value.cadence.seen)
@@ -229,13 +229,13 @@ func (es *elections) rollBack() {
 			es.waits[old.key] = old.value
 		}
 	}
-	es.commit()
+	es.Commit()
 }
 
 func (e *election) borrowed() int { return max(len(e.tenures)-ownTenures, 0) }
 
 // keep notes an offer that is stored, within the limits on tenures.
-func (es *elections) keep(e *election, g ground, o offer) {
+func (es *State) keep(e *election, g ground, o offer) {
 	es.shared -= e.borrowed()
 	e.keep(g, o)
 	es.shared += e.borrowed()
@@ -243,7 +243,7 @@ func (es *elections) keep(e *election, g ground, o offer) {
 }
 
 // seat gives a sender that a series is about to hear an empty sighting beyond its own, if the shard can spare that.
-func (es *elections) seat(e *election, sender write.Sender) {
+func (es *State) seat(e *election, sender write.Sender) {
 	c := &e.cadence
 	if len(c.seen) < ownSenders || len(c.seen) == mostSenders || c.of(sender) != &unseen {
 		return
@@ -258,7 +258,7 @@ func (es *elections) seat(e *election, sender write.Sender) {
 }
 
 // trim takes from an election the tenures and sightings that the shard cannot spare.
-func (es *elections) trim(e *election) {
+func (es *State) trim(e *election) {
 	if c := &e.cadence; len(c.seen) > ownSenders && es.crowded > es.spare(perCrowd, es.count) {
 		c.seen, c.forgot = slices.Clone(c.seen[:ownSenders]), true
 		es.crowded--
@@ -272,9 +272,9 @@ func (es *elections) trim(e *election) {
 	}
 }
 
-// endPeriod ends the period that began at a stamp. It forgets the series and senders that have long been
+// EndPeriod ends the period that began at a stamp. It forgets the series and senders that have long been
 // silent, and gives back the shared tenures that are sealed.
-func (es *elections) endPeriod(began, seal int64) {
+func (es *State) EndPeriod(began, seal int64) {
 	es.idleBefore, es.lean = began, false
 	for id, e := range es.all() {
 		if max(e.written, e.end())+forgetAfter < seal {
@@ -298,7 +298,7 @@ func (es *elections) endPeriod(began, seal int64) {
 }
 
 // forget drops the targets and waits that were last written too long ago. It copies the maps, since a map keeps the memory of its largest size.
-func (es *elections) forget(old func(written int64) bool) {
+func (es *State) forget(old func(written int64) bool) {
 	maps.DeleteFunc(es.targets, func(_ uint64, tg *target) bool { return old(tg.written) })
 	maps.DeleteFunc(es.waits, func(_ uint64, w *datedWait) bool { return old(w.written) })
 	es.targets, es.waits = maps.Collect(maps.All(es.targets)), maps.Collect(maps.All(es.waits))
@@ -307,7 +307,7 @@ func (es *elections) forget(old func(written int64) bool) {
 	}
 }
 
-func (es *elections) encode(out *wire.Encoder) {
+func (es *State) Encode(out *wire.Encoder) {
 	// A hash is spelled out after its number's first use.
 	numbers := map[uint64]int{}
 	hash := func(h uint64) {
@@ -345,8 +345,8 @@ func (es *elections) encode(out *wire.Encoder) {
 	es.comeback.encode(out)
 }
 
-func decodeElections(d *wire.Decoder) elections {
-	es := newElections()
+func Decode(d *wire.Decoder) State {
+	es := New()
 	var hashes []uint64
 	hash := func() uint64 {
 		n := d.Int()

@@ -1,4 +1,4 @@
-package shard
+package elections
 
 import (
 	"slices"
@@ -29,17 +29,19 @@ const (
 	unscraped      // a rule's, or one without an instance: only series of its own metric speak for it
 )
 
+func combine(a, hash uint64) uint64 { return a*0x9e3779b97f4a7c15 + hash }
+
 func homeOf(group uint64, key []byte) home {
-	o, instance := jobMetricOfKey(key), samples.KeyValue(key, model.InstanceLabel)
-	h := home{group: combine(group, 1), job: o.hashes[write.JobScope], metric: o.hashes[write.MetricScope]}
+	metric, instance := samples.KeyValue(key, model.MetricNameLabel), samples.KeyValue(key, model.InstanceLabel)
+	h := home{group: combine(group, 1), job: xxhash.Sum64String(samples.KeyValue(key, model.JobLabel)), metric: xxhash.Sum64String(metric)}
 	h.pool = combine(group, h.job)
 	h.target = combine(h.pool, xxhash.Sum64String(instance))
 	switch {
-	case instance == "" || strings.Contains(o.metric, ":"):
+	case instance == "" || strings.Contains(metric, ":"):
 		h.kind, h.target, h.pool = unscraped, combine(h.target, h.metric), 0
-	case o.metric == "up":
+	case metric == "up":
 		h.kind = health
-	case strings.HasPrefix(o.metric, "scrape_"):
+	case strings.HasPrefix(metric, "scrape_"):
 		h.kind = statistic
 	}
 	return h
@@ -60,7 +62,7 @@ type target struct {
 	shownAt  int64  // the time of the last sample that did
 	proven   bool   // as cadence.proven, for some series
 	written  int64  // the stamp of the last entry that had one of its series
-	savedAt  uint64 // see elections.undo; no part of the state
+	savedAt  uint64 // see State.undo; no part of the state
 }
 
 // A member is a sender, as one target knows it.

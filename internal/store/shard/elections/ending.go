@@ -1,11 +1,9 @@
-package shard
+package elections
 
 import (
 	"maps"
 	"math"
 	"slices"
-
-	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -32,7 +30,7 @@ func (e *election) needs(t int64) bool {
 }
 
 // hold takes a marker that the rule has dropped. A series holds one, so of two with samples between them the earlier is settled now.
-func (a *entryWriter) hold(e *election, tg *target, t int64) error {
+func (a *Entry) hold(id samples.ID, e *election, tg *target, t int64) error {
 	if !e.needs(t) || e.ending != nil && e.ending.t == t {
 		return nil
 	}
@@ -40,45 +38,41 @@ func (a *entryWriter) hold(e *election, tg *target, t int64) error {
 	if e.cadence.interval == 0 { // It is too young to say when its next sample is due.
 		reach = max(reach, tg.reach())
 	}
-	earlier, later := e.ending, &ending{t, (a.stamp + 2*reach) / 1000 * 1000}
+	earlier, later := e.ending, &ending{t, (a.Stamp + 2*reach) / 1000 * 1000}
 	if earlier != nil && earlier.t > t {
 		earlier, later = later, earlier
 	}
 	e.ending = later
-	a.elections.watch(a.id, later.due)
+	a.State.watch(id, later.due)
 	if last, _ := e.around(later.t); earlier != nil && last.through > earlier.t {
-		return a.settle(a.id, e, earlier.t)
+		return a.settle(id, e, earlier.t)
 	}
 	return nil
 }
 
 // settle stores a marker that was held, if the series needs it. If its time is sealed, it stands just after the seal.
-func (m *Machine) settle(id samples.ID, e *election, t int64) error {
-	at := max(t, m.seal.through+1)
+func (a *Entry) settle(id samples.ID, e *election, t int64) error {
+	at := max(t, a.Seal+1)
 	if _, after := e.around(t); !e.needs(t) || after.sender != 0 && after.from <= at {
 		return nil
 	}
-	result, err := m.db.Append(id, at, math.Float64frombits(value.StaleNaN))
-	if err != nil {
+	if err := a.Shard.End(id, at); err != nil {
 		return err
-	}
-	if result == samples.Stored {
-		m.changes.note(at, false)
 	}
 	e.mark(0, at)
 	return nil
 }
 
-// watch has settleEndings look at a series, from that stamp on.
-func (es *elections) watch(id samples.ID, due int64) {
+// watch has SettleEndings look at a series, from that stamp on.
+func (es *State) watch(id samples.ID, due int64) {
 	es.watched[id] = struct{}{}
 	es.nextDue = min(es.nextDue, due)
 }
 
-// settleEndings settles those that are due. After an outage the elected senders first get time to return.
+// SettleEndings settles those that are due. After an outage the elected senders first get time to return.
 // It comes before an entry's records, and is not undone with them: a second try goes on where the first stopped.
-func (m *Machine) settleEndings(stamp int64) error {
-	es := &m.elections
+func (a *Entry) SettleEndings() error {
+	es, stamp := a.State, a.Stamp
 	if stamp < es.nextDue || stamp < es.comeback.outageAt+comebackWait {
 		return nil
 	}
@@ -95,7 +89,7 @@ func (m *Machine) settleEndings(stamp int64) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(due)) {
 		e := due[id]
-		if err := m.settle(id, e, e.ending.t); err != nil {
+		if err := a.settle(id, e, e.ending.t); err != nil {
 			return err
 		}
 		e.ending = nil
