@@ -21,7 +21,8 @@ import (
 func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	s := serverFlags(cmd)
 	c := load.Config{Progress: os.Stderr, Logger: logger}
-	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident. uncached: week-long panels past every cache.").Default("week").EnumVar(&c.Mix, workload.Mixes...)
+	cmd.Flag("mix", "week: every query covers 7 days. day: an ordinary day, with an incident. people: people who zoom and change variables, on an ordinary day. "+
+		"people-week, people-slo, people-outage: the same on 7 days, with SLO pages, or in an outage. uncached: week-long panels past every cache.").Default("week").EnumVar(&c.Mix, workload.Mixes...)
 	cmd.Flag("rate", "Dashboard queries a second.").Default(fmt.Sprint(workload.FullRate)).Float64Var(&c.Rate)
 	cmd.Flag("rule-rate", "Rules a second.").Default("417").Float64Var(&c.RuleRate)
 	cmd.Flag("without", "Leave out wild-shapes (one panel or rule in seven), long-rules, scripts or app-metrics. May be repeated.").PlaceHolder("PART").EnumsVar(&c.Without, workload.Parts...)

@@ -49,8 +49,7 @@ type slot struct {
 }
 
 func (s slot) question(class Class, filter string, span time.Duration) *Question {
-	const scrape = dataset.Interval * time.Millisecond
-	step, window := max(scrape, (s.weekStep/(Week/span)).Round(scrape)), FlagshipWindow
+	step, window := max(scrapeInterval, (s.weekStep/(Week/span)).Round(scrapeInterval)), FlagshipWindow
 	if s.rateInterval {
 		window = RateInterval(step)
 	}

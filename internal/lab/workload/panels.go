@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-
-	"github.com/fanoutdb/fanout/internal/lab/dataset"
 )
 
 // A Panel is a query with template variables: $filter stands for label
@@ -76,12 +74,6 @@ const (
 func (p Panel) Text(filter string, window time.Duration) string {
 	text := strings.ReplaceAll(strings.ReplaceAll(p.Template, "$filter", filter), "$range", model.Duration(window).String())
 	return strings.ReplaceAll(strings.ReplaceAll(text, ",}", "}"), "{}", "")
-}
-
-// RateInterval is Grafana's $__rate_interval at a step.
-func RateInterval(step time.Duration) time.Duration {
-	const scrape = dataset.Interval * time.Millisecond
-	return max(step+scrape, 4*scrape)
 }
 
 func equals(label, value string) string { return fmt.Sprintf("%s=%q", label, value) }

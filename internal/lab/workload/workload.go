@@ -30,13 +30,18 @@ type Class uint8
 
 // The classes. Those before Rule are the dashboard queries.
 const (
-	Cached    Class = iota // from the catalog: asked before, though not always for these steps
-	New                    // never asked before, on one job
-	Unaligned              // ends now, as a script's query does
-	FleetNew               // never asked before, on the whole fleet
-	Incident               // with new filters, on the job that is in trouble
+	Cached      Class = iota // from the catalog: asked before, though not always for these steps
+	New                      // never asked before, on one job
+	Unaligned                // ends now, as a script's query does
+	FleetNew                 // never asked before, on the whole fleet
+	Incident                 // with new filters, on the job that is in trouble
+	NewPage                  // a person has opened a page,
+	NewRange                 // zoomed, panned or picked another range,
+	NewVariable              // or changed a variable
+	NewMonth                 // one of those three, with a range or a window of over a week
+	Typed                    // into Explore
 	Rule
-	Lookup // of a label's values
+	Lookup // of label names, or of a label's values
 	// Probe is a rule evaluated a little in the past. It is extra load, there
 	// because a rule at now has many right answers and this has one.
 	Probe
@@ -50,11 +55,17 @@ const (
 )
 
 func (c Class) String() string {
-	return [Classes]string{"cached", "new", "unaligned", "fleet-wide new", "incident", "rules", "look-ups", "probes", "surge", "greedy", "wide", "leaving"}[c]
+	return [Classes]string{
+		"cached", "new", "unaligned", "fleet-wide new", "incident", "new page", "new range", "new variable", "new month", "typed",
+		"rules", "look-ups", "probes", "surge", "greedy", "wide", "leaving",
+	}[c]
 }
 
 // Dashboard reports whether the class counts towards the headline figure.
 func (c Class) Dashboard() bool { return c < Rule }
+
+// Change reports whether the class follows a person's change of view.
+func (c Class) Change() bool { return NewPage <= c && c <= NewMonth }
 
 // Burst reports whether the class comes on top of the mix, and may be refused.
 func (c Class) Burst() bool { return c >= Surge }
@@ -63,9 +74,11 @@ func (c Class) Burst() bool { return c >= Surge }
 type Question struct {
 	Class      Class
 	Text       string        // for a Lookup, the selector
-	Label      string        // for a Lookup
-	Span, Step time.Duration // zero for an instant query
+	Label      string        // for a Lookup; empty if it is of label names
+	Span, Step time.Duration // zero for an instant query. A Lookup is widened to whole steps, if it has any
 	End        int64         // if not zero, it stands in for the clock
+	Ago        time.Duration // how long before the clock it ends
+	UTCOffset  time.Duration // of the time zone in which steps are aligned
 	FleetWide  bool
 	NoStore    bool
 }
@@ -80,12 +93,16 @@ func (q *Question) at(now time.Time) client.Query {
 	if q.End != 0 {
 		now = time.UnixMilli(q.End)
 	}
-	start, end, step := now.Add(-q.Span).UnixMilli(), now.UnixMilli(), q.Step.Milliseconds()
-	if step > 0 && q.Class != Unaligned {
-		start, end = start-start%step, end-end%step
+	now = now.Add(-q.Ago)
+	start, end := now.Add(-q.Span).UnixMilli(), now.UnixMilli()
+	if q.Step > 0 && q.Class != Unaligned {
+		start, end = align(start, q.Step, q.UTCOffset), align(end, q.Step, q.UTCOffset)
 	}
-	query := client.Query{Text: q.Text, Start: start, End: end, Step: step, NoStore: q.NoStore}
-	if q.Class == Lookup {
+	if q.Class != Lookup {
+		return client.Query{Text: q.Text, Start: start, End: end, Step: q.Step.Milliseconds(), NoStore: q.NoStore}
+	}
+	query := client.Query{Lookup: "labels", Text: q.Text, Start: start, End: end + q.Step.Milliseconds()}
+	if q.Label != "" {
 		query.Lookup = "label/" + q.Label + "/values"
 	}
 	return query
@@ -109,7 +126,7 @@ func (r Request) At(now time.Time) client.Query {
 }
 
 // Mixes lists the kinds of dashboard traffic.
-var Mixes = []string{"week", "day", "uncached"}
+var Mixes = []string{"week", "day", People, PeopleWeek, PeopleSLO, PeopleOutage, "uncached"}
 
 // The parts of the traffic that a run can go without.
 const (
@@ -158,6 +175,8 @@ func Schedule(fleet *dataset.Fleet, c Config) []Request {
 	case c.Rate == 0:
 	case c.Mix == "day":
 		d.day()
+	case FollowsPeople(c.Mix):
+		d.people()
 	case c.Mix == "uncached":
 		d.uncached()
 	default:
@@ -190,7 +209,9 @@ func (d *drawer) wild() (p Panel, ok bool) {
 	return WildPanels[d.drawn/wildEvery%len(WildPanels)], d.drawn%wildEvery == 0 && d.Has(WildShapes)
 }
 
-func (d *drawer) user() string { return fmt.Sprintf("user-%04d", d.rand.IntN(Users)) }
+func (d *drawer) user() string { return userName(d.rand.IntN(Users)) }
+
+func userName(user int) string { return fmt.Sprintf("user-%04d", user) }
 
 // visitor is any user, on any dashboard.
 func (d *drawer) visitor() Asker { return Asker{d.user(), uid(d.rand.IntN(max(1, d.boards)))} }
@@ -198,6 +219,25 @@ func (d *drawer) visitor() Asker { return Asker{d.user(), uid(d.rand.IntN(max(1,
 func uid(board int) string { return fmt.Sprintf("board-%04d", board) }
 
 func pick[T any](d *drawer, from []T) T { return from[d.rand.IntN(len(from))] }
+
+// A weight says how often a value is drawn, beside the others of its list.
+type weight[T any] struct {
+	value T
+	parts int
+}
+
+func weighted[T any](d *drawer, from []weight[T]) (value T) {
+	total := 0
+	for _, w := range from {
+		total += w.parts
+		if d.rand.IntN(total) < w.parts {
+			value = w.value
+		}
+	}
+	return value
+}
+
+func (d *drawer) chance(percent float64) bool { return 100*d.rand.Float64() < percent }
 
 func (d *drawer) uniform(below time.Duration) time.Duration {
 	return time.Duration(d.rand.Int64N(int64(below)))

@@ -26,7 +26,7 @@ func schedule(t *testing.T, size, mix string, changes ...func(*Config)) []Reques
 	requests := Schedule(fleet, c)
 	parsed, promParser := map[string]bool{}, parser.NewParser(parser.Options{})
 	for _, r := range requests {
-		if !parsed[r.Text] {
+		if !parsed[r.Text] && (r.Class != Lookup || r.Text != "") {
 			_, err := promParser.ParseExpr(r.Text)
 			require.NoError(t, err, r.Text)
 			parsed[r.Text] = true
