@@ -153,7 +153,7 @@ func (c Comparison) measure(ctx context.Context, one Case, reference *oracle.Ora
 
 func (c Comparison) check(ctx context.Context, reference *oracle.Oracle, q client.Query, answer *client.Answer) (verdict string, err error) {
 	if q.Lookup != "" {
-		return fmt.Sprintf("right in all %d items", len(answer.Found)), reference.VerifyLookup(q, answer, c.Holds.Acknowledged)
+		return fmt.Sprintf("right in all %d items", len(answer.Found)), reference.VerifyLookup(q, answer, c.Holds)
 	}
 	tally, err := reference.VerifyPart(ctx, q, answer, c.Holds, c.CheckPoints)
 	if err == nil && (len(answer.Series) == 0 || tally.Exact == 0) {

@@ -91,6 +91,17 @@ type Series struct {
 	metric uint16 // among the family's names
 }
 
+// A Position orders series by slot, then by their targets' births, and then as a target yields them.
+type Position uint64
+
+// Position returns the series' place in that order.
+func (s Series) Position() Position {
+	return Position(s.Target.Slot)<<48 | Position(s.Target.birthday())<<32 | Position(s.Family)<<16 | Position(s.index)
+}
+
+// Slot returns the slot of the series at a position.
+func (p Position) Slot() int { return int(p >> 48) }
+
 // Series yields the target's series of one family.
 func (t *Target) Series(family Family) iter.Seq[Series] {
 	return t.seriesOf(metricRange{family, 0, len(family.names())})

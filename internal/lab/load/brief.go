@@ -22,10 +22,19 @@ func (r *Report) Brief() string {
 		s.Mix, s.Rate, s.RuleRate, s.Dataset.Size, s.Headers, s.Seed, s.WarmUp.seconds(), s.Duration.seconds(), s.fault())
 	line("dash %s (p50 %s, worst 10s %s), rules %s; answered %.0f/s, uncached %.1f/s",
 		r.Dashboards.brief(), r.Dashboards.P50.millis(), r.Dashboards.WorstP99.millis(), r.Rules.brief(), r.Answered, r.AnsweredUncached)
-	for _, rows := range [][]Row{r.Wounded, r.Healed, r.Bystanders} {
+	for _, rows := range [][]Row{r.Wounded, r.Returning, r.Healed, r.Bystanders} {
 		if rows != nil && rows[0].Count > 0 {
 			line("%s: dash %s, rules %s", strings.TrimPrefix(rows[0].Name, "dashboards, "), rows[0].brief(), rows[1].brief())
 		}
+	}
+	var classes []string
+	for _, row := range slices.Concat(r.Classes, r.Pages) {
+		if row.Count > 0 && len(r.Bursts) == 0 { // Bursts need the room.
+			classes = append(classes, row.Name+" "+row.brief())
+		}
+	}
+	if classes != nil {
+		line("%s", strings.Join(classes, ", "))
 	}
 	if c := r.Cold; c != nil {
 		line("from cold: %s", c)
@@ -46,12 +55,18 @@ func (r *Report) Brief() string {
 		u := r.Usage[role]
 		usage = append(usage, fmt.Sprintf("%s %.1f/%d", role, u.CPUSeconds/time.Duration(s.Duration).Seconds(), u.PeakBytes>>20))
 	}
-	line("cores/peak MiB: %s; stolen %.1f; writes %.0fk/s, lag %s", strings.Join(usage, ", "), r.StolenCores, r.Writes.Rate/1000, r.Writes.MaxLag.seconds())
+	line("cores/peak MiB: %s; stolen %.1f; writes %.0fk/s, p99 %s, lag %s",
+		strings.Join(usage, ", "), r.StolenCores, r.Writes.Rate/1000, r.Writes.Latency.brief(), r.Writes.MaxLag.seconds())
 	verdict := "HOLDS"
 	if misses := r.Misses(); len(misses) > 0 {
 		verdict = fmt.Sprintf("MISSES %.200s", strings.Join(misses, ", "))
 	}
-	verdict = fmt.Sprintf("%d answers checked, %d wrong. %s\n", r.Checks.Answers, len(r.Checks.Wrong), verdict)
+	var goals []string
+	for _, g := range r.Target {
+		goals = append(goals, g.verdict())
+	}
+	verdict = fmt.Sprintf("target: %s\n%d answers checked, %d wrong. %s\n",
+		cmp.Or(strings.Join(goals, ", "), "not covered"), r.Checks.Answers, len(r.Checks.Wrong), verdict)
 	for every := 1; every <= len(r.Windows); every++ {
 		if text := b.String() + r.timeline(every) + verdict; len(text) <= briefLength {
 			return text

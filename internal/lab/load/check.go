@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/oracle"
 	"github.com/fanoutdb/fanout/internal/lab/progress"
@@ -30,33 +32,50 @@ const (
 	// A stale cache shows only in an answer's last steps, and only now and then.
 	// So for each full check, this many more look at little but those steps.
 	tailsPerCheck = 2
+	// instantPercent is the part of the checks that is added for dashboards' instant queries.
+	instantPercent = 20
+
+	// By default, a cluster hides the samples that are older than retention, an hour at a time.
+	retention, expiryStep = 30 * 24 * time.Hour, time.Hour
 )
 
-// checkPercent is each class's part of the answers that are checked. No mix has
-// both new queries and an incident.
+// checkPercent is each class's part of the answers that are checked. No mix has all classes.
 var checkPercent = [workload.Classes]int{
 	workload.Cached: 45, workload.New: 15, workload.Incident: 15,
 	workload.Unaligned: 10, workload.FleetNew: 3, workload.Rule: 12, workload.Probe: 15,
+	workload.NewPage: 10, workload.NewRange: 15, workload.NewVariable: 10, workload.NewMonth: 10, workload.Typed: 5, workload.Lookup: 15,
 }
 
 // Checks is the result of comparing a sample of the answers with the oracle's.
 type Checks struct {
 	Answers int          `json:"answers"`
 	Steps   oracle.Tally `json:"steps"`
-	Wrong   []string     `json:"wrong"`
+	// Instants has the steps that are instant queries, and Lookups the answers that have no steps.
+	Instants oracle.Tally `json:"instants"`
+	Lookups  int          `json:"lookups"`
+	Wrong    []string     `json:"wrong"`
 }
 
 // chooseChecks marks the requests whose replies are kept. The server cannot tell which they are.
 func (r *run) chooseChecks() {
 	var chosen [workload.Classes]int
-	tails := 0
+	tails, instants := 0, 0
+	reference := oracle.New(r.Fleet, io.Discard)
+	// People ask for tables of a week over the whole fleet, of which the engine would need an hour for the one step.
+	affordable := func(request workload.Request) bool {
+		return !workload.FollowsPeople(r.Mix) || reference.Affordable(request.At(time.Now()))
+	}
+	wanted := func(has, percent int) bool { return 100*r.Share.Of*has < r.Checks*percent }
 	for _, i := range rand.Perm(len(r.requests)) {
 		switch request := r.requests[i]; {
 		case request.Due < r.WarmUp || !r.sends(i):
-		case 100*r.Share.Of*chosen[request.Class] < r.Checks*checkPercent[request.Class]:
+		case wanted(chosen[request.Class], checkPercent[request.Class]) && affordable(request):
 			r.outcomes[i].Check = pointsPerCheck
 			chosen[request.Class]++
-		case r.Share.Of*tails < r.Checks*tailsPerCheck && request.Class == workload.Cached && !request.FleetWide:
+		case wanted(instants, instantPercent) && request.Class.Dashboard() && request.Step == 0 && affordable(request):
+			r.outcomes[i].Check = pointsPerCheck
+			instants++
+		case wanted(tails, 100*tailsPerCheck) && request.Class == workload.Cached && !request.FleetWide && affordable(request):
 			r.outcomes[i].Check = 1
 			tails++
 		}
@@ -69,16 +88,24 @@ func (r *run) freshness(sent, done time.Duration) time.Duration {
 	healthy := (r.Fault == "none" || r.injects() && into < r.FaultAt) && !(r.Restart && into >= r.Duration)
 	pressed := r.Cold || r.Rate > workload.FullRate || r.Incident == "largest" && into >= r.IncidentAt() ||
 		slices.ContainsFunc(r.Bursts, func(b workload.Burst) bool { return into >= b.At && sent-r.WarmUp < b.At+b.Length+recovery })
+	if workload.FollowsPeople(r.Mix) {
+		// Whether people leave a cluster room to spare shows only in how it answers them.
+		pressed = pressed || !r.summary(sent-woundedFreshness, done, dashboards).within(dashboardLimit)
+	}
 	if healthy && !pressed {
 		return healthyFreshness
 	}
 	return woundedFreshness
 }
 
+// allDueBy returns the moment by which a sample of any age had to be acknowledged, to be due in an answer.
+func (r *run) allDueBy(o outcome) time.Time {
+	return r.began.Add(o.Sent - max(r.freshness(o.Sent, o.Done), lateFreshness))
+}
+
 // seen returns the samples that an answer had to show, and those that it could.
 func (r *run) seen(o outcome) ledger.Progress {
-	freshness := r.freshness(o.Sent, o.Done)
-	allBy, timelyBy := r.began.Add(o.Sent-max(freshness, lateFreshness)), r.began.Add(o.Sent-freshness)
+	allBy, timelyBy := r.allDueBy(o), r.began.Add(o.Sent-r.freshness(o.Sent, o.Done))
 	must := r.writes.acknowledgedBy(allBy)
 	// From there each lane goes on up to the first sample that may have been late.
 	for _, s := range r.writes.snapshots[r.writes.firstAfter(allBy):r.writes.firstAfter(timelyBy)] {
@@ -91,9 +118,35 @@ func (r *run) seen(o outcome) ledger.Progress {
 	return ledger.Progress{Acknowledged: must, Sent: r.writes.sentBy(r.began.Add(o.Done))}
 }
 
+// verify judges one reply by what the senders had been told when it was asked for.
+func (r *run) verify(ctx context.Context, q client.Query, o outcome) (oracle.Tally, error) {
+	allBy := r.allDueBy(o)
+	reference := oracle.New(r.Fleet, io.Discard).Knowing(oracle.Knowledge{
+		Acknowledged: func(s dataset.Series) int64 { return r.writes.receipts.Through(s, allBy) },
+		RetainedFrom: r.began.Add(o.Done - retention).Truncate(expiryStep).UnixMilli(),
+	})
+	decode := o.Reply.Answer
+	if q.Lookup != "" {
+		decode = o.Reply.Found
+	}
+	answer, err := decode()
+	if err != nil {
+		return oracle.Tally{}, fmt.Errorf("%w: %w", oracle.ErrWrong, err)
+	}
+	if q.Lookup != "" {
+		return oracle.Tally{}, reference.VerifyLookup(q, answer, r.seen(o))
+	}
+	return reference.VerifyPart(ctx, q, answer, r.seen(o), o.Check)
+}
+
 func (r *run) check(ctx context.Context) error {
-	reference := oracle.New(r.Fleet, io.Discard)
-	bar := progress.New(r.Progress, "checking answers", int64(r.Checks*(1+tailsPerCheck)))
+	var kept int64
+	for _, o := range r.outcomes {
+		if o.Reply != nil {
+			kept++
+		}
+	}
+	bar := progress.New(r.Progress, "checking answers", kept)
 	defer bar.Close()
 	checks := &r.report.Checks
 	for i, o := range r.outcomes {
@@ -101,12 +154,13 @@ func (r *run) check(ctx context.Context) error {
 			continue
 		}
 		checks.Answers++
-		answer, err := o.Reply.Answer()
-		if err != nil {
-			checks.Wrong = append(checks.Wrong, err.Error())
-			continue
+		q := r.query(r.requests[i])
+		tally, err := r.verify(ctx, q, o)
+		if q.Lookup != "" {
+			checks.Lookups++
+		} else if q.Step == 0 {
+			checks.Instants.Add(tally)
 		}
-		tally, err := reference.VerifyPart(ctx, r.query(r.requests[i]), answer, r.seen(o), o.Check)
 		checks.Steps.Add(tally)
 		if errors.Is(err, oracle.ErrWrong) {
 			checks.Wrong = append(checks.Wrong, fmt.Sprintf("%s, asked at %d: %v", o.Reply.Server, r.began.Add(o.Sent).UnixMilli(), err))

@@ -25,6 +25,8 @@ func (r *run) lighter() (ways []string) {
 	spec, report := r.Fleet.Spec(), &r.report
 	note(spec.Size != "full", "the dataset is %s, not full", spec.Size)
 	note(spec.History < workload.Week.Milliseconds(), "the history is %s long, not a week", time.Duration(spec.History)*time.Millisecond)
+	note(workload.FollowsPeople(r.Mix) && !spec.Aged, "the fleet is not aged")
+	note(r.Mix == workload.PeopleSLO && spec.History < retention.Milliseconds(), "the SLO pages have less than a month to read")
 	note(spec.ShortHistory < time.Hour.Milliseconds(), "the short families' history is under an hour")
 	if stores := report.Usage[string(topology.Store)].Processes; stores > 0 {
 		note(stores < fullStores, "there are %d stores, not %d", stores, fullStores)
@@ -48,7 +50,7 @@ func (r *run) lighter() (ways []string) {
 	note(r.Mix == "day" && r.Incident == "none", "there is no incident")
 	note(r.Rate < workload.FullRate, "dashboards ask %g queries a second, not %d", r.Rate, workload.FullRate)
 	note(r.RuleRate < workload.FullRuleRate, "rules ask %.0f queries a second, not %.0f", r.RuleRate, workload.FullRuleRate)
-	note(report.DistinctCached < workload.MinDistinct, "only %d of the catalog's queries were asked, not %d", report.DistinctCached, workload.MinDistinct)
+	note(!workload.FollowsPeople(r.Mix) && report.DistinctCached < workload.MinDistinct, "only %d of the catalog's queries were asked, not %d", report.DistinctCached, workload.MinDistinct)
 	note(r.Duration < fullDuration, "the measurement lasts %s, not %s, so a step need not roll over", r.Duration, fullDuration)
 	note(r.Fault == "none", "there is no fault")
 	note(r.Fault != "none" && r.Duration-r.HealAt < FullHealing, "the fault heals %s before the end, not %s, so less of the catching up is measured", r.Duration-r.HealAt, FullHealing)

@@ -10,11 +10,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -44,6 +47,10 @@ func play(t *testing.T, meddle func(request int64) (status int, factor float64),
 		}
 		q := client.Query{Text: r.FormValue("query"), Start: ms("start") + ms("time"), End: ms("end") + ms("time"), Step: ms("step")}
 		status, factor := http.StatusOK, 1.0
+		if selector := r.FormValue("match[]"); selector != "" {
+			values := labelValues(t, fleet, selector, path.Base(path.Dir(r.URL.Path)), q.Start)
+			assert.NoError(t, json.NewEncoder(w).Encode(map[string]any{"data": values}))
+		}
 		if q.Text == "" {
 			return
 		} else if q.Text != "vector(1)" {
@@ -75,6 +82,19 @@ func play(t *testing.T, meddle func(request int64) (status int, factor float64),
 	require.NoError(t, err)
 	require.Greater(t, report.Dashboards.Count, 10)
 	return report
+}
+
+// labelValues returns a label's values among the seeded samples from some time on.
+func labelValues(t *testing.T, fleet *dataset.Fleet, selector, label string, start int64) (values []string) {
+	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
+	assert.NoError(t, err)
+	for s := range fleet.Select(start, fleet.Spec().End, matchers...) {
+		if s.Target.Sampled(start, fleet.Spec().End) {
+			values = append(values, s.Labels().Get(label))
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
 }
 
 func TestAnHonestServer(t *testing.T) {

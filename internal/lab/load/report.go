@@ -21,6 +21,8 @@ const (
 
 	window     = 10 * time.Second // of the worst p99
 	plotWindow = 2 * time.Second
+	// returnWindow is how long after a fault its stores count as returning.
+	returnWindow = 30 * time.Second
 )
 
 // A Report is the outcome of a run. Unless it says otherwise, a figure covers
@@ -37,10 +39,16 @@ type Report struct {
 	// Wounded has the same two while the fault stands, and Healed from then on.
 	Wounded []Row `json:"wounded"`
 	Healed  []Row `json:"healed"`
+	// Returning has them for the first returnWindow of that.
+	Returning []Row `json:"returning"`
 	// Bystanders has them without the incident's queries.
-	Bystanders []Row   `json:"bystanders,omitempty"`
-	Classes    []Row   `json:"classes"`
-	Bursts     []Burst `json:"bursts,omitempty"`
+	Bystanders []Row `json:"bystanders,omitempty"`
+	Classes    []Row `json:"classes"`
+	// Shapes has dashboard queries of any class, by what they ask.
+	Shapes []Row `json:"shapes"`
+	// Pages has whole loads of a dashboard: all of them, and those after a change of view.
+	Pages  []Row   `json:"pages"`
+	Bursts []Burst `json:"bursts,omitempty"`
 	// Answered is the 200s to dashboard queries that came during the measurement, a second.
 	// AnsweredUncached leaves out the class "cached".
 	Answered         float64 `json:"answered"`
@@ -54,16 +62,20 @@ type Report struct {
 	SendDelay Summary `json:"sendDelay"`
 
 	Writes struct {
-		Rate    float64 `json:"samplesPerSecond"`
-		MaxLag  Latency `json:"maxLag"`
-		Retries int64   `json:"retries"`
-		Refused int64   `json:"refused"`
+		Rate   float64 `json:"samplesPerSecond"`
+		MaxLag Latency `json:"maxLag"`
+		// SenderLags has the most that each region's sender was behind its own schedule.
+		SenderLags map[string]Latency `json:"senderLags"`
+		Latency    Summary            `json:"latency"`
+		Retries    int64              `json:"retries"`
+		Refused    int64              `json:"refused"`
 	} `json:"writes"`
 	Usage    map[string]usage.Role `json:"usage"`
 	Counters map[string]float64    `json:"counters"` // the servers' own, summed
 	Cold     *Recovery             `json:"cold,omitempty"`
 	Restart  *Recovery             `json:"restart,omitempty"`
 	Checks   Checks                `json:"checks"`
+	Target   []*Goal               `json:"target"`
 	Timeline []Moment              `json:"timeline"` // of the whole run
 	Windows  []Period              `json:"windows"`  // likewise, by ten seconds
 }
@@ -186,6 +198,7 @@ func (r *run) summarize() {
 	if r.Fault != "none" {
 		report.Wounded = pair("wounded", start+r.FaultAt, start+r.HealAt, dashboards)
 		report.Healed = pair("healed", start+r.HealAt, end, dashboards)
+		report.Returning = pair("returning", start+r.HealAt, min(end, start+r.HealAt+returnWindow), dashboards)
 	}
 	if report.Setup.Incident != "" {
 		report.Bystanders = pair("but for the incident", start, end, func(q *workload.Question) bool { return dashboards(q) && q.Class != workload.Incident })
@@ -194,13 +207,18 @@ func (r *run) summarize() {
 		report.Bursts = append(report.Bursts, r.burst(b))
 	}
 	report.SlowestFleetNew = r.summary(start, end, ofClass(workload.FleetNew)).Max
-	report.Writes.MaxLag = r.writeLag(start, end)
+	report.Writes.MaxLag, report.Writes.SenderLags = r.writeLag(start, end), r.senderLags(start, end)
+	report.Writes.Latency = r.writeLatency(start, end)
 	for class := range workload.Classes {
 		if row := r.row(class.String(), start, end, ofClass(class)); row.Count > 0 && class != workload.Rule {
 			report.Classes = append(report.Classes, row)
 		}
 	}
-	report.Classes = append(report.Classes, r.row("all fleet-wide", start, end, func(q *workload.Question) bool { return dashboards(q) && q.FleetWide }))
+	report.Shapes = []Row{
+		r.row("all fleet-wide", start, end, func(q *workload.Question) bool { return dashboards(q) && q.FleetWide }),
+		r.row("all instant", start, end, func(q *workload.Question) bool { return dashboards(q) && q.Step == 0 }),
+	}
+	report.Pages = r.pages(start, end)
 	for at := time.Duration(0); at < end+r.After; at += plotWindow {
 		report.Timeline = append(report.Timeline, Moment{Latency(at), r.summary(at, at+plotWindow, dashboards), r.summary(at, at+plotWindow, rules)})
 	}
@@ -222,7 +240,44 @@ func (r *run) summarize() {
 		r.fillRecovery(report.Restart, end+r.After)
 	}
 	r.count()
-	report.Lighter = r.lighter()
+	report.Lighter, report.Target = r.lighter(), report.goals()
+}
+
+// pages describes the loads of whole dashboards, whose requests are those that are due together. Grafana
+// fills the menus before it asks for the panels, so a page takes its slowest look-up and then its slowest panel.
+func (r *run) pages(from, to time.Duration) []Row {
+	type page struct {
+		menus, panels Latency
+		count         int
+		changed       bool
+	}
+	pages := map[time.Duration]page{}
+	onPage := func(q *workload.Question) bool { return dashboards(q) || q.Class == workload.Lookup }
+	r.each(from, to, onPage, func(request workload.Request, o *outcome) {
+		p := pages[request.Due]
+		if request.Class == workload.Lookup {
+			p.menus = max(p.menus, o.latency(request))
+		} else {
+			p.panels, p.changed = max(p.panels, o.latency(request)), request.Class.Change()
+			p.count++
+		}
+		pages[request.Due] = p
+	})
+	var all, changed []Latency
+	for _, p := range pages {
+		if p.count < 2 {
+			continue // A query by itself is no page.
+		}
+		latency := Failed
+		if max(p.menus, p.panels) != Failed {
+			latency = p.menus + p.panels
+		}
+		all = append(all, latency)
+		if p.changed {
+			changed = append(changed, latency)
+		}
+	}
+	return []Row{{Name: "whole pages", Summary: summarize(all)}, {Name: "pages after a change", Summary: summarize(changed)}}
 }
 
 // fillRecovery says how things went from c.At to some time.

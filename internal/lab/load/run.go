@@ -191,7 +191,8 @@ func (r *run) start() {
 func (r *run) prime(ctx context.Context) {
 	distinct := map[workload.Question]workload.Request{}
 	for _, request := range r.requests {
-		if request.Class == workload.Cached {
+		// A view that people have not opened yet must stay new to the server.
+		if request.Class == workload.Cached && (!workload.FollowsPeople(r.Mix) || request.Due < r.WarmUp) {
 			distinct[*request.Question] = request
 		}
 	}

@@ -42,8 +42,13 @@ func (r *Report) Text() string {
 	line("%.0f dashboard queries a second: %d distinct, %d of them from the catalog", float64(r.Dashboards.Count)/seconds, r.DistinctQueries, r.DistinctCached)
 	line("requests left late by p99 %s, at most %s", r.SendDelay.P99, r.SendDelay.Max)
 	line("writes (%s): %.0f samples a second, at most %s behind, %d retries", s.Writes, r.Writes.Rate, r.Writes.MaxLag, r.Writes.Retries)
+	var lags []string
+	for _, region := range slices.Sorted(maps.Keys(r.Writes.SenderLags)) {
+		lags = append(lags, fmt.Sprintf("%s %s", region, r.Writes.SenderLags[region]))
+	}
+	line("the most that each sender was behind its own schedule: %s", strings.Join(lags, ", "))
 	for _, name := range slices.Sorted(maps.Keys(r.Counters)) {
-		if strings.HasPrefix(name, hedgeCounter) || strings.HasPrefix(name, ruleCounters) && r.Counters[ruleCounters+"evaluations_total"] > 0 {
+		if strings.HasPrefix(name, hedgeCounter) || strings.HasPrefix(name, ruleCounters) && r.builtInRules() {
 			line("%s %.0f", name, r.Counters[name])
 		}
 	}
@@ -56,15 +61,28 @@ func (r *Report) Text() string {
 		line("%d x %s in the whole run, such as: %s", r.Failures[kind].Count, kind, r.Failures[kind].Example)
 	}
 	steps := r.Checks.Steps
-	line("\n%d answers checked, %d wrong: %d steps exactly, %d within bounds, %d left open by samples on their way",
+	line("\n%d answers checked, %d wrong: %d steps exactly, %d within bounds, %d left open by samples on their way or past retention",
 		r.Checks.Answers, len(r.Checks.Wrong), steps.Exact, steps.Bounded, steps.Unchecked)
+	instants := r.Checks.Instants
+	line("of those, %d look-ups; instant queries: %d exactly, %d within bounds, %d left open", r.Checks.Lookups, instants.Exact, instants.Bounded, instants.Unchecked)
 	for _, wrong := range r.Checks.Wrong {
 		line("  WRONG %s", wrong)
 	}
 	for _, way := range r.Lighter {
 		line("lighter than the promise: %s", way)
 	}
+	line("")
+	for _, g := range r.Target {
+		line("target for %s: %s", g.verdict(), strings.Join(g.Figures, "; "))
+	}
 	return b.String() + "\n" + r.Brief()
+}
+
+func (g *Goal) verdict() string {
+	if g.Met {
+		return g.Name + " met"
+	}
+	return g.Name + " MISSED"
 }
 
 func (s Setup) fault() string {
@@ -88,11 +106,16 @@ func (r *Report) latencyTable(b *strings.Builder) {
 		}
 		return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
 	}
-	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Healed, r.Bystanders[:min(1, len(r.Bystanders))], r.Classes) {
+	for _, row := range slices.Concat([]Row{r.Dashboards, r.Rules}, r.Wounded, r.Returning, r.Healed, r.Bystanders[:min(1, len(r.Bystanders))], r.Classes, r.Shapes) {
 		if row.Count > 0 {
 			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t\n", row.Name, row.Count, row.Failed,
 				row.P50, row.P99, row.P999, row.Max, row.WorstP99, humanize.IBytes(uint64(row.MeanBytes)),
 				percent(int64(row.ReachedStores), int64(row.Sampled)), percent(row.Hedges, row.Fragments))
+		}
+	}
+	for _, row := range slices.Concat(r.Pages, []Row{{Name: "writes", Summary: r.Writes.Latency}}) {
+		if row.Count > 0 {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t\n", row.Name, row.Count, row.Failed, row.P50, row.P99, row.P999, row.Max)
 		}
 	}
 	table.Flush()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/writer"
 )
@@ -28,17 +29,28 @@ const (
 // writes runs the writer, or follows those elsewhere, and remembers what had
 // been acknowledged when. The server under test has no say in that.
 type writes struct {
-	writer    *writer.Writer // nil if it is not this process that writes
-	ask       func() (writer.Status, error)
-	latest    atomic.Pointer[writer.Status]
-	snapshots []snapshot // read only after run has returned
+	writer *writer.Writer // nil if it is not this process that writes
+	ask    func() (writer.News, error)
+	latest atomic.Pointer[writer.Status]
+
+	// These are read only after run has returned.
+	snapshots []snapshot
+	receipts  ledger.Receipts
+	requests  []writeRequest
 }
 
 // A snapshot was asked for after the one before it was taken, and had come by its time.
 type snapshot struct {
 	at time.Time
 	ledger.Progress
-	lag time.Duration
+	lag        time.Duration
+	regionLags [dataset.Regions]time.Duration
+}
+
+// A writeRequest's latency runs from its first attempt to the answer to its last.
+type writeRequest struct {
+	began   time.Time
+	latency Latency
 }
 
 func newWrites(c Config) (*writes, error) {
@@ -52,19 +64,24 @@ func newWrites(c Config) (*writes, error) {
 	w := &writes{snapshots: []snapshot{{Progress: from}}}
 	switch c.Writes {
 	case "none":
-		w.ask = func() (writer.Status, error) { return writer.Status{Progress: from}, nil }
+		w.ask = func() (writer.News, error) { return writer.News{Status: writer.Status{Progress: from}}, nil }
 	case "external":
-		w.ask = func() (writer.Status, error) {
+		remote := writer.NewRemote(c.Senders, c.Fleet.Spec())
+		w.ask = func() (writer.News, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), senderPatience)
 			defer cancel()
-			return writer.StatusOf(ctx, c.Senders, c.Fleet.Spec())
+			return remote.News(ctx)
 		}
 	default:
 		w.writer = writer.New(writer.Config{
 			Fleet: c.Fleet, Ledger: c.Ledger, From: from, Client: client.New(c.URLs...),
 			LongOnly: c.Writes == "long", LateRegion: c.LateRegion, Logger: c.Logger,
 		})
-		w.ask = func() (writer.Status, error) { return w.writer.Status(), nil }
+		var news writer.News
+		w.ask = func() (writer.News, error) {
+			news = w.writer.News(news.Next)
+			return news, nil
+		}
 	}
 	return w, w.snapshot()
 }
@@ -94,12 +111,21 @@ func (w *writes) run(ctx context.Context) error {
 }
 
 func (w *writes) snapshot() error {
-	s, err := w.ask()
-	if err == nil {
-		w.latest.Store(&s)
-		w.snapshots = append(w.snapshots, snapshot{time.Now(), s.Progress, s.Lag})
+	news, err := w.ask()
+	if err != nil {
+		return err
 	}
-	return err
+	w.latest.Store(&news.Status)
+	w.snapshots = append(w.snapshots, snapshot{time.Now(), news.Progress, news.Lag, news.RegionLags})
+	for _, receipt := range news.Receipts {
+		w.receipts.Add(receipt)
+		latency := Latency(receipt.Answered.Sub(receipt.Began))
+		if receipt.Refused {
+			latency = Failed
+		}
+		w.requests = append(w.requests, writeRequest{receipt.Began, latency})
+	}
+	return nil
 }
 
 // awaitWrites returns when the run can begin.
@@ -144,8 +170,35 @@ func (w *writes) sentBy(t time.Time) ledger.Frontier {
 
 // writeLag returns the most that the writes were behind between two times in the run.
 func (r *run) writeLag(from, to time.Duration) (lag Latency) {
-	for _, s := range r.writes.snapshots[r.writes.firstAfter(r.began.Add(from)):r.writes.firstAfter(r.began.Add(max(from, to)))] {
+	for _, s := range r.snapshots(from, to) {
 		lag = max(lag, Latency(s.lag))
 	}
 	return lag
+}
+
+// senderLags is writeLag for each region's sender.
+func (r *run) senderLags(from, to time.Duration) map[string]Latency {
+	lags := map[string]Latency{}
+	for _, s := range r.snapshots(from, to) {
+		for region, lag := range s.regionLags {
+			lags[dataset.Region(region)] = max(lags[dataset.Region(region)], Latency(lag))
+		}
+	}
+	return lags
+}
+
+func (r *run) snapshots(from, to time.Duration) []snapshot {
+	return r.writes.snapshots[r.writes.firstAfter(r.began.Add(from)):r.writes.firstAfter(r.began.Add(max(from, to)))]
+}
+
+// writeLatency describes the writes that began between two times in the run. One that
+// had no answer when the run ended is not among them, and shows in the lag instead.
+func (r *run) writeLatency(from, to time.Duration) Summary {
+	var latencies []Latency
+	for _, request := range r.writes.requests {
+		if at := request.began.Sub(r.began); from <= at && at < to {
+			latencies = append(latencies, request.latency)
+		}
+	}
+	return summarize(latencies)
 }

@@ -15,7 +15,8 @@ import (
 
 // A step that reads samples still on their way has many right answers, as each
 // series may end at any of them. For a sum, all of those lie between the sum of
-// each series' least value and the sum of its greatest.
+// each series' least value and the sum of its greatest. Counts, minima, maxima
+// and arithmetic have such bounds too.
 
 // visible says which samples a query saw: all that were acknowledged, and of
 // each series any number of the others that were sent.
@@ -47,54 +48,124 @@ func (v visible) cut(i int) ledger.Frontier {
 	return f
 }
 
-// boundable returns the query's sum, if it is one over values of single series.
-func boundable(text string) *parser.AggregateExpr {
-	expr, _ := promParser.ParseExpr(text)
-	sum, ok := expr.(*parser.AggregateExpr)
-	if !ok || sum.Op != parser.SUM || sum.Without {
+// A bounder returns the span of each series that an expression can have at one time, by its labels.
+type bounder func(ctx context.Context, at int64, doubt visible) (map[string]span, error)
+
+// bounderOf returns nil for a query whose bounds are not known.
+func (o *Oracle) bounderOf(text string, s *survey) bounder {
+	expr, err := promParser.ParseExpr(text)
+	if err != nil || readsItsRange.MatchString(text) {
 		return nil
 	}
-	// With two selectors, a value would depend on two series' ends.
-	if !local(sum.Expr) || len(parser.ExtractSelectors(sum)) != 1 {
-		return nil
+	return o.bounder(expr, s)
+}
+
+func (o *Oracle) bounder(expr parser.Expr, s *survey) bounder {
+	if ofOneSeries(expr) {
+		// The greatest of one value is that value.
+		return o.boundGroups(expr, s, boundedAggregations[parser.MAX], func(metric labels.Labels) labels.Labels { return metric })
 	}
-	return sum
-}
-
-// A span is the values that a series or a sum can have.
-type span struct {
-	metric      labels.Labels
-	least, most float64
-	always      bool // it is there whatever was seen
-}
-
-func (o *Oracle) checkBounds(ctx context.Context, got *table, step int, sum *parser.AggregateExpr, s *survey, doubt visible) error {
-	q := client.Instant(sum.Expr.String(), got.query.Time(step))
-	groups := map[string]span{}
-	var mu sync.Mutex
-	err := o.inBatches(ctx, s.targets, func(ctx context.Context, batch []*dataset.Target) error {
-		spans, err := o.spans(ctx, q, batch, s.lanes, doubt)
-		mu.Lock()
-		defer mu.Unlock()
-		for _, one := range spans {
-			key := labels.NewBuilder(one.metric).Keep(sum.Grouping...).Labels().String()
-			g := groups[key]
-			groups[key] = span{least: g.least + one.least, most: g.most + one.most, always: g.always || one.always}
+	switch e := expr.(type) {
+	case *parser.ParenExpr:
+		return o.bounder(e.Expr, s)
+	case *parser.AggregateExpr:
+		if aggregation, ok := boundedAggregations[e.Op]; ok && !e.Without && ofOneSeries(e.Expr) {
+			return o.boundGroups(e.Expr, s, aggregation, func(metric labels.Labels) labels.Labels { return metric.MatchLabels(true, e.Grouping...) })
 		}
-		return err
-	})
+	case *parser.BinaryExpr:
+		return o.boundArithmetic(e, s)
+	}
+	return nil
+}
+
+// ofOneSeries reports whether each of an expression's values depends on where one series ends, and not two.
+func ofOneSeries(expr parser.Expr) bool {
+	return local(expr) && len(parser.ExtractSelectors(expr)) == 1
+}
+
+func (o *Oracle) boundGroups(expr parser.Expr, s *survey, aggregation boundedAggregation, groupOf func(labels.Labels) labels.Labels) bounder {
+	return func(ctx context.Context, at int64, doubt visible) (map[string]span, error) {
+		q, groups := client.Instant(expr.String(), at), map[string]span{}
+		var mu sync.Mutex
+		return groups, o.inBatches(ctx, s.targets, func(ctx context.Context, batch []*dataset.Target) error {
+			spans, err := o.spans(ctx, q, batch, s.lanes, doubt)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, one := range spans {
+				metric, total := groupOf(one.metric), aggregation.part(one)
+				key := metric.String()
+				if group, ok := groups[key]; ok {
+					total = aggregation.join(group, total)
+				}
+				total.metric = metric
+				groups[key] = total
+			}
+			return err
+		})
+	}
+}
+
+// boundArithmetic knows the four operators, between a vector and a number or two vectors that match on all labels.
+func (o *Oracle) boundArithmetic(e *parser.BinaryExpr, s *survey) bounder {
+	operator := arithmetic[e.Op]
+	if m := e.VectorMatching; operator == nil || m != nil && (m.On || len(m.MatchingLabels) > 0 || m.FillValues != parser.VectorMatchFillValues{}) {
+		return nil
+	}
+	vector, other := e.LHS, e.RHS
+	apply := func(v, w span) span { return v.operate(e.Op, w) }
+	if vector.Type() == parser.ValueTypeScalar {
+		vector, other = other, vector
+		apply = func(v, w span) span { return w.operate(e.Op, v) }
+	}
+	number, isNumber := other.(*parser.NumberLiteral)
+	boundVector, boundOther := o.bounder(vector, s), o.bounder(other, s)
+	if boundVector == nil || boundOther == nil && !isNumber {
+		return nil
+	}
+	return func(ctx context.Context, at int64, doubt visible) (map[string]span, error) {
+		results, err := unnamed(boundVector(ctx, at, doubt))
+		var others map[string]span
+		if err == nil && !isNumber {
+			others, err = unnamed(boundOther(ctx, at, doubt))
+		}
+		for key, v := range results {
+			w, matched := others[key]
+			if isNumber {
+				w = span{least: number.Val, most: number.Val, always: true}
+			} else if !matched {
+				delete(results, key)
+				continue
+			}
+			result := apply(v, w)
+			result.metric = v.metric
+			results[key] = result
+		}
+		return results, err
+	}
+}
+
+// unnamed drops the metric names from a bounder's result, as arithmetic does.
+func unnamed(spans map[string]span, err error) (map[string]span, error) {
+	result := make(map[string]span, len(spans))
+	for _, one := range spans {
+		one.metric = one.metric.MatchLabels(false)
+		result[one.metric.String()] = one
+	}
+	return result, err
+}
+
+func checkBounds(ctx context.Context, got *table, step int, bounds bounder, doubt visible) error {
+	spans, err := bounds(ctx, got.query.Time(step), doubt)
 	if err != nil {
 		return err
 	}
-	for key, g := range groups {
-		v := got.at(key, step)
-		within := g.least <= v && v <= g.most || near(v, g.least) || near(v, g.most)
-		if !within && (g.always || !isAbsent(v)) {
-			return wrong("%s is %s, and should be from %v to %v", key, show(v), g.least, g.most)
+	for key, one := range spans {
+		if v := got.at(key, step); !one.allows(v) {
+			return wrong("%s is %s, and should be from %v to %v", key, show(v), one.least, one.most)
 		}
 	}
 	for key, r := range got.rows {
-		if _, possible := groups[key]; !possible && !isAbsent(r.values[step]) {
+		if _, possible := spans[key]; !possible && !isAbsent(r.values[step]) {
 			return wrong("%s is %v, and should be absent", key, r.values[step])
 		}
 	}
@@ -120,12 +191,6 @@ func (o *Oracle) spans(ctx context.Context, q client.Query, targets []*dataset.T
 			}
 			seen[key]++
 			spans[key] = span{series.Metric, min(one.least, v), max(one.most, v), seen[key] == cuts}
-		}
-	}
-	for key, one := range spans {
-		if !one.always {
-			one.least, one.most = min(one.least, 0), max(one.most, 0)
-			spans[key] = one
 		}
 	}
 	return spans, nil

@@ -12,8 +12,9 @@ import (
 )
 
 // VerifyLookup checks the answer to a request for series, label names or a
-// label's values. It must name exactly those that have a sample in the window.
-func (o *Oracle) VerifyLookup(q client.Query, answer *client.Answer, through ledger.Frontier) (err error) {
+// label's values. It must name exactly those that have a sample in the window,
+// where a sample on its way, or past retention, may count or not.
+func (o *Oracle) VerifyLookup(q client.Query, answer *client.Answer, seen ledger.Progress) (err error) {
 	var matchers []*labels.Matcher
 	if q.Text != "" {
 		if matchers, err = promParser.ParseMetricSelector(q.Text); err != nil {
@@ -21,28 +22,32 @@ func (o *Oracle) VerifyLookup(q client.Query, answer *client.Answer, through led
 		}
 	}
 	label := strings.TrimSuffix(strings.TrimPrefix(q.Lookup, "label/"), "/values")
-	want := map[string]bool{}
+	needed := map[string]bool{} // It has every item that may be there.
 	for s := range o.fleet.Select(q.Start, q.End, matchers...) {
-		if !s.Target.Sampled(max(q.Start, o.fleet.Start(s.Family)), min(q.End, through.Of(s))) {
+		start := max(q.Start, o.fleet.Start(s.Family))
+		if !s.Target.Sampled(start, min(q.End, seen.Sent.Of(s))) {
 			continue
 		}
+		certain := s.Target.Sampled(max(start, o.known.RetainedFrom), min(q.End, o.through(s, &seen.Acknowledged)))
+		allow := func(item string) { needed[item] = needed[item] || certain }
 		switch ls := s.Labels(); {
 		case q.Lookup == "series":
-			want[ls.String()] = true
+			allow(ls.String())
 		case q.Lookup == "labels":
-			ls.Range(func(l labels.Label) { want[l.Name] = true })
+			ls.Range(func(l labels.Label) { allow(l.Name) })
 		case ls.Has(label):
-			want[ls.Get(label)] = true
+			allow(ls.Get(label))
 		}
 	}
 	for _, item := range answer.Found {
-		if !want[item] {
+		if _, allowed := needed[item]; !allowed {
 			return wrong("%s: %s should not be there, or only once", q, item)
 		}
-		delete(want, item)
+		delete(needed, item)
 	}
-	if len(want) > 0 {
-		return wrong("%s: %d items are missing, such as %s", q, len(want), slices.Min(slices.Collect(maps.Keys(want))))
+	maps.DeleteFunc(needed, func(_ string, certain bool) bool { return !certain })
+	if len(needed) > 0 {
+		return wrong("%s: %d items are missing, such as %s", q, len(needed), slices.Min(slices.Collect(maps.Keys(needed))))
 	}
 	return nil
 }

@@ -103,10 +103,35 @@ func answerOf(result *promql.Result, q client.Query) (answer *client.Answer, err
 type Oracle struct {
 	fleet    *dataset.Fleet
 	progress io.Writer
+	known    Knowledge
+}
+
+// Knowledge is what is known, beyond the frontiers, about the samples that one answer could read.
+type Knowledge struct {
+	// Acknowledged, unless nil, gives a time up to which the answer had to show a series, even past the frontier.
+	Acknowledged func(dataset.Series) int64
+	// RetainedFrom is a time before which samples may have expired. Steps that read those are not checked.
+	RetainedFrom int64
 }
 
 // New returns an oracle that reports long work to progress.
-func New(fleet *dataset.Fleet, progress io.Writer) *Oracle { return &Oracle{fleet, progress} }
+func New(fleet *dataset.Fleet, progress io.Writer) *Oracle {
+	return &Oracle{fleet: fleet, progress: progress}
+}
+
+// Knowing returns an oracle for checking one answer.
+func (o Oracle) Knowing(known Knowledge) *Oracle {
+	o.known = known
+	return &o
+}
+
+// through returns the time up to which a series has samples, at a frontier.
+func (o *Oracle) through(s dataset.Series, frontier *ledger.Frontier) int64 {
+	if o.known.Acknowledged == nil {
+		return frontier.Of(s)
+	}
+	return max(frontier.Of(s), o.known.Acknowledged(s))
+}
 
 // Answer evaluates a query over the samples behind a frontier.
 func (o *Oracle) Answer(ctx context.Context, q client.Query, through ledger.Frontier) (*client.Answer, error) {
@@ -138,6 +163,16 @@ func (o *Oracle) effort(q client.Query) (int64, error) {
 	mint, maxt := s.window(q.End, q.End)
 	windows := 1 + (maxt-mint)/time.Hour.Milliseconds() // the engine reads a sample much faster than it makes a point
 	return (s.live + floatsPerHistogram*s.native) * int64(q.Steps()) * windows, nil
+}
+
+// Affordable reports whether the fewest steps that VerifyPart checks take at most about a minute of CPU time.
+func (o *Oracle) Affordable(q client.Query) bool {
+	if q.Lookup != "" {
+		return q.Text != "" || !o.fleet.Dense()
+	}
+	const mostPoints = 3_000_000 // of one step
+	points, err := o.effort(client.Instant(q.Text, q.End))
+	return err != nil || points <= mostPoints // The check will report the error.
 }
 
 // A survey is what a query reads.

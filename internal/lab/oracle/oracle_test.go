@@ -169,7 +169,7 @@ func TestSamplesOnTheirWay(t *testing.T) {
 	_, err := o.Verify(t.Context(), q, answer, seen)
 	require.ErrorIs(t, err, ErrWrong)
 
-	q.Text = "1 / " + flagship
+	q.Text = "sqrt(" + flagship + ")"
 	tally, err := o.Verify(t.Context(), q, serve(t, o, q, seen.Sent.Of), seen)
 	require.NoError(t, err)
 	require.Equal(t, Tally{Exact: 5, Unchecked: 2}, tally)
@@ -179,7 +179,7 @@ func TestLookups(t *testing.T) {
 	o := newOracle(t)
 	verify := func(lookup, match string, ago int64, found ...string) error {
 		q := client.Query{Lookup: lookup, Text: match, Start: end - ago - minute, End: end - ago}
-		return o.VerifyLookup(q, &client.Answer{Found: found}, settled.Acknowledged)
+		return o.VerifyLookup(q, &client.Answer{Found: found}, settled)
 	}
 	require.NoError(t, verify("label/method/values", "", 0, "GET", "POST"))
 	require.NoError(t, verify("labels", "up", 0, "__name__", "cluster", "instance", "job", "namespace", "region"))

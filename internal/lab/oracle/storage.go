@@ -56,7 +56,7 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 func (o *Oracle) generated(targets []*dataset.Target, through ledger.Frontier) Source {
 	return func(mint, maxt int64, matchers []*labels.Matcher) (all []storage.Series) {
 		for s := range o.fleet.SelectFrom(targets, maxt, matchers...) {
-			all = append(all, generate(s, mint, min(maxt, through.Of(s))))
+			all = append(all, generate(s, mint, min(maxt, o.through(s, &through))))
 		}
 		return all
 	}

@@ -34,7 +34,7 @@ type Tally struct {
 	Exact int `json:"exact"`
 	// Bounded steps did, and lay between the least and the most that they could be.
 	Bounded int `json:"bounded"`
-	// Unchecked steps did, in a query for which no such bounds are known.
+	// Unchecked steps did, in a query for which no such bounds are known, or they read past retention.
 	Unchecked int `json:"unchecked"`
 }
 
@@ -62,15 +62,19 @@ func (o *Oracle) Verify(ctx context.Context, q client.Query, answer *client.Answ
 	if err != nil {
 		return tally, err
 	}
+	bounds := o.bounderOf(q.Text, s)
 	for i := range q.Steps() {
 		mint, maxt := s.window(q.Time(i), q.Time(i))
-		if doubt := visible(seen).within(mint, maxt); doubt.cuts(s.lanes) == 1 {
+		switch doubt := visible(seen).within(mint, maxt); {
+		case o.known.RetainedFrom > max(0, mint, o.fleet.Start(dataset.Requests)):
+			tally.Unchecked++
+		case doubt.cuts(s.lanes) == 1:
 			tally.Exact++
 			err = compare(got, i)
-		} else if sum := boundable(q.Text); sum != nil {
+		case bounds != nil:
 			tally.Bounded++
-			err = o.checkBounds(ctx, got, i, sum, s, doubt)
-		} else {
+			err = checkBounds(ctx, got, i, bounds, doubt)
+		default:
 			tally.Unchecked++
 		}
 		if err != nil {

@@ -87,12 +87,15 @@ func (q *queue) flush(ctx context.Context, from, to int64) error {
 	}
 	for len(pending) > 0 {
 		e := <-q.writer.encoders
-		pending = e.fill(pending, &q.acknowledged, to)
+		rest := e.fill(pending, &q.acknowledged, to)
 		samples, request := e.batch.Samples(), e.batch.Take()
 		q.writer.encoders <- e
-		if err := q.deliver(ctx, request, samples); err != nil {
+		last := pending[len(pending)-len(rest)-1]
+		receipt := ledger.Receipt{Began: time.Now(), Share: q.writer.Share, First: pending[0].Position(), Last: last.Position(), Through: to}
+		if err := q.deliver(ctx, request, samples, receipt); err != nil {
 			return err
 		}
+		pending = rest
 	}
 	q.advance(&q.acknowledged, to)
 	return nil
@@ -127,18 +130,21 @@ func (e *encoder) fill(series []dataset.Series, after *ledger.Frontier, to int64
 	return series
 }
 
-// deliver repeats a request until it is acknowledged or refused.
-func (q *queue) deliver(ctx context.Context, request []byte, samples int) error {
+// deliver repeats a request until it is acknowledged or refused, and then completes its receipt.
+func (q *queue) deliver(ctx context.Context, request []byte, samples int, receipt ledger.Receipt) error {
 	w := q.writer
 	for backoff := firstBackoff; samples > 0; backoff = min(2*backoff, longestBackoff) {
 		status, err := w.attempt(ctx, request)
+		receipt.Answered, receipt.Refused = time.Now(), err != nil
 		switch {
 		case err == nil:
+			w.keep(receipt)
 			w.mu.Lock()
 			w.samples += int64(samples)
 			w.mu.Unlock()
 			return nil
 		case status == http.StatusBadRequest:
+			w.keep(receipt)
 			w.complain(&w.refused, samples, "samples were refused, which leaves a hole; if they are behind the seal, use --backfill", err)
 			return nil
 		case status/100 == 4 && status != http.StatusTooManyRequests:

@@ -49,6 +49,8 @@ type Status struct {
 	ledger.Progress
 	// Lag is how far the slowest queue is behind where it should be.
 	Lag time.Duration
+	// RegionLags is the same for each region's sender. The late region's own schedule is late too.
+	RegionLags [dataset.Regions]time.Duration
 	// Samples counts those acknowledged, and Refused those in requests that got a 400.
 	Samples, Refused, Retries int64
 }
@@ -63,6 +65,8 @@ type Writer struct {
 	mu                        sync.Mutex // also guards the queues' frontiers
 	samples, refused, retries int64
 	complained                time.Time
+	receipts                  []ledger.Receipt
+	firstReceipt              int // the number of receipts[0]
 }
 
 // New returns a Writer that has sent nothing yet.
@@ -145,7 +149,8 @@ func (w *Writer) Status() Status {
 	s := Status{Progress: w.From, Samples: w.samples, Refused: w.refused, Retries: w.retries}
 	var seen [ledger.Lanes]bool
 	for _, q := range w.queues {
-		s.Lag = max(s.Lag, time.Duration(q.due()-q.oldest())*time.Millisecond)
+		lag := time.Duration(q.due()-q.oldest()) * time.Millisecond
+		s.Lag, s.RegionLags[q.region] = max(s.Lag, lag), max(s.RegionLags[q.region], lag)
 		for _, family := range q.families {
 			lane := ledger.LaneOf(q.region, family)
 			if !seen[lane] || q.acknowledged[lane] < s.Acknowledged[lane] {
