@@ -72,6 +72,8 @@ type Node struct {
 	spent      tally
 	topology   atomic.Pointer[topology.Topology]
 
+	indexRounds indexRounds
+
 	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
 
 	readiness  atomic.Pointer[error]
@@ -117,7 +119,7 @@ type Options struct {
 
 	// Linger is how long each of its fragments may wait for others. Those that leave together share one
 	// message to each store, so a caller that has many queries and no hurry saves most of their cost.
-	// An instant query that lingers is also fused with others like it, and then has no annotations to rely on.
+	// A rule's strong instant query that lingers is also fused with others like it, and then has no annotations to rely on.
 	Linger time.Duration
 }
 
@@ -233,8 +235,11 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 		defer stop()
 	}
 	from := q.sources()
-	from.Owner, from.IgnoresWarnings = q.askOwner, r.Rule
-	if r.Linger > 0 && q.read.Cached { // A strong read needs read indexes of its own.
+	from.IgnoresWarnings = r.Rule
+	if !r.Strong { // Another node would not go by its read indexes.
+		from.Owner = q.askOwner
+	}
+	if r.Linger > 0 && !q.read.IndexedAt.IsZero() { // The indexes of the latest round serve all that are fused.
 		from.Fuser = n.fuser
 	}
 	result, err := root.Query(ctx, p, from, account)
@@ -301,6 +306,9 @@ func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *bu
 		return nil, err
 	}
 	read.Steps = p.Grid.Len
+	if r.Rule && r.Strong && p.HasSubquery() { // No other rule reads a step twice.
+		n.allowCache(ctx, read)
+	}
 	if read.Cached && p.Grid.Aligned() {
 		read.Request.Asks = n.countAsk(r)
 	}
@@ -330,6 +338,7 @@ func (q *prepared) lostShards() error {
 
 func (q *prepared) sources() root.Sources {
 	from := q.node.Sources(q.read)
+	from.IndexedAt, from.Reader.Demand = q.read.IndexedAt, q.read.Demand
 	from.Helpers, from.Reader.Query, from.Reader.Range = q.helpers, q.request.Text, q.request.End-q.request.Start
 	return from
 }
@@ -370,10 +379,14 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 	if read.Cached && !o.Rule {
 		read.Spend = func(price time.Duration) { n.spent.add(price) }
 	}
-	if o.Strong {
-		if err := read.GetReadIndexes(ctx); err != nil {
-			return nil, err
-		}
+	switch {
+	case o.Strong && o.Rule:
+		err = n.shareReadIndexes(ctx, read)
+	case o.Strong:
+		err = read.GetReadIndexes(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return read, nil
 }

@@ -177,6 +177,13 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 // Window returns the times of all the samples that the query can read.
 func (p *Plan) Window() (mint, maxt int64) { return p.mint, p.maxt }
 
+// HasSubquery reports whether the query has a subquery anywhere.
+func (p *Plan) HasSubquery() bool { return p.Root.hasSubquery() }
+
+func (n *Node) hasSubquery() bool {
+	return n.Subquery() != nil || slices.ContainsFunc(n.Inputs, (*Node).hasSubquery)
+}
+
 // Subject names the rows that the query is likely to spend most of its time on: those of the Scan with
 // the fewest matchers. Queries that have the same one can often share a pass over them.
 func (p *Plan) Subject() string {

@@ -27,6 +27,7 @@ type Read struct {
 	View        *feed.View // when the request began
 	Demand      feed.Demand
 	ReadIndexes scatter.ReadIndexes // of a strong read
+	IndexedAt   time.Time           // when a round that it shares with other reads asked for those, or zero
 	Mark        feed.Mark           // of the writes that it has caught up with, if any
 	Cached      bool                // whether it may use and fill caches
 	Request     *admit.Request

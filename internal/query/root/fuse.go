@@ -164,8 +164,8 @@ func (f *Fuser) run(values []string, batch []*member) {
 	}
 	account := f.pool.Open()
 	defer account.Close()
-	// The read that began last asks the most of a replica.
-	last := slices.MaxFunc(batch, func(a, b *member) int { return a.from.Reader.Arrived.Compare(b.from.Reader.Arrived) })
+	// The read with the latest indexes asks the most of a replica.
+	last := slices.MaxFunc(batch, func(a, b *member) int { return a.from.IndexedAt.Compare(b.from.IndexedAt) })
 	whole, err := last.computeFor(values, account)
 	if errors.Is(err, errNotSmall) {
 		f.tooLarge.Put(hash, time.Now(), 1)

@@ -31,6 +31,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -57,6 +58,8 @@ type Sources struct {
 
 	// Fuser, if not nil, computes the aggregations of an instant query together with those of others.
 	Fuser *Fuser
+	// IndexedAt is when the read indexes of Stores were asked for. Queries that are fused go by the latest.
+	IndexedAt time.Time
 
 	// IgnoresWarnings says that nobody reads the annotations, so nothing is evaluated for their sake.
 	IgnoresWarnings bool
