@@ -120,7 +120,7 @@ func (s *selector) rowsOf(b *Batch) ([]row, error) {
 	s.begin()
 	s.reusable, s.mostRows = false, max(s.mostRows, len(ids))
 	s.out = slices.Grow(s.out, len(ids))
-	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && b.View.Borrow(t.view) {
+	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && b.View.Borrow(t.view, ids, s.mint, s.maxt) {
 		return t.rows, nil
 	}
 	err := s.read(b.View, ids)

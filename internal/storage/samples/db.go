@@ -7,9 +7,9 @@
 // its own files.
 //
 // A DB has no log of its own. Its caller keeps one, and replays it from the
-// Checkpoint that Open finds.
+// Checkpoint that Open finds. A view can be pinned at a recent entry of that log (undo.go).
 //
-// One goroutine at a time, the writer, calls Create, Append, Check, Prefetch, RecentTimes,
+// One goroutine at a time, the writer, calls BeginEntry, Create, Append, Check, Prefetch, RecentTimes,
 // Expire, Deleted, Reopen, Due, Cut, Clear, Reload and Restore. Everything else is safe from any goroutine, and
 // readers never wait for the disk's writes.
 //
@@ -67,6 +67,8 @@ type DB struct {
 	publishing sync.Mutex
 	pending    atomic.Pointer[cut] // awaits Flush
 	heads      atomic.Int32        // that still hold memory
+
+	pinAge atomic.Int64 // see KeepPins
 
 	writer writer
 
@@ -127,14 +129,16 @@ func open(dir string, o Options) (*DB, error) {
 	db := &DB{dir: dir, options: o, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)
-	db.install(l)
+	db.install(l, m.Applied)
 	o.Metrics.watch(db)
 	return db, nil
 }
 
 // install makes a loaded checkpoint the whole of the DB.
-func (db *DB) install(loaded *layout) {
-	db.writer = writer{spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor}
+func (db *DB) install(loaded *layout, applied uint64) {
+	db.writer.undo.close()
+	loaded.undo = newUndoList(applied, &db.options)
+	db.writer = writer{undo: loaded.undo, spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor}
 	db.startHead(newHead(ID(loaded.spans.next.Load())))
 	db.pending.Store(nil)
 	db.publish(func(l *layout) {
@@ -152,8 +156,9 @@ func (db *DB) Close() error {
 	defer db.lockFolder()()
 	db.closed = true
 	db.options.Metrics.forget(db)
+	db.writer.undo.close()
 	db.publish(func(l *layout) {
-		*l = layout{contents: new(Contents), epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans), spanFile: new(spanFile)}
+		*l = layout{contents: new(Contents), epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans), spanFile: new(spanFile), undo: l.undo}
 	})
 	return nil
 }

@@ -174,7 +174,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 			return err
 		}
 	}
-	return nil
+	return r.skipHidden(ids, e)
 }
 
 // lookAhead is how many series are on their way into the processor's cache while one is read.

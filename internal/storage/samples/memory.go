@@ -85,7 +85,7 @@ func (y *yielding) remove(v *View) {
 	delete(y.views, v)
 }
 
-// stopOlderThan stops the readers that pin a head which l no longer has.
+// stopOlderThan stops the readers that hold a head which l no longer has.
 func (y *yielding) stopOlderThan(l *sharedLayout) {
 	y.mu.Lock()
 	defer y.mu.Unlock()

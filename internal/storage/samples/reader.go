@@ -42,6 +42,12 @@ type Reader struct {
 	unsorted  bool // T is several runs that interleave
 	tabling   tabling
 
+	// These are for a pinned view.
+	whole        timeRange   // the window, which ReadThrough does not narrow
+	touched      bool        // something may have been written into it since the pin
+	checkedEdits uint64      // undoList.edits when that was last checked
+	hidden       []timeRange // see findHidden
+
 	// These are scratch space for a batch of series.
 	ahead     mapped.ReadAhead
 	blocks    []*cursor
@@ -161,6 +167,7 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 		}
 	}
 	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
+	r.whole, r.touched, r.checkedEdits = timeRange{mint, maxt}, false, 0
 }
 
 func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
@@ -213,6 +220,9 @@ func (r *Reader) read(id ID) (err error) {
 	}
 	if r.unsorted || r.overlap() < len(r.Chunks) {
 		r.untangle()
+	}
+	if err := r.applyPin(id); err != nil {
+		return err
 	}
 	if len(r.runs) > 0 {
 		return r.sortRuns()

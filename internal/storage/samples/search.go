@@ -209,7 +209,10 @@ func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	if max(first, r.MinT) > min(last, r.MaxT) {
 		return false
 	}
-	if r.inside(first) || r.inside(last) || r.endsInside(id) {
+	if s.err = r.findHidden(id); s.err != nil {
+		return false
+	}
+	if len(r.hidden) == 0 && (r.inside(first) || r.inside(last) || r.endsInside(id)) {
 		return true
 	}
 	s.ends.Reset(1, steps.Grid{Start: r.MaxT, Len: 1}, r.MaxT-r.MinT+1, r.MinT, chunk.NeedLatest) // the width may wrap, and then wraps back

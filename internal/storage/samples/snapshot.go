@@ -97,7 +97,7 @@ func (db *DB) adopt(m *manifest, dir string) error {
 		return err
 	}
 	defer l.each(resource.Release)
-	return db.commit(m, new(draft), func() { db.install(l) })
+	return db.commit(m, new(draft), func() { db.install(l, m.Applied) })
 }
 
 // makeFolder makes the DB's folder again, if somebody has deleted it.
@@ -125,7 +125,7 @@ func (db *DB) Clear() error {
 		return err
 	}
 	m := &manifest{floor: math.MinInt64}
-	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans), spanFile: new(spanFile)}) })
+	return db.commit(m, new(draft), func() { db.install(&layout{floor: m.floor, spans: new(spans), spanFile: new(spanFile)}, 0) })
 }
 
 // LinkIfSound links a file of a DB's folder into dir, if every byte of it

@@ -25,6 +25,7 @@ type layout struct {
 	floor    int64 // earlier samples are hidden
 	deleted  int64 // earlier samples stay hidden, whatever a view asks for; at most floor
 	spans    *spans
+	undo     *undoList
 	spanFile *spanFile            // of the last checkpoint
 	segments []*index.SegmentFile // in the order of their ids
 	blocks   []*block             // by day, then from oldest written to newest
@@ -80,8 +81,8 @@ func (db *DB) publish(change func(*layout)) {
 }
 
 // A View reads a DB. It sees everything appended before it was taken, and
-// perhaps some of what is appended later. It is safe for concurrent use, and
-// pins memory and files until it is closed.
+// perhaps some of what is appended later, unless it is pinned. It is safe for concurrent use, and
+// holds memory and files until it is closed.
 //
 // It gives only verified bytes, but see Verify. Those of its methods that return no error
 // panic on damage, so they must be called under Catch.
@@ -91,6 +92,9 @@ type View struct {
 	next  ID     // later series may be in heads that this view lacks
 	floor int64  // earlier samples are hidden; it stands in for the layout's
 	yield func() // see YieldingView
+
+	pinned bool   // see Pin
+	shown  uint64 // if so, the samples of undo records after this number are hidden
 
 	lease       mapped.Lease
 	indexOnce   sync.Once
@@ -115,7 +119,7 @@ func (db *DB) View() *View {
 func (v *View) HideBefore(t int64) { v.floor = max(t, v.deleted) }
 
 // YieldingView is View for a reader that can be stopped. If yield is not nil, the writer calls it, perhaps
-// more than once, when it has waited too long for memory that the view pins. It must not block.
+// more than once, when it has waited too long for memory that the view holds. It must not block.
 func (db *DB) YieldingView(yield func()) *View {
 	v := db.View()
 	if v.yield = yield; yield != nil {
@@ -174,12 +178,6 @@ func (v *View) Close() {
 		v.release()
 		v.sharedLayout = nil
 	}
-}
-
-// Borrow reports whether reading a series now gives the same samples through both views. If so, the caller
-// may use what has been read through the other.
-func (v *View) Borrow(other *View) bool {
-	return v.sharedLayout == other.sharedLayout && v.floor == other.floor
 }
 
 // A Generation tells whether a selection that was made in another view is still valid. It is while

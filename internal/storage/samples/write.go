@@ -58,6 +58,7 @@ const (
 type writer struct {
 	spans     *spans
 	head      *head
+	undo      *undoList
 	overdrawn bool  // the head has taken memory that was not there
 	floor     int64 // earlier samples are hidden
 	deleted   int64 // earlier samples are gone, or go with the next flush; at most floor
@@ -132,6 +133,9 @@ func (db *DB) Prefetch(ids []ID) {
 	w.spans.prefetch(ids)
 	for _, id := range ids {
 		w.head.slot(id).prefetch()
+		if series := w.undo.series.page(id); series != nil {
+			series.of[id%pageIDs].Load()
+		}
 	}
 }
 
@@ -169,6 +173,8 @@ func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
 	if outcome, err := db.check(id, t, v); outcome != Stored || err != nil {
 		return outcome, err
 	}
+	first, last, _ := db.writer.spans.get(id)
+	db.writer.undo.note(id, t, first, last)
 	if err := db.writer.head.add(id, t, v, db.makeRoom); err != nil {
 		return Unknown, err
 	}

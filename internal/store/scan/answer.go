@@ -44,7 +44,9 @@ func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budg
 	err = schedule(func() (_ Work, err error) {
 		defer upstream.Recover(&err)
 		defer s.catch(debug.SetPanicOnFault(true), &err)
-		s.openViews()
+		if err := s.openViews(); err != nil {
+			return Work{}, err
+		}
 		answer, err = s.count()
 		return Work{}, err
 	})

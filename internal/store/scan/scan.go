@@ -49,6 +49,8 @@ type Shard struct {
 	Yield func()
 	// HiddenBefore, if not nil, replaces the replica's own bound of retention.
 	HiddenBefore *int64
+	// Pin, unless it is 0, is the index of the last log entry whose samples the scan may see.
+	Pin uint64
 }
 
 // A Scan is one fragment on one store.
@@ -97,16 +99,22 @@ func newScan(ctx context.Context, f *plan.Fragment, shards []Shard, account *bud
 
 // openViews fixes the samples that the scan reads. A view keeps flushed samples in memory, which may
 // hold up writes, so a scan has none until its turn has come.
-func (s *Scan) openViews() {
-	if s.parts == nil {
-		s.parts = s.space.parts.take(len(s.shards))
-		for i, shard := range s.shards {
-			s.parts[i].view = shard.Samples.YieldingView(shard.Yield)
-			if shard.HiddenBefore != nil {
-				s.parts[i].view.HideBefore(*shard.HiddenBefore)
-			}
+func (s *Scan) openViews() (err error) {
+	if s.parts != nil {
+		return nil
+	}
+	s.parts = s.space.parts.take(len(s.shards))
+	for i, shard := range s.shards {
+		view := shard.Samples.YieldingView(shard.Yield)
+		s.parts[i].view = view
+		if shard.HiddenBefore != nil {
+			view.HideBefore(*shard.HiddenBefore)
+		}
+		if shard.Pin != 0 {
+			err = cmp.Or(err, view.Pin(shard.Pin))
 		}
 	}
+	return err
 }
 
 // catch is deferred wherever the scan reads its views, inside upstream.Recover. It turns damage into an error.
@@ -134,7 +142,9 @@ func (s *Scan) verify() error {
 func (s *Scan) prepare() (_ Work, err error) {
 	defer upstream.Recover(&err)
 	defer s.catch(debug.SetPanicOnFault(true), &err)
-	s.openViews()
+	if err := s.openViews(); err != nil {
+		return Work{}, err
+	}
 	if s.fragment.Root == nil {
 		s.newJob, s.units = s.newLookup, len(s.shards)
 		s.priceLookup()

@@ -1,0 +1,201 @@
+package samples
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
+)
+
+// ErrPinLost says that a pinned view cannot tell which samples came after its pin.
+var ErrPinLost = errors.New("it no longer knows which samples are newer than the query")
+
+// Pin has a view that has yet to be read hide the samples of all log entries after index: see DB.BeginEntry.
+// A series that those entries have created may still be selected, and has no samples.
+//
+// If the DB has had to forget which of a series' samples to hide, then reading that series fails with ErrPinLost.
+func (v *View) Pin(index uint64) error {
+	u := v.undo
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if index < u.oldest {
+		return ErrPinLost
+	}
+	v.pinned, v.shown = true, u.count.Load()
+	if i := sort.Search(len(u.entries), func(i int) bool { return u.entries[i].index > index }); i < len(u.entries) {
+		v.shown = u.entries[i].before
+	}
+	return nil
+}
+
+// Borrow reports whether reading some series in [mint, maxt] now gives the same samples through both views. If so,
+// the caller may use what has been read through the other.
+func (v *View) Borrow(other *View, ids []ID, mint, maxt int64) bool {
+	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.pinned != other.pinned {
+		return false
+	}
+	after, through := min(v.shown, other.shown), max(v.shown, other.shown)
+	window := timeRange{min(mint, native.HintsFrom(mint)), maxt}
+	if after == through || !v.undo.touches(after, through, window) {
+		return true
+	}
+	return !slices.ContainsFunc(ids, func(id ID) bool {
+		between, err := v.undo.appendAdded(nil, id, after, through, window)
+		return len(between) > 0 || err != nil
+	})
+}
+
+// A timeRange is the sample times from one to another, both included.
+type timeRange struct{ from, to int64 }
+
+func (i timeRange) overlaps(other timeRange) bool {
+	return max(i.from, other.from) <= min(i.to, other.to)
+}
+
+// allRecords is beyond the number of any record.
+const allRecords = 1 << 63
+
+// touches reports whether any record after one number and up to another may have a sample in a window.
+func (u *undoList) touches(after, through uint64, window timeRange) bool {
+	p := u.pages.Load()
+	first := (after + 1) / undoPageRecords
+	if first < p.first {
+		return true
+	}
+	for i := first; i <= through/undoPageRecords && i-p.first < uint64(len(p.pages)); i++ {
+		if page := p.pages[i-p.first]; window.overlaps(timeRange{page.minT.Load(), page.maxT.Load()}) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendAdded appends the times that overlap a window, of a series' records after one number and up to another.
+func (u *undoList) appendAdded(dst []timeRange, id ID, after, through uint64, window timeRange) ([]timeRange, error) {
+	var n uint64
+	if series := u.series.page(id); series != nil {
+		n = series.of[id%pageIDs].Load()
+	}
+	for n > after {
+		var records *[undoPageRecords]undoRecord
+		if page := u.pages.Load().of(n); page != nil {
+			records = page.records.Load()
+		}
+		if records == nil {
+			break
+		}
+		r := &records[n%undoPageRecords]
+		if added := (timeRange{r.from, r.from + int64(r.span.Load())}); n <= through && added.overlaps(window) {
+			dst = append(dst, added)
+		}
+		if r.back == 0 {
+			n = 0
+		} else {
+			n -= uint64(r.back)
+		}
+	}
+	if forgotten := max(n, u.swept.Load()); forgotten > after && u.touches(after, forgotten, window) {
+		return dst, ErrPinLost
+	}
+	return dst, nil
+}
+
+// mayHide reports whether anything has been written into the reader's window since its view's pin. If not, no
+// series needs a look at the undo list. Like findHidden, it comes after the samples in question have been read.
+func (r *Reader) mayHide() bool {
+	v := r.view
+	if v == nil || !v.pinned {
+		return false
+	}
+	if !r.touched {
+		if edits := v.undo.edits.Load(); edits != r.checkedEdits {
+			r.checkedEdits, r.touched = edits, v.undo.touches(v.shown, allRecords, r.whole)
+		}
+	}
+	return r.touched
+}
+
+// findHidden sets r.hidden to the times in the window at which a series has got samples since the view's pin.
+func (r *Reader) findHidden(id ID) (err error) {
+	r.hidden = r.hidden[:0]
+	if r.mayHide() {
+		r.hidden, err = r.view.undo.appendAdded(r.hidden, id, r.view.shown, allRecords, timeRange{r.MinT, r.MaxT})
+	}
+	return err
+}
+
+// applyPin takes the samples that came after the view's pin out of the series that has just been collected.
+func (r *Reader) applyPin(id ID) error {
+	if err := r.findHidden(id); err != nil || len(r.hidden) == 0 {
+		return err
+	}
+	// Nothing can be taken out of a table of cells, or out of a run of histograms that was passed over.
+	inTables := len(r.Tables) > 0 && slices.ContainsFunc(r.hidden, func(h timeRange) bool { return h.from <= r.tabling.after })
+	if inTables || r.Histograms && !r.wantsRuns {
+		defer func(wanted bool) { r.wantsRuns = wanted }(r.wantsRuns)
+		r.wantsRuns = true
+		return r.Read(id)
+	}
+	slices.SortFunc(r.hidden, func(a, b timeRange) int { return cmp.Compare(a.from, b.from) })
+	r.hideFloats()
+	r.hideHistograms()
+	return nil
+}
+
+func (r *Reader) hideFloats() {
+	hidden := r.hidden
+	if i := slices.IndexFunc(r.Chunks, func(c chunk.Chunk) bool { return c.MaxT >= hidden[0].from }); i >= 0 {
+		r.decodeFrom(i)
+	}
+	kept, _ := slices.BinarySearch(r.T, hidden[0].from)
+	for i := kept; i < len(r.T); i++ {
+		for len(hidden) > 0 && hidden[0].to < r.T[i] {
+			hidden = hidden[1:]
+		}
+		if len(hidden) == 0 || r.T[i] < hidden[0].from {
+			r.T[kept], r.V[kept] = r.T[i], r.V[i]
+			kept++
+		}
+	}
+	r.T, r.V = r.T[:kept], r.V[:kept]
+}
+
+// hideHistograms leaves the runs in no order.
+func (r *Reader) hideHistograms() {
+	for i, rest := range r.runs {
+		for _, h := range r.hidden {
+			if rest.Len() == 0 || h.from > rest.MaxT {
+				break
+			}
+			if h.from > rest.MinT {
+				r.addRun(rest.Clip(rest.MinT, h.from-1))
+			}
+			if h.to >= rest.MaxT {
+				rest = native.Run{}
+			} else {
+				rest = rest.Clip(h.to+1, rest.MaxT)
+			}
+		}
+		r.runs[i] = rest
+	}
+	r.runs = slices.DeleteFunc(r.runs, func(run native.Run) bool { return run.Len() == 0 })
+}
+
+// skipHidden leaves to Read those of a batch of series that have got samples since the view's pin.
+func (r *Reader) skipHidden(ids []ID, e *chunk.Ends) error {
+	if !r.mayHide() {
+		return nil
+	}
+	for i, id := range ids {
+		if err := r.findHidden(id); err != nil {
+			return err
+		}
+		if len(r.hidden) > 0 {
+			e.Skip(i)
+		}
+	}
+	return nil
+}
