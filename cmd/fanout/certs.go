@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -49,7 +50,7 @@ func (f *credentialFlags) add(cmd flagger) {
 // identity returns who this node is to its peers. It fails if strangers could
 // reach the node's RPC address, unless the operator has accepted that.
 func (f *nodeFlags) identity(cluster string, self topology.Node, address string) (transport.Identity, error) {
-	id := transport.Identity{Cluster: cluster, Role: self.Role, Node: self.Name, Credentials: certs.File(f.credentials)}
+	id := transport.Identity{Cluster: cluster, Role: self.Role, Node: self.Name, Credentials: certs.File(f.credentials), Version: new(version.InForce)}
 	switch {
 	case f.credentials != "" && f.insecure:
 		return id, errors.New("give --credentials or --insecure, not both")

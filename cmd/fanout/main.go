@@ -35,6 +35,7 @@ var commands = []struct {
 	{"status", "Show stores, shards and their lag. It fails unless a store can safely be restarted.", statusCommand},
 	{"ha", "List the HA groups, with their elected and standby senders.", haCommand},
 	{"settings", "Show or change the cluster's retention, late window and limits on series.", settingsCommand},
+	{"upgrade", "Show each node's build and cluster version, or finish an upgrade.", upgradeCommand},
 	{"ask", "Run a query, and show its answer and its cost.", askCommand},
 	{"explain", "Show how a query would run.", explainCommand},
 	{"queries", "List the queries that a query node is running.", queriesCommand},

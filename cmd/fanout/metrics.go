@@ -23,6 +23,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	gauge("fanout_memory_pool_size_bytes", "Memory that requests may reserve.", n.pool.Size)
 	gauge("fanout_memory_pool_used_bytes", "Memory that requests have reserved.", n.pool.Used)
 	gauge("fanout_topology_version", "The version of the topology in use.", func() int64 { return int64(n.current.Load().Version) })
+	gauge("fanout_cluster_version", "The cluster version that this node goes by.", func() int64 { return int64(n.peers.Version().Get()) })
 	gauge("fanout_ready", "1 if /-/ready says so, or else 0.", func() int64 {
 		if n.ready() != nil {
 			return 0

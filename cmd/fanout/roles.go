@@ -68,6 +68,9 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	collectAbove(min(int64(n.memory)/3, 1<<30))
 	n.pool.Limits, f.access.Users = f.limits, n.users
+	if err := query.ResumeVersion(n.data, n.peers.Version()); err != nil {
+		return nil, err
+	}
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		MemoryPath: filepath.Join(n.data, feed.MemoryFile), Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -60,9 +61,7 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill", "--enable-settings"}, toQueries.args(), toAll.args()),
 		}
 		cfg.Logger = common.logger()
-		if len(values) > 0 {
-			cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }
-		}
+		cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }
 		return launch.Up(ctx, cfg)
 	}
 }
@@ -75,15 +74,24 @@ func checkNewCluster(dir string, values settings.Values) error {
 	return settings.Defaults().With(values).Validate()
 }
 
-// configure changes the settings of a cluster that has just started, and is patient with one that is slow.
+// configure finishes any upgrade of a cluster that has just started, and changes its settings.
 func configure(ctx context.Context, query *launch.Node, values settings.Values, log *slog.Logger) error {
 	c := &client.Client{URL: &url.URL{Scheme: "http", Host: query.HTTP}, HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
-	for {
-		err := c.Patch(ctx, "settings", settingParams(values), nil)
+	err := patiently(log, "still finishing the upgrade", func() error { return c.Post(ctx, finishUpgradePath, nil) })
+	if err != nil || len(values) == 0 {
+		return err
+	}
+	return patiently(log, "still changing the cluster's settings", func() error { return c.Patch(ctx, "settings", settingParams(values), nil) })
+}
+
+// patiently repeats a request for as long as the cluster is unavailable.
+func patiently(log *slog.Logger, warning string, request func() error) error {
+	for ; ; time.Sleep(time.Second) {
+		err := request()
 		if status, ok := errors.AsType[*client.StatusError](err); !ok || status.Code != http.StatusServiceUnavailable {
 			return err
 		}
-		log.Warn("still changing the cluster's settings", "reason", err)
+		log.Warn(warning, "reason", err)
 	}
 }
 

@@ -132,6 +132,8 @@ func (s *server) routes() {
 	s.route("status/cluster", s.serve(s.clusterStatus), get)
 	s.route("settings", s.serve(s.showSettings), get)
 	s.handle(administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
+	s.route("upgrade", s.serve(s.showUpgrade), get)
+	s.handle(administering, "/api/v1/upgrade/finish", s.serve(s.finishUpgrade), post)
 	s.handle(administering, "/api/v1/backup", s.serve(s.beginBackup), post)
 	s.handle(administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
 	s.route("queries", s.serve(s.listQueries), get)

@@ -21,6 +21,7 @@ var statuses = map[failure.Kind]struct {
 	failure.Shed:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Busy:        {http.StatusTooManyRequests, "unavailable"},
 	failure.Unavailable: {http.StatusServiceUnavailable, "unavailable"},
+	failure.Declined:    {http.StatusServiceUnavailable, "unavailable"},
 	failure.Timeout:     {http.StatusServiceUnavailable, "timeout"},
 	failure.Canceled:    {499, "canceled"}, // nginx's code, which Prometheus uses too
 }

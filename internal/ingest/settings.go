@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -15,9 +16,6 @@ import (
 // ChangeSettings gives new values to some of the cluster's settings, and may
 // confirm the gaps that the shards report. It returns once every replica that is
 // in step with its shard goes by them. The others follow when they catch up.
-//
-// A change is a compare-and-swap on the version. If another operator's change gets
-// in first, this one is made again on top of it, so neither is lost.
 func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values settings.Values, confirmGaps bool) (settings.Settings, error) {
 	var confirmed int64
 	if confirmGaps {
@@ -26,6 +24,24 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values set
 			return settings.Settings{}, failure.New(failure.Unavailable, "the gap ends %s ahead of this node's clock, so nothing was changed: set the clocks right first", ahead.Round(time.Second))
 		}
 	}
+	return r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
+		return s.With(values)
+	})
+}
+
+// RaiseVersion is ChangeSettings for the cluster version. The caller has made sure that every node can run v.
+func (r *Router) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cluster) error {
+	_, err := r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+		s.ClusterVersion = max(s.ClusterVersion, v)
+		return s
+	})
+	return err
+}
+
+// editSettings is a compare-and-swap on the settings' version. If another operator's change gets
+// in first, this one is made again on top of it, so neither is lost.
+func (r *Router) editSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {
 	if w.Settings().Version == 0 {
 		return settings.Settings{}, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
 	}
@@ -37,8 +53,7 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values set
 		return current, err
 	}
 	for {
-		next := current.With(values)
-		next.ConfirmedThrough = cmp.Or(confirmed, next.ConfirmedThrough)
+		next := edit(current)
 		invalid := next.Validate()
 		if invalid != nil {
 			next = current

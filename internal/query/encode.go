@@ -9,6 +9,7 @@ import (
 
 // encode has, of the Options, only who asks: what another node may reuse depends on the call.
 func (r Request) encode(e *wire.Encoder) {
+	e.Uint64(thisBuild)
 	e.String(r.Text)
 	for _, v := range [...]int64{r.Start, r.End, r.Step, int64(r.Lookback), int64(r.Finer.Start), int64(r.Finer.End), int64(r.Finer.Step)} {
 		e.Varint(v)
@@ -18,6 +19,9 @@ func (r Request) encode(e *wire.Encoder) {
 }
 
 func decodeRequest(d *wire.Decoder) Request {
+	if d.Uint64() != thisBuild {
+		d.Fail(errOtherBuild)
+	}
 	r := Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
 	r.Finer = plan.Finer{Start: time.Duration(d.Varint()), End: time.Duration(d.Varint()), Step: time.Duration(d.Varint())}
 	r.Client, r.Rule = d.String(), d.Bool()

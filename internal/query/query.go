@@ -21,6 +21,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/admit"
@@ -76,8 +78,9 @@ type Node struct {
 
 	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
 
-	readiness  atomic.Pointer[error]
-	stopChecks context.CancelFunc
+	readiness     atomic.Pointer[error]
+	warnOfVersion sync.Once
+	stopChecks    context.CancelFunc
 }
 
 // New starts to follow the stores.
@@ -105,6 +108,7 @@ func New(config Config) *Node {
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
 	config.Server.Handle(transport.MethodEcho, n.serveEcho)
+	upgrade.Serve(config.Server, config.Peers.Version(), config.Peers.Version().Get)
 	n.startChecks()
 	return n
 }
@@ -220,6 +224,9 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	result, read, err := n.evaluate(ctx, r, p, account)
 	for tries := 1; err == nil && tries < mostTries && monotonic.Since(began) < retryWithin && n.overtaken(ctx, p, read); tries++ {
 		result, read, err = n.evaluate(ctx, r, p, account)
+	}
+	if failure.KindOf(err) == failure.Declined {
+		return n.evaluateAlone(ctx, r, p, account, err)
 	}
 	return result, err
 }

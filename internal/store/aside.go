@@ -44,23 +44,15 @@ func setAside(dir, label string, now time.Time, fill func(folder string) error) 
 
 // setShardAside is replica.Config.SetAside.
 func (n *Node) setShardAside(id int, fill func(raftDir, samplesDir string) error) (string, error) {
-	own, err := identify(n.config.Topology, n.config.Name)
-	if err != nil {
-		return "", err
-	}
 	samples := SamplesDir(n.config.Dir, id)
 	return setAside(n.config.Dir, filepath.Base(samples), n.config.Now(), func(folder string) error {
-		return cmp.Or(own.save(folder), fill(RaftDir(folder), SamplesDir(folder, id)), shard.LinkDamaged(samples, SamplesDir(folder, id)))
+		return cmp.Or(n.identity().save(folder), fill(RaftDir(folder), SamplesDir(folder, id)), shard.LinkDamaged(samples, SamplesDir(folder, id)))
 	})
 }
 
 // moveAside is shard.Config.SetAside.
 func (n *Node) moveAside(folder string) (string, error) {
-	own, err := identify(n.config.Topology, n.config.Name)
-	if err != nil {
-		return "", err
-	}
-	return own.moveAside(n.config.Dir, filepath.Base(folder), n.config.Now(), folder)
+	return n.identity().moveAside(n.config.Dir, filepath.Base(folder), n.config.Now(), folder)
 }
 
 // copiesSetAside returns their paths, oldest first.

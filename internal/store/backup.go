@@ -40,6 +40,7 @@ func (n *Node) openSnapshot(ctx context.Context, request []byte) ([]byte, error)
 		}
 		offered, err := n.raft.Offer(backupReader, open)
 		if err == nil || failure.KindOf(err) != failure.Unavailable {
+			offered.Mark = n.identity().Mark // after the offer, so that no file is newer
 			return snapshot.Encode(offered), err
 		}
 		select { // The replica has yet to apply the index, or to save it.
@@ -144,6 +145,11 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		if err := shard.NoteRestored(target, shard.Owner{Cluster: t.Cluster, Shard: held}); err != nil {
 			return err
 		}
+		restored, err := shard.VersionIn(target)
+		if err != nil {
+			return err
+		}
+		id.Mark = max(id.Version, restored).Mark()
 	}
 	if err := replica.Restore(RaftDir(dir), name, t.Shards, bases); err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
@@ -23,13 +24,12 @@ import (
 const (
 	identityFile  = "identity.json"
 	samplesPrefix = "shard-"
-	folderVersion = 1
 )
 
 // An identity ties a data folder to one store of one cluster. Series are spread
 // by the number of shards, so that is part of it.
 type identity struct {
-	Version int    `json:"version"`
+	version.Mark
 	Cluster string `json:"cluster"`
 	Node    string `json:"node"`
 	Shards  int    `json:"shards"`
@@ -45,7 +45,7 @@ func identify(t *topology.Topology, name string) (identity, error) {
 	if node, ok := t.Node(name); !ok || node.Role != topology.Store {
 		return identity{}, fmt.Errorf("the topology has no store named %q: add it there, or correct the name", name)
 	}
-	return identity{Version: folderVersion, Cluster: t.Cluster, Node: name, Shards: len(t.Shards)}, nil
+	return identity{Mark: version.Oldest.Mark(), Cluster: t.Cluster, Node: name, Shards: len(t.Shards)}, nil
 }
 
 // RaftDir is the folder of a store's log.
@@ -71,6 +71,7 @@ func Init(dir string, t *topology.Topology, name string) error {
 	if err := checkNoSamples(dir); err != nil {
 		return err
 	}
+	id.Mark = version.Newest.Mark()
 	if err := id.save(dir); err != nil {
 		return err
 	}
@@ -137,8 +138,8 @@ func Seed(dir string, id int, built string) error {
 	return errors.Join(fsync.Path(target), fsync.Path(dir))
 }
 
-// claim checks that dir is this store's, or makes it so if it is nobody's.
-func (id identity) claim(dir string, now time.Time, logger *slog.Logger) error {
+// claim checks that dir is this store's, or makes it so if it is nobody's. It gives id the folder's version.
+func (id *identity) claim(dir string, now time.Time, logger *slog.Logger) error {
 	path := filepath.Join(dir, identityFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -164,9 +165,11 @@ func (id identity) claim(dir string, now time.Time, logger *slog.Logger) error {
 		// The file only guards against a mix-up, and must not stop a store that can heal.
 		return id.save(dir)
 	}
+	if err := found.Mark.Check(dir); err != nil {
+		return err
+	}
+	id.Mark = found.Mark
 	switch {
-	case found.Version != id.Version:
-		return fmt.Errorf("%s has format version %d, and this build knows only %d: run the build that wrote it, or a later one", dir, found.Version, id.Version)
 	case found.Cluster != id.Cluster:
 		return fmt.Errorf("%s belongs to another cluster (%s, not %s): use that cluster's topology, or an empty folder", dir, found.Cluster, id.Cluster)
 	case found.Node != id.Node:

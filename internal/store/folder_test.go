@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -113,7 +114,7 @@ func TestFolderOfAnotherStoreIsRefused(t *testing.T) {
 
 func TestUnknownFolderVersionIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	require.NoError(t, identity{Version: 99}.save(dir))
+	require.NoError(t, identity{Mark: version.Mark{Version: 99}}.save(dir))
 	_, err := openAlone(t, dir, layOut(t, 3), "store-0")
 	require.ErrorContains(t, err, "format version 99")
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/store/sched"
@@ -51,6 +52,7 @@ type Config struct {
 // A Node is a running store.
 type Node struct {
 	config  Config
+	id      identity // as at the start; see identity
 	metrics *shard.Metrics
 	heads   *budget.Share // the memory of the newest samples
 	raft    *replica.Node
@@ -73,10 +75,13 @@ func Open(config Config) (*Node, error) {
 	if err := id.claim(config.Dir, config.Now(), config.Logger); err != nil {
 		return nil, err
 	}
+	if err := id.resumeVersion(config); err != nil {
+		return nil, err
+	}
 	if err := endRestore(config.Dir); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.topology.Store(config.Topology)
 	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -95,14 +100,14 @@ func Open(config Config) (*Node, error) {
 		CatchUpRate: config.CatchUpRate,
 		Delete:      func(id int) error { return shard.Delete(SamplesDir(config.Dir, id)) },
 		SetLogAside: func(fill func(string) error) (string, error) {
-			return setAside(config.Dir, "log", config.Now(), func(folder string) error { return cmp.Or(id.save(folder), fill(RaftDir(folder))) })
+			return setAside(config.Dir, "log", config.Now(), func(folder string) error { return cmp.Or(n.identity().save(folder), fill(RaftDir(folder))) })
 		},
 	}
 	n.raft, err = replica.Start(raft)
 	if unreadable := err; errors.Is(err, replica.ErrLogReplaceable) {
 		n.metrics.CountCorruption()
 		var path string
-		if path, err = id.moveAside(config.Dir, "log", config.Now(), replica.LogDir(raft.Dir)); err == nil {
+		if path, err = n.identity().moveAside(config.Dir, "log", config.Now(), replica.LogDir(raft.Dir)); err == nil {
 			config.Logger.Error("the log is damaged, so it has been set aside; it will be fetched from peers", "err", unreadable, "keptIn", path)
 			n.raft, err = replica.Start(raft)
 		}
@@ -114,6 +119,7 @@ func Open(config Config) (*Node, error) {
 	n.serveReads()
 	n.serveBackups()
 	n.keepSettings()
+	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{n})
 	}
@@ -130,6 +136,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 				n.settings.check()
 			}
 		},
+		OnVersion: n.config.Peers.Version().Raise,
 		HeadBytes: n.headShare,
 		Memory:    n.heads,
 		Elections: n.elections,

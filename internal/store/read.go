@@ -37,7 +37,9 @@ func (n *Node) serveReads() {
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
 	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)
-	scatter.New(n.config.Peers, n.config.Registerer).Serve(n.config.Server, n.config.Pool, n.scan)
+	reads := scatter.New(n.config.Peers, n.config.Registerer)
+	reads.CheckFragment = plan.CheckEvaluator
+	reads.Serve(n.config.Server, n.config.Pool, n.scan)
 }
 
 var errHoldsUpWrites = failure.New(failure.Busy, "the query took so long that it kept memory from new samples: try again, select less, or raise the stores' --memory-limit")

@@ -66,6 +66,7 @@ func (n *Node) ledShards() []*shard.Replica {
 
 // hearOfSettings takes those of a query node as a hint.
 func (n *Node) hearOfSettings(s settings.Settings) {
+	n.hearOfVersion(s.ClusterVersion)
 	if s.Version > 0 && slices.ContainsFunc(n.ledShards(), func(r *shard.Replica) bool { return r.Settings() != s }) {
 		n.settings.check()
 	}
@@ -243,6 +244,7 @@ func decodeSettings(b []byte) (settings.Settings, error) {
 // and the deciding shard makes them version 1.
 func (n *Node) firstSettings(id int) settings.Settings {
 	s := settings.Initial(n.config.Flags)
+	s.ClusterVersion = n.config.Peers.Version().Get()
 	if id == settings.DecidingShard {
 		s.Version = 1
 	}

@@ -42,6 +42,12 @@ func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
 	return up(t, Program("fanout"), dir, flags)
 }
 
+// UpWith is UpIn with another of the builds that Program knows.
+func UpWith(t testing.TB, program, dir string, flags ...string) *Cluster {
+	t.Helper()
+	return up(t, Program(program), dir, flags)
+}
+
 func up(t testing.TB, program, dir string, flags []string) *Cluster {
 	t.Helper()
 	t.Cleanup(func() {

@@ -23,6 +23,7 @@ const (
 	Canceled                // nobody is waiting for the answer any more
 	Shed                    // admission control has refused the work; no other node is asked to do it
 	Panicked                // evaluation panicked; another replica may do better, or else the query is to blame
+	Declined                // the node runs a build that may give another answer; a node with the caller's build will not decline
 	Kinds                   // one more than the last
 )
 

@@ -20,6 +20,9 @@ const (
 	Newest = V2
 )
 
-// Prerelease tells apart the builds whose stored formats differ although their Newest is the same. Raise it with each such change,
-// and set it back to 0 when Newest rises. Data in version Newest is refused, untouched, unless it carries this number.
-const Prerelease = 0
+// Prerelease tells apart the builds whose formats differ although their Newest is the same. Raise it with each such change
+// until Newest is released. A build refuses the nodes of another pre-release, and leaves its data untouched.
+const Prerelease = 1
+
+// prereleases has the value of Prerelease with which each version was released.
+var prereleases = [Newest + 1]int{V1: 0, Newest: Prerelease}

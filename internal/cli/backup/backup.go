@@ -87,7 +87,7 @@ func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogu
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalogue{Format: format, Cluster: point.Cluster, Complete: point.Time, Shards: make([]Shard, len(point.Shards)), name: nameAfter(names, point.Time)}
+	c := &Catalogue{Cluster: point.Cluster, Complete: point.Time, Shards: make([]Shard, len(point.Shards)), name: nameAfter(names, point.Time)}
 	shards, inner := errgroup.WithContext(ctx)
 	shards.SetLimit(j.Parallel)
 	for id, p := range point.Shards {
@@ -97,6 +97,7 @@ func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogu
 		})
 	}
 	err = shards.Wait()
+	c.takeMark()
 	if err == nil {
 		err = c.checkPresent(ctx, j.To)
 	}
@@ -161,7 +162,7 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 	if err := cmp.Or(err, json.Unmarshal(reply, &snap)); err != nil {
 		return Shard{}, err
 	}
-	s := Shard{Store: from.store, Base: snap.Base}
+	s := Shard{Store: from.store, Base: snap.Base, mark: snap.Mark}
 	for _, f := range snap.Files {
 		if !plainName.MatchString(f.Name) || f.Size <= 0 {
 			return Shard{}, fmt.Errorf("it offers a file that no store has: %q, of %d bytes", f.Name, f.Size)

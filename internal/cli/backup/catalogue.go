@@ -16,10 +16,12 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 const (
-	format = 2
+	// formatOffset plus the cluster version of a backup's files is the format of its catalogue.
+	formatOffset = 1
 
 	cataloguesPrefix, catalogueSuffix = "backups/", ".json"
 	shardsPrefix                      = "shards/"
@@ -38,10 +40,11 @@ var errDamaged = errors.New("the backup is damaged")
 
 // A Catalogue describes one backup.
 type Catalogue struct {
-	Format   int
-	Cluster  string
-	Complete time.Time // it has every write that was acknowledged before then
-	Shards   []Shard
+	Format     int
+	Prerelease int `json:",omitempty"` // see version.Mark
+	Cluster    string
+	Complete   time.Time // it has every write that was acknowledged before then
+	Shards     []Shard
 
 	name string
 }
@@ -52,6 +55,8 @@ type Shard struct {
 	Root  uint64 `json:",string"` // see api.ShardPoint
 	Base  []byte
 	Files []File
+
+	mark version.Mark // known only while the backup is made
 }
 
 // A File has its Name in a shard's folder, and its Key in a Place.
@@ -152,12 +157,30 @@ func Load(ctx context.Context, from Place, name string) (*Catalogue, error) {
 	switch {
 	case json.Unmarshal(text.Bytes(), &file) != nil || checksum(file.Catalogue) != file.SHA256 || json.Unmarshal(file.Catalogue, c) != nil:
 		return nil, fmt.Errorf("%w: the catalogue of %s fails its checksum", errDamaged, name)
-	case c.Format != format:
-		return nil, fmt.Errorf("backup %s has format %d, and this build knows only %d: use the build that made it", name, c.Format, format)
+	case c.Format < formatOffset+int(version.V1):
+		return nil, fmt.Errorf("backup %s is from before the first release: restore it with the build that made it, and copy the samples with `fanout import`", name)
 	case slices.ContainsFunc(c.files(), func(f File) bool { return !plainName.MatchString(f.Name) || !plainKey.MatchString(f.Key) }):
 		return nil, fmt.Errorf("%w: the catalogue of %s names a file outside its folder", errDamaged, name)
 	}
+	if err := c.mark().Check("backup " + name); err != nil {
+		return nil, err
+	}
 	return c, nil
+}
+
+func (c *Catalogue) mark() version.Mark {
+	return version.Mark{Version: version.Cluster(c.Format - formatOffset), Prerelease: c.Prerelease}
+}
+
+// takeMark gives the catalogue the version of its newest shard. So until an upgrade is finished, the release before can restore the backup.
+func (c *Catalogue) takeMark() {
+	newest := version.V1.Mark()
+	for _, s := range c.Shards {
+		if s.mark.Version > newest.Version {
+			newest = s.mark
+		}
+	}
+	c.Format, c.Prerelease = formatOffset+int(newest.Version), newest.Prerelease
 }
 
 // checkPresent finds files that are missing or cut short, without reading any.

@@ -167,8 +167,10 @@ func (w *Watcher) logLosses() {
 	}
 }
 
+var errMemoryFormat = errors.New("it has a format that this build does not know")
+
 // readMemories reads the file. One that is missing, damaged or of another cluster leaves the node as new.
-// One that cannot be read may be sound, so that is an error.
+// One that cannot be read, or has another format, may be sound, so that is an error.
 func readMemories(path string, t *topology.Topology) (map[int]memory, error) {
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -179,6 +181,9 @@ func readMemories(path string, t *topology.Topology) (map[int]memory, error) {
 			"or move that file away, and the node takes the word of the other query nodes and the stores", err)
 	}
 	recalled, err := decodeMemories(b, t.Cluster)
+	if errors.Is(err, errMemoryFormat) {
+		return nil, fmt.Errorf("%s: %w: run the build that wrote it, or move that file away, and the node takes the word of the other query nodes and the stores", path, err)
+	}
 	if err != nil {
 		slog.Warn("cannot read what this node had heard of the shards' logs, so it takes the stores' word", "file", path, "err", err)
 	}
@@ -327,8 +332,11 @@ func decodeMemories(b []byte, cluster string) (map[int]memory, error) {
 		return nil, errors.New("it fails its checksum")
 	}
 	d := wire.NewDecoder(b[:end])
-	if d.Byte() != memoryFormat || d.String() != cluster {
-		return nil, errors.New("it has another format, or is of another cluster")
+	if format := d.Byte(); format != memoryFormat {
+		return nil, fmt.Errorf("%w (%d, not %d)", errMemoryFormat, format, memoryFormat)
+	}
+	if d.String() != cluster {
+		return nil, errors.New("it is of another cluster")
 	}
 	all := map[int]memory{}
 	for shard := range d.CountUpTo(topology.MaxShards) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -362,13 +363,18 @@ func (e StoresBusy) Unwrap() error { return e.error }
 func (g *gather) shortfall() error {
 	var all, lost topology.ShardSet
 	var reasons []string
-	var busy, panicked error
+	var busy, panicked, declined error
 	for _, t := range g.shards {
 		if all.Add(t.shard); !t.lost() {
 			continue
 		}
 		if i := slices.IndexFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Busy }); i >= 0 {
 			busy = t.attempts[i].err
+			continue
+		}
+		if slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Declined }) {
+			declined = failure.New(failure.Declined, "no reachable replica of shard %d evaluates this query as this node does (%s): give all nodes the same build",
+				t.shard, strings.Join(t.problems(), "; "))
 			continue
 		}
 		if err := t.panicked(); err != nil {
@@ -386,6 +392,8 @@ func (g *gather) shortfall() error {
 		return panicked
 	case busy != nil:
 		return StoresBusy{busy}
+	case declined != nil:
+		return declined
 	case !g.result.Shards().Equal(all):
 		return errors.New("the merged partial does not cover every shard once")
 	}

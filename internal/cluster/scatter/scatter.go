@@ -83,6 +83,9 @@ func (c *Cost) Add(other Cost) {
 
 // A Scatterer is one node's way to the stores. It remembers how much it has hedged.
 type Scatterer struct {
+	// CheckFragment, if it is set before Serve, lets a store decline to scan for a fragment, or to merge its partials.
+	CheckFragment func(fragment []byte) error
+
 	peers          *transport.Peers
 	credit         credit
 	overdueCredits [Classes]credit

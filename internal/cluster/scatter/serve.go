@@ -42,6 +42,11 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if err != nil {
 				return nil, err
 			}
+			if s.CheckFragment != nil {
+				if err := s.CheckFragment(job.Fragment); err != nil {
+					return nil, err
+				}
+			}
 			account := pool.Open()
 			defer account.Close()
 			result, cost, err := run(ctx, job, routes, account)

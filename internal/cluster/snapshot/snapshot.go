@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // A store keeps one snapshot of a shard open for each reader: the last that was asked for, until it is closed or has been idle for some minutes.
@@ -34,6 +35,8 @@ type Snapshot struct {
 	ID    string
 	Base  []byte // that entry's place in the log, for replica.Restore
 	Files []File
+	// Mark tells a backup how new the files may be. Version 1 did not send it.
+	Mark version.Mark `json:",omitzero"`
 }
 
 // A File is one of a snapshot. Two files of the same name have the same bytes, but for ManifestFile.

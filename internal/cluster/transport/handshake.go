@@ -9,9 +9,9 @@ import (
 	"net"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
-	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // A link opens with a hello from the node that dials, and an answer to it. Nodes of different
@@ -19,13 +19,13 @@ import (
 // those in its certificate.
 //
 // The layout of these two messages never changes, except by fields added at the end. Each
-// node states a range of versions, and the link speaks the newest that is in both. So a release that
-// still speaks its predecessor's version can run beside it.
+// node states a range of cluster versions, from the one that it goes by to the newest that its build can run. The ranges
+// must overlap. So a release can run beside its predecessor until the upgrade is finished, and not afterwards.
 const (
-	// A version covers the frames and every body that they carry.
-	// Its thousands are the evaluator's version, so releases that give different answers never work together.
-	oldestVersion, newestVersion = evaluator + 17, evaluator + 17
-	evaluator                    = 1000 * plan.EvaluatorVersion
+	// protocolOfV1 is what version 1 sent in place of its number.
+	protocolOfV1 = 7017
+	// VersionAdvice ends each refusal of another version. Every release uses these same words.
+	VersionAdvice = "run releases of Fanout that are closer together"
 
 	// greeting opens both messages, so that another protocol is told apart at once.
 	greeting = "fanout"
@@ -38,12 +38,15 @@ type Identity struct {
 	// With Credentials, links are encrypted, and both ends prove who they are.
 	// Without, each takes the other at its word.
 	Credentials certs.File
+	// Version is shared by the node's Peers and its Server.
+	Version *version.InForce
 }
 
 type hello struct {
 	oldest, newest uint64
 	from           certs.Subject
 	to             string
+	prerelease     int // of newest
 }
 
 func (h hello) encode() []byte {
@@ -53,6 +56,7 @@ func (h hello) encode() []byte {
 	for _, text := range []string{h.from.Cluster, string(h.from.Role), h.from.Node, h.to} {
 		e.String(text)
 	}
+	e.Int(h.prerelease)
 	return e.B
 }
 
@@ -60,6 +64,9 @@ func decodeHello(b []byte) (hello, error) {
 	d := wire.NewDecoder(b)
 	h := hello{oldest: d.Uvarint(), newest: d.Uvarint()}
 	h.from, h.to = certs.Subject{Cluster: d.String(), Role: topology.Role(d.String()), Node: d.String()}, d.String()
+	if len(d.B) > 0 { // version 1 ends here
+		h.prerelease = d.Int()
+	}
 	return h, d.Err()
 }
 
@@ -69,7 +76,8 @@ func (id Identity) introduce(conn net.Conn, to topology.Node) (net.Conn, error) 
 		conn = tls.Client(conn, id.Credentials.ClientConfig(certs.Subject{Cluster: id.Cluster, Role: to.Role, Node: to.Name}))
 	}
 	self := certs.Subject{Cluster: id.Cluster, Role: id.Role, Node: id.Node}
-	if err := writeGreeting(conn, hello{oldestVersion, newestVersion, self, to.Name}.encode()); err != nil {
+	oldest, newest := id.versions()
+	if err := writeGreeting(conn, hello{oldest, newest, self, to.Name, version.Prerelease}.encode()); err != nil {
 		return nil, err
 	}
 	answer, err := readGreeting(conn)
@@ -77,9 +85,9 @@ func (id Identity) introduce(conn net.Conn, to topology.Node) (net.Conn, error) 
 		return nil, err
 	}
 	d := wire.NewDecoder(answer)
-	if version, refusal := d.Uvarint(), d.String(); refusal != "" {
+	if spoken, refusal := d.Uvarint(), d.String(); refusal != "" {
 		return nil, errors.New(refusal)
-	} else if version < oldestVersion || version > newestVersion {
+	} else if spoken < oldest || spoken > newest {
 		d.Fail(wire.ErrMalformed)
 	}
 	return conn, d.Err()
@@ -102,7 +110,7 @@ func (id Identity) welcome(conn net.Conn, listed func(certs.Subject) bool) (_ ne
 	if secure, ok := conn.(*tls.Conn); ok {
 		certified = certs.SubjectOf(secure.ConnectionState().PeerCertificates[0])
 	}
-	version, refused := id.admit(h, certified)
+	spoken, refused := id.admit(h, certified)
 	if refused == nil && !listed(certified) {
 		refused = fmt.Errorf("the topology of %s does not list %s: give it the new one", id.Node, certified)
 	}
@@ -110,17 +118,21 @@ func (id Identity) welcome(conn net.Conn, listed func(certs.Subject) bool) (_ ne
 		refusal = refused.Error()
 	}
 	var e wire.Encoder
-	e.Uvarint(version)
+	e.Uvarint(spoken)
 	e.String(refusal)
 	return conn, h.from, errors.Join(refused, writeGreeting(conn, e.B))
 }
 
 // admit returns the version that a link will speak, or why the node that has dialled is not welcome.
-func (id Identity) admit(h hello, certified certs.Subject) (version uint64, err error) {
-	switch version = min(h.newest, newestVersion); {
-	case version < max(h.oldest, oldestVersion):
-		return 0, fmt.Errorf("%s speaks versions %d to %d of the protocol, not %d to %d: run releases of Fanout that are closer together",
-			id.Node, oldestVersion, newestVersion, h.oldest, h.newest)
+func (id Identity) admit(h hello, certified certs.Subject) (spoken uint64, err error) {
+	oldest, newest := id.versions()
+	switch spoken = min(h.newest, newest); {
+	case h.newest == protocolOfV1:
+		return 0, fmt.Errorf("%s is at cluster version %d, which cannot talk to release 0.1.0: stop every node to upgrade from that, or %s", id.Node, oldest, VersionAdvice)
+	case spoken < max(h.oldest, oldest):
+		return 0, fmt.Errorf("%s speaks cluster versions %d to %d, not %d to %d: %s", id.Node, oldest, newest, h.oldest, h.newest, VersionAdvice)
+	case h.newest <= newest && h.prerelease != version.Cluster(h.newest).Mark().Prerelease:
+		return 0, fmt.Errorf("%s does not speak pre-release %d of cluster version %d: %s", id.Node, h.prerelease, h.newest, VersionAdvice)
 	case h.from.Cluster != id.Cluster:
 		return 0, fmt.Errorf("that address belongs to another cluster than %q: check the topology file", h.from.Cluster)
 	case h.to != id.Node:
@@ -128,7 +140,12 @@ func (id Identity) admit(h hello, certified certs.Subject) (version uint64, err 
 	case h.from != certified:
 		return 0, fmt.Errorf("%s has shown the certificate of %s", h.from, certified)
 	}
-	return version, nil
+	return spoken, nil
+}
+
+// versions returns the range of cluster versions that the node speaks now.
+func (id Identity) versions() (oldest, newest uint64) {
+	return uint64(id.Version.Get()), uint64(version.Newest)
 }
 
 // mostGreetingBytes bounds what a stranger can make a node hold.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // redialAfter spaces the attempts to reach a peer that is down.
@@ -34,6 +36,7 @@ type Peers struct {
 
 // NewPeers dials as id, at the addresses in t. The caller closes it.
 func NewPeers(id Identity, t *topology.Topology) *Peers {
+	id.Version = cmp.Or(id.Version, new(version.InForce))
 	p := &Peers{Dial: dialTCP, id: id, started: time.Now()}
 	p.ctx, p.close = context.WithCancelCause(context.Background())
 	p.SetTopology(t)
@@ -47,6 +50,9 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 
 // SetTopology changes the addresses that are dialled from now on.
 func (p *Peers) SetTopology(t *topology.Topology) { p.topology.Store(t) }
+
+// Version returns the cluster version that this node goes by. A message that is new in some version may be sent only once that is in force.
+func (p *Peers) Version() *version.InForce { return p.id.Version }
 
 // Close fails every call, now and later.
 func (p *Peers) Close() { p.close(errors.New("this node is stopping")) }

@@ -17,9 +17,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
-	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 const patience = 20 * time.Second
@@ -144,18 +144,26 @@ func TestAnotherClusterIsRefused(t *testing.T) {
 
 func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 	id := Identity{Cluster: "c", Node: "callee"}
+	oldestVersion, newestVersion := id.versions()
 	h := hello{oldest: oldestVersion - 1, newest: newestVersion + 1, from: certs.Subject{Cluster: "c"}, to: "callee"}
 	h, err := decodeHello(append(h.encode(), "a later release's field"...))
 	require.NoError(t, err)
-	version, err := id.admit(h, h.from)
+	spoken, err := id.admit(h, h.from)
 	require.NoError(t, err)
-	require.EqualValues(t, newestVersion, version)
+	require.EqualValues(t, newestVersion, spoken)
 
 	for _, other := range []uint64{oldestVersion - 1, newestVersion + 1} {
 		h.oldest, h.newest = other, other
 		_, err = id.admit(h, h.from)
 		require.ErrorContains(t, err, "closer together")
 	}
+
+	h.oldest, h.newest = protocolOfV1, protocolOfV1
+	_, err = id.admit(h, h.from)
+	require.ErrorContains(t, err, "release 0.1.0")
+	h.oldest, h.newest, h.prerelease = oldestVersion, newestVersion, version.Prerelease+1
+	_, err = id.admit(h, h.from)
+	require.ErrorContains(t, err, "pre-release")
 }
 
 // A countingConn counts the reads that bring bytes, and the writes.
@@ -366,11 +374,4 @@ func TestAPeersSmallerCallsAreBoundedTogether(t *testing.T) {
 			require.Zero(t, pool.Used())
 		}
 	})
-}
-
-// Otherwise one question could get two answers, or one that is half of each.
-func TestEveryVersionOfTheProtocolHasOneEvaluator(t *testing.T) {
-	for _, version := range []int{oldestVersion, newestVersion} {
-		require.Equal(t, plan.EvaluatorVersion, version/1000)
-	}
 }

@@ -28,6 +28,7 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 			}
 		})
 	}
+	f.encodeEvaluators(e)
 	e.Bytes(program.B)
 	e.Bytes(selectors.B)
 	f.Grid.Encode(e)
@@ -50,6 +51,7 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 // DecodeFragment reads what Encode wrote. The fragment points into b.
 func DecodeFragment(b []byte) (*Fragment, error) {
 	d := wire.NewDecoder(b)
+	decodeEvaluators(d) // see CheckEvaluator
 	program, err := programOf(d.Bytes())
 	if err != nil {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
@@ -280,6 +282,7 @@ func decodeStrings(d *wire.Decoder) []string {
 // DecodedBytes bounds the memory that DecodeFragment takes for b.
 func DecodedBytes(b []byte) int64 {
 	d := wire.NewDecoder(b)
+	decodeEvaluators(d)
 	program, _ := d.Bytes(), d.Bytes()
 	text := b[:len(b)-len(d.B)] // with the selectors
 	if len(program) > 0 && Output(program[0]) >= SendSamples {

@@ -1,6 +1,79 @@
 package plan
 
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
 // EvaluatorVersion names the answers that this program gives. Raise it with any change to a value, label or
-// annotation that some query has over some samples, and with each upgrade of Prometheus. Nodes of
-// different versions refuse each other's links and cache files.
+// annotation that some query has over some samples, and with each upgrade of Prometheus.
+//
+// An answer comes wholly from one evaluator, that of the query node which was asked. So a
+// store declines a fragment for which its own evaluator might give another result.
 const EvaluatorVersion = 7
+
+// changedOnly lists, for an evaluator version, the only functions, aggregations and binary operators whose results differ from
+// the version before. A version that is not listed may have changed any result.
+var changedOnly = map[int][]string{}
+
+// unchangedSince returns the oldest evaluator version that is known to give the same results for p as this one.
+func (p *Program) unchangedSince() int {
+	if p.Root == nil { // nothing is evaluated
+		return 0
+	}
+	v := EvaluatorVersion
+	for changedOnly[v] != nil && !p.uses(changedOnly[v]) {
+		v--
+	}
+	return v
+}
+
+func (p *Program) uses(operators []string) (found bool) {
+	p.Root.Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
+		found = found || contains(n.Expr, func(node parser.Node) bool { return slices.Contains(operators, operatorName(node)) })
+	})
+	return found
+}
+
+func operatorName(node parser.Node) string {
+	switch e := node.(type) {
+	case *parser.Call:
+		return e.Func.Name
+	case *parser.AggregateExpr:
+		return e.Op.String()
+	case *parser.BinaryExpr:
+		return e.Op.String()
+	}
+	return ""
+}
+
+// evaluators is a range of evaluator versions that agree on a fragment. It ends at that of the fragment's sender.
+type evaluators struct{ oldest, newest int }
+
+func (p *Program) encodeEvaluators(e *wire.Encoder) {
+	e.Int(p.unchangedSince())
+	e.Int(EvaluatorVersion)
+}
+
+func decodeEvaluators(d *wire.Decoder) evaluators { return evaluators{d.Int(), d.Int()} }
+
+// CheckEvaluator returns a failure.Declined unless this build gives the same results for an encoded fragment as its sender.
+// The newer of the two knows what has changed between them.
+func CheckEvaluator(fragment []byte) error {
+	d := wire.NewDecoder(fragment)
+	sender := decodeEvaluators(d)
+	agree := EvaluatorVersion >= sender.oldest
+	if EvaluatorVersion > sender.newest {
+		program, err := programOf(d.Bytes())
+		agree = err == nil && sender.newest >= program.unchangedSince()
+	}
+	if !agree {
+		return failure.New(failure.Declined, "it has version %d of the evaluator, which may answer this query differently from version %d", EvaluatorVersion, sender.newest)
+	}
+	return nil
+}

@@ -25,6 +25,7 @@ type header struct {
 	proposer uint64            // see timeline
 	room                       // the leader's, for elections
 	ids      numbering         // that the entry's ids are in
+	hash     applyHash         // the leader's
 }
 
 func (h header) encode(e *wire.Encoder) {
@@ -40,6 +41,7 @@ func (h header) encode(e *wire.Encoder) {
 		Proposer:  h.proposer,
 		Offered:   h.offered.Proto(),
 		Ids:       h.ids.proto(),
+		Hash:      h.hash.proto(),
 	})
 }
 
@@ -67,6 +69,7 @@ func decodeHeader(d *wire.Decoder) header {
 		proposer: p.Proposer,
 		room:     room{p.RoomBytes, p.Cramped},
 		ids:      numberingOf(p.Ids),
+		hash:     applyHashOf(p.Hash),
 	}
 }
 

@@ -97,10 +97,11 @@ type Config struct {
 	// Settings returns those to offer in a new entry. A shard adopts the settings in
 	// its first entry, and afterwards only those with a higher version than its own.
 	Settings   func() settings.Settings
-	OnSettings func(settings.Settings) // the shard has adopted or loaded these
-	HeadBytes  func() int64            // see samples.Options
-	Memory     *budget.Share           // see samples.Options
-	Elections  *budget.Share           // the memory for those of HA series
+	OnSettings func(settings.Settings)     // the shard has adopted or loaded these
+	OnVersion  func(version.Cluster) error // the shard is about to go by this version, unless that fails
+	HeadBytes  func() int64                // see samples.Options
+	Memory     *budget.Share               // see samples.Options
+	Elections  *budget.Share               // the memory for those of HA series
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
@@ -131,6 +132,7 @@ type Machine struct {
 	written   atomic.Uint64 // see Replica.Written
 	elections elections.State
 	lineage   lineage
+	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length
 
 	shownSeal   atomic.Int64              // follows seal once the entry's samples are visible
 	shownPolicy atomic.Pointer[Policy]    // follows settings and expiry in the same way
@@ -143,6 +145,8 @@ type Machine struct {
 
 	shownSettings atomic.Pointer[settings.Settings] // follows settings
 	shownVersion  atomic.Uint32                     // follows reached
+	upgradedAt    atomic.Uint64                     // a checkpoint at or after this index has the shard's version
+	shownHash     atomic.Pointer[applyHash]         // the newest of hashes
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 
@@ -255,6 +259,7 @@ func (m *Machine) header(origin write.Origin) header {
 		proposer: m.proposer.Load(),
 		room:     *m.room.Load(),
 		ids:      *m.shownIDs.Load(),
+		hash:     *m.shownHash.Load(),
 	}
 }
 
@@ -298,9 +303,12 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		m.config.Metrics.samples.CountCorruption()
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
+	if err := m.prepareFor(m.versionAfter(a.header)); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
+	m.reach(m.versionAfter(a.header))
 	m.adopt(a.offered)
-	m.reach(a.version)
 	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e)
 	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
@@ -339,6 +347,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.elections.Commit()
 	m.lineage.commit()
 	m.showIDs()
+	a.checkAgreement()
 	m.reserveElections()
 	// A query node may have read what a recovery has lost, without having heard of it yet.
 	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
@@ -349,7 +358,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.showPolicy()
 	m.limiter.publish()
 	m.config.Metrics.count(a.outcome)
-	if m.db.Due() || m.unflushed.Load() {
+	if m.db.Due() || m.unflushed.Load() || m.upgradeUnsaved() {
 		m.startCheckpoint()
 	}
 	era := m.timeline.reached()
@@ -372,9 +381,13 @@ func (m *Machine) present(e replica.Entry) (earliest, latest int64) {
 	return min(stamp, e.Wall), max(stamp, e.Wall)
 }
 
+func (m *Machine) wouldAdopt(offered settings.Settings) bool {
+	return offered.Version > m.settings.Version || m.settings == (settings.Settings{})
+}
+
 // adopt puts the settings of an entry in force, if they are newer.
 func (m *Machine) adopt(offered settings.Settings) {
-	if offered.Version > m.settings.Version || m.settings == (settings.Settings{}) {
+	if m.wouldAdopt(offered) {
 		m.settings = offered
 		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
 		m.config.OnSettings(offered)

@@ -15,6 +15,8 @@ type Metrics struct {
 	samples                         *samples.Metrics
 	stored, duplicates, refused     prometheus.Counter
 	standby, takeovers, interleaved prometheus.Counter
+	disagreements                   prometheus.Counter
+	warnDisagreement                rate.Sometimes
 	warnInterleaved                 rate.Sometimes
 }
 
@@ -38,7 +40,12 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 			Name: "fanout_shard_interleaved_series_total",
 			Help: "Times that a series seemed to have two senders and no replica label. Each log entry probes one series.",
 		}),
-		warnInterleaved: rate.Sometimes{Interval: time.Minute},
+		disagreements: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_shard_disagreements_total",
+			Help: "Log entries that have shown that a replica on this store has applied its log differently from the shard's leader.",
+		}),
+		warnDisagreement: rate.Sometimes{Interval: time.Minute},
+		warnInterleaved:  rate.Sometimes{Interval: time.Minute},
 	}
 }
 

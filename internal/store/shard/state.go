@@ -38,6 +38,7 @@ func (m *Machine) encodeState() []byte {
 		Changes:     m.changes.proto(),
 		ElectionsV1: elected.B,
 		Lineage:     m.lineage.proto(),
+		Hash:        m.shownHash.Load().proto(),
 	})
 	return e.B
 }
@@ -59,6 +60,8 @@ func (m *Machine) load() (err error) {
 	m.proposer.Store(rand.Uint64())
 	checkpoint := m.db.Checkpoint()
 	m.applied = checkpoint.Applied
+	m.upgradedAt.Store(0)
+	clear(m.hashes[:])
 	if len(checkpoint.Meta) == 0 {
 		m.resetState()
 	} else if err := m.setState(checkpoint.Meta); err != nil {
@@ -85,6 +88,7 @@ func (m *Machine) resetState() {
 	m.seal, m.settings, m.expiry, m.period = newSeal(), settings.Settings{}, newExpiry(), period{}
 	m.timeline.reset(0, nil)
 	m.leads.reset(nil)
+	m.setHash(applyHash{})
 	m.changes.reset(nil, 0)
 	m.elections = elections.New()
 	view := m.db.View()
@@ -98,7 +102,11 @@ func (m *Machine) setState(meta []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := m.prepareFor(version.Cluster(s.Version)); err != nil {
+		return err
+	}
 	m.setPast(s)
+	m.setHash(applyHashOf(s.Hash))
 	m.reached, m.stamp, m.limitedAt, m.lapsed = version.Cluster(s.Version), s.Stamp, s.LimitedAt, s.Lapsed
 	m.seal = sealOf(s.Seal)
 	m.period = period{began: s.Period.GetBegan(), last: s.Period.GetLast(), elapsed: s.Period.GetElapsed()}

@@ -34,6 +34,7 @@ type Header struct {
 	Proposer      uint64                 `protobuf:"fixed64,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
 	Offered       *settingspb.Settings   `protobuf:"bytes,8,opt,name=offered,proto3" json:"offered,omitempty"`
 	Ids           *Numbering             `protobuf:"bytes,9,opt,name=ids,proto3" json:"ids,omitempty"`
+	Hash          *ApplyHash             `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,13 @@ func (x *Header) GetIds() *Numbering {
 	return nil
 }
 
+func (x *Header) GetHash() *ApplyHash {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // A Numbering is a running hash of the id and the labels of each series whose id is below next.
 type Numbering struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -184,11 +192,64 @@ func (x *Numbering) GetSum() uint64 {
 	return 0
 }
 
+// An ApplyHash is a running hash of what a replica has decided, up to the entry at an index.
+type ApplyHash struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApplyHash) Reset() {
+	*x = ApplyHash{}
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyHash) ProtoMessage() {}
+
+func (x *ApplyHash) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyHash.ProtoReflect.Descriptor instead.
+func (*ApplyHash) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ApplyHash) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ApplyHash) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xa1\x02\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xce\x02\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x14\n" +
@@ -199,9 +260,13 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\acramped\x18\x06 \x01(\bR\acramped\x12\x1a\n" +
 	"\bproposer\x18\a \x01(\x06R\bproposer\x123\n" +
 	"\aoffered\x18\b \x01(\v2\x19.fanout.settings.SettingsR\aoffered\x12)\n" +
-	"\x03ids\x18\t \x01(\v2\x17.fanout.shard.NumberingR\x03ids\"1\n" +
+	"\x03ids\x18\t \x01(\v2\x17.fanout.shard.NumberingR\x03ids\x12+\n" +
+	"\x04hash\x18\x0f \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\"1\n" +
 	"\tNumbering\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\rR\x04next\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"3\n" +
+	"\tApplyHash\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sumB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
@@ -216,20 +281,22 @@ func file_internal_store_shard_shardpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_entry_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*Header)(nil),              // 0: fanout.shard.Header
 	(*Numbering)(nil),           // 1: fanout.shard.Numbering
-	(*settingspb.Settings)(nil), // 2: fanout.settings.Settings
+	(*ApplyHash)(nil),           // 2: fanout.shard.ApplyHash
+	(*settingspb.Settings)(nil), // 3: fanout.settings.Settings
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
-	2, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
+	3, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
 	1, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_entry_proto_init() }
@@ -243,7 +310,7 @@ func file_internal_store_shard_shardpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_entry_proto_rawDesc), len(file_internal_store_shard_shardpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

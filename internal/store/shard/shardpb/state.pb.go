@@ -42,6 +42,7 @@ type State struct {
 	Changes       *ChangeLog             `protobuf:"bytes,14,opt,name=changes,proto3" json:"changes,omitempty"`
 	ElectionsV1   []byte                 `protobuf:"bytes,15,opt,name=elections_v1,json=electionsV1,proto3" json:"elections_v1,omitempty"`
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"` // the cluster version that the shard has reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +186,13 @@ func (x *State) GetElectionsV1() []byte {
 func (x *State) GetLineage() *Lineage {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *State) GetHash() *ApplyHash {
+	if x != nil {
+		return x.Hash
 	}
 	return nil
 }
@@ -856,7 +864,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xe9\x04\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x96\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -875,7 +883,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06expiry\x18\r \x01(\v2\x14.fanout.shard.ExpiryR\x06expiry\x121\n" +
 	"\achanges\x18\x0e \x01(\v2\x17.fanout.shard.ChangeLogR\achanges\x12!\n" +
 	"\felections_v1\x18\x0f \x01(\fR\velectionsV1\x12/\n" +
-	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12\x18\n" +
+	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
+	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\"/\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -955,7 +964,8 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Label)(nil),               // 9: fanout.shard.Label
 	(*Lineage)(nil),             // 10: fanout.shard.Lineage
 	(*settingspb.Settings)(nil), // 11: fanout.settings.Settings
-	(*Numbering)(nil),           // 12: fanout.shard.Numbering
+	(*ApplyHash)(nil),           // 12: fanout.shard.ApplyHash
+	(*Numbering)(nil),           // 13: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	1,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -966,16 +976,17 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	5,  // 5: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
 	7,  // 6: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
 	10, // 7: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	6,  // 8: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	8,  // 9: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	9,  // 10: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	12, // 11: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	12, // 12: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 8: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	6,  // 9: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	8,  // 10: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	9,  // 11: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	13, // 12: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	13, // 13: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
+)
+
+// Replicas that run different builds stay equal only if those builds apply every entry alike. To notice if they do not, each
+// replica keeps a running hash of its decisions, and each entry carries the hash that its author had when it wrote the entry.
+//
+// A replica that had another hash at that point counts and logs it, and goes on. It cannot tell which of the two is right,
+// and if it stopped, one entry from a faulty leader would stop every replica of the shard for good.
+
+// An applyHash stands for all that a replica has decided up to an entry.
+type applyHash struct{ index, sum uint64 }
+
+// keptHashes is more entries than are usually on their way at once. An entry whose author was further behind is not checked.
+const keptHashes = 256
+
+func (h applyHash) proto() *shardpb.ApplyHash { return &shardpb.ApplyHash{Index: h.index, Sum: h.sum} }
+
+func applyHashOf(p *shardpb.ApplyHash) applyHash { return applyHash{p.GetIndex(), p.GetSum()} }
+
+func (m *Machine) setHash(h applyHash) {
+	m.hashes[h.index%keptHashes] = h
+	m.shownHash.Store(&h)
+}
+
+// checkAgreement compares the hash of an entry's author with the replica's own, and then adds what came of the entry.
+// Version 1 had no hash, so it starts after that version's last entry, wherever each replica's checkpoint was.
+func (a *entryWriter) checkAgreement() {
+	if a.version == version.V1 {
+		return
+	}
+	if own := a.hashes[a.hash.index%keptHashes]; own.index == a.hash.index && own != a.hash {
+		a.config.Metrics.disagreements.Inc()
+		a.config.Metrics.warnDisagreement.Do(func() {
+			a.config.Logger.Error("this replica has applied the log differently from its leader, so the two may give different answers", "byEntry", own.index)
+		})
+	}
+	sum := a.shownHash.Load().sum
+	for _, refusal := range a.receipt.Refusals {
+		// An expired sample is refused unless it is still on disk, and each replica deletes in its own time.
+		if refusal.Reason != write.Expired {
+			sum = combine(combine(sum, uint64(refusal.Record)), uint64(refusal.Reason))
+		}
+	}
+	if a.receipt.Again {
+		sum = combine(sum, 1)
+	}
+	for _, state := range [...]uint64{a.index, uint64(a.seal.through), uint64(a.expiry.hidden()), uint64(a.expiry.deleted), a.lineage.now.sum, a.settings.Version} {
+		sum = combine(sum, state)
+	}
+	a.setHash(applyHash{a.index, sum})
+}

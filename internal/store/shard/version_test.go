@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/replica"
+)
+
+func TestAReplicaNoticesThatItHasAppliedAnEntryDifferently(t *testing.T) {
+	l := newLeader(t, testLimits)
+	require.Empty(t, l.write(float("a", epoch, 1)))
+	require.NotEmpty(t, l.write(float("a", epoch+hour, 1)), "it is too new")
+	disputed := l.applied
+	l.wait(3 * second)
+
+	for _, c := range []struct{ wallAhead, disagreements int64 }{{0, 0}, {2 * hour, 3}} {
+		follower := found(t, testLimits)
+		follower.config.Metrics = NewMetrics(nil)
+		for _, e := range l.log {
+			if e.Index == disputed {
+				e.Wall += c.wallAhead // as if this build took newer samples
+			}
+			_, err := follower.Apply(e)
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, c.disagreements, testutil.ToFloat64(follower.config.Metrics.disagreements))
+	}
+}
+
+// That happens if a node is rolled back just as the upgrade is finished.
+func TestAReplicaStopsAtAnUpgradeThatItsBuildLacks(t *testing.T) {
+	l := newLeader(t, testLimits)
+	before, next := l.settings, l.settings
+	next.Version, next.ClusterVersion = next.Version+1, version.Newest+1
+	_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Data: l.tickOffering(next)})
+	require.ErrorContains(t, err, "run the newer release")
+	require.Equal(t, before, l.settings)
+	require.Equal(t, version.Oldest, l.Version())
+}

@@ -1,0 +1,243 @@
+// Package upgrade checks that this build opens what earlier releases have stored, and can be upgraded to a later one.
+package upgrade
+
+import (
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/upgrade/fixture"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// forEachRelease runs a parallel test with the folder of each release's fixtures.
+func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	releases, err := filepath.Glob("testdata/*")
+	require.NoError(t, err)
+	require.NotEmpty(t, releases)
+	for _, release := range releases {
+		t.Run(filepath.Base(release), func(t *testing.T) { test(t, release) })
+	}
+}
+
+// An unpacked is a fixture in a folder of the test's own.
+type unpacked struct {
+	fixture.Fixture
+	t   *testing.T
+	dir string
+}
+
+func unpack(t *testing.T, release, name string) unpacked {
+	dir := t.TempDir()
+	f, err := fixture.Load(filepath.Join(release, name), dir)
+	require.NoError(t, err)
+	return unpacked{f, t, dir}
+}
+
+func (u unpacked) topology() *topology.Topology {
+	layout, err := topology.Load(filepath.Join(u.dir, launch.TopologyFile))
+	require.NoError(u.t, err)
+	return layout
+}
+
+// setClocks has the nodes start so long after the fixture was made, whatever today's date is. It returns the shift.
+func (u unpacked) setClocks(after time.Duration) time.Duration {
+	shift := time.Until(u.Time.Add(after))
+	for _, node := range u.topology().Nodes {
+		require.NoError(u.t, os.WriteFile(filepath.Join(u.dir, node.Name+".clock"), []byte(shift.String()), 0o600))
+	}
+	return shift
+}
+
+// checkAnswers asks until each query succeeds. The first answer must have the fixture's bytes.
+func (u unpacked) checkAnswers(c *harness.Cluster, uncached bool) {
+	api := client.New(c.URL)
+	defer api.Close()
+	for _, want := range u.Answers {
+		want.Query.NoStore = uncached
+		harness.Eventually(u.t, func() error {
+			got, err := fixture.Ask(u.t.Context(), api, want.Query)
+			if err == nil {
+				require.Equal(u.t, want.Data, got, want.Query.String())
+			}
+			return err
+		})
+	}
+}
+
+// checkWhole checks the answers of each replica by itself, the settings, and that the upgrade is over.
+func (u unpacked) checkWhole(c *harness.Cluster) {
+	t, api := u.t, client.New(c.URL)
+	defer api.Close()
+	u.checkAnswers(c, false)
+	settings, err := fixture.Settings(t.Context(), api)
+	require.NoError(t, err)
+	require.Subset(t, settings, u.Settings)
+	require.Contains(t, harness.MustRun(t, harness.Program("fanout-shifted"), "upgrade", "--url", c.URL),
+		fmt.Sprintf("at version %d. There is no upgrade left", version.Newest))
+
+	for _, others := range [][]string{{"a", "b"}, {"a", "c"}, {"b", "c"}} {
+		paused := slices.Concat(c.Zone(others[0]), c.Zone(others[1]))
+		c.Signal(syscall.SIGSTOP, paused...)
+		u.checkAnswers(c, true)
+		c.Signal(syscall.SIGCONT, paused...)
+		harness.Eventually(t, func() error { return c.Strong().Get("/api/v1/query", "query", "up").Err() })
+	}
+	for _, store := range c.Role(topology.Store) {
+		require.Contains(t, c.Via(store.Name).Get("/metrics").Body, "\nfanout_shard_disagreements_total 0\n")
+		require.NoDirExists(t, filepath.Join(store.Data, "set-aside"))
+	}
+}
+
+func TestAStoppedFolderOpensYearsLater(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, release string) {
+		u := unpack(t, release, fixture.Stopped)
+		u.setClocks(10 * 365 * 24 * time.Hour)
+		c := harness.UpWith(t, "fanout-shifted", u.dir)
+		u.checkWhole(c)
+		c.Stop()
+		u.checkAnswers(harness.UpWith(t, "fanout-shifted", u.dir), true)
+	})
+}
+
+func TestABackupIsRestored(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, release string) {
+		u, restored := unpack(t, release, fixture.Backup), t.TempDir()
+		harness.MustRun(t, harness.Program("fanout-shifted"), "restore", "--from", u.dir, "--dir", restored)
+		u.dir = restored
+		u.setClocks(40 * 24 * time.Hour)
+		u.checkWhole(harness.UpWith(t, "fanout-shifted", u.dir))
+	})
+}
+
+// One store catches up from its peers' logs, and another from their archives.
+func TestAKilledClusterGoesOn(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, release string) {
+		u := unpack(t, release, fixture.Killed)
+		shift, rules := u.setClocks(time.Second), filepath.Join(t.TempDir(), "rules.yaml")
+		require.NoError(t, os.WriteFile(rules, []byte(fixture.Rules), 0o600))
+		c := harness.UpWith(t, "fanout-shifted", u.dir, "--rule-files", rules)
+		api := client.New(c.URL)
+		defer api.Close()
+
+		// The shards remember whose scrapes they have, so a standby's resend adds none to the answers.
+		harness.Eventually(t, func() error {
+			reply, err := api.Write(t.Context(), u.Standby)
+			require.NoError(t, err)
+			return reply.Err()
+		})
+		u.checkWhole(c)
+
+		harness.Eventually(t, func() error {
+			activeAt, err := fixture.ActiveAt(t.Context(), api)
+			if err != nil || len(activeAt) < len(u.ActiveAt) {
+				return fmt.Errorf("the alerts are %v: %v", activeAt, err)
+			}
+			require.Equal(t, u.ActiveAt, activeAt)
+			return nil
+		})
+
+		// The handover ends.
+		harness.Eventually(t, func() error {
+			time.Sleep(time.Second)
+			now := time.Now().Add(shift)
+			c.Write(harness.Sample(now, 'b', "paired", "cluster", "shop", "__replica__", "b", "job", "paired", "instance", "moving", "worker", "0"))
+			if r := c.Strong().Query(fmt.Sprintf(`paired{instance="moving"} == %d`, 'b'), now); !strings.Contains(r.Body, `"moving"`) {
+				return fmt.Errorf("the standby has not taken over: %s", r.Body)
+			}
+			return nil
+		})
+	})
+}
+
+func TestALaggingStoreCatchesUpBySnapshot(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, release string) {
+		u := unpack(t, release, fixture.Killed)
+		archived, err := filepath.Glob(filepath.Join(u.dir, "*", "raft", "archive", "*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, archived)
+		for _, path := range append(archived, filepath.Join(u.dir, fixture.BehindTheLog)) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		u.setClocks(time.Hour)
+		u.checkWhole(harness.UpWith(t, "fanout-shifted", u.dir))
+	})
+}
+
+func TestKillsDuringTheMigrationLoseNothing(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, release string) {
+		u, program := unpack(t, release, fixture.Killed), harness.Program("fanout-shifted")
+		u.setClocks(time.Minute)
+		layout, file := u.topology(), filepath.Join(u.dir, launch.TopologyFile)
+		for i := range layout.Nodes {
+			layout.Nodes[i].HTTP, layout.Nodes[i].RPC = harness.FreeAddress(t), harness.FreeAddress(t)
+		}
+		require.NoError(t, layout.Save(file))
+		// Each round gets further: into opening the folder, replaying the log, catching up, and the first checkpoint.
+		for life := 20 * time.Millisecond; life < 5*time.Second; life += life/8 + rand.N(life/2) {
+			t.Log("the stores run for", life)
+			var stores []*launch.Process
+			for _, node := range layout.WithRole(topology.Store) {
+				stores = append(stores, harness.Start(t, program, "store", "--name", node.Name, "--topology", file, "--data", filepath.Join(u.dir, node.Name), "--memory-limit", "1GiB"))
+			}
+			for _, i := range rand.Perm(len(stores)) {
+				time.Sleep(life / time.Duration(len(stores)))
+				stores[i].Stop(0)
+			}
+		}
+		u.checkWhole(harness.UpWith(t, "fanout-shifted", u.dir))
+	})
+}
+
+func TestQueryNodesStillRefuseStoresThatHaveGoneBack(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, release string) {
+		u, later := unpack(t, release, fixture.Stopped), unpack(t, release, fixture.Killed)
+		for _, node := range u.topology().WithRole(topology.Query) {
+			require.NoError(t, os.RemoveAll(filepath.Join(u.dir, node.Name)))
+			require.NoError(t, os.Rename(filepath.Join(later.dir, node.Name), filepath.Join(u.dir, node.Name)))
+		}
+		u.setClocks(time.Hour)
+		address := harness.FreeAddress(t)
+		harness.Start(t, harness.Program("fanout-shifted"), "up", "--dir", u.dir, "--listen", address)
+		harness.Eventually(t, func() error {
+			r := harness.NewClient(t, "http://"+address).Get("/-/ready")
+			require.NotEqual(t, http.StatusOK, r.Code)
+			if !strings.Contains(r.Body, "accept the loss") {
+				return r.Err()
+			}
+			return nil
+		})
+	})
+}
+
+// contents returns a hash of each file under a folder.
+func contents(t *testing.T, dir string) map[string]uint64 {
+	hashes := map[string]uint64{}
+	require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		b, err := os.ReadFile(path)
+		hashes[path] = xxhash.Sum64(b)
+		return err
+	}))
+	return hashes
+}
