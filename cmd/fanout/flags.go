@@ -99,7 +99,7 @@ func (f *queryFlags) addRules(cmd flagger) {
 	o := &f.rules
 	cmd.Flag("rule-files", "Prometheus's rule files. They are followed as they change. May be repeated.").PlaceHolder("GLOB").SetValue(list(&o.Files, single(typed.Glob)))
 	cmd.Flag("rule-interval", "How often a group is evaluated, unless it says.").Default("1m").SetValue(duration{&o.Interval, time.Second})
-	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says.").Default("0s").SetValue(duration{&o.QueryOffset, 0})
+	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says. At most the late window less 20s is used.").Default("30s").SetValue(duration{&o.QueryOffset, 0})
 	cmd.Flag("alertmanager-url", "Where alerts go. Name each Alertmanager of a cluster, with commas or by repeating the flag.").PlaceHolder("URL").SetValue(list(&o.Alertmanagers, typed.APIURLs))
 	cmd.Flag("web.external-url", "The query page as people reach it, for the links in alerts.").PlaceHolder("URL").SetValue(optional(&o.ExternalURL, typed.PublicURL))
 }

@@ -21,9 +21,13 @@ const (
 // An alert is Prometheus's, with what it takes to expand its annotations again. Once its rule has it, only LastSentAt changes.
 type alert struct {
 	prom.Alert
-	source labels.Labels // of its sample
-	seenAt time.Time     // the last evaluation whose result had that
+	source    labels.Labels // of its sample
+	seenAt    time.Time     // the last evaluation whose result had that
+	delayedTo time.Time     // if its `for` counts from a later time than ActiveAt; see followOffset
 }
+
+// countsFrom returns when the alert's `for` began.
+func (a *alert) countsFrom() time.Time { return latest(a.ActiveAt, a.delayedTo) }
 
 // alerts are by the hash of their labels.
 type alerts map[uint64]*alert
@@ -37,7 +41,9 @@ func (a alert) resolved(at time.Time) *alert {
 }
 
 // postpone keeps some time from counting toward the `for` of an alert that is pending.
-func (a *alert) postpone(d time.Duration) { a.ActiveAt, a.seenAt = a.ActiveAt.Add(d), a.seenAt.Add(d) }
+func (a *alert) postpone(d time.Duration) {
+	a.ActiveAt, a.delayedTo, a.seenAt = a.ActiveAt.Add(d), a.countsFrom().Add(d), a.seenAt.Add(d)
+}
 
 // advance returns a rule's alerts after an evaluation with some result, by Prometheus's rules. The library's own
 // can neither be given a state nor undo an evaluation, and forgets all alerts when there are too many.
@@ -84,7 +90,7 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 			continue
 		}
 		active++
-		if e.at.Sub(a.ActiveAt) < r.alerting.HoldDuration() { // It may have fired under a shorter `for`.
+		if e.at.Sub(a.countsFrom()) < r.alerting.HoldDuration() { // It may have fired under a shorter `for`.
 			a.State, a.FiredAt, a.LastSentAt, a.KeepFiringSince = prom.StatePending, time.Time{}, time.Time{}, time.Time{}
 		} else if a.State == prom.StatePending {
 			a.State, a.FiredAt = prom.StateFiring, e.at

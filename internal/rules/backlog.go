@@ -57,9 +57,9 @@ func (b *backlog) setWatch(until int64) {
 	b.watches[b.self] = watch{b.watches[b.self].Version + 1, until}
 }
 
-// horizon returns the latest time at which a rule may read, and why it may not read later. During an
-// outage that is the zero time, since no result could be stored. Stamps are ahead of the times of samples by lead.
-func (b *backlog) horizon(v *feed.View, now time.Time, lead, lateWindow time.Duration) (time.Time, error) {
+// horizon is Ruler.horizon. During an outage it is the zero time, since no result could be stored. The offset does not
+// bring an evaluation forward, since it stands for senders that were late already. Stamps are ahead of the times of samples by lead.
+func (b *backlog) horizon(v *feed.View, now time.Time, lead, offset, lateWindow time.Duration) (time.Time, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	from := b.awaited(v)
@@ -75,7 +75,7 @@ func (b *backlog) horizon(v *feed.View, now time.Time, lead, lateWindow time.Dur
 	case writable.Before(now) && time.Since(b.movedAt) > newsAge:
 		return time.Time{}, errStalled
 	case from != 0:
-		return earliest(writable, latest(timeOf(from).Add(-lead), urgent(v, lateWindow))), errBacklog
+		return earliest(writable, latest(timeOf(from).Add(-lead), urgent(v, lateWindow).Add(offset))), errBacklog
 	}
 	return writable, errStalled
 }

@@ -18,11 +18,10 @@ const (
 
 // batchesOf cuts a group's rules into batches that give the same results as one rule after another. A batch is a
 // run of consecutive rules, none of which reads another's output. They run at once, so they share
-// their messages to the stores, and any scans of the same series. It also notes which rules need strong reads.
+// their messages to the stores, and any scans of the same series.
 func batchesOf(rules []*rule) (batches [][]*rule) {
 	reads := func(r, of *rule) bool { return r.queriesInTemplates() || r.selectors.mayReadFrom(of) }
 	for _, r := range rules {
-		r.strong = slices.ContainsFunc(rules, r.selectors.mayReadFrom)
 		if len(batches) == 0 || slices.ContainsFunc(batches[len(batches)-1], func(earlier *rule) bool { return reads(r, earlier) || reads(earlier, r) }) {
 			batches = append(batches, nil)
 		}

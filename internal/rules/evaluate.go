@@ -35,7 +35,6 @@ type rule struct {
 	edition
 	key       string // names it in the stored state
 	selectors selectors
-	strong    bool     // it reads what its group writes
 	listing   bool     // its stored state has members
 	listingIn *ruleSet // by which that was decided
 	derived   bool     // see readsResults
@@ -46,6 +45,7 @@ type rule struct {
 	inForce bool                   // its definition is known to hold from the evaluation that is due
 	resumed bool                   // its state is from a strong read, or its own evaluations
 	at      time.Time              // the evaluation that its state is of
+	offset  time.Duration          // the query offset that its state goes by
 	stored  time.Time              // its last mark that is known
 	shown   atomic.Pointer[alerts] // each evaluation makes new ones
 	series  seriesSet              // to be marked as stale if they vanish
@@ -95,6 +95,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
+	r.offset = old.offset
 	r.inForce = old.inForce && r.definition == old.definition
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
@@ -157,12 +158,11 @@ func (set seriesSet) staleMarkers(at time.Time) (markers promql.Vector) {
 
 // An evaluation is one run of a group's rules. It holds their results' memory until release.
 type evaluation struct {
-	group   *group
-	at      time.Time
-	follows bool        // it has waited for the groups that it reads, so it must see what they have only just recorded
-	insist  bool        // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
-	hurry   bool        // it is late, so its queries do not linger
-	second  atomic.Bool // another node has made it first, so that one tells Alertmanager and its state counts
+	group  *group
+	at     time.Time
+	insist bool        // if the cluster is out of reach it stops, to be repeated, so that no rule reads a result that is missing
+	hurry  bool        // it is late, so its queries do not linger
+	second atomic.Bool // another node has made it first, so that one tells Alertmanager and its state counts
 
 	mu         sync.Mutex
 	accounts   []*budget.Account
@@ -224,6 +224,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
 	defer func() { g.conclude(ctx, r, began, err) }()
+	r.followOffset(g.offset)
 	compute := e.compute
 	if !r.inForce {
 		compute = e.carry
@@ -307,7 +308,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		if e.hurry {
 			wait = 0
 		}
-		vector, account, err := e.query(ctx, text, at, r.strong || e.follows && r.readsResults(g.ruler.ruleSet()), wait)
+		vector, account, err := e.query(ctx, text, at, wait)
 		if err != nil {
 			return nil, err
 		}
@@ -346,12 +347,12 @@ func (g *group) safely(work func() error) (err error) {
 	return work()
 }
 
-// query returns a result, and the account that holds it.
-func (e *evaluation) query(ctx context.Context, text string, at time.Time, strong bool, wait time.Duration) (vector promql.Vector, held *budget.Account, err error) {
+// query returns a result, and the account that holds it. It sees every sample that has been acknowledged, since what it misses is missed for good.
+func (e *evaluation) query(ctx context.Context, text string, at time.Time, wait time.Duration) (vector promql.Vector, held *budget.Account, err error) {
 	r := e.group.ruler
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
-	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: query.Options{Rule: true, Strong: strong}}
+	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: query.Options{Rule: true, Strong: true}}
 	request.Linger = wait
 	var cpuSeconds float64
 	err = retry(ctx, func() error {

@@ -32,10 +32,6 @@ type spec struct {
 	id   uint64 // the same on every node that has a group of this name in a file of this path
 }
 
-func (s *spec) offset(config *Config) time.Duration {
-	return *cmp.Or((*time.Duration)(s.QueryOffset), &config.QueryOffset)
-}
-
 func (s *spec) interval(config *Config) time.Duration {
 	return cmp.Or(time.Duration(s.Interval), config.Interval)
 }

@@ -126,7 +126,7 @@ func (g *group) allowCatchUp() { g.catchUpBy, g.paceFrom = time.Now().Add(catchU
 func (g *group) install(s *spec) (gone []*rule) {
 	config := &g.ruler.config
 	g.spec, g.interval = s, s.interval(config)
-	g.offset = s.offset(config)
+	g.offset = g.ruler.offsetOf(s)
 	gone, g.rules = slices.Clone(g.rules), nil
 	earlier := map[string]int{}
 	for _, text := range s.Rules {
@@ -207,6 +207,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		g.outdated, g.backSince = true, time.Time{}
 		return holdPeriod
 	}
+	g.offset = g.ruler.offsetOf(g.spec)
 	now, later := g.ruler.cluster.Clocks()
 	wentBack := func(clock time.Time) bool { return g.due.Sub(clock) > g.interval+clockTolerance }
 	if wentBack(later) { // Both clocks say so: the stores have been restored, with theirs set back.
@@ -228,7 +229,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	if idle := min(now.Sub(g.due), time.Since(g.workedAt)); may && (idle > deadAfter/2 || !g.resumed()) {
 		g.outdated = true
 	}
-	stalled := errors.Is(why, errStalled) && horizon.Add(-g.offset).Before(now)
+	stalled := errors.Is(why, errStalled) && horizon.Before(now)
 	if g.outdated && (may || !stalled && (!standby || !g.placed())) {
 		due := g.due
 		err := g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) })
@@ -266,6 +267,10 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 		}
 		return holdPeriod
 	case !may:
+		return 0
+	case g.wouldReadAgain():
+		g.due = g.due.Add(g.interval)
+		g.hold(ctx, nil)
 		return 0
 	}
 	if oldest := g.oldestUseful(now); g.due.Before(oldest) {
@@ -313,34 +318,26 @@ func (g *group) setBack(to time.Time) {
 // After an outage, what other groups have yet to record is a backlog too. A group may be a little ahead of
 // one that reads it in turn, or else the two would make one evaluation for each hello.
 func (g *group) horizon(now time.Time) (time.Time, error) {
-	horizon, why := g.ruler.horizon()
+	horizon, why := g.ruler.horizon(g.offset)
 	recovering, floor := g.recovering(now), urgent(g.ruler.cluster.View(), g.ruler.cluster.Settings().LateWindow)
 	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
 		reached := g.ruler.reachedBy(s.id) // Zero, for one that has only just started, is behind.
-		limit := reached.Add(-s.offset(&g.ruler.config) - time.Millisecond)
+		limit := reached.Add(-g.ruler.offsetOf(s.spec) - time.Millisecond)
 		if s.mutual {
 			limit = limit.Add(deadAfter)
 		}
 		h, awaited := g.ruler.awaitedHole(s, now)
 		awaited = awaited && !reached.After(timeOf(h.To)) || recovering && now.Sub(reached) > deadAfter
-		if limit = latest(limit, floor); awaited && limit.Before(horizon) {
+		if limit = latest(limit, floor).Add(g.offset); awaited && limit.Before(horizon) {
 			horizon, why = limit, errSources
 		}
 	}
-	return horizon.Add(g.offset), why
+	return horizon, why
 }
 
 // recovering reports whether groups may still be catching up after an outage. If all nodes have restarted since, only its own lateness shows that.
 func (g *group) recovering(now time.Time) bool {
 	return g.ruler.backlog.recovering(g.ruler.cluster.View()) || now.Sub(g.due) > leastHole
-}
-
-// follows reports whether the evaluation that is due may have waited for other groups.
-func (g *group) follows(now time.Time) bool {
-	return g.recovering(now) || slices.ContainsFunc(g.ruler.ruleSet().sourcesOf(g.spec.id), func(s source) bool {
-		_, awaited := g.ruler.awaitedHole(s, now)
-		return awaited
-	})
 }
 
 // oldestUseful returns the time before which evaluations are left out.
@@ -377,7 +374,6 @@ func (g *group) oldestUseful(now time.Time) time.Time {
 func (g *group) attempt(ctx context.Context, now time.Time) (wait time.Duration) {
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: now.Sub(g.due) > max(g.interval, deadAfter)}
-	e.follows = g.follows(now)
 	var err error
 	if e.hurry {
 		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })

@@ -111,7 +111,7 @@ func (g *group) inherit(ctx context.Context) {
 		if i < 0 || r.resumed || r.alerting == nil || !found[i].At.After(r.stored) || json.Unmarshal(found[i].Alerts, &firing) != nil {
 			return nil
 		}
-		s := state{mark: mark{at: found[i].At}, alerts: alerts{}}
+		s := state{mark: mark{at: found[i].At, offset: g.offset}, alerts: alerts{}}
 		for _, a := range firing {
 			s.alerts[a.Labels.Hash()] = &alert{
 				Alert:  prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: timeOf(a.ActiveAt), FiredAt: timeOf(a.FiredAt)},

@@ -133,7 +133,7 @@ func (g *group) noteNewSources() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range sources {
-		first, last := r.began[s.id].first, g.due.Add(-g.interval-g.offset-s.interval(&r.config)-s.offset(&r.config))
+		first, last := r.began[s.id].first, g.due.Add(-g.interval-g.offset-s.interval(&r.config)-r.offsetOf(s.spec))
 		lacks := first.Sub(last) > leastHole && !g.stored.After(r.began[s.id].since)
 		// If the hole is known, the source may have moved before its first evaluation, and begin later now.
 		if g.due.Before(first) && (lacks || r.holes[s.id].open()) {
@@ -189,7 +189,7 @@ func (g *group) pastSourcesHoles(at, now time.Time) time.Time {
 	past := at
 	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
 		h, awaited := g.ruler.awaitedHole(s, now)
-		shift := g.offset - s.offset(&g.ruler.config)
+		shift := g.offset - g.ruler.offsetOf(s.spec)
 		switch {
 		case !h.open() || h.Bridged || at.Before(timeOf(h.From).Add(shift)):
 		case timeOf(h.To).After(now) && !awaited:
@@ -245,7 +245,7 @@ func (g *group) fill(ctx context.Context, now time.Time) bool {
 // fillFor records a rule's result for a time in a hole, or only its stale markers for the time that the group went on with.
 // The result before it is computed again, to see which series have ended.
 func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) error {
-	e := &evaluation{group: g, hurry: true, follows: true}
+	e := &evaluation{group: g, hurry: true}
 	defer func() { g.ruler.metrics.cpu.Add(e.release()) }()
 	resultAt := func(t time.Time) (result promql.Vector, err error) {
 		e.at = t

@@ -96,7 +96,7 @@ func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why er
 	}
 	at := g.dueAfter(now.Add(-g.interval))
 	var rules []*rule
-	if !g.standby.Load() && !at.After(horizon) && time.Since(g.doubtedAt) > patience+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
+	if !g.standby.Load() && !at.After(horizon) && time.Since(g.doubtedAt) > patience+g.offset+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
 		// What is recorded for these times is not what the rules would give now.
 		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || r.readsResults(g.ruler.ruleSet()) })
 		rules = g.withNothingAhead(ctx, rules, now)
@@ -127,7 +127,7 @@ func (g *group) withNothingAhead(ctx context.Context, rules []*rule, now time.Ti
 		e := &evaluation{group: g}
 		var found bool
 		for _, selector := range r.selectors {
-			vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, false, 0)
+			vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, 0)
 			if outOfReach(err) {
 				return err
 			}
@@ -164,7 +164,7 @@ func (e *evaluation) meanwhile(ctx context.Context, r *rule) (err error) {
 	for _, s := range result {
 		delete(ended, string(s.Metric.Bytes(nil)))
 	}
-	err = store(ctx, g.ruler, ended.staleMarkers(e.at), slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
+	err = store(ctx, g.ruler, ended.staleMarkers(e.at.Add(-g.offset)), slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
 	if outOfReach(err) {
 		return err
 	}

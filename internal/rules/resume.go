@@ -204,7 +204,7 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 		}
 	}
 	r.series.add(s.series)
-	r.at, r.stored = s.at, s.at
+	r.at, r.stored, r.offset = s.at, s.at, s.offset
 	r.shown.Store(&s.alerts)
 	if r.GetEvaluationTimestamp().IsZero() {
 		r.SetEvaluationTimestamp(s.at)

@@ -66,7 +66,7 @@ func (t retirement) run(ctx context.Context) {
 	// Time counts only while rules run, since the successor waits for the same things.
 	for waited := time.Duration(0); len(t.series) > 0 && sleep(ctx, helloPeriod); {
 		now, _ := t.ruler.cluster.Clocks()
-		if horizon, _ := t.ruler.horizon(); horizon.Before(now) {
+		if horizon, _ := t.ruler.horizon(0); horizon.Before(now) {
 			continue
 		}
 		if waited += helloPeriod; waited >= t.patience && !outOfReach(t.mark(ctx, now)) {

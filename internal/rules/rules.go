@@ -234,7 +234,7 @@ func (r *Ruler) run(ctx context.Context) {
 // keepTime notices when the node has stood still. It waits for no file or peer, since those must not stop the groups.
 func (r *Ruler) keepTime(ctx context.Context) {
 	for ctx.Err() == nil {
-		_, _ = r.horizon() // so that a wait ends on time even if no group is due
+		_, _ = r.horizon(0) // so that a wait ends on time even if no group is due
 		if time.Since(*r.seenAt.Load()) > deadAfter {
 			r.wokeAt.Store(new(time.Now()))
 		}
@@ -264,10 +264,10 @@ func (r *Ruler) ruleSet() *ruleSet {
 	return r.loaded
 }
 
-// horizon returns the latest time at which a rule may read, and why it may not read later.
-func (r *Ruler) horizon() (time.Time, error) {
+// horizon returns the latest evaluation that a group with some query offset may make, and why it may not make a later one.
+func (r *Ruler) horizon(offset time.Duration) (time.Time, error) {
 	now, lead := r.present()
-	return r.backlog.horizon(r.cluster.View(), now, lead, r.cluster.Settings().LateWindow)
+	return r.backlog.horizon(r.cluster.View(), now, lead, offset, r.cluster.Settings().LateWindow)
 }
 
 // present returns the time that rules go by, and how far the shards' stamps are ahead of it. After

@@ -159,7 +159,7 @@ func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 
 // times returns those of an alert's times that are stored.
 func (a *alert) times() []*time.Time {
-	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt}
+	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt, &a.delayedTo}
 }
 
 // member returns an alert as one sample, so that it is stored whole or not at all: a histogram, with its times for buckets.
@@ -269,7 +269,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 // readALERTS is for an alerting rule that has no stored state: an earlier version has evaluated it, or its file has been
 // renamed. As Prometheus does after a restart, it goes by the public series, but only by those that no other rule may have written.
 func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, strong bool) (state, error) {
-	s := state{alerts: alerts{}, series: seriesSet{}}
+	s := state{mark: mark{offset: g.offset}, alerts: alerts{}, series: seriesSet{}}
 	namesakes, firing := g.ruler.ruleSet().namesakes(g.spec.id, r), map[uint64]bool{}
 	err := g.ruler.read(ctx, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	promtemplate "github.com/prometheus/prometheus/template"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -213,7 +212,7 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 			earlier, x.account = append(earlier, x.account), nil
 		}
 		x.close()
-		answer, account, err := x.evaluation.query(ctx, text, at, x.needsStrong(text), 0)
+		answer, account, err := x.evaluation.query(ctx, text, at, 0)
 		if err == nil {
 			x.asked, x.askedAt, x.answer, x.account = text, at, answer, account
 		} else if check(0) == nil && (outOfReach(err) || failure.KindOf(err) == failure.Timeout) {
@@ -398,17 +397,6 @@ func mostPrinted(format string, values []any) int {
 		}
 	}
 	return most
-}
-
-// needsStrong reports whether a template's query could match what the rule's group writes, or what another may only just have made up for.
-func (x *expander) needsStrong(text string) bool {
-	g := x.evaluation.group
-	expr, err := g.ruler.config.Parser.ParseExpr(text)
-	if err != nil {
-		return false
-	}
-	all := selectors(parser.ExtractSelectors(expr))
-	return slices.ContainsFunc(g.rules, all.mayReadFrom) || x.evaluation.follows && all.mayReadResults(g.ruler.ruleSet())
 }
 
 // labelsOf returns the labels of a sample's alert. A label whose template is cut short would name another alert, and so end this one.

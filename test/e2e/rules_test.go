@@ -30,6 +30,9 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
+// noOffset is for tests that would otherwise wait 30 s for each change.
+const noOffset = "--rule-query-offset=0s"
+
 func ruleGroups(c harness.Client, params ...string) ([]rules.GroupStatus, error) {
 	var reply struct {
 		Data struct{ Groups []rules.GroupStatus }
@@ -82,7 +85,7 @@ groups:
 func TestRulesGiveWhatPrometheusGives(t *testing.T) {
 	t.Parallel()
 	path := file(t, chainedRules)
-	c := harness.Up(t, "--stores", "3", "--queries", "2", "--rule-files", path)
+	c := harness.Up(t, "--stores", "3", "--queries", "2", noOffset, "--rule-files", path)
 	reference := teststorage.New(t)
 
 	// The samples lie ahead, so they are in place before any evaluation that reads them. Pods are out of phase, so that
@@ -174,7 +177,7 @@ func TestAnAlertStaysFiringInAlertmanager(t *testing.T) {
 	harness.Eventually(t, func() error { return manager.Get("/-/ready").Err() })
 	path := file(t, `groups: [{name: disks, interval: 1s, rules: [
 		{alert: DiskFull, expr: 'full * on (disk) disk_info == 1', for: 3s, annotations: {summary: "{{ $labels.disk }} is full"}}]}]`)
-	c := harness.Up(t, "--stores", "3", "--queries", "2", "--rule-files", path, "--alertmanager-url", manager.URL, "--web.external-url", "https://fanout.example")
+	c := harness.Up(t, "--stores", "3", "--queries", "2", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL, "--web.external-url", "https://fanout.example")
 	require.Contains(t, c.Get("/api/v1/alertmanagers").OK().Body, manager.URL+"/api/v2/alerts")
 
 	type alert struct {
@@ -294,7 +297,7 @@ func TestRulesWaitForTheSendersBacklog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			manager, path := newReceiver(t), filepath.Join(t.TempDir(), "rules.yml")
-			c := harness.Up(t, "--stores", "3", "--queries", "1", "--rule-files", path, "--alertmanager-url", manager.URL)
+			c := harness.Up(t, "--stores", "3", "--queries", "1", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL)
 			next := time.Now().Add(-time.Minute).Truncate(time.Second)
 			sendUntil := func(end time.Time) {
 				n := int(end.Sub(next) / time.Second)
@@ -329,7 +332,7 @@ func TestRulesWaitForTheSendersBacklog(t *testing.T) {
 func TestRulesOutlastJumpsOfWallClocks(t *testing.T) {
 	t.Parallel()
 	manager := newReceiver(t)
-	c := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [
+	c := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL, noOffset, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [
 		{record: seen, expr: 'count(x) or vector(0)'}, {alert: Steady, expr: x}]}]`))
 	// x is within the lookback for the next five minutes, so an evaluation beyond them records 0 and resolves the alert.
 	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
@@ -378,7 +381,7 @@ func TestANewAlertFiresAfterACorrectionBackwards(t *testing.T) {
 	const back = 20 * time.Minute
 	manager := newReceiver(t)
 	c := harness.UpShifted(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL,
-		"--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1)}, {alert: New, expr: x, for: 2s}]}]`))
+		noOffset, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1)}, {alert: New, expr: x, for: 2s}]}]`))
 	manager.awaitFiring(t, "Steady", time.Now())
 	c.ShiftClocks(-back, "query-0", "store-0", "store-1", "store-2")
 	harness.Eventually(t, func() error {
@@ -400,7 +403,7 @@ func TestAlertsBeyondTheBudgetFailTheirRule(t *testing.T) {
 		text += fmt.Sprintf("- {name: flood%d, interval: 5s, rules: [{alert: Down%[1]d, expr: up == 0}]}\n", i)
 	}
 	manager := newReceiver(t)
-	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", "--rule-files", file(t, "%s", text), "--alertmanager-url", manager.URL)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", noOffset, "--rule-files", file(t, "%s", text), "--alertmanager-url", manager.URL)
 	setUp := func(up float64) {
 		series, now := make([]prompb.TimeSeries, targets), time.Now()
 		for i := range series {
@@ -443,7 +446,7 @@ func TestAlertsBeyondTheBudgetFailTheirRule(t *testing.T) {
 func TestAlertsThatCannotBeTakenOverStayFiring(t *testing.T) {
 	t.Parallel()
 	manager, path := newReceiver(t), filepath.Join(t.TempDir(), "rules.yml")
-	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", "--rule-files", path, "--alertmanager-url", manager.URL)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL)
 	left := time.Now().Add(-time.Minute).Truncate(time.Second)
 	for batch := range 8 {
 		var series []prompb.TimeSeries
@@ -467,7 +470,7 @@ func TestAlertsAreRecalledFromOneReplica(t *testing.T) {
 	t.Parallel()
 	manager := newReceiver(t)
 	c := harness.Up(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL,
-		"--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1) unless nothing}]}]`))
+		noOffset, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1) unless nothing}]}]`))
 	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(ALERTS) > %d)", time.Now().Unix()+2), 1)
 	c.Signal(syscall.SIGKILL, "store-1", "store-2", "query-0")
 	c.Restart("query-0")
@@ -480,7 +483,7 @@ func TestAlertsOutlastARestartWhileAllStoresAreDown(t *testing.T) {
 	t.Parallel()
 	manager := newReceiver(t)
 	c := harness.Up(t, "--stores", "3", "--queries", "1", "--alertmanager-url", manager.URL,
-		"--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1) unless nothing}]}]`))
+		noOffset, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Steady, expr: vector(1) unless nothing}]}]`))
 	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(ALERTS) > %d)", time.Now().Unix()+2), 1)
 	c.Signal(syscall.SIGKILL, "store-0", "store-1", "store-2", "query-0")
 	c.Start("query-0")
@@ -499,7 +502,7 @@ func TestRulesOutlastARenamingARefusalAndARestart(t *testing.T) {
 `
 	manager, long := newReceiver(t), strings.Repeat("x", 1<<17)
 	path := file(t, text, "old", long)
-	c := harness.Up(t, "--stores", "3", "--queries", "1", "--rule-files", path, "--alertmanager-url", manager.URL)
+	c := harness.Up(t, "--stores", "3", "--queries", "1", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL)
 
 	t.Run("a series ends though another of its rule is refused", func(t *testing.T) {
 		c.Write(harness.Sample(time.Now(), 1, "brief", "of", "one")).OK()
@@ -532,7 +535,7 @@ func TestRulesOutlastARenamingARefusalAndARestart(t *testing.T) {
 
 func TestNoClientSeesOrWritesTheStateOfRules(t *testing.T) {
 	t.Parallel()
-	c := small(t, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Alive, expr: vector(1)}, {record: x, expr: vector(1)}]}]`))
+	c := small(t, noOffset, "--rule-files", file(t, `groups: [{name: g, interval: 1s, rules: [{alert: Alive, expr: vector(1)}, {record: x, expr: vector(1)}]}]`))
 	awaitValue(t, c.Client, fmt.Sprintf("count(timestamp(x) > %d)", time.Now().Unix()+1), 1)
 	now, all := time.Now(), `{__name__=~".+"}`
 	for _, selector := range []string{all, `{__name__=~"__fan.*"}`, `{__part__!=""}`} {
@@ -557,7 +560,7 @@ func TestRuleFilesAreFollowed(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(dir, "new"), filepath.Join(dir, "a.yml")))
 	}
 	const bad = "groups:\n- name: one\n  rules:\n  - record: x\n    expr: sum(\n"
-	flags := []string{"--rule-files", filepath.Join(dir, "*.yml"), "--rule-interval", "1s", "--rule-files", filepath.Join(dir, "*.yaml")}
+	flags := []string{noOffset, "--rule-files", filepath.Join(dir, "*.yml"), "--rule-interval", "1s", "--rule-files", filepath.Join(dir, "*.yaml")}
 	// This file is bad from the start, and holds up neither the nodes nor the other file.
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "b.yaml"), []byte(bad), 0o600))
 
@@ -610,7 +613,7 @@ func TestRuleFilesAreFollowed(t *testing.T) {
 func TestPageShowsRules(t *testing.T) {
 	t.Parallel()
 	harness.Need(t, "chromium")
-	c := small(t, "--rule-files", file(t, `groups: [{name: watchdog, interval: 1s, rules: [{alert: Alive, expr: vector(1), labels: {to: "<b>"}}]}]`))
+	c := small(t, noOffset, "--rule-files", file(t, `groups: [{name: watchdog, interval: 1s, rules: [{alert: Alive, expr: vector(1), labels: {to: "<b>"}}]}]`))
 	b := newBrowser(t, c.URL)
 	b.do(chromedp.Navigate(c.URL + "/?" + url.Values{"g0.expr": {"1"}}.Encode()))
 	b.sees("#rules tr", `Alivefiringto="<b>"`)

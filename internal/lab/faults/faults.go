@@ -76,6 +76,7 @@ var Plain = []Fault{
 	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, run: (*trial).haPairs},
 	{Name: "rules", Help: "rules record and alert while their query node is killed, paused and cut off, each time together with stores", needs: filters, once: true, run: (*trial).rules},
 	{Name: "long-calm", Help: "no fault and no backfill, so that caches serve steps as long as they dare; then SIGSTOP of a zone", once: true, run: (*trial).longCalm},
+	{Name: "rules-behind", Help: "the fault rules, with the default query offset in place of none", needs: filters, once: true, run: (*trial).rulesBehind},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }

@@ -86,7 +86,7 @@ func (t *trial) hostileRules(time.Duration) error {
 		}
 		return errors.Join(t.checkAlive(), err, os.Remove(path))
 	}
-	return t.rulesBeside(func() error {
+	return t.rulesBeside(0, func() error {
 		files := hostileFiles()
 		for _, i := range t.random.Perm(len(files)) {
 			if err := t.during(named("rules with %s", files[i].name), func() error { return try(files[i]) }); err != nil {

@@ -27,6 +27,8 @@ const (
 	blinkCycle, blinkPendingUntil, blinkFiringUntil = 20_000, 4_000, 15_000
 	// steadyAfter is when harm begins. The alert Steady cannot fire sooner than its `for` after the nodes have loaded it.
 	steadyAfter = 5_000
+	// As documented, rules run defaultRuleOffset behind, but leave timeToRecord of the late window.
+	defaultRuleOffset, timeToRecord = 30 * time.Second, 20 * time.Second
 )
 
 // ruleLags are how far back rules read: where samples are still arriving,
@@ -87,11 +89,16 @@ func together(first, second injection) injection {
 
 // rules has the query nodes record from the witness's series, and alert, while they and the stores fail.
 func (t *trial) rules(hold time.Duration) error {
-	return t.rulesBeside(func() error { return t.hurtRulers(hold) })
+	return t.rulesBeside(0, func() error { return t.hurtRulers(hold) })
 }
 
-// rulesBeside runs the groups of ruleFile while harm is done, and has them audited.
-func (t *trial) rulesBeside(harm func() error) error {
+// rulesBehind is rules with the default query offset.
+func (t *trial) rulesBehind(hold time.Duration) error {
+	return t.rulesBeside(defaultRuleOffset, func() error { return t.hurtRulers(hold) })
+}
+
+// rulesBeside runs the groups of ruleFile with a query offset while harm is done, and has them audited.
+func (t *trial) rulesBeside(offset time.Duration, harm func() error) error {
 	told := &alertmanager{blinks: map[string][]int64{}, resolved: map[string]error{}}
 	server := httptest.NewServer(told)
 	t.undo = append(t.undo, func() error { server.Close(); return nil })
@@ -100,6 +107,12 @@ func (t *trial) rulesBeside(harm func() error) error {
 		return err
 	}
 	t.queryFlags = append(t.queryFlags, "--rule-files", path, "--alertmanager-url", server.URL)
+	if offset != defaultRuleOffset {
+		t.queryFlags = append(t.queryFlags, "--rule-query-offset", offset.String())
+	}
+	offset = min(offset, t.LateWindow-timeToRecord)
+	// The alert Steady needs samples from its first evaluation on.
+	t.sleep(offset)
 	nodes := t.names(topology.Query)
 	for _, name := range nodes {
 		w := witness.Wound{Name: fmt.Sprintf("restart %s with rules", name), Out: []string{name}, Restarts: true}
@@ -119,7 +132,8 @@ func (t *trial) rulesBeside(harm func() error) error {
 	t.undo = append(t.undo, func() error { c.Close(); return nil })
 	wounds := slices.Clone(t.wounds)
 	for group := range ruleGroups {
-		a := &ruleAudit{trial: t, client: c, told: told, from: fmt.Sprint("g", group), began: began, ended: witness.Now(), wounds: wounds, first: map[string]string{}}
+		a := &ruleAudit{trial: t, client: c, told: told, from: fmt.Sprint("g", group), offset: offset.Milliseconds(), wounds: wounds, first: map[string]string{}}
+		a.began, a.ended = began-a.offset, witness.Now()-a.offset
 		t.audits = append(t.audits, func() error {
 			if err := a.run(); err != nil {
 				return fmt.Errorf("rule group %s: %w", a.from, err)
@@ -183,13 +197,15 @@ func (t *trial) hurtRulers(hold time.Duration) error {
 	return err
 }
 
-// A ruleAudit judges what one group has stored and told between began and ended.
+// A ruleAudit judges what one group has stored and told between began and ended. Its times are those of
+// samples, which are earlier than their evaluations by offset.
 type ruleAudit struct {
 	*trial
 	client       *client.Client
 	told         *alertmanager
 	from         string
 	began, ended int64
+	offset       int64
 	wounds       []witness.Wound   // those that came before ended
 	first        map[string]string // each answer, as the first zone gave it
 }
@@ -198,7 +214,7 @@ type ruleAudit struct {
 func (a *ruleAudit) owed(from, to int64) bool {
 	const underWay = 2000
 	return from > a.began && to <= a.ended && !slices.ContainsFunc(a.wounds, func(w witness.Wound) bool {
-		return w.Stalls && w.Began-underWay <= to && from <= w.Healed
+		return w.Stalls && w.Began-underWay <= to+a.offset && from+a.offset <= w.Healed
 	})
 }
 
@@ -262,7 +278,7 @@ func (a *ruleAudit) checkSums(owed []int64) error {
 		if err != nil {
 			return err
 		}
-		due, err := record.CheckRecorded(lag, matrix, owed)
+		due, err := record.CheckRecorded(lag, time.Duration(a.offset)*time.Millisecond, matrix, owed)
 		if err != nil {
 			return err
 		}
@@ -320,7 +336,7 @@ func (a *ruleAudit) checkBlinks() error {
 				return fmt.Errorf("at %d, %d ms into its cycle, the alert Blink is pending: %t, and firing: %t", cycle+phase, phase, isPending, isFiring)
 			}
 		}
-		if !slices.Contains(a.told.blinks[a.from], cycle+blinkPendingUntil) {
+		if !slices.Contains(a.told.blinks[a.from], cycle+blinkPendingUntil+a.offset) {
 			return fmt.Errorf("it never told Alertmanager that Blink fired at %d", cycle+blinkPendingUntil)
 		}
 	}

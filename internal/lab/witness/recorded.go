@@ -15,9 +15,9 @@ func Recordable(lag time.Duration) string {
 }
 
 // CheckRecorded judges what a rule has recorded from Recordable(lag). No value may count a sample that
-// was not sent, or count one twice. At each of the times in evaluated, every sample that was due must count.
-// It returns how many were.
-func (r *Record) CheckRecorded(lag time.Duration, recorded promql.Matrix, evaluated []int64) (due int, err error) {
+// was not sent, or count one twice. At each of the times in evaluated, every sample must count that was
+// acknowledged before the evaluation was due, which is later by the rule's query offset. It returns how many were.
+func (r *Record) CheckRecorded(lag, offset time.Duration, recorded promql.Matrix, evaluated []int64) (due int, err error) {
 	acked := map[Cell]int64{} // of all that were sent
 	for _, w := range r.Writes {
 		for _, s := range w.Samples {
@@ -53,12 +53,8 @@ func (r *Record) CheckRecorded(lag time.Duration, recorded promql.Matrix, evalua
 		wasEvaluated[t] = true
 	}
 	for c, since := range acked {
-		// A rule may be evaluated late, so a wound soon after its time counts too.
-		at, within := c.T+lag.Milliseconds(), showsWithin(c.T, since)
-		if r.wounded(at-freshHealthy, at+freshHealthy, nil) {
-			within = freshAlways
-		}
-		if !wasEvaluated[at] || since >= at-within {
+		at := c.T + lag.Milliseconds()
+		if !wasEvaluated[at] || since >= at+offset.Milliseconds() {
 			continue
 		}
 		if due++; !counted[c] {

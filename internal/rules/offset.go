@@ -1,0 +1,61 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	prom "github.com/prometheus/prometheus/rules"
+)
+
+// An evaluation reads and records at its own time less the group's query offset: its *sample time*. The offset changes when a
+// file, a flag or the late window does. The sample time never goes back for that. If it did, recorded series would
+// get second values, and alerts would live through the same data twice.
+
+// timeToRecord is how much of the late window the default offset leaves for an evaluation. It allows for a group that moves meanwhile.
+const timeToRecord = 4 * deadAfter
+
+// DefaultOffset returns the query offset of a group that gives none. It is what the operator asked for, unless
+// the late window is so short that the stores would refuse the results.
+func DefaultOffset(asked, lateWindow time.Duration) time.Duration {
+	if lateWindow == 0 { // The node has yet to hear from a store.
+		return asked
+	}
+	return min(asked, lateWindow-timeToRecord)
+}
+
+func (r *Ruler) offsetOf(s *spec) time.Duration {
+	if s.QueryOffset != nil {
+		return time.Duration(*s.QueryOffset)
+	}
+	return DefaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow)
+}
+
+// wouldReadAgain reports whether the evaluation that is due has a sample time that the group has already passed under a smaller offset.
+func (g *group) wouldReadAgain() bool {
+	return slices.ContainsFunc(g.rules, func(r *rule) bool {
+		return r.offset < g.offset && !g.due.Add(-g.offset).After(r.at.Add(-r.offset))
+	})
+}
+
+// followOffset prepares a rule's alerts for an evaluation with some offset. If that has grown, the difference
+// has passed on the clock but not in the data. So it counts toward neither `for` nor `keep_firing_for`.
+func (r *rule) followOffset(offset time.Duration) {
+	growth := offset - r.offset
+	r.offset = offset
+	if growth <= 0 {
+		return
+	}
+	delayed := maps.Clone(r.alerts())
+	for hash, old := range delayed {
+		a := *old
+		if a.State == prom.StatePending {
+			a.delayedTo = a.countsFrom().Add(growth)
+		}
+		if !a.KeepFiringSince.IsZero() {
+			a.KeepFiringSince = a.KeepFiringSince.Add(growth)
+		}
+		delayed[hash] = &a
+	}
+	r.shown.Store(&delayed)
+}
