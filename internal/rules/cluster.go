@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -103,21 +103,16 @@ func (n node) samples(ctx context.Context, from, to time.Time, strong bool, acco
 }
 
 func (n node) record(samples promql.Vector) (conflict bool, _ error) {
-	request := prompb.WriteRequest{Timeseries: make([]prompb.TimeSeries, len(samples))}
-	for i, s := range samples {
-		series := &request.Timeseries[i]
-		series.Labels = prompb.FromLabels(s.Metric, nil)
+	var request remotewrite.Request
+	for _, s := range samples {
+		request.Series(s.Metric)
 		if s.H != nil {
-			series.Histograms = []prompb.Histogram{prompb.FromFloatHistogram(s.T, s.H)}
+			request.FloatHistogram(s.T, s.H)
 		} else {
-			series.Samples = []prompb.Sample{{Timestamp: s.T, Value: s.F}}
+			request.Float(s.T, s.F)
 		}
 	}
-	message, err := request.Marshal()
-	if err != nil {
-		return false, err
-	}
-	return n.config.Ingest.Record(message)
+	return n.config.Ingest.Record(request.Bytes())
 }
 
 func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration) {
