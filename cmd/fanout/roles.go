@@ -86,7 +86,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
 	writes := ingest.New(ingest.Config{
-		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Histories: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
+		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Histories: reads, Seal: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
 		Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {

@@ -124,7 +124,7 @@ type arriving struct{ io.Reader }
 
 func (a arriving) Read(b []byte) (int, error) {
 	n, err := a.Reader.Read(b)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF && failure.KindOf(err) != failure.Busy {
 		err = failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %v", err)
 	}
 	return n, err

@@ -24,11 +24,15 @@ func (r *Router) Watch(delivered func(Delivery)) { r.watcher.Store(&delivered) }
 
 // deliver writes a sender's samples.
 func (r *Router) deliver(samples *request) error {
-	err := r.write(samples)
-	if watcher := r.watcher.Load(); watcher != nil && err == nil && len(samples.samples) > 0 {
-		(*watcher)(samples.delivery())
+	if err := r.write(samples); err != nil || len(samples.samples) == 0 {
+		return err
 	}
-	return err
+	d := samples.delivery()
+	r.seal.Delivered(d.Newest)
+	if watcher := r.watcher.Load(); watcher != nil {
+		(*watcher)(d)
+	}
+	return nil
 }
 
 // delivery describes a request that its shards have answered.

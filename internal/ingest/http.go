@@ -38,17 +38,17 @@ var errFull = errors.New("too many samples are waiting for their shards, so send
 
 // ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
 func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) {
-	r.serve(w, req, remoteWrite, r.deliver)
+	r.tellSeal(r.serve(w, req, remoteWrite, r.deliver))
 }
 
 // ServeOTLP serves OTLP over HTTP, under the same rules.
 func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
-	r.serve(w, req, otlpProtocol, r.deliver)
+	r.tellSeal(r.serve(w, req, otlpProtocol, r.deliver))
 }
 
 // ServeBackfill serves remote write, for samples of any age inside retention.
 func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
-	r.serve(w, req, remoteWrite, r.backfill)
+	_, _ = r.serve(w, req, remoteWrite, r.backfill)
 }
 
 // A protocol reads a request's body, and answers one that has succeeded with some status.
@@ -69,7 +69,8 @@ func remoteWrite(header http.Header) (protocol, error) {
 	return protocol{read, http.ResponseWriter.WriteHeader}, err
 }
 
-func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (protocol, error), deliver func(*request) error) {
+// serve answers a request, and returns its status with the cause of any refusal.
+func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (protocol, error), deliver func(*request) error) (int, error) {
 	began, status := time.Now(), http.StatusUnsupportedMediaType
 	p, err := choose(req.Header)
 	if err == nil {
@@ -81,9 +82,10 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 	}
 	if err != nil {
 		http.Error(w, err.Error(), status)
-		return
+		return status, err
 	}
 	p.acknowledge(w, status)
+	return status, nil
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
@@ -147,8 +149,10 @@ func refuseBody(err error) (int, error) {
 	switch failure.KindOf(err) {
 	case failure.Execution:
 		return http.StatusRequestEntityTooLarge, errTooLarge
-	case failure.Busy, failure.Unavailable, failure.Canceled:
+	case failure.Busy:
 		return http.StatusServiceUnavailable, err
+	case failure.Unavailable, failure.Canceled: // its sender broke off, or left
+		return http.StatusServiceUnavailable, sendersFault{err}
 	default:
 		return http.StatusBadRequest, err
 	}

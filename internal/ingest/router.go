@@ -45,6 +45,7 @@ type Config struct {
 	// Holders names the stores that have a shard or should. While it moves, there are over three.
 	Holders    func(shard int) []string
 	Histories  Histories // may be nil
+	Seal       Seal      // may be nil
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
@@ -76,6 +77,7 @@ func (oneHistory) Follows(context.Context, int, uint64, uint64) bool { return tr
 type Router struct {
 	holders   func(shard int) []string
 	histories Histories
+	seal      Seal
 	peers     *transport.Peers
 	pool      *budget.Pool
 	bodies    *upload.Set
@@ -101,6 +103,7 @@ func New(config Config) *Router {
 	r := &Router{
 		holders:        config.Holders,
 		histories:      cmp.Or[Histories](config.Histories, oneHistory{}),
+		seal:           cmp.Or[Seal](config.Seal, noSeal{}),
 		peers:          config.Peers,
 		pool:           config.Pool,
 		bodies:         upload.NewSet(config.Pool.Size() / 8),

@@ -102,7 +102,6 @@ func New(config Config) *Node {
 	})
 	n.topology.Store(config.Topology)
 	n.spent.fit(config.Topology)
-	config.Server.Handle(feed.SealMethod, n.ServeSeal)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
 	config.Server.InTurn(feed.MemoryMethod)
 	config.Server.Handle(methodTask, n.serveTask)

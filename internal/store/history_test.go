@@ -389,7 +389,7 @@ func TestTwoFoldersOfAnUndoneRollbackAreRefused(t *testing.T) {
 func TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
-		demand := c.feed.View().Demand(0, 0, 0)
+		demand := c.feed.View().Demand(0, 0)
 		c.replaceAll(c.restorer(c.Stores[0].BackUp(t)))
 		result, err := c.Stores[0].Scan(t.Context(), scatter.Job{Demand: demand}, 0)
 		require.NoError(t, err)

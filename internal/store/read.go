@@ -145,8 +145,8 @@ func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, *samples.Contents, i
 
 func (n *Node) progress(s shard.Status) feed.Progress {
 	return feed.Progress{
-		Serving:  s.Serving && s.Seal != math.MinInt64, // a new shard has no seal to vouch for until its first entry
-		SafeTime: s.SafeTime, Seal: s.Seal, HiddenBefore: s.HiddenBefore,
+		Serving:  s.Serving && s.Settled != math.MinInt64, // a new shard has no seal to vouch for until its first entry
+		SafeTime: s.SafeTime, Seal: s.Seal, Settled: s.Settled, HiddenBefore: s.HiddenBefore,
 		Lag: max(0, s.Now-s.SafeTime), Ahead: max(0, s.Now-n.config.Now().UnixMilli()),
 	}
 }
@@ -154,10 +154,10 @@ func (n *Node) progress(s shard.Status) feed.Progress {
 // feedSource is the store as its feed sees it.
 type feedSource struct{ node *Node }
 
-func (f feedSource) Writable(through int64) {
+func (f feedSource) HearWrites(w feed.Writes) {
 	f.node.raft.Reached() // every poll comes by here
 	for _, r := range f.node.Shards() {
-		r.Writable(through)
+		r.HearWrites(w)
 		r.AdvanceClock()
 	}
 }
@@ -180,11 +180,11 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		contents := r.Samples().Contents()
 		status := r.Status() // first, so that the changes reach its safe time
 		report := feed.Replica{Shard: r.ID, History: status.History, Root: status.Root, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
-		report.Ceiling = max(status.Now, f.node.config.Now().UnixMilli()) - status.LateWindow.Milliseconds()
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime, report.Timeline, report.Ancestors, report.Risk = r.Uptime(), r.Timeline(), status.Ancestors, status.Risk
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
 		report.Applied, report.Written = status.Applied, r.Written()
+		report.ClockTrusted = r.ClockTrusted()
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

@@ -172,7 +172,8 @@ func TestAQueryNodeWithAWrongClockIsNotReady(t *testing.T) {
 func TestStatusFailsWhileTheSealIsAheadOfTheClock(t *testing.T) {
 	t.Parallel()
 	c := smallShifted(t, "--late-window", "30s")
-	leap(t, c, 10*time.Minute) // No node is left that knows better.
+	leap(t, c, 10*time.Minute) // No node is left that knows better, and a sender shares the wrong clock.
+	requireService(t, c.Client, time.Now().Add(10*time.Minute))
 	awaitSeal(t, c.Client, time.Now().Add(5*time.Minute))
 	require.Equal(t, http.StatusBadRequest, c.Write(harness.Sample(time.Now(), 1, "x")).Code)
 	c.ShiftClocks(0, smallCluster...)

@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -45,9 +48,10 @@ func sealOf(t *testing.T, r harness.Response) time.Time {
 	return time.UnixMilli(ms)
 }
 
+// awaitSeal allows the 3 minutes in which the seal must be back in step after an outage.
 func awaitSeal(t *testing.T, c harness.Client, at time.Time) {
 	t.Helper()
-	harness.Eventually(t, func() error {
+	harness.EventuallyWithin(t, 3*time.Minute, func() error {
 		r := countAt(c, at)
 		if r.Err() == nil && sealOf(t, r).Before(at) {
 			return fmt.Errorf("the seal is at %s, short of %s", sealOf(t, r), at)
@@ -73,7 +77,7 @@ func requireService(t *testing.T, c harness.Client, at time.Time) {
 	})
 }
 
-// A replica that is away takes the late window to be the one that it knows.
+// The seal leaps over a write that the replica has missed.
 func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 	t.Parallel()
 	c := small(t)
@@ -91,12 +95,15 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 	requireService(t, c.Client, missed)
 	changeSettings(t, c.Client, "--late-window", "30s")
 	time.Sleep(4 * time.Second)
-	require.True(t, sealOf(t, countAt(c.Client, missed)).Before(old))
+	require.Equal(t, http.StatusBadRequest, c.Write(onEveryShard(missed.Add(time.Second))...).Code)
+	require.True(t, sealOf(t, countAt(c.Client, missed)).Before(old), "the replica may still answer without these writes")
+	awaitSeal(t, c.Client, missed)
 
 	kill(t, c, "store-1", "store-2", "query-0")
 	c.Signal(syscall.SIGCONT, "store-0")
 	c.Restart("query-0")
-	require.EqualValues(t, 30, countAt(c.Client, old).Vector()[0].Value, "one replica is enough for what nobody can have sealed")
+	countAt(c.Client, old.Add(-2*time.Hour)).OK() // One replica is enough for what it had sealed.
+	require.Equal(t, http.StatusServiceUnavailable, countAt(c.Client, missed).Code)
 	require.Equal(t, http.StatusServiceUnavailable, c.Query("count_over_time(x[3h])", old).Code)
 
 	c.Restart("store-1", "store-2")
@@ -172,4 +179,35 @@ func TestARestartWithAllClocksAYearAheadCanBeUndone(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, c.Write(onEveryShard(time.Now().Add(time.Hour))...).Code)
 	require.Zero(t, settingsOf(c.Client).UnconfirmedGapSeconds)
 	awaitSeal(t, c.Client, stopped.Add(-20*time.Second))
+}
+
+func TestAfterARestartOfTheWholeClusterTheSealWaitsForATimelyWrite(t *testing.T) {
+	t.Parallel()
+	rules := filepath.Join(t.TempDir(), "rules.yaml")
+	require.NoError(t, os.WriteFile(rules, []byte("groups: [{name: g, interval: 1s, query_offset: 1s, rules: [{record: beat, expr: vector(1)}]}]"), 0o644))
+	c := smallShifted(t, "--rule-files", rules)
+	seal := func() time.Time { return sealOf(t, countAt(c.Client, time.Now())) }
+	requireInStep := func() { awaitSeal(t, c.Client, time.Now().Add(-2*time.Hour)) }
+	requireInStep() // A new cluster waits for nothing, nor does one in which some node has kept running.
+	for _, names := range [][]string{smallCluster[:3], smallCluster[3:]} {
+		kill(t, c, names...)
+		c.Restart(names...)
+		requireInStep()
+	}
+
+	kill(t, c, smallCluster...)
+	c.Restart(smallCluster...)
+	awaitWhole(t, c)
+	stood, restarted := seal(), time.Now()
+	requireService(t, c.Client, time.Now().Add(-time.Hour))
+	c.Backfill(onEveryShard(time.Now())...).OK()
+	harness.Eventually(t, func() error {
+		if len(c.Query(fmt.Sprint("timestamp(beat) > ", restarted.Unix()+15), time.Now()).Vector()) == 0 {
+			return errors.New("the rule has not run for 15 s")
+		}
+		return nil
+	})
+	require.Equal(t, stood, seal())
+	requireService(t, c.Client, time.Now())
+	requireInStep()
 }

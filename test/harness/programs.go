@@ -149,9 +149,15 @@ func review(t testing.TB, log string) {
 // Eventually calls check until it succeeds, and fails the test with its last error after Patience.
 func Eventually(t testing.TB, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
+	EventuallyWithin(t, Patience, check)
+}
+
+// EventuallyWithin is Eventually for what is promised within some other time.
+func EventuallyWithin(t testing.TB, limit time.Duration, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(limit)
 	for err := check(); err != nil; err = check() {
-		require.True(t, time.Now().Before(deadline), "still, after %s: %v", Patience, err)
+		require.True(t, time.Now().Before(deadline), "still, after %s: %v", limit, err)
 		time.Sleep(50 * time.Millisecond)
 	}
 }

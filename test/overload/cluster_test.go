@@ -120,7 +120,7 @@ func (s *store) Report(since map[int]int64) (replicas []feed.Replica) {
 	seal := now - (2 * time.Hour).Milliseconds()
 	for shard := range since {
 		replicas = append(replicas, feed.Replica{
-			Shard: shard, Ceiling: seal, Progress: feed.Progress{Serving: !s.lost.Load(), SafeTime: now, Lag: s.lag.Milliseconds(), Seal: seal},
+			Shard: shard, Progress: feed.Progress{Serving: !s.lost.Load(), SafeTime: now, Lag: s.lag.Milliseconds(), Seal: seal, Settled: seal},
 			Changes: []feed.Change{{MinT: now - 5000, MaxT: now, Stamp: now - 1}},
 		})
 	}
@@ -128,7 +128,7 @@ func (s *store) Report(since map[int]int64) (replicas []feed.Replica) {
 }
 
 func (*store) HearClocks(string, feed.Clocks)          {}
-func (*store) Writable(int64)                          {}
+func (*store) HearWrites(feed.Writes)                  {}
 func (*store) LearnSettings(settings.Settings)         {}
 func (*store) Settings() (settings.Settings, []string) { return settings.Settings{}, nil }
 

@@ -86,7 +86,7 @@ func TestANodeServesThoughAnotherNeverTellsWhatItRemembers(t *testing.T) {
 		})
 		go server.Serve(s.network.Listen("query-1"))
 		w := s.start("query-0", "query-0", everyNode)
-		time.Sleep(2*Lease + reportDelay)
+		time.Sleep(2 * Lease)
 		require.True(t, w.Ready())
 	})
 }

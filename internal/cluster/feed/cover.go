@@ -19,7 +19,7 @@ const (
 	// longestWait is how long a query waits for the report of a store that
 	// still answers pings.
 	longestWait = 10 * time.Second
-	// electionWait is how long a query waits for a shard that has a quorum to move its seal.
+	// electionWait is how long a query waits for a shard that has a quorum to move its safe time.
 	electionWait = 5 * time.Second
 	// showsWithin is how soon a query demands a write that the feed has reported. It is longer than a
 	// cached step may stay stale, and shorter than the 5 s that are promised.
@@ -30,17 +30,18 @@ const (
 // for a query ending at end and reading [mint, maxt], and the demand that
 // those replicas meet. Otherwise it names the shards that have none.
 func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
-	began, v := monotonic.Now(), w.View()
-	for sealDue := v.sealDue; ; v = w.View() { // It waits for no later leap, nor for one that the node has forgotten.
+	began := monotonic.Now()
+	for {
+		v := w.View()
 		now := monotonic.Now()
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
 		}
-		plain := v.Demand(mint, maxt, end)
+		plain := v.Demand(maxt, end)
 		demand := v.raise(plain, mint)
 		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
 		missing, waited := v.uncovered(demand, now), now.Sub(began)
-		if started && !v.skewUnknown && len(missing) == 0 && v.Seal >= min(sealDue, v.sealDue) {
+		if started && !v.skewUnknown && len(missing) == 0 {
 			return v, demand, nil
 		}
 		missing = slices.DeleteFunc(missing, func(shard int) bool {
@@ -48,7 +49,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, plain, now)
 		})
 		if len(missing) > 0 {
-			return nil, Demand{}, v.lost(missing, demand, now)
+			return nil, Demand{}, v.lost(missing, now)
 		}
 		if !w.awaitView(ctx) {
 			return nil, Demand{}, ctx.Err()
@@ -94,7 +95,7 @@ func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 			}
 		}
 		if len(lost) > 0 {
-			return v.lost(lost, Demand{}, now)
+			return v.lost(lost, now)
 		}
 		if heard == len(v.Shards) || !w.awaitView(ctx) {
 			return nil
@@ -109,11 +110,11 @@ func (w *Watcher) awaitView(ctx context.Context) bool {
 	return sleep(ctx, min(viewLife*time.Duration(1+w.covering.Add(1)/100), time.Second))
 }
 
-// lost returns the error for some shards, of which no replica meets d.
-func (v *View) lost(shards []int, d Demand, now time.Time) error {
+// lost returns the error for some shards, of which no replica vouches.
+func (v *View) lost(shards []int, now time.Time) error {
 	var reasons []string
 	for _, h := range v.Shards[shards[0]] {
-		reasons = append(reasons, h.reason(d, now))
+		reasons = append(reasons, h.reason(now))
 	}
 	return Lost(topology.SetOf(shards...), reasons)
 }
@@ -157,11 +158,11 @@ func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 }
 
 // electing reports whether a quorum of the holders is alive and fresh. If they still fall short of
-// the demand, then the shard is electing a leader, who will soon move their seal and safe time.
+// the demand, then the shard is electing a leader, who will soon move their safe time.
 func electing(holders []Holder, d Demand, now time.Time) bool {
 	fresh := 0
 	for _, h := range holders {
-		if h.Serving && now.Before(h.leased) && d.fresh(h.Progress) {
+		if now.Before(h.leased) && d.MetBy(h.Progress) {
 			fresh++
 		}
 	}
@@ -178,14 +179,12 @@ func Lost(shards topology.ShardSet, reasons []string) error {
 	return failure.New(failure.Unavailable, "no reachable replica can vouch for %s %s (%s)", noun, shards, strings.Join(reasons, "; "))
 }
 
-func (h Holder) reason(d Demand, now time.Time) string {
+func (h Holder) reason(now time.Time) string {
 	switch {
 	case h.problem != nil:
 		return h.problem.Error()
 	case now.After(h.leased):
 		return fmt.Sprintf("%s is silent", h.Store)
-	case h.Serving && d.fresh(h.Progress):
-		return fmt.Sprintf("%s: %s, and its peers may since have sealed part of the window", h.Store, h.Shortfall())
 	}
 	return fmt.Sprintf("%s: %s", h.Store, cmp.Or(h.replicaProblem, h.Shortfall()))
 }

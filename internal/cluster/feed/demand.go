@@ -12,23 +12,18 @@ const (
 	maxSkew = 3 * time.Second
 	// maxLag is how far a replica's safe time may trail a query's end: the
 	// promised 30 s, less what clocks may be off and the age of a report.
-	maxLag = mostBehind - 2*maxSkew
-	// mostBehind is how long after its last entry a replica answers for any window that is not sealed. It
+	maxLag = MostBehind - 2*maxSkew
+	// MostBehind is how long after its last entry a replica answers for any window that is not sealed. It
 	// cannot tell dead peers from cut-off ones, which may be taking late writes into that window.
-	mostBehind = 30 * time.Second
+	MostBehind = 30 * time.Second
 )
 
-// A Demand is what a replica must have to answer a query. It has two parts, and the replica must meet
-// both.
+// A Demand is what a replica must have to answer a query.
 type Demand struct {
-	// The first part keeps the answer fresh. MaxT is the last sample time that the query reads, and
+	// These keep the answer fresh. MaxT is the last sample time that the query reads, and
 	// End is the query's end. A replica whose seal has reached MaxT is fresh. Any other must have
-	// reached SafeTime, must trail the present by at most mostBehind, and either that or End by at most maxLag.
+	// reached SafeTime, must trail the present by at most MostBehind, and either that or End by at most maxLag.
 	SafeTime, MaxT, End int64
-	// The second part keeps the answer repeatable. Seal is the seal bound, or MaxT if that is earlier.
-	// SealedStamp is the stamp of the last write into the window at or before Seal. The replica's own
-	// seal must have reached Seal, or its safe time must have passed SealedStamp.
-	Seal, SealedStamp int64
 
 	// HiddenBefore is where retention begins for this query. Shards expire samples each in their own
 	// time, so all of them read by this one bound instead. They can, since they delete only a day later.
@@ -39,13 +34,9 @@ type Demand struct {
 
 // MetBy reports whether a replica can vouch for the query.
 func (d Demand) MetBy(p Progress) bool {
-	return p.Serving && d.fresh(p) && (p.Seal >= d.Seal || p.SafeTime > d.SealedStamp)
-}
-
-func (d Demand) fresh(p Progress) bool {
 	// End is by the client's clock, which may side with the wall clocks or with the shard's.
-	recent := p.Lag <= maxLag.Milliseconds() || p.Lag <= mostBehind.Milliseconds() && p.SafeTime-p.Ahead+maxLag.Milliseconds() >= d.End
-	return recent && p.SafeTime >= d.SafeTime || p.Seal >= d.MaxT
+	recent := p.Lag <= maxLag.Milliseconds() || p.Lag <= MostBehind.Milliseconds() && p.SafeTime-p.Ahead+maxLag.Milliseconds() >= d.End
+	return p.Serving && (recent && p.SafeTime >= d.SafeTime || p.Seal >= d.MaxT)
 }
 
 // Shortfall says why a replica does not meet a demand.
@@ -60,13 +51,11 @@ func (d Demand) Encode(e *wire.Encoder) {
 	e.Varint(d.SafeTime)
 	e.Varint(d.MaxT)
 	e.Varint(d.End)
-	e.Varint(d.Seal)
-	e.Varint(d.SealedStamp)
 	e.Varint(d.HiddenBefore)
 	e.String(d.Histories)
 }
 
 // DecodeDemand reads what Encode wrote.
 func DecodeDemand(d *wire.Decoder) Demand {
-	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), End: d.Varint(), Seal: d.Varint(), SealedStamp: d.Varint(), HiddenBefore: d.Varint(), Histories: d.String()}
+	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), End: d.Varint(), HiddenBefore: d.Varint(), Histories: d.String()}
 }

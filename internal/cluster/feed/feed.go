@@ -10,8 +10,7 @@
 //
 // A read may have all stores polled at once, so as to miss no write (catchup.go).
 //
-// Query nodes also poll each other, so that none answers without the writes
-// behind a seal that another has reported (seal.go).
+// The seal that clients are told covers only writes that every replica which answers must have (seal.go).
 package feed
 
 import (
@@ -19,9 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-
-	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 const (
@@ -44,6 +40,9 @@ type Progress struct {
 	Seal     int64 // it has every remote write at or before this sample time, for good
 	Lag      int64 // how far the shard's clock is past SafeTime
 	Ahead    int64 // how far the shard's clock is past the store's wall clock, if at all
+
+	// Settled is Seal, or less: every remote write at or before this sample time is older than SettleTime.
+	Settled int64
 
 	HiddenBefore int64 // earlier samples had expired by SafeTime
 
@@ -90,10 +89,7 @@ type Replica struct {
 	// Stuck says that a read on its store hangs on the disk.
 	Stuck bool
 	Progress
-	// Ceiling is the present minus the late window, where the present is the later of the shard's
-	// clock and the store's wall clock. The replica's peers cannot have moved the seal past it, even
-	// if the replica is cut off from them.
-	Ceiling         int64
+	ClockTrusted    bool   // see Writes.TrustedClocks
 	SettingsVersion uint64 // of the settings that it goes by
 	// Gap is the downtime, in ms, that the shard leaves out of its samples' age until an operator
 	// confirms it. GapEnd is the stamp at which the downtime ended.
@@ -111,149 +107,3 @@ type Replica struct {
 
 // Clocks are a query node's, in Unix ms. Shards is its running copy of the shards' clock, or 0 if it has none.
 type Clocks struct{ Wall, Shards int64 }
-
-type poll struct {
-	epoch    uint64 // of the last report that the query node has taken in
-	writable int64  // every shard was taking writes at this time
-	clocks   Clocks
-	settings settings.Settings // the newest that the query node knows of
-	since    map[int]int64     // for each shard, the stamp from which changes are wanted
-
-	knows   []string // the other query nodes that it reckons with
-	learned int64    // the seal that it has learned
-	unmet   bool     // see Watcher.unmet
-}
-
-func (p poll) encode() []byte {
-	var e wire.Encoder
-	e.Uint64(p.epoch)
-	e.Varint(p.writable)
-	e.Varint(p.clocks.Wall)
-	e.Varint(p.clocks.Shards)
-	p.settings.Encode(&e)
-	e.Count(len(p.since))
-	for shard, stamp := range p.since {
-		e.Int(shard)
-		e.Varint(stamp)
-	}
-	e.Count(len(p.knows))
-	for _, name := range p.knows {
-		e.String(name)
-	}
-	e.Varint(p.learned)
-	e.Bool(p.unmet)
-	return e.B
-}
-
-func decodePoll(b []byte) (poll, error) {
-	d := wire.NewDecoder(b)
-	p := poll{epoch: d.Uint64(), writable: d.Varint(), clocks: Clocks{d.Varint(), d.Varint()}, settings: settings.Decode(d), since: map[int]int64{}}
-	for range d.Count() {
-		shard := d.Int()
-		p.since[shard] = d.Varint()
-	}
-	for range d.Count() {
-		p.knows = append(p.knows, d.String())
-	}
-	p.learned, p.unmet = d.Varint(), d.Bool()
-	return p, d.Finish()
-}
-
-type report struct {
-	epoch    uint64
-	clock    int64
-	replicas []Replica
-	pollers  map[string]int64 // the query nodes that hold a lease, each with its poll's writable
-	mostSeal int64            // the least seal that was learned by one that does not know the asker; see Publisher.Serve
-
-	settings     settings.Settings // the newest that the store knows of
-	ignoredFlags []string
-	setAside     []string
-}
-
-func (r report) encode() []byte {
-	var e wire.Encoder
-	e.Uint64(r.epoch)
-	e.Varint(r.clock)
-	e.Varint(r.mostSeal)
-	e.Count(len(r.pollers))
-	for name, writable := range r.pollers {
-		e.String(name)
-		e.Varint(writable)
-	}
-	e.Count(len(r.replicas))
-	for _, replica := range r.replicas {
-		e.Int(replica.Shard)
-		e.Bool(replica.Leader)
-		e.String(replica.Problem)
-		e.String(replica.Risk)
-		e.Varint(replica.SyncTime.Milliseconds())
-		e.Bool(replica.Stalls)
-		e.Bool(replica.Stuck)
-		e.Bool(replica.Serving)
-		e.Varint(replica.SafeTime)
-		e.Varint(replica.Seal)
-		e.Varint(replica.Lag)
-		e.Varint(replica.Ahead)
-		e.Varint(replica.HiddenBefore)
-		e.Varint(replica.Ceiling)
-		e.Uvarint(replica.SettingsVersion)
-		e.Varint(replica.Gap)
-		e.Varint(replica.GapEnd)
-		e.Uvarint(replica.Root)
-		e.String(replica.Ancestors)
-		e.Uvarint(replica.History)
-		replica.Uptime.encode(&e)
-		replica.Timeline.Encode(&e)
-		e.Uvarint(replica.Applied)
-		e.Uvarint(replica.Written)
-		e.Count(len(replica.Changes))
-		for _, c := range replica.Changes {
-			e.Varint(c.MinT)
-			e.Varint(c.MaxT)
-			e.Varint(c.Stamp)
-			e.Bool(c.Backfill)
-			e.Byte(c.Lateness)
-			e.Labels(c.Shared)
-		}
-	}
-	r.settings.Encode(&e)
-	for _, texts := range [][]string{r.ignoredFlags, r.setAside} {
-		e.Count(len(texts))
-		for _, text := range texts {
-			e.String(text)
-		}
-	}
-	return e.B
-}
-
-func decodeReport(b []byte) (report, error) {
-	d := wire.NewDecoder(b)
-	r := report{epoch: d.Uint64(), clock: d.Varint(), mostSeal: d.Varint(), pollers: map[string]int64{}}
-	for range d.Count() {
-		name := d.String()
-		r.pollers[name] = d.Varint()
-	}
-	for range d.Count() {
-		replica := Replica{Shard: d.Int(), Leader: d.Bool(), Problem: d.String(), Risk: d.String(), SyncTime: time.Duration(d.Varint()) * time.Millisecond, Stalls: d.Bool(), Stuck: d.Bool()}
-		replica.Progress = Progress{Serving: d.Bool(), SafeTime: d.Varint(), Seal: d.Varint(), Lag: d.Varint(), Ahead: d.Varint(), HiddenBefore: d.Varint()}
-		if replica.Ceiling = d.Varint(); replica.Lag < 0 || replica.Ahead < 0 {
-			d.Fail(wire.ErrMalformed) // a negative lag would lengthen the lease on a seal bound
-		}
-		replica.SettingsVersion, replica.Gap, replica.GapEnd = d.Uvarint(), d.Varint(), d.Varint()
-		replica.Root, replica.Ancestors = d.Uvarint(), d.String()
-		replica.History, replica.Uptime, replica.Timeline = d.Uvarint(), decodeUptime(d), DecodeTimeline(d)
-		replica.Applied, replica.Written = d.Uvarint(), d.Uvarint()
-		for range d.Count() {
-			replica.Changes = append(replica.Changes, Change{MinT: d.Varint(), MaxT: d.Varint(), Stamp: d.Varint(), Backfill: d.Bool(), Lateness: d.Byte(), Shared: d.Labels()})
-		}
-		r.replicas = append(r.replicas, replica)
-	}
-	r.settings = settings.Decode(d)
-	for _, texts := range []*[]string{&r.ignoredFlags, &r.setAside} {
-		for range d.Count() {
-			*texts = append(*texts, d.String())
-		}
-	}
-	return r, d.Finish()
-}

@@ -32,9 +32,9 @@ type fakeStore struct {
 	progress Progress
 	changes  Changes
 	leader   bool
-	ceiling  int64
 	stalls   bool
-	writable int64
+	trusted  bool
+	writes   Writes
 	clocks   Clocks
 	history  uint64
 	timeline Timeline
@@ -42,9 +42,7 @@ type fakeStore struct {
 
 func (s *fakeStore) HearClocks(_ string, c Clocks) { s.change(func() { s.clocks = c }) }
 
-func (s *fakeStore) Writable(through int64) {
-	s.change(func() { s.writable = through })
-}
+func (s *fakeStore) HearWrites(w Writes) { s.change(func() { s.writes = w }) }
 
 func (s *fakeStore) change(f func()) {
 	s.mu.Lock()
@@ -60,7 +58,7 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {
-		all = append(all, Replica{Shard: shard, History: s.history, Timeline: s.timeline, Leader: s.leader, Stalls: s.stalls, Ceiling: s.ceiling, Progress: s.progress, Changes: s.changes.Since(stamp)})
+		all = append(all, Replica{Shard: shard, History: s.history, Timeline: s.timeline, Leader: s.leader, Stalls: s.stalls, ClockTrusted: s.trusted, Progress: s.progress, Changes: s.changes.Since(stamp)})
 	}
 	return all
 }
@@ -301,7 +299,7 @@ func TestTheFirstStoreToAnswerANewNodeMayHaveAnotherHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				now, stores := time.Now(), []*store{{}, {}, {}}
-				w := &Watcher{now: time.Now, began: now, shards: []shardRecord{{placed: stores, best: Progress{SafeTime: math.MinInt64}}}, frontier: NewFrontier([]Timeline{nil}), ledger: newSealLedger(now)}
+				w := &Watcher{now: time.Now, began: now, shards: []shardRecord{{placed: stores, best: Progress{SafeTime: math.MinInt64}}}, frontier: NewFrontier([]Timeline{nil})}
 				hear := func(i int, history uint64, err error) {
 					w.take(stores[i], report{replicas: []Replica{{History: history, Progress: Progress{Serving: true, SafeTime: 1000}}}}, time.Now(), err)
 				}
@@ -358,14 +356,6 @@ func TestQueriesThatWaitForReportsLookLessOftenIfTheyAreMany(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatMissedAWriteBehindTheSealCannotVouch(t *testing.T) {
-	v := View{SealBound: 500, sealHeard: 500, Present: 1000, Changes: Changes{{MinT: 450, MaxT: 460, Stamp: 990}}}
-	missed := Progress{Serving: true, SafeTime: 980, Seal: 440}
-	require.False(t, v.Demand(0, 470, 470).MetBy(missed))
-	require.True(t, v.Demand(0, 449, 449).MetBy(missed))
-	require.True(t, v.Demand(0, 470, 470).MetBy(Progress{Serving: true, SafeTime: 991, Seal: 451}))
-}
-
 func TestFollowersCanVouchForTheSealOnceTheLeaderIsGone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		now := time.Now().UnixMilli()
@@ -398,7 +388,7 @@ func TestTheSealWaitsWhileALeaderStallsWrites(t *testing.T) {
 				s.change(func() { s.progress.SafeTime, s.stalls = step.safeTime, step.stalls && i == 0 })
 			}
 			time.Sleep(2 * Lease)
-			stores[1].change(func() { require.Equal(t, step.want, stores[1].writable) })
+			stores[1].change(func() { require.Equal(t, step.want, stores[1].writes.Writable) })
 		}
 	})
 }
@@ -491,11 +481,11 @@ func TestTheOtherZonesShareTheWorkOfTheHomeZone(t *testing.T) {
 
 func TestAReplicaThatIsFarBehindVouchesOnlyForWhatItHasSealed(t *testing.T) {
 	const now, sealed, open = 10_000_000, 1_000_000, 5_000_000
-	v := View{SealBound: sealed, sealHeard: sealed, Present: now}
+	v := View{Present: now}
 	for lag, vouches := range map[int64]bool{0: true, 30_000: true, 30_001: false} {
 		alone := Progress{Serving: true, SafeTime: now - lag, Lag: lag, Seal: sealed}
-		require.Equal(t, vouches, v.Demand(0, open, open).MetBy(alone), "%d ms behind", lag)
-		require.True(t, v.Demand(0, sealed, sealed).MetBy(alone))
+		require.Equal(t, vouches, v.Demand(open, open).MetBy(alone), "%d ms behind", lag)
+		require.True(t, v.Demand(sealed, sealed).MetBy(alone))
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 func watcherOfFour() (w *Watcher, own []*store, left *store) {
 	now, own, left := monotonic.Now(), []*store{{}, {}, {}}, &store{node: topology.Node{Name: "left"}}
 	return &Watcher{
-		now: time.Now, began: now, stores: append(own, left), frontier: NewFrontier([]Timeline{nil}), ledger: newSealLedger(now),
+		now: time.Now, began: now, stores: append(own, left), frontier: NewFrontier([]Timeline{nil}),
 		shards: []shardRecord{{placed: own, best: Progress{SafeTime: math.MinInt64}, seal: math.MinInt64}},
 	}, own, left
 }

@@ -3,9 +3,7 @@ package feed
 import (
 	"context"
 	"maps"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +12,8 @@ import (
 
 // A Source is the store behind a Publisher.
 type Source interface {
-	// Writable passes on that every shard was taking writes at this time.
-	Writable(through int64)
+	// HearWrites passes on how senders fare.
+	HearWrites(Writes)
 	// HearClocks passes on a query node's clocks, which bear witness when a shard's is set.
 	HearClocks(from string, c Clocks)
 	// Report describes each replica. One whose shard is missing from since is
@@ -45,8 +43,9 @@ type Publisher struct {
 
 // A leaseholder is a query node that may hold a lease, or once did.
 type leaseholder struct {
-	poll  // its last
-	until time.Time
+	epoch                uint64 // of its last poll
+	writable, turnedAway int64  // of that poll's Writes
+	until                time.Time
 }
 
 // NewPublisher reports on source. The caller registers Serve under Method.
@@ -66,22 +65,19 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	p.source.Writable(poll.writable)
+	p.source.HearWrites(poll.Writes)
 	p.source.HearClocks(from, poll.clocks)
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{poll, time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	r := report{epoch: p.epoch, mostSeal: math.MaxInt64, pollers: map[string]int64{}}
+	r := report{epoch: p.epoch, pollers: map[string]int64{}}
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {
 			r.pollers[name] = l.writable
-		}
-		mayAnswer := time.Since(l.until) <= strangerStays || poll.unmet && slices.Contains(poll.knows, name)
-		if name != "" && name != from && mayAnswer && !slices.Contains(l.knows, from) {
-			r.mostSeal = min(r.mostSeal, l.learned)
+			r.turnedAway = max(r.turnedAway, l.turnedAway) // the asker may reach leaders that this one does not
 		}
 	}
 	p.mu.Unlock()

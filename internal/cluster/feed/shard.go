@@ -6,8 +6,9 @@ import "math"
 type shardRecord struct {
 	placed []*store // the stores that the topology gives it to
 
-	best Progress // the furthest that any replica has been heard to get
-	seal int64    // the highest seal that its replicas have had in common
+	best  Progress // the furthest that any replica has been heard to get
+	seal  int64    // the highest seal that its replicas have had in common
+	clock clockCopy
 
 	// These name the log that the node goes by, and that best and seal are about.
 	timeline      Timeline
@@ -31,7 +32,7 @@ func newShardRecords(n int) []shardRecord {
 }
 
 func (r *shardRecord) forgetProgress() {
-	r.best, r.seal = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64}, math.MinInt64
+	r.best, r.seal = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64, Settled: math.MinInt64}, math.MinInt64
 }
 
 // ofEachShard returns one field of every record, by shard.

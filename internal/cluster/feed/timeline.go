@@ -153,15 +153,12 @@ func (w *Watcher) commits(shard int, now time.Time) bool {
 // all shards are in one log, so all must be heard again.
 func (w *Watcher) forget(now time.Time) {
 	w.generation, w.forgotAt, w.frontier, w.view = w.generation+1, now, NewFrontier(w.timelines()), nil
-	w.heard, w.writable, w.changes, w.ledger = math.MinInt64, math.MinInt64, changeLog{}, newSealLedger(now)
+	w.heard, w.writable, w.changes = math.MinInt64, math.MinInt64, changeLog{}
 	for shard := range w.shards {
 		w.shards[shard].forgetProgress()
 	}
 	for _, s := range w.stores {
 		w.void(s)
-	}
-	for _, s := range w.queryPeers {
-		s.learned, s.askedAt = math.MinInt64, time.Time{}
 	}
 }
 

@@ -1,9 +1,6 @@
 package feed
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A View is what a query node knew of the cluster at one moment. It is never
 // modified.
@@ -12,9 +9,10 @@ type View struct {
 	// with an earlier stamp.
 	Heard   int64
 	Changes Changes
-	// Seal is what clients are told: a seal that every shard's fit replicas have reached.
-	// It never moves back. SealBound is no less than what any query node has told any client.
-	Seal, SealBound int64
+	// Seal is one that every shard's fit replicas have reached: they refuse remote writes at or before it.
+	// SealedThrough is what clients are told. It is Seal, but stops short of any write that is younger
+	// than SettleTime. Neither moves back.
+	Seal, SealedThrough int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
 	// HiddenBefore is the latest time before which any shard has expired samples.
@@ -34,8 +32,6 @@ type View struct {
 	Shards [][]Holder
 
 	packedHistories string
-	sealHeard       int64 // Changes has every remote write at or before this sample time
-	sealDue         int64 // see sealLeap
 	built           time.Time
 	clock           time.Time     // the median of the shards' clocks when it was built, or zero if none is known
 	skew            time.Duration // how far this node's clock is ahead of the stores'
@@ -63,23 +59,16 @@ type Holder struct {
 }
 
 // Demand returns what a replica must have to answer a query that ends at end,
-// and reads the samples in [mint, maxt].
-func (v *View) Demand(mint, maxt, end int64) Demand {
-	due, sealed := min(end, v.Present), min(v.SealBound, maxt)
-	d := Demand{
-		SafeTime:    min(due-maxLag.Milliseconds(), due), // due may be the least int64
-		MaxT:        maxt,
-		End:         end,
-		Seal:        sealed,
-		SealedStamp: v.Changes.newest(mint, sealed),
-
+// and reads no sample after maxt.
+func (v *View) Demand(maxt, end int64) Demand {
+	due := min(end, v.Present)
+	return Demand{
+		SafeTime:     min(due-maxLag.Milliseconds(), due), // due may be the least int64
+		MaxT:         maxt,
+		End:          end,
 		HiddenBefore: v.HiddenBefore,
 		Histories:    v.packedHistories,
 	}
-	if mint <= sealed && v.sealHeard < sealed {
-		d.SealedStamp = math.MaxInt64 // there may be such writes that this node has not heard of
-	}
-	return d
 }
 
 // ClockIsOff reports whether this node's clock is too far from the stores' to answer any read.

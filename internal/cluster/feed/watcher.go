@@ -3,7 +3,6 @@ package feed
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -48,9 +47,10 @@ type Watcher struct {
 	close context.CancelFunc
 	polls sync.WaitGroup
 
-	covering  atomic.Int64   // calls of Cover that are waiting
-	rounds    chan *round    // has nextRound, until that begins
-	consulted chan time.Time // has the time at which consult last asked, unless it is asking
+	covering     atomic.Int64   // calls of Cover that are waiting
+	trustsClocks atomic.Bool    // every shard's clock is trusted, so Delivered has nothing to do
+	rounds       chan *round    // has nextRound, until that begins
+	consulted    chan time.Time // has the time at which consult last asked, unless it is asking
 
 	mu          sync.Mutex
 	zone        string
@@ -60,10 +60,9 @@ type Watcher struct {
 	forgotAt    time.Time
 	frontier    *Frontier
 	queryPeers  map[string]*queryPeer // by name
-	strangerAt  time.Time             // when a store last told of a query node that the topology lacks
-	ledger      sealLedger
 	heard       int64
 	writable    int64 // follows heard, but not while a leader stalls writes
+	turnedAway  int64 // see Writes
 	stalledTill time.Time
 	clock       time.Time // View.clock, as of clockAt
 	clockAt     time.Time
@@ -93,9 +92,7 @@ type store struct {
 
 	tardyUntil time.Time // see pollAll
 
-	pollers   map[string]int64 // as in its report
-	strangers []string         // those of them that the topology lacks
-	mostSeal  int64            // as in its report
+	pollers map[string]int64 // as in its report
 
 	earlier map[int]Timeline // by shard; see goneOnFrom
 
@@ -106,7 +103,7 @@ type store struct {
 
 // Watch starts to poll every store, as the query node of that name. memoryPath is its MemoryFile, or "" to keep none.
 func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
-	w := &Watcher{name: name, cluster: t.Cluster, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}, ledger: newSealLedger(monotonic.Now())}
+	w := &Watcher{name: name, cluster: t.Cluster, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}}
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = newShardRecords(len(t.Shards))
 	w.frontier = NewFrontier(w.timelines())
@@ -181,7 +178,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	for _, node := range t.WithRole(topology.Query) {
 		if node.Name != w.name && w.queryPeers[node.Name] == nil {
 			ctx, stop := context.WithCancel(w.ctx)
-			s := &queryPeer{stop: stop, learned: math.MinInt64}
+			s := &queryPeer{stop: stop}
 			w.queryPeers[node.Name] = s
 			w.polls.Go(func() { w.followQueryPeer(ctx, s, w.peers.Get(node.Name)) })
 		}
@@ -252,17 +249,22 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.askedAt = monotonic.Now()
-	p := poll{epoch: epoch, writable: w.writable, settings: w.settings.Settings, since: map[int]int64{}}
-	p.knows, p.learned = slices.AppendSeq(slices.Clone(s.strangers), maps.Keys(w.queryPeers)), w.ledger.learned
-	p.clocks.Wall, p.unmet = w.now().UnixMilli(), w.unmet()
-	if !w.clock.IsZero() {
-		p.clocks.Shards = w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
+	p := poll{
+		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
+		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{},
+	}
+	ask := func(shard int) {
+		record := &w.shards[shard]
+		p.since[shard] = record.best.SafeTime
+		if record.clock.trusted {
+			p.TrustedClocks[shard] = record.clock.read(s.askedAt)
+		}
 	}
 	for _, shard := range s.placed {
-		p.since[shard] = w.shards[shard].best.SafeTime
+		ask(shard)
 	}
 	for _, r := range s.replicas {
-		p.since[r.Shard] = w.shards[r.Shard].best.SafeTime
+		ask(r.Shard)
 	}
 	return p
 }
@@ -279,11 +281,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
 	s.wall = wall.Round(0)
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
-	s.pollers, s.mostSeal = r.pollers, r.mostSeal
-	s.strangers = slices.DeleteFunc(slices.Collect(maps.Keys(r.pollers)), func(name string) bool { return name == w.name || w.queryPeers[name] != nil })
-	if len(s.strangers) > 0 {
-		w.strangerAt = s.heardAt
-	}
+	s.pollers, w.turnedAway = r.pollers, max(w.turnedAway, r.turnedAway)
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
 	for i, replica := range s.replicas {
 		s.replicas[i] = w.vet(s, replica)
@@ -299,6 +297,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		clock := time.UnixMilli(replica.SafeTime + replica.Lag)
 		if s.heardAt.Before(s.leased) { // A report that was held up would make the clock seem slow.
 			s.clock, s.clockAt = clock, s.heardAt
+			w.shards[replica.Shard].clock.hear(&replica, s.heardAt)
 		}
 		// Where a store's two clocks disagree, either may be right.
 		if skew := wall.Sub(clock); skew.Abs() < s.skew.Abs() {
@@ -310,28 +309,27 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		if replica.Stalls {
 			w.stalledTill = s.heardAt.Add(Lease)
 		}
-		w.ledger.limitBy(replica, sent, s.heardAt)
 		for _, c := range replica.Changes {
 			// The next poll acknowledges a backfill, so no query may miss it.
 			if w.changes.add(c); c.Backfill {
 				w.view = nil
 			}
 		}
-		if replica.Seal > w.shards[replica.Shard].seal+sealLeap.Milliseconds() {
-			w.view = nil
-		}
 		best := &w.shards[replica.Shard].best
 		if replica.SafeTime >= best.SafeTime {
 			best.HiddenBefore = replica.HiddenBefore
 		}
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
-		best.Written = max(best.Written, replica.Written)
+		best.Written, best.Settled = max(best.Written, replica.Written), max(best.Settled, replica.Settled)
 	}
 	w.changes.trim()
 	w.heard = math.MaxInt64
+	trusted := true
 	for shard := range w.shards {
 		w.heard = min(w.heard, w.shards[shard].best.SafeTime)
+		trusted = trusted && w.shards[shard].clock.trusted
 	}
+	w.trustsClocks.Store(trusted)
 	if s.heardAt.After(w.stalledTill) {
 		w.writable = w.heard
 	}
@@ -440,7 +438,7 @@ func (w *Watcher) build(now time.Time) *View {
 	v.Timelines, v.Histories, v.Generation = w.timelines(), digestOf(histories), w.generation
 	v.packedHistories, v.Frontier = packHistories(histories), w.frontier
 	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
-	v.sealHeard, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MinInt64
+	v.Seal, v.SealedThrough, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
 	for shard := range w.shards {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
@@ -477,18 +475,16 @@ func (w *Watcher) build(now time.Time) *View {
 			}
 		}
 	}
-	common, mostSeal := int64(math.MaxInt64), w.mostSeal(now)
 	for shard, holders := range v.Shards {
 		slices.SortStableFunc(holders, func(a, b Holder) int {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
-		w.shards[shard].seal = max(w.shards[shard].seal, min(commonSeal(holders, now), mostSeal))
-		common, v.sealHeard = min(common, w.shards[shard].seal), min(v.sealHeard, w.shards[shard].best.Seal)
+		w.shards[shard].seal = max(w.shards[shard].seal, commonSeal(holders, now))
+		v.Seal = min(v.Seal, w.shards[shard].seal)
+		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
 	}
-	v.Seal, v.SealBound = w.seal(common, now)
-	v.sealDue = w.ledger.leaptTo
 	if slices.Sort(skews); len(skews) > 0 {
 		v.compared = true
 		if v.skew = skews[len(skews)/2]; skews[(len(skews)-1)/2].Abs() > v.skew.Abs() { // half of the stores are not enough to vouch
@@ -510,24 +506,6 @@ func (w *Watcher) rank(store topology.Node) uint64 {
 		return 0
 	}
 	return xxhash.Sum64String(store.Name)
-}
-
-// commonSeal returns the seal that all fit holders have reached, and the two best live ones unless a
-// follower is fit. holders are sorted best first. The leader's own seal is always ahead of its
-// followers'. If clients were told that one, then the followers could not answer once the leader was
-// gone, since a reported seal cannot be taken back. A fit follower's seal is on the leader too, even
-// if this node cannot reach that.
-func commonSeal(holders []Holder, now time.Time) int64 {
-	seal, counted, followed := int64(math.MaxInt64), 0, false
-	for _, h := range holders {
-		if h.Fit || !followed && counted < 2 && h.Serving && now.Before(h.leased) {
-			seal, counted, followed = min(seal, h.Seal), counted+1, followed || h.Fit && !h.leads
-		}
-	}
-	if counted == 0 {
-		return math.MinInt64
-	}
-	return seal
 }
 
 // presentOf returns the latest reading of a shard's clock.

@@ -82,7 +82,7 @@ func (t *trial) flood(meanwhile func() error, attacks ...attack) error {
 
 // floodFor runs attacks that excuse no failure: the witness must get its answers throughout.
 func (t *trial) floodFor(name string, hold time.Duration, attacks ...attack) error {
-	return t.during(named("%s", name), func() error {
+	return t.during(witness.Wound{Name: name, TurnsAway: true}, func() error {
 		return t.flood(func() error { t.sleep(hold); return nil }, attacks...)
 	})
 }
@@ -132,7 +132,7 @@ func (t *trial) seriesBurst(hold time.Duration) error {
 		}
 	})
 	victim := t.any(topology.Store)
-	err := t.during(named("a burst of new series, during which %v restarts", victim), func() error {
+	err := t.during(witness.Wound{Name: fmt.Sprintf("a burst of new series, during which %v restarts", victim), TurnsAway: true}, func() error {
 		return t.flood(func() error {
 			t.sleep(hold * 3 / 4)
 			err := errors.Join(t.stop(victim, 0), t.start(victim))

@@ -187,7 +187,7 @@ func (t *trial) hurtRulers(hold time.Duration) error {
 	}
 	if err == nil {
 		// The last replica cannot know what seal the dead query node has reported, so it may refuse a range across the seal.
-		err = out(witness.Wound{Name: "kill %v, and two replicas of a shard", Restarts: true, Stalls: true, Unsure: true}, handover, func(query []string) injection {
+		err = out(witness.Wound{Name: "kill %v, and two replicas of a shard", Restarts: true, Stalls: true}, handover, func(query []string) injection {
 			return together(t.kill(query), t.kill(t.holders()[:2]))
 		})
 	}

@@ -12,7 +12,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -124,9 +123,6 @@ func (t *trial) run(f Fault) error {
 		return err
 	}
 	settled := time.Now()
-	if t.LateWindow <= t.Hold && slices.ContainsFunc(t.wounds, func(w witness.Wound) bool { return w.Stalls }) {
-		t.sleep(t.LateWindow + 2*time.Second) // to see the seal back in step
-	}
 	for i := 0; i < 2 && !f.once; i++ {
 		t.sleep(t.upTo(3 * time.Second))
 		if err := f.run(t, t.upTo(min(t.Hold, 5*time.Second))); err != nil {

@@ -185,10 +185,13 @@ func (w *Witness) AskSealed(ctx context.Context) (stop func()) {
 	return stop
 }
 
-// pastPlace draws a time near the seal, or in the middle of the late window.
+// pastPlace draws a time in the middle of the late window, near its end, or near the seal that clients are told.
 func (w *Witness) pastPlace(random *rand.Rand) int64 {
-	if random.IntN(3) == 0 {
+	switch random.IntN(3) {
+	case 0:
 		return w.record.Began - w.record.LateWindow/2 - random.Int64N(30*second)
+	case 1:
+		return Now() - w.record.LateWindow - 3*second + random.Int64N(5*second)
 	}
 	return w.seal.Load() - 2*second + random.Int64N(5*second)
 }

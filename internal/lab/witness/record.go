@@ -83,13 +83,13 @@ type Wound struct {
 	// again at Healed.
 	Began, Struck, Lifted, Healed int64
 
-	Out      []string // query nodes that need not answer, though what they do answer must be right
-	Restarts bool     // the nodes in Out start again, so their seals may move back
-	Crowded  bool     // the nodes in Out are flooded with requests, so they may say 429
-	Stalls   bool     // some shard has no quorum: writes and strong reads may fail
-	Dark     bool     // some shard may have no replica that can vouch for anything
-	Unsure   bool     // with Stalls: a query node is away too, so nobody knows what seal it reported, and a range across the seal may fail
-	Lost     []int    // shards that no query node reaches: every query must fail
+	Out       []string // query nodes that need not answer, though what they do answer must be right
+	Restarts  bool     // the nodes in Out start again, so their seals may move back
+	Crowded   bool     // the nodes in Out are flooded with requests, so they may say 429
+	Stalls    bool     // some shard has no quorum: writes and strong reads may fail
+	Dark      bool     // some shard may have no replica that can vouch for anything
+	TurnsAway bool     // other senders than the witness get 503s, for which the seal waits
+	Lost      []int    // shards that no query node reaches: every query must fail
 
 	// MinoritySince, if set, says that the nodes in Out reach one replica of every shard, which has had no write since then.
 	MinoritySince int64

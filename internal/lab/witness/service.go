@@ -20,9 +20,10 @@ const (
 	// answersUnsealedFor is how long after the loss of its peers it must answer for a window that it has not sealed:
 	// the promised 30 s after its last commit, which may have come a little before the loss.
 	answersUnsealedFor = 28 * second
-	// sealSlack is how far the seal may lag with a quorum of every shard alive:
-	// an election, and the news of it.
-	sealSlack = resumeWrites + 3*second
+	// sealSlack is how far the seal may trail the late window, unless it is waiting.
+	sealSlack = 40 * second
+	// leastRecovery stands in for a shorter late window, as the time in which the seal must be back in step.
+	leastRecovery = 3 * minute
 )
 
 var namedShards = regexp.MustCompile(`shards? (\d+(?:, \d+)*)`)
@@ -53,7 +54,6 @@ func (j *judge) checkStatus(r *Read) {
 		alone = alone || w.Stalls
 		mayFail = mayFail || w.Dark || len(w.Lost) > 0 || w.Stalls && (r.Strong || min(r.End, r.Done) > w.Began+vouchesFor)
 		mayFail = mayFail || w.Stalls && j.unsealedForLong(r, w.Began)
-		mayFail = mayFail || w.Unsure && j.acrossSeal(r, w.Began)
 		// A strong read needs a leader, as a write does.
 		mayFail = mayFail || r.Strong && r.Sent < w.Struck+resumeWrites
 	}
@@ -67,11 +67,6 @@ func (j *judge) checkStatus(r *Read) {
 	}
 }
 
-// acrossSeal reports whether a read covers any time that was not yet sealed at since, but may be by now.
-func (j *judge) acrossSeal(r *Read, since int64) bool {
-	return r.End > j.told.before(since) && r.Start-r.Reach <= r.Done-j.LateWindow+sealSlack
-}
-
 // unsealedForLong reports whether a read reaches past the seal that a replica had when it was left alone, too long after that.
 func (j *judge) unsealedForLong(r *Read, since int64) bool {
 	return r.Done > since+answersUnsealedFor && r.End > j.told.before(since)
@@ -79,7 +74,7 @@ func (j *judge) unsealedForLong(r *Read, since int64) bool {
 
 // checkMinority holds a query node that has only one replica of each shard to the
 // windows that need no word from the majority: those that were sealed before
-// the replica was cut off, and those that nobody can have sealed yet.
+// the replica was cut off, and for a while all those that it is fresh for.
 func (j *judge) checkMinority(r *Read) {
 	for _, w := range j.Wounds {
 		if w.MinoritySince == 0 || !slices.Contains(w.Out, r.Node) || r.Strong || r.Sent < w.Struck || r.Done >= w.Lifted {
@@ -89,7 +84,7 @@ func (j *judge) checkMinority(r *Read) {
 		if slices.ContainsFunc(j.selected(r), func(f *fact) bool { return !f.backfilled && f.T <= sealed && f.offered > w.MinoritySince }) {
 			j.Seen[seenMissed]++
 		}
-		if j.acrossSeal(r, w.MinoritySince) || r.End > w.MinoritySince+vouchesFor || j.unsealedForLong(r, w.MinoritySince) {
+		if r.End > w.MinoritySince+vouchesFor || j.unsealedForLong(r, w.MinoritySince) {
 			continue
 		}
 		if j.Seen[seenMinority]++; !r.ok() {
@@ -190,7 +185,7 @@ func (j *judge) checkSeals() {
 		}
 		return l
 	}
-	histories := map[life]sealHistory{}
+	histories, waits := map[life]sealHistory{}, j.sealWaits()
 	for _, r := range j.Reads {
 		seal, ok := r.seal()
 		if !ok {
@@ -208,23 +203,51 @@ func (j *judge) checkSeals() {
 			j.Violate(Seal, "it moved back from %d in %s", told, r)
 		case seal > r.Done-j.LateWindow+clockSlack:
 			j.Violate(Seal, "it is inside the late window in %s", r)
-		case seal < r.Sent-j.LateWindow-sealSlack-j.stalled(r) && !j.excused(&r.Exchange):
+		case seal < j.sealClock(r, waits)-j.LateWindow-sealSlack && !j.excused(&r.Exchange):
 			j.Violate(Seal, "it is %d ms behind in %s", r.Sent-j.LateWindow-seal, r)
 		}
 	}
 }
 
-// stalled returns how much further than usual a read's seal may lag. It adds up the write stalls that
-// ended less than a late window before the read, and how far the wall clocks were behind just before
-// it.
-func (j *judge) stalled(r *Read) (total int64) {
+// sealWaits returns the spans in which the seal need not be in step. Each begins when the
+// cluster turns writes away, and ends a late window after the last of that, or leastRecovery after.
+func (j *judge) sealWaits() (waits []Span) {
+	var refusals []Span
 	for _, w := range j.Wounds {
-		if w.Stalls && w.overlaps(r.Sent-j.LateWindow, r.Done) {
-			total += min(w.Healed, r.Done) - w.Began
-		}
-		if w.ClockShift < 0 && w.overlaps(r.Sent-sealSlack, r.Done) {
-			total -= w.ClockShift
+		if w.Stalls || w.TurnsAway {
+			refusals = append(refusals, Span{w.Began, w.Healed})
 		}
 	}
-	return total
+	for _, w := range j.Writes {
+		if !w.Backfill && w.Status == http.StatusServiceUnavailable {
+			refusals = append(refusals, Span{w.Sent, w.Done})
+		}
+	}
+	slices.SortFunc(refusals, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for _, s := range refusals {
+		s.To += max(j.LateWindow, leastRecovery)
+		if last := len(waits) - 1; last >= 0 && s.From <= waits[last].To {
+			waits[last].To = max(waits[last].To, s.To)
+		} else {
+			waits = append(waits, s)
+		}
+	}
+	return waits
+}
+
+// sealClock returns the time that a read's seal must have kept up with. That is when the read was sent, or else
+// when the seal began to wait, less how far the wall clocks were behind just before the read.
+func (j *judge) sealClock(r *Read, waits []Span) int64 {
+	at := r.Sent
+	for _, s := range waits {
+		if s.From <= r.Done && r.Sent <= s.To {
+			at = min(at, s.From)
+		}
+	}
+	for _, w := range j.Wounds {
+		if w.ClockShift < 0 && w.overlaps(r.Sent-sealSlack, r.Done) {
+			at += w.ClockShift
+		}
+	}
+	return at
 }

@@ -315,18 +315,18 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.wound(Wound{Stalls: true})
 			s.sum(began+89*second, end, nil).failed("shard 4")
 		}},
-		{"nothing in a refusal across a seal that a dead query node may have reported", "", func(s *story) {
-			s.wound(Wound{Stalls: true, Unsure: true})
+		{"a last replica's refusal across the seal", Available, func(s *story) {
+			s.wound(Wound{Stalls: true})
 			s.sum(began+minute-second, past, s.stored)
 			s.sum(began+70*second, began+45*second, nil).failed("shard 4")
 		}},
-		{"a refusal of what was sealed before that node died", Available, func(s *story) {
-			s.wound(Wound{Stalls: true, Unsure: true})
+		{"its refusal of what was sealed", Available, func(s *story) {
+			s.wound(Wound{Stalls: true})
 			s.sum(began+minute-second, past, s.stored)
 			s.sum(began+70*second, began+20*second, nil).failed("shard 4")
 		}},
-		{"a refusal of what that node cannot have sealed", Available, func(s *story) {
-			s.wound(Wound{Stalls: true, Unsure: true})
+		{"its refusal of what nobody can have sealed", Available, func(s *story) {
+			s.wound(Wound{Stalls: true})
 			s.sum(began+70*second, began+65*second, nil).failed("shard 4")
 		}},
 		{"writes that take 6 s to resume", Writable, func(s *story) {
@@ -348,7 +348,17 @@ func TestTheJudgeCatches(t *testing.T) {
 		{"a seal inside the late window", Seal, func(s *story) { s.sum(after, past, s.stored).sealed(after - lateWindow + second) }},
 		{"a seal that stands still with one replica out", Seal, func(s *story) {
 			s.wound(Wound{})
-			s.sum(during, past, s.stored).sealed(began + minute - lateWindow)
+			s.sum(began+minute+41*second, past, s.stored).sealed(began + minute - lateWindow)
+		}},
+		{"nothing in a seal that waits for a sender that got a 503", "", func(s *story) {
+			s.wound(Wound{})
+			s.write(began+minute, http.StatusServiceUnavailable, "", tardy)
+			s.sum(began+4*minute, past, s.stored).sealed(s.Ended - lateWindow)
+		}},
+		{"a seal that is not back in step 3 minutes later", Seal, func(s *story) {
+			s.wound(Wound{})
+			s.write(began+minute, http.StatusServiceUnavailable, "", tardy)
+			s.sum(began+4*minute+second, past, s.stored).sealed(s.Ended - lateWindow)
 		}},
 		{"a seal that runs ahead with the clocks", Seal, func(s *story) {
 			s.wound(Wound{ClockShift: minute})

@@ -77,7 +77,7 @@ func (w *world) view() *feed.View {
 	frontier := feed.NewFrontier([]feed.Timeline{w.timeline})
 	frontier.Add(w.read)
 	return &feed.View{
-		Frontier: frontier, Heard: w.stamp, Changes: w.changes, SealBound: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
+		Frontier: frontier, Heard: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
 		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation,
 	}
 }

@@ -73,11 +73,11 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	// All that the value lacks was written at asOf or later.
 	late := v.asOf > math.MinInt64+lateAge.Milliseconds() && c.MaxT < v.asOf-lateAge.Milliseconds()
 	switch {
-	case c.Backfill || c.MinT <= r.View.SealBound: // these show at once
+	case c.Backfill || c.MinT <= r.View.Seal: // these show at once
 		return expired
 	case r.Role != plan.Alone || v.watermark < r.Watermark:
 		return expired
-	case age < timely && v.asOf >= r.Demand.SafeTime:
+	case age < timely && v.asOf >= max(r.Demand.SafeTime, r.View.Present-feed.MostBehind.Milliseconds()):
 		return stale
 	case (late || r.Pressed) && age < allowed && v.asOf > r.View.Present-allowed.Milliseconds():
 		return stale

@@ -54,7 +54,7 @@ type Result struct {
 
 // SealedThrough is the time at and before which this read missed no remote
 // write, past or future.
-func (r *Read) SealedThrough() int64 { return r.View.Seal }
+func (r *Read) SealedThrough() int64 { return r.View.SealedThrough }
 
 // Shards returns how many shards the cluster has.
 func (r *Read) Shards() int { return len(r.View.Shards) }

@@ -20,28 +20,30 @@ type header struct {
 	version version.Cluster // the entry is applied by this version's rules, whichever build applies it
 	kind    entryKind
 	write.Origin
-	offered  settings.Settings // the newest that the leader knew of
-	writable int64             // every shard took writes through this time; 0 if unknown
-	proposer uint64            // see timeline
-	room                       // the leader's, for elections
-	ids      numbering         // that the entry's ids are in
-	hash     applyHash         // the leader's
+	offered settings.Settings // the newest that the leader knew of
+	sealNews
+	proposer uint64    // see timeline
+	room               // the leader's, for elections
+	ids      numbering // that the entry's ids are in
+	hash     applyHash // the leader's
 }
 
 func (h header) encode(e *wire.Encoder) {
 	encodeVersion(e, h.version)
 	e.Byte(byte(h.kind))
 	e.Message(&shardpb.Header{
-		Backfill:  h.Backfill,
-		Again:     h.Again,
-		After:     h.After,
-		Writable:  h.writable,
-		RoomBytes: h.room.bytes,
-		Cramped:   h.room.cramped,
-		Proposer:  h.proposer,
-		Offered:   h.offered.Proto(),
-		Ids:       h.ids.proto(),
-		Hash:      h.hash.proto(),
+		Backfill:     h.Backfill,
+		Again:        h.Again,
+		After:        h.After,
+		Writable:     h.writable,
+		TurnedAway:   h.turnedAway,
+		ClockTrusted: h.clockTrusted,
+		RoomBytes:    h.room.bytes,
+		Cramped:      h.room.cramped,
+		Proposer:     h.proposer,
+		Offered:      h.offered.Proto(),
+		Ids:          h.ids.proto(),
+		Hash:         h.hash.proto(),
 	})
 }
 
@@ -65,7 +67,7 @@ func decodeHeader(d *wire.Decoder) header {
 		kind:     k,
 		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After},
 		offered:  offered,
-		writable: p.Writable,
+		sealNews: sealNews{p.Writable, p.TurnedAway, p.ClockTrusted},
 		proposer: p.Proposer,
 		room:     room{p.RoomBytes, p.Cramped},
 		ids:      numberingOf(p.Ids),

@@ -159,7 +159,7 @@ func TestShorterLateWindowEndsAStallSooner(t *testing.T) {
 	l.now += minute // a restart
 	l.wait(5 * second)
 	l.change(func(s *settings.Settings) { s.LateWindow = 30 * time.Second })
-	l.wait(30 * second)
+	l.wait(140 * second)
 	require.Equal(t, l.now-30*second, l.seal.through)
 
 	l.change(func(s *settings.Settings) { s.LateWindow = time.Hour })

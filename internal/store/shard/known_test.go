@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -59,15 +58,6 @@ func TestKnownAFloodOfJobsAndNamesLeavesRoom(t *testing.T) {
 		l.write(many(fmt.Sprint("job", i), fmt.Sprint("metric", i), 0, 1, l.now)...)
 	}
 	known.Bug(t, "I15", func(t known.T) { require.Empty(t, l.write(many("web", "up", 0, 1, l.now)...)) })
-}
-
-func TestKnownSealWaitsForAPauseLongerThanItsWindow(t *testing.T) {
-	s := newTicking(t, settings.MinLateWindow)
-	s.run(minute, true)
-	firstRefused := s.now
-	s.run(3*minute, false)
-	s.run(minute, true)
-	known.Bug(t, "I10", func(t known.T) { require.Less(t, s.through, firstRefused) })
 }
 
 // It may as well be a version of a pod that came and went between two of the elected sender's scrapes, and would count twice.

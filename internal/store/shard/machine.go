@@ -121,6 +121,7 @@ type Machine struct {
 	reached   version.Cluster   // the highest of any entry or settings so far
 	expiry    expiry
 	seal      seal
+	settling  settling
 	period    period
 	limiter   limiter
 	limitedAt int64  // the stamp of the last entry that met a limit on series
@@ -138,7 +139,8 @@ type Machine struct {
 	shownPolicy atomic.Pointer[Policy]    // follows settings and expiry in the same way
 	shownIDs    atomic.Pointer[numbering] // and this follows lineage
 	wallOffset  atomic.Int64              // how far the wall clocks were ahead of the last entry's stamp
-	writable    atomic.Int64              // an input to the next entry, and no part of the state
+	settled     atomic.Int64              // follows settling as shownSeal follows seal
+	news        heardNews                 // an input to the next entry, and no part of the state
 	room        atomic.Pointer[room]      // likewise
 	proposer    atomic.Uint64             // likewise; see timeline
 	reserved    int64                     // of config.Elections
@@ -255,7 +257,7 @@ func (m *Machine) header(origin write.Origin) header {
 		version:  m.Version(),
 		Origin:   origin,
 		offered:  m.config.Settings(),
-		writable: m.writable.Load(),
+		sealNews: m.news.get(),
 		proposer: m.proposer.Load(),
 		room:     *m.room.Load(),
 		ids:      *m.shownIDs.Load(),
@@ -317,9 +319,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		}
 	}
 	earliest, latest := m.present(e)
-	stood := m.seal.clock
-	m.seal.advance(e, earliest, a.header.writable, m.settings.LateWindow.Milliseconds())
-	m.uptime.Store(new(m.uptime.Load().Advance(stood, m.seal.clock)))
+	m.advanceSeal(e, a.header, earliest)
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
@@ -339,6 +339,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if len(m.changes.pending) == 0 {
 		m.written.Store(written)
 	}
+	m.settling.note(m.changes.pending)
 	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		m.elections.RollBack()
@@ -354,7 +355,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.leads.advance(e.Lead, e.Index)
 	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
-	m.shownSeal.Store(m.seal.through)
+	m.showSeal()
 	m.showPolicy()
 	m.limiter.publish()
 	m.config.Metrics.count(a.outcome)
@@ -449,9 +450,8 @@ func hasSampleIn(encoded []byte, from, to int64) bool {
 // A Policy is what a replica goes by in keeping samples.
 type Policy struct {
 	SettingsVersion uint64
-	LateWindow      time.Duration // the seal stays this far behind, until this replica has applied another
-	HiddenBefore    int64         // earlier samples have expired
-	DeletedBefore   int64         // and these cannot be brought back
+	HiddenBefore    int64 // earlier samples have expired
+	DeletedBefore   int64 // and these cannot be brought back
 	Gap             Gap
 	confirmed       int64 // see expiry
 }
@@ -460,7 +460,7 @@ func (m *Machine) showPolicy() {
 	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
 		m.shownSettings.Store(new(m.settings))
 	}
-	now := Policy{m.settings.Version, m.settings.LateWindow, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

@@ -69,7 +69,7 @@ func (l *leader) commit(data []byte) outcome {
 func (l *leader) wait(duration int64) {
 	for end := l.now + duration; l.now < end; {
 		l.now += second
-		l.writable.Store(l.now)
+		l.news.add(sealNews{writable: l.now, clockTrusted: true})
 		l.commit(l.Tick())
 	}
 }

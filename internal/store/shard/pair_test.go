@@ -212,7 +212,7 @@ func (f *fleet) deliver(t *testing.T, shards []*leader) map[reading]bool {
 	for now := int64(0); now < f.length+3*overdueAfter(f.interval); now += 250 {
 		for _, l := range shards {
 			if l.now = epoch + now; now%2000 == 0 {
-				l.writable.Store(l.now)
+				l.news.add(sealNews{writable: l.now, clockTrusted: true})
 				l.commit(l.Tick())
 			}
 		}

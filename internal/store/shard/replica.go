@@ -30,14 +30,15 @@ func Of(group *replica.Group) *Replica {
 // A Status is the Raft group's, the seal, the time and the policy.
 type Status struct {
 	replica.Status
-	Seal int64 // math.MinInt64 until the shard's first tick
-	Now  int64 // the shard's clock
+	Seal    int64 // math.MinInt64 until the shard's first tick
+	Settled int64 // see feed.Progress
+	Now     int64 // the shard's clock
 	Policy
 }
 
 // Status takes no lock. Whatever it tells of is already visible in Samples.
 func (r *Replica) Status() Status {
-	s := Status{Status: r.group.Status(), Seal: r.machine.shownSeal.Load(), Now: r.group.Now(), Policy: *r.machine.shownPolicy.Load()}
+	s := Status{Status: r.group.Status(), Settled: r.machine.settled.Load(), Seal: r.machine.shownSeal.Load(), Now: r.group.Now(), Policy: *r.machine.shownPolicy.Load()}
 	s.Gap = s.Gap.byWallClocks(s.Now, r.machine.wallOffset.Load())
 	if err := r.machine.flushErr.Load(); err != nil && *err != nil && s.Problem == "" {
 		s.Problem = fmt.Sprintf("cannot write a checkpoint, so the store's log keeps growing (%v): free some space or replace the disk", *err)
@@ -102,16 +103,15 @@ func (r *Replica) Reached() feed.Era { return r.machine.timeline.reached() }
 // Uptime says what the replica has seen of the cluster's outages. Only rules go by it, and it is in no checkpoint.
 func (r *Replica) Uptime() feed.Uptime { return *r.machine.uptime.Load() }
 
-// Writable tells the replica that every shard of the cluster took writes through
-// the given time, which lets the seal move on. Followers are told too, since they
-// may lead next.
-func (r *Replica) Writable(through int64) {
-	for known := &r.machine.writable; ; {
-		if old := known.Load(); through <= old || known.CompareAndSwap(old, through) {
-			return
-		}
-	}
+// HearWrites takes in what a query node knows of senders, which lets the seal move on or holds
+// it. Followers are told too, since they may lead next.
+func (r *Replica) HearWrites(w feed.Writes) {
+	trusted := r.group.Status().Serving && r.group.Now() <= w.TrustedClocks[r.ID]+feed.ClockSlack.Milliseconds()
+	r.machine.news.add(sealNews{w.Writable, w.TurnedAway, trusted})
 }
+
+// ClockTrusted is false while the seal waits for the first timely write after a restart of the whole cluster.
+func (r *Replica) ClockTrusted() bool { return r.machine.news.get().clockTrusted }
 
 // Write commits a batch of records that name their series by digest or by labels.
 // After an error, some or all of them may still be stored.

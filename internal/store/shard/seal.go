@@ -2,7 +2,9 @@ package shard
 
 import (
 	"math"
+	"sync"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
@@ -12,103 +14,138 @@ const (
 	// moment at which every shard was known to take writes. It covers the tick
 	// and the polling by which a leader hears of that moment.
 	writableGraceMillis = 3000
-	// stallMillis is the most that the seal's clock normally moves between two entries. A longer
-	// stride means that a stall has just ended.
-	stallMillis = 3000
-	// longestHoldMillis is a little over the longest pause that a sender makes between two tries, which is vmagent's minute.
-	longestHoldMillis = 75_000
-	// unheldMillis is the part of a late window that no hold may take. With less, a second stall finds nothing of the first made up.
-	unheldMillis = 30_000
-	// But in a window of roomyMillis or more a hold can outlast that minute, so it takes leastHoldMillis, which covers the jitter.
-	roomyMillis, leastHoldMillis = 70_000, 66_000
-	// It leaves tailMillis of the window in any case, of which the seal catches up in the first half.
-	tailMillis = 6000
+	// stallMillis is the longest stride of the seal's clock that has turned no sender away. With the
+	// grace, it is the time for which a query node waits for a shard.
+	stallMillis = 5000
+	// A sender doubles its pause after each failure, so its next try may be as far off as its first. shortestHoldMillis covers
+	// a first pause, and longestHoldMillis is a little over the longest, which is vmagent's minute.
+	shortestHoldMillis, longestHoldMillis = 8000, 75_000
+	// leastRecoveryMillis stands in for a shorter late window, as the time in which clients must see the seal back in step.
+	leastRecoveryMillis = 180_000
 )
+
+// sealNews is what an entry's leader had heard from query nodes; see feed.Writes.
+type sealNews struct {
+	writable     int64 // every shard took writes through this stamp; 0 if unknown
+	turnedAway   int64 // when a query node last gave a sender a 503; 0 if never
+	clockTrusted bool  // the shard's clock is new, or a sender has agreed with it since the whole cluster started
+}
+
+// heardNews gathers the sealNews for the next entry. It is no part of the state, and is safe for concurrent use.
+type heardNews struct {
+	mu   sync.Mutex
+	news sealNews
+}
+
+func (h *heardNews) add(n sealNews) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.news = sealNews{max(h.news.writable, n.writable), max(h.news.turnedAway, n.turnedAway), h.news.clockTrusted || n.clockTrusted}
+}
+
+func (h *heardNews) get() sealNews {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.news
+}
 
 // seal is the time at or before which remote write changes nothing.
 //
 // It trails a clock of its own, which stands still while any shard of the
 // cluster cannot take writes: a sender's queue is blocked by one stuck shard,
-// so its samples for every other shard are late too. When that clock jumps, the
-// seal does not jump with it, but lets senders try again, and then gains on it gradually while they catch up.
+// so its samples for every other shard are late too. After such a stall, or after
+// a query node has turned a sender away, the seal holds still until senders have tried
+// again. It then gains on its clock gradually, while they catch up.
 //
-// The seal always trails both the shard's clock and the wall clocks by the late window or more. A
-// replica that is cut off relies on that to tell which windows its peers cannot have sealed. So a
-// shorter late window takes effect only once every replica has applied it.
+// It also holds still while the shard's clock is not trusted, since a refusal cannot be taken back.
+// It always trails both the shard's clock and the wall clocks by the late window or more.
 type seal struct {
 	through int64 // math.MinInt64 until the shard's first entry; never moves back
 
-	// These go by stamps, even while the wall clocks are behind them.
-	paced    int64 // where the seal would stand by stamps alone
-	clock    int64
-	inStepBy int64 // the reading of clock by which the seal must have caught up after the last stall
+	// These go by stamps, even while the wall clocks are behind them. The last three are readings of clock.
+	paced        int64 // where the seal would stand by stamps alone
+	clock        int64
+	turnedAway   int64 // the latest sealNews.turnedAway
+	failingSince int64 // when the run of failures began that a sender may still be in
+	heldTill     int64 // when the hold after them ends
+	inStepBy     int64 // when the seal must have caught up
 
-	window    int64  // the late window that counts, in ms; never less than setting
-	setting   int64  // the late window in the shard's settings
-	settingAt uint64 // the index of the entry that brought it
+	window int64 // the late window, in ms
+	pendingWindowV1
+}
+
+// advanceSeal moves the seal, and all that follows its clock, to an entry.
+func (m *Machine) advanceSeal(e replica.Entry, h header, earliest int64) {
+	if m.seal.through == math.MinInt64 && h.proposer == m.proposer.Load() { // this process has begun the shard, and is not replaying that
+		m.news.add(sealNews{clockTrusted: true})
+	}
+	stood := m.seal.clock
+	m.seal.advance(h.version, e, earliest, h.sealNews, m.settings.LateWindow.Milliseconds())
+	m.settling.advance(e.Stamp)
+	m.uptime.Store(new(m.uptime.Load().Advance(stood, m.seal.clock)))
+}
+
+func (m *Machine) showSeal() {
+	m.shownSeal.Store(m.seal.through)
+	m.settled.Store(m.settling.settled(m.seal.through))
 }
 
 func newSeal() seal { return seal{through: math.MinInt64, paced: math.MinInt64} }
 
-// advance moves the seal for one entry. The entry's leader knew that every shard took writes through
-// the stamp writable, which is 0 if it had not heard. earliest is the earliest that the true time may
-// be; see Machine.present.
-func (s *seal) advance(e replica.Entry, earliest, writable, lateWindow int64) {
-	if lateWindow != s.setting {
-		s.setting, s.settingAt = lateWindow, e.Index
+// advance moves the seal for one entry. earliest is the earliest that the true time may be; see Machine.present.
+func (s *seal) advance(v version.Cluster, e replica.Entry, earliest int64, news sealNews, lateWindow int64) {
+	clock := min(e.Stamp, news.writable+writableGraceMillis)
+	if v == version.V1 {
+		s.setWindowV1(e, lateWindow)
+	} else if lateWindow != s.window {
+		s.window = lateWindow
+		s.inStepBy = min(s.inStepBy, max(s.clock, s.heldTill)+s.catchUpMillis())
 	}
-	if s.setting > s.window || s.setting < s.window && e.AppliedByAll >= s.settingAt {
-		s.window = s.setting
-		s.inStepBy = min(s.inStepBy, s.clock+s.span())
+	switch {
+	case s.paced == math.MinInt64 && news.writable == 0:
+		s.paced, s.clock = e.Stamp-s.window, e.Stamp
+	case s.paced == math.MinInt64:
+		s.paced, s.clock = clock-s.window, clock
+	case clock <= s.clock:
+	case v == version.V1:
+		s.paceV1(clock)
+	default:
+		s.pace(clock, news)
 	}
-	s.pace(e.Stamp, writable)
 	s.through = max(s.through, s.paced-(e.Stamp-earliest))
 }
 
-func (s *seal) pace(stamp, writable int64) {
-	clock := min(stamp, writable+writableGraceMillis)
-	if s.paced == math.MinInt64 {
-		if writable == 0 {
-			clock = stamp
-		}
-		s.paced, s.clock = clock-s.window, clock
-		return
-	}
+// pace moves the seal's clock forward, and paced as far as it may go.
+func (s *seal) pace(clock int64, news sealNews) {
 	stride := clock - s.clock
-	if stride <= 0 {
-		return
+	refused := news.turnedAway > max(s.turnedAway, clock-longestHoldMillis)
+	if refused || stride > stallMillis {
+		s.holdFrom(clock)
 	}
-	s.clock = clock
-	lag := clock - s.window - s.paced
-	if lag <= 0 {
-		return // the late window has been widened
+	s.clock, s.turnedAway = clock, max(s.turnedAway, news.turnedAway)
+	switch lag := clock - s.window - s.paced; {
+	case clock <= s.heldTill || !news.clockTrusted:
+		s.inStepBy = max(clock, s.heldTill) + s.catchUpMillis()
+	case lag > 0: // or else the late window has been widened
+		s.paced += catchUp(lag, stride, s.inStepBy-clock)
 	}
-	if stride > stallMillis {
-		s.inStepBy = clock + s.span()
-		s.paced += min(lag, stallMillis)
-		return
-	}
-	// A sender's pause grows with the outage, so a short stall gets a short hold. Otherwise frequent ones would leave no time to catch up.
-	remaining := s.inStepBy - clock
-	if sinceStall := s.span() - remaining; sinceStall < min(s.hold(), 2*lag) {
-		s.paced += min(lag, stride)
-		return
-	}
-	s.paced += catchUp(lag, stride, remaining)
 }
 
-// hold returns for how long after a stall the seal gains nothing.
-func (s *seal) hold() int64 {
-	hold := min(s.window*5/8, s.window-unheldMillis, longestHoldMillis)
-	if s.window >= roomyMillis {
-		return max(hold, min(leastHoldMillis, s.window-tailMillis))
+// holdFrom begins a hold, for senders that were failing until then. Short trouble gets a short
+// hold. Otherwise frequent trouble would leave the seal no time to catch up.
+func (s *seal) holdFrom(clock int64) {
+	if s.clock > s.heldTill {
+		s.failingSince = min(s.clock+shortestHoldMillis, clock) // a query node waits about as long before a stall fails a write
 	}
-	return hold
+	pause := (clock - s.failingSince) * 9 / 8 // with a sender's jitter
+	s.heldTill = clock + min(shortestHoldMillis+pause, longestHoldMillis)
 }
 
-// span returns how soon after a stall the seal is back in step. It is less than a late window, since the
-// stall has ended a little before the entry that shows it.
-func (s *seal) span() int64 { return max(s.window*3/4, s.hold()+tailMillis/2) }
+// catchUpMillis returns how soon after a hold the seal is back in step. The last quarter of the time
+// that is promised is left for the writes behind it to settle.
+func (s *seal) catchUpMillis() int64 {
+	return max(s.window, leastRecoveryMillis)*3/4 - longestHoldMillis
+}
 
 // catchUp returns how much of lag to make up during one stride: twice the
 // stride, or what it takes to have no lag after the remaining time.
@@ -121,12 +158,17 @@ func catchUp(lag, stride, remaining int64) int64 {
 }
 
 func (s *seal) proto() *shardpb.Seal {
-	return &shardpb.Seal{Through: s.through, Paced: s.paced, Clock: s.clock, InStepBy: s.inStepBy, Window: s.window, Setting: s.setting, SettingAt: s.settingAt}
+	return &shardpb.Seal{
+		Through: s.through, Paced: s.paced, Clock: s.clock, InStepBy: s.inStepBy,
+		TurnedAway: s.turnedAway, FailingSince: s.failingSince, HeldTill: s.heldTill,
+		Window: s.window, Setting: s.setting, SettingAt: s.settingAt,
+	}
 }
 
 func sealOf(p *shardpb.Seal) seal {
 	return seal{
 		through: p.GetThrough(), paced: p.GetPaced(), clock: p.GetClock(), inStepBy: p.GetInStepBy(),
-		window: p.GetWindow(), setting: p.GetSetting(), settingAt: p.GetSettingAt(),
+		turnedAway: p.GetTurnedAway(), failingSince: p.GetFailingSince(), heldTill: p.GetHeldTill(),
+		window: p.GetWindow(), pendingWindowV1: pendingWindowV1{p.GetSetting(), p.GetSettingAt()},
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/replica"
 )
 
@@ -22,13 +23,17 @@ const (
 type ticking struct {
 	seal
 	t                   *testing.T
-	now, writable, late int64
+	now, late           int64
+	news                sealNews
+	version             version.Cluster
 	index, appliedByAll uint64
 	replicaAway         bool
 }
 
-func newTicking(t *testing.T, late time.Duration) *ticking {
-	s := &ticking{seal: newSeal(), t: t, now: epoch, late: late.Milliseconds()}
+func newTicking(t *testing.T, late time.Duration) *ticking { return tickingIn(version.V2, t, late) }
+
+func tickingIn(v version.Cluster, t *testing.T, late time.Duration) *ticking {
+	s := &ticking{seal: newSeal(), t: t, now: epoch, late: late.Milliseconds(), news: sealNews{clockTrusted: true}, version: v}
 	s.apply()
 	return s
 }
@@ -38,15 +43,18 @@ func (s *ticking) apply() {
 		s.appliedByAll = s.index
 	}
 	s.index++
-	s.advance(replica.Entry{Index: s.index, Stamp: s.now, AppliedByAll: s.appliedByAll}, s.now, s.writable, s.late)
+	s.advance(s.version, replica.Entry{Index: s.index, Stamp: s.now, AppliedByAll: s.appliedByAll}, s.now, s.news, s.late)
 }
+
+// recovery is how soon after trouble the seal must be in step, for clients to see that within the promised time.
+func (s *ticking) recovery() int64 { return max(s.late, 3*minute) - 40*second }
 
 // run ticks for a while. News of a healthy cluster is a second old when it arrives.
 func (s *ticking) run(duration int64, healthy bool) {
 	for end := s.now + duration; s.now < end; {
 		s.now += tick
 		if healthy {
-			s.writable = s.now - second
+			s.news.writable = s.now - second
 		}
 		before := s.through
 		s.apply()
@@ -68,10 +76,10 @@ func TestSealWaitsForAnotherShard(t *testing.T) {
 	s := newTicking(t, settings.MinLateWindow)
 	s.run(minute, true)
 	s.run(minute, false)
-	require.Equal(t, s.writable+writableGraceMillis-s.late, s.through)
+	require.Equal(t, s.news.writable+writableGraceMillis-s.late, s.through)
 }
 
-func TestSealIsBackInStepWithinOneWindow(t *testing.T) {
+func TestSealIsBackInStepWithinOneWindowOrThreeMinutes(t *testing.T) {
 	for _, late := range []time.Duration{settings.MinLateWindow, settings.Defaults().LateWindow} {
 		for _, stall := range []int64{5 * second, 40 * second, hour, 30 * 24 * hour} {
 			s := newTicking(t, late)
@@ -80,7 +88,7 @@ func TestSealIsBackInStepWithinOneWindow(t *testing.T) {
 			s.run(second, false)
 			s.run(second, true)
 			require.Greater(t, s.lag(), stall/2-writableGraceMillis-stallMillis, "late %s, stall %d ms: it jumped", late, stall)
-			s.run(s.late-2*second, true)
+			s.run(s.recovery()-2*second, true)
 			require.Zero(t, s.lag(), "late %s, stall %d ms", late, stall)
 		}
 	}
@@ -92,8 +100,8 @@ func TestSealCatchesUpAtTwiceTheClock(t *testing.T) {
 	s.run(10*minute, false)
 	s.run(tick, true)
 	before := s.through
-	s.run(longestHoldMillis-tick, true)
-	require.Equal(t, longestHoldMillis-tick, s.through-before, "senders get time to try again")
+	s.run(longestHoldMillis, true)
+	require.Equal(t, before, s.through, "senders get time to try again")
 	before = s.through
 	s.run(minute, true)
 	require.Equal(t, 2*minute, s.through-before)
@@ -118,9 +126,9 @@ func TestSealWaitsForASendersNextTry(t *testing.T) {
 	}
 }
 
-// I10. The window is only a little longer than the pause.
+// The window is shorter than the pause, or only a little longer.
 func TestSealWaitsForASendersNextTryInAShortWindow(t *testing.T) {
-	for late := 70 * time.Second; late < 2*time.Minute; late += 5 * time.Second {
+	for late := settings.MinLateWindow; late < 2*time.Minute; late += 5 * time.Second {
 		for _, stall := range []int64{minute, 3 * minute, hour} {
 			s := newTicking(t, late)
 			s.run(minute, true)
@@ -128,7 +136,7 @@ func TestSealWaitsForASendersNextTryInAShortWindow(t *testing.T) {
 			s.run(stall, false)
 			s.run(64*second, true)
 			require.Less(t, s.through, firstRefused, "late %s, stall %d ms", late, stall)
-			s.run(s.late-66*second, true)
+			s.run(s.recovery()-66*second, true)
 			require.Zero(t, s.lag(), "late %s, stall %d ms", late, stall)
 		}
 	}
@@ -144,7 +152,6 @@ func TestSealCatchesUpBetweenShortStalls(t *testing.T) {
 	require.Zero(t, s.lag())
 }
 
-// One window after the first stall, no more than the second may be left.
 func TestSealCatchesUpOnOneStallAfterAnother(t *testing.T) {
 	for _, between := range []int64{second, 18 * second} {
 		s := newTicking(t, settings.MinLateWindow)
@@ -152,9 +159,62 @@ func TestSealCatchesUpOnOneStallAfterAnother(t *testing.T) {
 		s.run(19*second, false)
 		s.run(between, true)
 		s.run(10*second, false)
-		s.run(s.late-between-10*second, true)
-		require.LessOrEqual(t, s.lag(), 10*second, between)
+		s.run(s.recovery(), true)
+		require.Zero(t, s.lag(), between)
 	}
+}
+
+func TestAnElectionDoesNotHoldTheSeal(t *testing.T) {
+	s := newTicking(t, settings.MinLateWindow)
+	s.run(minute, true)
+	s.now += 5 * second
+	s.run(second, false)
+	s.run(tick, true)
+	require.Zero(t, s.lag())
+}
+
+// A query node refuses each try of a sender whose oldest sample is just ahead of the seal. Its pauses double up to a minute, with jitter.
+func TestSealWaitsForASenderThatAQueryNodeTurnsAway(t *testing.T) {
+	for _, late := range []time.Duration{settings.MinLateWindow, settings.Defaults().LateWindow} {
+		for _, first := range []int64{tick, 2 * second, 5 * second} {
+			for tries := 1; tries < 12; tries++ {
+				s := newTicking(t, late)
+				s.run(minute, true)
+				oldest := s.through + 1
+				for try := range tries {
+					s.news.turnedAway = s.now
+					s.run(min(first<<try, minute)*11/10, true)
+				}
+				require.Less(t, s.through, oldest, "late %s, %d tries from %d ms", late, tries, first)
+				require.Equal(t, s.now, s.clock, "it is no outage")
+				s.run(s.news.turnedAway+s.recovery()-s.now, true)
+				require.Zero(t, s.lag())
+			}
+		}
+	}
+}
+
+func TestSealCatchesUpBetweenRareRefusals(t *testing.T) {
+	s := newTicking(t, settings.Defaults().LateWindow)
+	for range 60 {
+		s.news.turnedAway = s.now
+		s.run(20*second, true)
+		require.Zero(t, s.lag())
+	}
+}
+
+func TestSealWaitsForATrustedClock(t *testing.T) {
+	s := newTicking(t, settings.MinLateWindow)
+	s.run(minute, true)
+	before := s.through
+	s.now, s.news = s.now+3*hour, sealNews{}
+	s.run(hour, true)
+	require.Equal(t, before, s.through)
+	s.news.clockTrusted = true
+	s.run(tick, true)
+	require.Greater(t, s.lag(), 3*hour, "it jumped")
+	s.run(s.recovery(), true)
+	require.Zero(t, s.lag())
 }
 
 func TestSealFollowsAChangedWindow(t *testing.T) {
@@ -167,13 +227,13 @@ func TestSealFollowsAChangedWindow(t *testing.T) {
 	s.run(5*minute, true)
 	require.Zero(t, s.lag())
 
-	s.late = minute
+	s.replicaAway, s.late = true, minute
 	s.run(minute, true)
 	require.Zero(t, s.lag())
 }
 
-func TestAShorterWindowWaitsForEveryReplica(t *testing.T) {
-	s := newTicking(t, time.Hour)
+func TestAShorterWindowWaitsForEveryReplicaInVersion1(t *testing.T) {
+	s := tickingIn(version.V1, t, time.Hour)
 	s.run(minute, true)
 	s.replicaAway, s.late = true, minute
 	s.run(10*minute, true)

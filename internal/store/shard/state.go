@@ -30,6 +30,7 @@ func (m *Machine) encodeState() []byte {
 		Eras:        m.timeline.proto(),
 		Leads:       m.leads.proto(),
 		Seal:        m.seal.proto(),
+		Settling:    m.settling.proto(),
 		LimitedAt:   m.limitedAt,
 		Lapsed:      m.lapsed,
 		Period:      &shardpb.Period{Began: m.period.began, Last: m.period.last, Elapsed: m.period.elapsed},
@@ -70,7 +71,7 @@ func (m *Machine) load() (err error) {
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
 	m.written.Store(m.applied)
-	m.shownSeal.Store(m.seal.through)
+	m.showSeal()
 	m.showVersion()
 	m.showPolicy()
 	m.showIDs()
@@ -86,6 +87,7 @@ func (m *Machine) load() (err error) {
 func (m *Machine) resetState() {
 	m.reached, m.recovery, m.stamp, m.limitedAt, m.lapsed = 0, 0, 0, 0, 0
 	m.seal, m.settings, m.expiry, m.period = newSeal(), settings.Settings{}, newExpiry(), period{}
+	m.settling = settling{}
 	m.timeline.reset(0, nil)
 	m.leads.reset(nil)
 	m.setHash(applyHash{})
@@ -108,7 +110,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.setPast(s)
 	m.setHash(applyHashOf(s.Hash))
 	m.reached, m.stamp, m.limitedAt, m.lapsed = version.Cluster(s.Version), s.Stamp, s.LimitedAt, s.Lapsed
-	m.seal = sealOf(s.Seal)
+	m.seal, m.settling = sealOf(s.Seal), settlingOf(s.Settling)
 	m.period = period{began: s.Period.GetBegan(), last: s.Period.GetLast(), elapsed: s.Period.GetElapsed()}
 	m.expiry = expiryOf(s.Expiry)
 	m.changes.set(s.Changes)

@@ -29,6 +29,8 @@ type Header struct {
 	Again         bool                   `protobuf:"varint,2,opt,name=again,proto3" json:"again,omitempty"`
 	After         int64                  `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Writable      int64                  `protobuf:"varint,4,opt,name=writable,proto3" json:"writable,omitempty"`
+	TurnedAway    int64                  `protobuf:"varint,12,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`
+	ClockTrusted  bool                   `protobuf:"varint,13,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
 	RoomBytes     int64                  `protobuf:"varint,5,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	Cramped       bool                   `protobuf:"varint,6,opt,name=cramped,proto3" json:"cramped,omitempty"`
 	Proposer      uint64                 `protobuf:"fixed64,7,opt,name=proposer,proto3" json:"proposer,omitempty"`
@@ -95,6 +97,20 @@ func (x *Header) GetWritable() int64 {
 		return x.Writable
 	}
 	return 0
+}
+
+func (x *Header) GetTurnedAway() int64 {
+	if x != nil {
+		return x.TurnedAway
+	}
+	return 0
+}
+
+func (x *Header) GetClockTrusted() bool {
+	if x != nil {
+		return x.ClockTrusted
+	}
+	return false
 }
 
 func (x *Header) GetRoomBytes() int64 {
@@ -249,12 +265,15 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xce\x02\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\x94\x03\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x03R\x05after\x12\x1a\n" +
-	"\bwritable\x18\x04 \x01(\x03R\bwritable\x12\x1d\n" +
+	"\bwritable\x18\x04 \x01(\x03R\bwritable\x12\x1f\n" +
+	"\vturned_away\x18\f \x01(\x03R\n" +
+	"turnedAway\x12#\n" +
+	"\rclock_trusted\x18\r \x01(\bR\fclockTrusted\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x05 \x01(\x03R\troomBytes\x12\x18\n" +
 	"\acramped\x18\x06 \x01(\bR\acramped\x12\x1a\n" +

@@ -34,6 +34,7 @@ type State struct {
 	Eras          []*Era                 `protobuf:"bytes,6,rep,name=eras,proto3" json:"eras,omitempty"`
 	Leads         []*Lead                `protobuf:"bytes,7,rep,name=leads,proto3" json:"leads,omitempty"`
 	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Settling      *Settling              `protobuf:"bytes,30,opt,name=settling,proto3" json:"settling,omitempty"`
 	LimitedAt     int64                  `protobuf:"varint,9,opt,name=limited_at,json=limitedAt,proto3" json:"limited_at,omitempty"`
 	Lapsed        int64                  `protobuf:"varint,10,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	Period        *Period                `protobuf:"bytes,11,opt,name=period,proto3" json:"period,omitempty"`
@@ -130,6 +131,13 @@ func (x *State) GetLeads() []*Lead {
 func (x *State) GetSeal() *Seal {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *State) GetSettling() *Settling {
+	if x != nil {
+		return x.Settling
 	}
 	return nil
 }
@@ -315,8 +323,11 @@ type Seal struct {
 	Clock         int64                  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	InStepBy      int64                  `protobuf:"varint,4,opt,name=in_step_by,json=inStepBy,proto3" json:"in_step_by,omitempty"`
 	Window        int64                  `protobuf:"varint,5,opt,name=window,proto3" json:"window,omitempty"`
-	Setting       int64                  `protobuf:"varint,6,opt,name=setting,proto3" json:"setting,omitempty"`
-	SettingAt     uint64                 `protobuf:"varint,7,opt,name=setting_at,json=settingAt,proto3" json:"setting_at,omitempty"`
+	Setting       int64                  `protobuf:"varint,6,opt,name=setting,proto3" json:"setting,omitempty"`                      // only in cluster version 1
+	SettingAt     uint64                 `protobuf:"varint,7,opt,name=setting_at,json=settingAt,proto3" json:"setting_at,omitempty"` // likewise
+	TurnedAway    int64                  `protobuf:"varint,8,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`
+	FailingSince  int64                  `protobuf:"varint,9,opt,name=failing_since,json=failingSince,proto3" json:"failing_since,omitempty"`
+	HeldTill      int64                  `protobuf:"varint,10,opt,name=held_till,json=heldTill,proto3" json:"held_till,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +411,139 @@ func (x *Seal) GetSettingAt() uint64 {
 	return 0
 }
 
+func (x *Seal) GetTurnedAway() int64 {
+	if x != nil {
+		return x.TurnedAway
+	}
+	return 0
+}
+
+func (x *Seal) GetFailingSince() int64 {
+	if x != nil {
+		return x.FailingSince
+	}
+	return 0
+}
+
+func (x *Seal) GetHeldTill() int64 {
+	if x != nil {
+		return x.HeldTill
+	}
+	return 0
+}
+
+type Settling struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Elapsed       int64                  `protobuf:"varint,1,opt,name=elapsed,proto3" json:"elapsed,omitempty"`
+	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Young         []*YoungWrite          `protobuf:"bytes,3,rep,name=young,proto3" json:"young,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settling) Reset() {
+	*x = Settling{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settling) ProtoMessage() {}
+
+func (x *Settling) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settling.ProtoReflect.Descriptor instead.
+func (*Settling) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Settling) GetElapsed() int64 {
+	if x != nil {
+		return x.Elapsed
+	}
+	return 0
+}
+
+func (x *Settling) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Settling) GetYoung() []*YoungWrite {
+	if x != nil {
+		return x.Young
+	}
+	return nil
+}
+
+type YoungWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Oldest        int64                  `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YoungWrite) Reset() {
+	*x = YoungWrite{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YoungWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YoungWrite) ProtoMessage() {}
+
+func (x *YoungWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
+func (*YoungWrite) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *YoungWrite) GetOldest() int64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *YoungWrite) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 type Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Began         int64                  `protobuf:"varint,1,opt,name=began,proto3" json:"began,omitempty"`
@@ -411,7 +555,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +567,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +580,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -477,7 +621,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +633,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +646,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -578,7 +722,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +734,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +747,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -630,7 +774,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +786,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +799,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -686,7 +830,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +842,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +855,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -766,7 +910,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +922,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +935,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Label) GetName() []byte {
@@ -818,7 +962,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +974,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +987,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -864,7 +1008,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x96\x05\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xca\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -873,7 +1017,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\bproposer\x18\x05 \x01(\x06R\bproposer\x12%\n" +
 	"\x04eras\x18\x06 \x03(\v2\x11.fanout.shard.EraR\x04eras\x12(\n" +
 	"\x05leads\x18\a \x03(\v2\x12.fanout.shard.LeadR\x05leads\x12&\n" +
-	"\x04seal\x18\b \x01(\v2\x12.fanout.shard.SealR\x04seal\x12\x1d\n" +
+	"\x04seal\x18\b \x01(\v2\x12.fanout.shard.SealR\x04seal\x122\n" +
+	"\bsettling\x18\x1e \x01(\v2\x16.fanout.shard.SettlingR\bsettling\x12\x1d\n" +
 	"\n" +
 	"limited_at\x18\t \x01(\x03R\tlimitedAt\x12\x16\n" +
 	"\x06lapsed\x18\n" +
@@ -891,7 +1036,7 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"0\n" +
 	"\x04Lead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"\xbb\x01\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x9e\x02\n" +
 	"\x04Seal\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x14\n" +
 	"\x05paced\x18\x02 \x01(\x03R\x05paced\x12\x14\n" +
@@ -901,7 +1046,20 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06window\x18\x05 \x01(\x03R\x06window\x12\x18\n" +
 	"\asetting\x18\x06 \x01(\x03R\asetting\x12\x1d\n" +
 	"\n" +
-	"setting_at\x18\a \x01(\x04R\tsettingAt\"L\n" +
+	"setting_at\x18\a \x01(\x04R\tsettingAt\x12\x1f\n" +
+	"\vturned_away\x18\b \x01(\x03R\n" +
+	"turnedAway\x12#\n" +
+	"\rfailing_since\x18\t \x01(\x03R\ffailingSince\x12\x1b\n" +
+	"\theld_till\x18\n" +
+	" \x01(\x03R\bheldTill\"j\n" +
+	"\bSettling\x12\x18\n" +
+	"\aelapsed\x18\x01 \x01(\x03R\aelapsed\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12.\n" +
+	"\x05young\x18\x03 \x03(\v2\x18.fanout.shard.YoungWriteR\x05young\":\n" +
+	"\n" +
+	"YoungWrite\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\x03R\x06oldest\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"L\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x18\n" +
@@ -950,43 +1108,47 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
 	(*Era)(nil),                 // 1: fanout.shard.Era
 	(*Lead)(nil),                // 2: fanout.shard.Lead
 	(*Seal)(nil),                // 3: fanout.shard.Seal
-	(*Period)(nil),              // 4: fanout.shard.Period
-	(*Expiry)(nil),              // 5: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 6: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 7: fanout.shard.ChangeLog
-	(*Change)(nil),              // 8: fanout.shard.Change
-	(*Label)(nil),               // 9: fanout.shard.Label
-	(*Lineage)(nil),             // 10: fanout.shard.Lineage
-	(*settingspb.Settings)(nil), // 11: fanout.settings.Settings
-	(*ApplyHash)(nil),           // 12: fanout.shard.ApplyHash
-	(*Numbering)(nil),           // 13: fanout.shard.Numbering
+	(*Settling)(nil),            // 4: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 5: fanout.shard.YoungWrite
+	(*Period)(nil),              // 6: fanout.shard.Period
+	(*Expiry)(nil),              // 7: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 8: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 9: fanout.shard.ChangeLog
+	(*Change)(nil),              // 10: fanout.shard.Change
+	(*Label)(nil),               // 11: fanout.shard.Label
+	(*Lineage)(nil),             // 12: fanout.shard.Lineage
+	(*settingspb.Settings)(nil), // 13: fanout.settings.Settings
+	(*ApplyHash)(nil),           // 14: fanout.shard.ApplyHash
+	(*Numbering)(nil),           // 15: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	1,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
 	2,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
 	3,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	4,  // 3: fanout.shard.State.period:type_name -> fanout.shard.Period
-	11, // 4: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	5,  // 5: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	7,  // 6: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	10, // 7: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	12, // 8: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	6,  // 9: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	8,  // 10: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	9,  // 11: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	13, // 12: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	13, // 13: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	6,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	13, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	7,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	9,  // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	12, // 8: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	14, // 9: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	5,  // 10: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	8,  // 11: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	10, // 12: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	11, // 13: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	15, // 14: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	15, // 15: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1001,7 +1163,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,141 @@
+package feed
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed/feedpb"
+)
+
+// A poll is what a query node sends to a store.
+type poll struct {
+	epoch uint64 // of the last report that the query node has taken in
+	Writes
+	clocks   Clocks
+	settings settings.Settings // the newest that the query node knows of
+	since    map[int]int64     // for each shard, the stamp from which changes are wanted
+}
+
+func (p poll) encode() []byte {
+	m := &feedpb.Poll{
+		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway,
+		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Proto(),
+	}
+	for shard, stamp := range p.since {
+		m.Shards = append(m.Shards, &feedpb.ShardPoll{Shard: uint32(shard), Since: stamp, TrustedClock: p.TrustedClocks[shard]})
+	}
+	return wire.Marshal(m)
+}
+
+func decodePoll(b []byte) (p poll, err error) {
+	var m feedpb.Poll
+	if err := wire.Unmarshal(b, &m); err != nil {
+		return poll{}, err
+	}
+	p = poll{epoch: m.Epoch, Writes: Writes{m.Writable, m.TurnedAway, map[int]int64{}}, clocks: Clocks{m.WallClock, m.ShardsClock}, since: map[int]int64{}}
+	for _, s := range m.Shards {
+		p.since[int(s.Shard)], p.TrustedClocks[int(s.Shard)] = s.Since, s.TrustedClock
+	}
+	p.settings, err = settings.FromProto(m.Settings)
+	return p, err
+}
+
+// A report is a store's answer to a poll.
+type report struct {
+	epoch      uint64
+	clock      int64
+	turnedAway int64 // the latest Writes.TurnedAway of the pollers
+	replicas   []Replica
+	pollers    map[string]int64 // the query nodes that hold a lease, each with its poll's Writes.Writable
+
+	settings     settings.Settings // the newest that the store knows of
+	ignoredFlags []string
+	setAside     []string
+}
+
+func (r report) encode() []byte {
+	m := &feedpb.Report{
+		Epoch: r.epoch, Clock: r.clock, TurnedAway: r.turnedAway, Pollers: r.pollers, Settings: r.settings.Proto(),
+		IgnoredFlags: convertTexts[[]byte](r.ignoredFlags), SetAside: convertTexts[[]byte](r.setAside),
+	}
+	for i := range r.replicas {
+		m.Replicas = append(m.Replicas, r.replicas[i].proto())
+	}
+	return wire.Marshal(m)
+}
+
+func decodeReport(b []byte) (r report, err error) {
+	var m feedpb.Report
+	if err := wire.Unmarshal(b, &m); err != nil {
+		return report{}, err
+	}
+	r = report{
+		epoch: m.Epoch, clock: m.Clock, turnedAway: m.TurnedAway, pollers: m.Pollers, replicas: make([]Replica, len(m.Replicas)),
+		ignoredFlags: convertTexts[string](m.IgnoredFlags), setAside: convertTexts[string](m.SetAside),
+	}
+	r.settings, err = settings.FromProto(m.Settings)
+	for i, replica := range m.Replicas {
+		err = cmp.Or(err, r.replicas[i].set(replica))
+	}
+	return r, err
+}
+
+func convertTexts[To, From string | []byte](texts []From) (converted []To) {
+	for _, text := range texts {
+		converted = append(converted, To(text))
+	}
+	return converted
+}
+
+func (r *Replica) proto() *feedpb.Replica {
+	m := &feedpb.Replica{
+		Shard: uint32(r.Shard), Leader: r.Leader, History: r.History, Root: r.Root, Ancestors: []byte(r.Ancestors),
+		Problem: []byte(r.Problem), Risk: []byte(r.Risk), SyncMillis: r.SyncTime.Milliseconds(), Stalls: r.Stalls, Stuck: r.Stuck,
+		ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd,
+		Progress: &feedpb.Progress{
+			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
+			HiddenBefore: r.HiddenBefore, Applied: r.Applied, Written: r.Written,
+		},
+		Uptime: &feedpb.Uptime{Through: r.Uptime.Through, Began: r.Uptime.Began, Ended: r.Uptime.Ended, Since: r.Uptime.Since},
+	}
+	for _, era := range r.Timeline {
+		m.EraIds, m.EraEntries = append(m.EraIds, era.ID), append(m.EraEntries, era.Entries)
+	}
+	for _, c := range r.Changes {
+		var shared wire.Encoder
+		shared.Labels(c.Shared)
+		m.Changes = append(m.Changes, &feedpb.Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: shared.B})
+	}
+	return m
+}
+
+// set is the inverse of proto.
+func (r *Replica) set(m *feedpb.Replica) error {
+	p, u := m.Progress, m.Uptime
+	if p == nil || u == nil || p.Lag < 0 || p.Ahead < 0 || len(m.EraIds) > MostEras || len(m.EraIds) != len(m.EraEntries) {
+		return wire.ErrMalformed
+	}
+	*r = Replica{
+		Shard: int(m.Shard), Leader: m.Leader, History: m.History, Root: m.Root, Ancestors: string(m.Ancestors),
+		Problem: string(m.Problem), Risk: string(m.Risk), SyncTime: time.Duration(m.SyncMillis) * time.Millisecond, Stalls: m.Stalls, Stuck: m.Stuck,
+		ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd,
+		Progress: Progress{
+			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
+			HiddenBefore: p.HiddenBefore, Applied: p.Applied, Written: p.Written,
+		},
+		Uptime: Uptime{Through: u.Through, Began: u.Began, Ended: u.Ended, Since: u.Since},
+	}
+	for i, id := range m.EraIds {
+		r.Timeline = append(r.Timeline, Era{id, m.EraEntries[i]})
+	}
+	for _, c := range m.Changes {
+		shared := wire.NewDecoder(c.Shared)
+		r.Changes = append(r.Changes, Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: shared.Labels()})
+		if err := shared.Finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// A queryPeer is another query node. Watcher.mu guards it.
+type queryPeer struct {
+	stop    context.CancelFunc
+	heardAt time.Time
+}
+
+// SilentQueryNodes names those that have not answered for a Lease.
+func (w *Watcher) SilentQueryNodes() (names []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name, s := range w.queryPeers {
+		if monotonic.Since(s.heardAt) > Lease {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// followQueryPeer keeps the link to another query node open, and notes whether it answers pings.
+func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *transport.Peer) {
+	for ok := true; ok; ok = sleep(ctx, retryAfter) {
+		if peer.Probe() < transport.Silent && peer.Linked() {
+			w.mu.Lock()
+			s.heardAt = monotonic.Now()
+			w.mu.Unlock()
+		}
+	}
+}
+
+// sleep reports whether ctx has outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,32 @@
+package ingest
+
+import (
+	"errors"
+	"net/http"
+)
+
+// Seal is told how senders fare, so that it passes none that could not write. Backfills and the results of rules are no senders.
+type Seal interface {
+	// TurnedAway notes that a sender got a 503 for a cause of the cluster's.
+	TurnedAway()
+	// Delivered notes the newest sample time of a request that the shards have taken.
+	Delivered(newest int64)
+}
+
+type noSeal struct{}
+
+func (noSeal) TurnedAway()     {}
+func (noSeal) Delivered(int64) {}
+
+// A sendersFault is the cause of a 503 that the sender has brought on itself. The seal does not wait for it,
+// or else one sender could hold up everybody's. Any other cause is the cluster's.
+type sendersFault struct{ error }
+
+func (f sendersFault) Unwrap() error { return f.error }
+
+// tellSeal is given the outcome of a sender's request.
+func (r *Router) tellSeal(status int, cause error) {
+	if _, own := errors.AsType[sendersFault](cause); status == http.StatusServiceUnavailable && !own {
+		r.seal.TurnedAway()
+	}
+}

@@ -1,0 +1,52 @@
+package ingest
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+type toldSeal struct {
+	turnedAway int
+	delivered  []int64
+}
+
+func (s *toldSeal) TurnedAway()            { s.turnedAway++ }
+func (s *toldSeal) Delivered(newest int64) { s.delivered = append(s.delivered, newest) }
+
+func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, seal := startCluster(t), &toldSeal{}
+		c.router.seal = seal
+		now := time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", now-1, 1), point("a", now, 1)))
+		requireStatus(t, http.StatusNoContent, c.backfill(point("b", now+1, 1)))
+		result, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("c", now+2, 1)}}).Marshal()
+		require.NoError(t, err)
+		_, err = c.router.Record(result)
+		require.NoError(t, err)
+		require.Equal(t, []int64{now}, seal.delivered)
+
+		brokenOff := httptest.NewRecorder()
+		c.router.ServeWrite(brokenOff, httptest.NewRequest(http.MethodPost, "/", iotest.ErrReader(io.ErrUnexpectedEOF)))
+		requireStatus(t, http.StatusServiceUnavailable, brokenOff)
+		c.router.waiting.Add(c.pool.Size())
+		requireStatus(t, http.StatusServiceUnavailable, c.backfill(point("b", now+3, 1)))
+		require.Zero(t, seal.turnedAway)
+
+		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", now+4, 1)))
+		require.Equal(t, 1, seal.turnedAway, "too many samples wait")
+		c.router.waiting.Add(-c.pool.Size())
+		defer takeAll(t, c.pool)()
+		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", now+4, 1)))
+		require.Equal(t, 2, seal.turnedAway, "there is no memory to read the body")
+	})
+}
