@@ -45,6 +45,8 @@ func faultsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	memory := cmd.Flag("memory-limit", "Each node's. By default 512MiB, or 128MiB for a fault that attacks memory.").PlaceHolder("SIZE").Bytes()
 	self, _ := os.Executable()
 	cmd.Flag("program", "The fanout binary to try.").Default(filepath.Join(filepath.Dir(self), "fanout")).StringVar(&c.Program)
+	cmd.Flag("next-program", "The binary of the release after --program, for the fault upgrade. `make tiny` builds bin/fanout-next.").PlaceHolder("FILE").StringVar(&c.NextProgram)
+	cmd.Flag("changed-function", "A function of one vector whose answers --next-program changes. That of bin/fanout-next is deg.").PlaceHolder("NAME").StringVar(&c.ChangedFunction)
 	parent := cmd.Flag("dir", "Where each run makes a folder. That of a failed run is kept, with its logs and record.").Default(os.TempDir()).String()
 
 	return func(ctx context.Context) (failed error) {
@@ -65,7 +67,11 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 	if c.Dir, err = os.MkdirTemp(parent, "fanout-"+f.Name+"-"); err != nil {
 		return err
 	}
-	if why := f.Unavailable(c.Dir, c.Program); why != nil {
+	why := f.Unavailable(c.Dir, c.Program)
+	if f.NeedsNext && c.NextProgram == "" {
+		why = fmt.Errorf("%s needs --next-program", f.Name)
+	}
+	if why != nil {
 		fmt.Printf("skipped: %v\n", why)
 		return os.RemoveAll(c.Dir)
 	}

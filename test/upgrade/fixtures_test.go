@@ -3,7 +3,6 @@ package upgrade
 
 import (
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -226,18 +224,4 @@ func TestQueryNodesStillRefuseStoresThatHaveGoneBack(t *testing.T) {
 			return nil
 		})
 	})
-}
-
-// contents returns a hash of each file under a folder.
-func contents(t *testing.T, dir string) map[string]uint64 {
-	hashes := map[string]uint64{}
-	require.NoError(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		b, err := os.ReadFile(path)
-		hashes[path] = xxhash.Sum64(b)
-		return err
-	}))
-	return hashes
 }

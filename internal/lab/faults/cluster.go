@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -17,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/client"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (
@@ -36,7 +38,8 @@ type cluster struct {
 	grouped   []string       // the nodes that have a Unix group, in its order
 	undo      []func() error // mounts and packet filters
 
-	queryFlags []string // for every later start of a query node
+	programs   map[string]string // of the nodes that do not start with Program
+	queryFlags []string          // for every later start of a query node
 }
 
 func newCluster(config Config, f Fault) (*cluster, error) {
@@ -44,7 +47,7 @@ func newCluster(config Config, f Fault) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{Config: config, Topology: t, needs: f.needs, ports: launch.NewPorts(config.Dir), processes: map[string]*launch.Process{}}
+	c := &cluster{Config: config, Topology: t, needs: f.needs, ports: launch.NewPorts(config.Dir), processes: map[string]*launch.Process{}, programs: map[string]string{}}
 	c.memory = newMemoryWatch(c.Program, cmp.Or(c.Memory, f.memory, defaultMemory))
 	if f.memory > 0 {
 		if why := c.memory.useCgroups(c.Dir); why != nil {
@@ -97,6 +100,8 @@ func (c *cluster) claim() (http, rpc string, err error) {
 func (c *cluster) data(name string) string { return filepath.Join(c.Dir, name) }
 func (c *cluster) log(name string) string  { return filepath.Join(c.Dir, "logs", name+".log") }
 
+func (c *cluster) program(name string) string { return cmp.Or(c.programs[name], c.Program) }
+
 func (c *cluster) names(role topology.Role) (names []string) {
 	for _, n := range c.WithRole(role) {
 		names = append(names, n.Name)
@@ -125,7 +130,7 @@ func without(all []string, some ...string) []string {
 func (c *cluster) start(names []string, flags ...string) error {
 	for _, name := range names {
 		n, _ := c.Node(name)
-		argv := []string{c.Program, string(n.Role), "--name", name, "--topology", c.topologyOf(name), "--data", c.data(name), fmt.Sprintf("--memory-limit=%dB", c.memory.limit), "--cpus=3"}
+		argv := []string{c.program(name), string(n.Role), "--name", name, "--topology", c.topologyOf(name), "--data", c.data(name), fmt.Sprintf("--memory-limit=%dB", c.memory.limit), "--cpus=3"}
 		if n.Role == topology.Store {
 			argv = append(argv, fmt.Sprintf("--late-window=%dms", c.LateWindow.Milliseconds()))
 		} else {
@@ -177,7 +182,7 @@ func (c *cluster) checkAlive() error {
 	return nil
 }
 
-// close ends every process, and reports any crash in their logs, or any that passed its memory limit.
+// close ends every process, and reports any crash or disagreement between replicas in their logs, or any that passed its memory limit.
 func (c *cluster) close() (err error) {
 	for _, p := range c.processes {
 		p.Stop(0)
@@ -192,6 +197,9 @@ func (c *cluster) close() (err error) {
 	for _, log := range logs {
 		if crash := launch.Crash(log); crash != "" {
 			err = errors.Join(err, fmt.Errorf("%s: %s", log, crash))
+		}
+		if text, _ := os.ReadFile(log); bytes.Contains(text, []byte(shard.Disagreement)) {
+			err = errors.Join(err, fmt.Errorf("%s: %s", log, shard.Disagreement))
 		}
 	}
 	return err

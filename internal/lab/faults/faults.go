@@ -28,13 +28,14 @@ type Fault struct {
 	Name, Help   string
 	needs        need
 	ShiftsClocks bool  // it needs a program whose wall clock can be shifted
+	NeedsNext    bool  // it needs Config.NextProgram
 	once         bool  // it cannot be repeated on one cluster
 	memory       int64 // each node's limit, if the fault attacks that
 	run          func(t *trial, hold time.Duration) error
 }
 
 // All lists the faults.
-var All = slices.Concat(Plain, Seams, Subtle)
+var All = slices.Concat(Plain, Seams, Subtle, Upgrades)
 
 // Plain lists the faults that do one thing at a time.
 var Plain = []Fault{

@@ -20,12 +20,14 @@ import (
 
 // Config describes one run.
 type Config struct {
-	witness.Config // less its URLs
-	Program        string
-	Dir            string        // empty, for the nodes' data and logs
-	Hold           time.Duration // how long the fault lasts the first time
-	Memory         int64         // each node's --memory-limit; 0 leaves it to the fault
-	Progress       io.Writer
+	witness.Config  // less its URLs
+	Program         string
+	NextProgram     string        // the release after Program
+	ChangedFunction string        // a function of one vector for which the two give different answers, if there is one
+	Dir             string        // empty, for the nodes' data and logs
+	Hold            time.Duration // how long the fault lasts the first time
+	Memory          int64         // each node's --memory-limit; 0 leaves it to the fault
+	Progress        io.Writer
 }
 
 // calm is how long the cluster is left healthy before and after: enough for the 5 s rule to apply.

@@ -91,6 +91,8 @@ type Wound struct {
 	TurnsAway bool     // other senders than the witness get 503s, for which the seal waits
 	Lost      []int    // shards that no query node reaches: every query must fail
 
+	// Seamless says that not even a write or a strong read may fail, at a node that is not in Out.
+	Seamless bool
 	// MinoritySince, if set, says that the nodes in Out reach one replica of every shard, which has had no write since then.
 	MinoritySince int64
 	// ClockShift is how far the wall clocks of two or all of the zones are ahead. While they

@@ -55,7 +55,7 @@ func (j *judge) checkStatus(r *Read) {
 		mayFail = mayFail || w.Dark || len(w.Lost) > 0 || w.Stalls && (r.Strong || min(r.End, r.Done) > w.Began+vouchesFor)
 		mayFail = mayFail || w.Stalls && j.unsealedForLong(r, w.Began)
 		// A strong read needs a leader, as a write does.
-		mayFail = mayFail || r.Strong && r.Sent < w.Struck+resumeWrites
+		mayFail = mayFail || r.Strong && r.Sent < w.Struck+resumeWrites && !w.Seamless
 	}
 	switch {
 	case r.ok() && !mayFail:
@@ -118,6 +118,11 @@ func (j *judge) checkPauses() {
 		k := w.Samples[0].Kind
 		if w.Backfill && !w.ok() && !j.wounded(w.Sent, w.Done, nil) {
 			j.Violate(Backfill, "a whole cluster failed one, %s", &w.Exchange)
+		}
+		// Some senders give up within moments, and so get no status.
+		failed := w.Status >= http.StatusInternalServerError || w.Status == 0 && k.steady()
+		if failed && !w.Backfill && !j.excused(&w.Exchange) && j.wounded(w.Sent, w.Done, func(w *Wound) bool { return w.Seamless }) {
+			j.Violate(Lasting, "a write failed, %s", &w.Exchange)
 		}
 		if w.Backfill || !k.steady() {
 			continue

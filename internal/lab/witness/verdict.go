@@ -22,6 +22,7 @@ const (
 	Writable   Rule = "writable"             // writes resume within 5 s
 	Refusals   Rule = "refusals"             // a 400 has a cause, names it, and keeps the rest
 	Durable    Rule = "durable"              // every replica ends with every acknowledged sample
+	Lasting    Rule = "lasting"              // an upgrade fails no request at a node that is running
 	Heals      Rule = "heals"                // no node dies by itself, and the cluster needs no operator
 	Exercised  Rule = "exercised too little" // the run proves nothing
 

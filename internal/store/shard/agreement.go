@@ -12,6 +12,9 @@ import (
 // A replica that had another hash at that point counts and logs it, and goes on. It cannot tell which of the two is right,
 // and if it stopped, one entry from a faulty leader would stop every replica of the shard for good.
 
+// Disagreement is what such a replica logs.
+const Disagreement = "this replica has applied the log differently from its leader, so the two may give different answers"
+
 // An applyHash stands for all that a replica has decided up to an entry.
 type applyHash struct{ index, sum uint64 }
 
@@ -36,7 +39,7 @@ func (a *entryWriter) checkAgreement() {
 	if own := a.hashes[a.hash.index%keptHashes]; own.index == a.hash.index && own != a.hash {
 		a.config.Metrics.disagreements.Inc()
 		a.config.Metrics.warnDisagreement.Do(func() {
-			a.config.Logger.Error("this replica has applied the log differently from its leader, so the two may give different answers", "byEntry", own.index)
+			a.config.Logger.Error(Disagreement, "byEntry", own.index)
 		})
 	}
 	sum := a.shownHash.Load().sum

@@ -1,0 +1,75 @@
+package upgrade
+
+import (
+	"flag"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/overlay"
+)
+
+var plant = flag.Bool("plant", false, "upgrade to a next release with each planted flaw, which takes minutes")
+
+const repository = "../.."
+
+// upgradeTo runs the fault checker's upgrade from this build to one with some edits.
+func upgradeTo(t *testing.T, edits []overlay.Edit) (report string, err error) {
+	next := filepath.Join(t.TempDir(), "fanout-next")
+	require.NoError(t, overlay.Build(next, repository, edits))
+	return harness.Run(t, harness.Program("fanout-lab"), "faults", "--fault=upgrade", "--program", harness.Program("fanout-quick"), "--next-program", next,
+		"--changed-function", overlay.ChangedInNext, "--late-window=30s", "--series=300", "--rate=40", "--dir", t.TempDir())
+}
+
+func TestARollingUpgradeFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	report, err := upgradeTo(t, overlay.Next)
+	t.Log(report)
+	require.NoError(t, err)
+}
+
+// flaws are mistakes that a next release could make, and what the checker must then say.
+var flaws = map[string]struct{ file, old, new, finding string }{
+	"it sends new messages too soon": {
+		"cluster/transport/call.go", "c.link.peer.peers.Version().Get() == version.Newest", "version.Newest > 0", "still, after",
+	},
+	"it writes new checkpoints too soon": {
+		"store/shard/state.go", "encodeVersion(&e, m.Version())", "encodeVersion(&e, version.Newest)", "it has format version",
+	},
+	"it applies old entries by a new rule": {
+		"store/shard/command.go", "a.version == version.Newest", "a.version <= version.Newest", "applied the log differently",
+	},
+	"its stores evaluate for an old query node": {
+		"promql/plan/version.go", "if !agree {", "if !agree && false {", "not that of the node's own program",
+	},
+	"it fills the cache of an old query node": {
+		"query/encode.go", "d.Uint64() != thisBuild", "d.Uint64() == 0", "not that of the node's own program",
+	},
+	"it finishes beside an old node": {
+		"cluster/upgrade/upgrade.go", "return n.Newest < s.Target()", "return false", `should have failed with "cannot run`,
+	},
+	"it leaves the old version on a query node's folder": {
+		"query/version.go", "inForce.Resume(mark.Version, save)", "inForce.Resume(mark.Version, nil)", `should have failed with "run the build`,
+	},
+}
+
+func TestPlantedFlawsAreCaught(t *testing.T) {
+	t.Parallel()
+	for name, flaw := range flaws {
+		t.Run(name, func(t *testing.T) {
+			edits := append(slices.Clone(overlay.Next), overlay.Edit{File: "internal/" + flaw.file, Old: flaw.old, New: flaw.new})
+			_, err := overlay.Write(t.TempDir(), repository, edits) // even without -plant, so that the edits keep up with the source
+			require.NoError(t, err)
+			if !*plant {
+				return
+			}
+			t.Parallel()
+			report, err := upgradeTo(t, edits)
+			require.Error(t, err, report)
+			require.Contains(t, report, flaw.finding)
+		})
+	}
+}
