@@ -24,6 +24,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
@@ -54,7 +55,7 @@ func (f *identityFlags) load(role topology.Role) (*topology.Topology, topology.N
 }
 
 func (f *identityFlags) lockData() (io.Closer, error) {
-	if err := os.MkdirAll(f.data, 0o755); err != nil {
+	if err := fsync.MkdirAll(f.data, 0o755); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
 	return launch.Lock(f.data)

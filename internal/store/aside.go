@@ -76,7 +76,7 @@ func (id identity) moveAside(dir, label string, now time.Time, folders ...string
 			return "", err
 		}
 		to := filepath.Join(path, name)
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o755), os.Rename(from, to), fsync.Path(filepath.Dir(to)), fsync.Path(path), fsync.Path(filepath.Dir(from))); err != nil {
+		if err := cmp.Or(fsync.MkdirAll(filepath.Dir(to), 0o755), os.Rename(from, to), fsync.Path(filepath.Dir(to)), fsync.Path(path), fsync.Path(filepath.Dir(from))); err != nil {
 			if _, absent := os.Lstat(to); i == 0 && errors.Is(absent, fs.ErrNotExist) {
 				err = errors.Join(err, os.RemoveAll(path)) // Nothing has moved, and the caller may try again each second.
 			}

@@ -94,7 +94,7 @@ func beginRestore(dir string) error {
 	} else if len(paths) > 0 {
 		return fmt.Errorf("%s holds %s, which may have samples that the backup lacks: move it away, or choose an empty folder", dir, filepath.Base(paths[0]))
 	}
-	return cmp.Or(os.MkdirAll(dir, 0o755), os.WriteFile(mark, nil, 0o644), fsync.Path(dir))
+	return cmp.Or(fsync.MkdirAll(dir, 0o755), os.WriteFile(mark, nil, 0o644), fsync.Path(dir))
 }
 
 // endRestore removes the mark, if there is one. A store does so before it writes samples of its own.
@@ -136,7 +136,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 	for _, held := range t.ShardsOn(name) {
 		target := SamplesDir(dir, held)
 		made = append(made, target)
-		if err := cmp.Or(os.RemoveAll(target), os.MkdirAll(target, 0o755)); err != nil {
+		if err := cmp.Or(os.RemoveAll(target), fsync.MkdirAll(target, 0o755)); err != nil {
 			return err
 		}
 		if err := fill(held, target); err != nil {

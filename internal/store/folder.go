@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -72,15 +73,31 @@ func Init(dir string, t *topology.Topology, name string) error {
 		return err
 	}
 	id.Mark = version.Newest.Mark()
+	if err := id.found(dir, t); err != nil {
+		return errors.Join(err, undoInit(dir))
+	}
+	return nil
+}
+
+// undoInit removes what a failed Init has made, so that it can be run again. The folder had none of it before.
+func undoInit(dir string) error {
+	made, err := samplesDirs(dir)
+	for _, path := range slices.Concat([]string{RaftDir(dir)}, made, []string{filepath.Join(dir, identityFile)}) {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+func (id identity) found(dir string, t *topology.Topology) error {
 	if err := id.save(dir); err != nil {
 		return err
 	}
-	for _, held := range t.ShardsOn(name) {
+	for _, held := range t.ShardsOn(id.Node) {
 		if err := shard.Found(SamplesDir(dir, held)); err != nil {
 			return err
 		}
 	}
-	return replica.Found(RaftDir(dir), name, t.Shards)
+	return replica.Found(RaftDir(dir), id.Node, t.Shards)
 }
 
 func checkNotFounded(dir string) error {
@@ -192,11 +209,11 @@ func (id identity) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := fsync.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(filepath.Join(dir, identityFile), append(text, '\n'), 0o644); err != nil {
 		return err
 	}
-	return errors.Join(fsync.Path(dir), fsync.Path(filepath.Dir(dir)))
+	return errors.Join(fsync.Path(dir), fsync.Entry(dir))
 }

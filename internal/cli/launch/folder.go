@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -60,7 +61,7 @@ func Create(dir string, stores int, initStore InitFunc) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := fsync.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	f, err := lockFolder(dir)

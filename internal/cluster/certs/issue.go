@@ -16,6 +16,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -64,7 +65,7 @@ func Issue(dir string, t *topology.Topology) (issued []File, err error) {
 
 func openAuthority(dir, cluster string) (tls.Certificate, error) {
 	path, nodes := AuthorityIn(dir), filepath.Join(dir, "nodes")
-	if err := os.MkdirAll(nodes, 0o700); err != nil {
+	if err := fsync.MkdirAll(nodes, 0o700); err != nil {
 		return tls.Certificate{}, err
 	}
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -111,7 +112,10 @@ func create(path string, template *x509.Certificate, signer *tls.Certificate) er
 	for _, der := range append([][]byte{certificate}, signer.Certificate...) {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
 	}
-	return renameio.WriteFile(path, text, 0o600)
+	if err := renameio.WriteFile(path, text, 0o600); err != nil {
+		return err
+	}
+	return fsync.Path(filepath.Dir(path))
 }
 
 // readPair reads a key and its certificates from one file.

@@ -110,20 +110,7 @@ func (d Dir) Open(name string) (File, int64, error) {
 	return osFile{f}, size, nil
 }
 
-// create is os.MkdirAll, made to survive a power cut.
-func (d Dir) create() error {
-	if _, err := os.Stat(string(d)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	parent := Dir(filepath.Dir(string(d)))
-	if err := parent.create(); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(string(d), 0o777); err != nil {
-		return err
-	}
-	return parent.Sync()
-}
+func (d Dir) create() error { return fsync.MkdirAll(string(d), 0o777) }
 
 // Remove succeeds if the file is gone already. Otherwise a lost segment would keep the log from ever being cut.
 func (d Dir) Remove(name string) error {

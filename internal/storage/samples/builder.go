@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	promvalue "github.com/prometheus/prometheus/model/value"
 
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -42,7 +43,7 @@ func NewBuilder(dir string, flushes ...Flush) (*Builder, error) {
 	for range b.blockEnds {
 		b.blocks = append(b.blocks, newBlockWriter(dir, nil))
 	}
-	return b, os.MkdirAll(dir, 0o755)
+	return b, fsync.MkdirAll(dir, 0o755)
 }
 
 // Add takes the whole of a series that has not been added before, and keeps
