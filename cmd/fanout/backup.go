@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/backup"
 	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/place"
 )
 
 const placeHelp = "A folder, or s3://BUCKET/PREFIX with ?endpoint=URL unless it is Amazon's. Credentials are found where AWS's tools look."
@@ -27,7 +28,7 @@ func backupCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("parallel", "How many shards are copied at once.").Default("8").SetValue(count{&job.Parallel, 1})
 	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
 		job.Client = c
-		if job.To, err = backup.OpenPlace(to); err != nil {
+		if job.To, err = place.Open(ctx, to); err != nil {
 			return err
 		}
 		done, err := job.Run(ctx)
@@ -57,18 +58,18 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if (id.name == "") != (id.topology == "") {
 			return errors.New("give both --name and --topology, or neither")
 		}
-		place, err := backup.OpenPlace(from)
+		source, err := place.Open(ctx, from)
 		if err != nil {
 			return err
 		}
-		c, err := backup.Load(ctx, place, *name)
+		c, err := backup.Load(ctx, source, *name)
 		if err != nil {
 			return err
 		}
 		if id.name == "" {
-			err = c.RestoreCluster(ctx, place, id.data)
+			err = c.RestoreCluster(ctx, source, id.data)
 		} else {
-			err = restoreStore(ctx, c, place, id)
+			err = restoreStore(ctx, c, source, id)
 		}
 		if err != nil {
 			return fmt.Errorf("nothing was restored from %s: %w", c.Name(), err)
@@ -78,7 +79,7 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	}
 }
 
-func restoreStore(ctx context.Context, c *backup.Catalogue, from backup.Place, id identityFlags) error {
+func restoreStore(ctx context.Context, c *backup.Catalogue, from place.Place, id identityFlags) error {
 	t, _, err := id.load(topology.Store)
 	if err != nil {
 		return err

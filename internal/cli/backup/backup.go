@@ -29,6 +29,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -36,7 +37,7 @@ import (
 // A Job is one run of `fanout backup`.
 type Job struct {
 	Client   *client.Client
-	To       Place
+	To       place.Place
 	Parallel int  // shards at once
 	Verify   bool // read back the files that earlier backups left, and copy again any that is damaged
 	Keep     int  // then delete all but this many backups; 0 keeps all
@@ -127,7 +128,7 @@ func (j *Job) survey(ctx context.Context, point api.BackupPoint, names []string)
 			return fmt.Errorf("%s has the backups of %w: choose another place", j.To, err)
 		}
 	}
-	j.present, err = j.To.list(ctx, shardsPrefix)
+	j.present, err = j.To.List(ctx, shardsPrefix)
 	return err
 }
 
@@ -182,7 +183,7 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 			pieces := &remoteFile{ctx: ctx, from: from, read: snapshot.Read{Shard: open.Shard, ID: snap.ID, Name: f.Name}, size: f.Size}
 			// The store's own checks are of other reads of its disk. A bad copy would be shared by all later backups.
 			checked := io.TeeReader(pieces, io.MultiWriter(mapped.NewChecker(f.Name, f.Size), hash))
-			if err := j.To.put(ctx, file.Key, checked, f.Size); err != nil {
+			if err := j.To.Put(ctx, file.Key, checked, f.Size); err != nil {
 				return Shard{}, err
 			}
 			file.SHA256 = hex.EncodeToString(hash.Sum(nil))

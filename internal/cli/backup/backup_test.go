@@ -22,6 +22,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -29,11 +30,11 @@ import (
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
 
 // job backs up a cluster of one shard, whose clock shows now, and whose files are all alike. It keeps one backup.
-func job(t *testing.T, to Place, now time.Time, files ...string) *Job {
+func job(t *testing.T, to place.Place, now time.Time, files ...string) *Job {
 	return jobOf(t, 1, to, now, files...)
 }
 
-func jobOf(t *testing.T, root uint64, to Place, now time.Time, files ...string) *Job {
+func jobOf(t *testing.T, root uint64, to place.Place, now time.Time, files ...string) *Job {
 	return jobOn(t, root, to, now, []disk{soundFile}, files...)
 }
 
@@ -55,7 +56,7 @@ func soundFile(name string) []byte {
 // A disk returns the bytes that a store has in a file.
 type disk func(name string) []byte
 
-func jobOn(t *testing.T, root uint64, to Place, now time.Time, contents []disk, files ...string) *Job {
+func jobOn(t *testing.T, root uint64, to place.Place, now time.Time, contents []disk, files ...string) *Job {
 	var stores []string
 	for i := range contents {
 		stores = append(stores, fmt.Sprint("store-", i))
@@ -83,7 +84,7 @@ func jobOn(t *testing.T, root uint64, to Place, now time.Time, contents []disk, 
 }
 
 // requireRestorable checks that there is a backup, and that each has all of its files. It returns their names.
-func requireRestorable(t *testing.T, in Place) []string {
+func requireRestorable(t *testing.T, in place.Place) []string {
 	t.Helper()
 	names, err := List(t.Context(), in)
 	require.NoError(t, err)
@@ -97,7 +98,7 @@ func requireRestorable(t *testing.T, in Place) []string {
 }
 
 func TestABackupComesAfterTheLastWhateverTheClockSays(t *testing.T) {
-	to := folder(t.TempDir())
+	to := place.Folder(t.TempDir())
 	for _, now := range []time.Time{noon.AddDate(1, 0, 0), noon, noon.Add(-time.Hour)} {
 		done, err := job(t, to, now, "a").Run(t.Context())
 		require.NoError(t, err)
@@ -109,7 +110,7 @@ func TestABackupComesAfterTheLastWhateverTheClockSays(t *testing.T) {
 }
 
 func TestASecondInitDoesNotRollAwayTheBackupsOfTheFirst(t *testing.T) {
-	to := folder(t.TempDir())
+	to := place.Folder(t.TempDir())
 	first, err := jobOf(t, 1, to, noon, "a").Run(t.Context())
 	require.NoError(t, err)
 	_, err = jobOf(t, 2, to, noon.Add(time.Hour)).Run(t.Context())
@@ -118,27 +119,27 @@ func TestASecondInitDoesNotRollAwayTheBackupsOfTheFirst(t *testing.T) {
 }
 
 func TestKeepDeletesOnlyWhatABackupHasStored(t *testing.T) {
-	to := folder(t.TempDir())
+	to := place.Folder(t.TempDir())
 	first, err := job(t, to, noon, "a").Run(t.Context())
 	require.NoError(t, err)
 	old := first.Made.Shards[0].Files[0].Key
 	unfinished := path.Dir(old) + "/." + path.Base(old) + "12345"
 	others := []string{"shards/notes", "shards/0/data", "shards/other/" + old}
 	for _, key := range append(others, unfinished) {
-		require.NoError(t, to.put(t.Context(), key, strings.NewReader("x"), 1))
+		require.NoError(t, to.Put(t.Context(), key, strings.NewReader("x"), 1))
 	}
 	_, err = job(t, to, noon, "b").Run(t.Context())
 	require.NoError(t, err)
-	require.NoFileExists(t, to.path(old))
-	require.NoFileExists(t, to.path(unfinished))
+	require.NoFileExists(t, to.Path(old))
+	require.NoFileExists(t, to.Path(unfinished))
 	for _, key := range others {
-		require.FileExists(t, to.path(key))
+		require.FileExists(t, to.Path(key))
 	}
 }
 
 // A pausing place stops its run before one of its calls.
 type pausing struct {
-	Place
+	place.Place
 	mu           sync.Mutex
 	calls        int // before the pause
 	paused, next chan struct{}
@@ -153,19 +154,19 @@ func (p *pausing) step() {
 	}
 }
 
-func (p *pausing) put(ctx context.Context, key string, r io.Reader, size int64) error {
+func (p *pausing) Put(ctx context.Context, key string, r io.Reader, size int64) error {
 	p.step()
-	return p.Place.put(ctx, key, r, size)
+	return p.Place.Put(ctx, key, r, size)
 }
 
-func (p *pausing) list(ctx context.Context, prefix string) (map[string]int64, error) {
+func (p *pausing) List(ctx context.Context, prefix string) (map[string]int64, error) {
 	p.step()
-	return p.Place.list(ctx, prefix)
+	return p.Place.List(ctx, prefix)
 }
 
-func (p *pausing) remove(ctx context.Context, key string) error {
+func (p *pausing) Remove(ctx context.Context, key string) error {
 	p.step()
-	return p.Place.remove(ctx, key)
+	return p.Place.Remove(ctx, key)
 }
 
 // startUntil runs a job up to its call of that number, and returns what finishes it.
@@ -186,19 +187,19 @@ func startUntil(t *testing.T, j *Job, call int) (finish func()) {
 }
 
 // An unsynced folder spares a test the disk's time.
-type unsynced struct{ folder }
+type unsynced struct{ place.Folder }
 
-func (u unsynced) put(_ context.Context, key string, r io.Reader, _ int64) error {
+func (u unsynced) Put(_ context.Context, key string, r io.Reader, _ int64) error {
 	b, _ := io.ReadAll(r)
-	_ = os.MkdirAll(filepath.Dir(u.path(key)), 0o755)
-	return os.WriteFile(u.path(key), b, 0o600)
+	_ = os.MkdirAll(filepath.Dir(u.Path(key)), 0o755)
+	return os.WriteFile(u.Path(key), b, 0o600)
 }
 
 func TestOverlappingRunsLeaveOnlyWholeBackups(t *testing.T) {
 	const calls = 18 // more than a run makes
 	for pair := range calls * calls {
 		t.Run(fmt.Sprint(pair/calls, pair%calls), func(t *testing.T) {
-			to := unsynced{folder(t.TempDir())}
+			to := unsynced{place.Folder(t.TempDir())}
 			_, err := job(t, to, noon, "a", "b").Run(t.Context())
 			require.NoError(t, err)
 			finishFirst := startUntil(t, job(t, to, noon.Add(time.Second), "a", "c"), pair/calls)
@@ -211,10 +212,10 @@ func TestOverlappingRunsLeaveOnlyWholeBackups(t *testing.T) {
 }
 
 func TestAKilledRunHoldsUpDeletingForADay(t *testing.T) {
-	to := folder(t.TempDir())
+	to := place.Folder(t.TempDir())
 	killedAgo := func(d time.Duration) string {
 		key := markersPrefix + time.Now().Add(-d).UTC().Format(timeLayout) + "-X"
-		require.NoError(t, to.put(t.Context(), key, strings.NewReader("\n"), 1))
+		require.NoError(t, to.Put(t.Context(), key, strings.NewReader("\n"), 1))
 		return key
 	}
 	recent := killedAgo(time.Hour)
@@ -224,7 +225,7 @@ func TestAKilledRunHoldsUpDeletingForADay(t *testing.T) {
 	}
 	require.Len(t, requireRestorable(t, to), 2)
 
-	require.NoError(t, to.remove(t.Context(), recent))
+	require.NoError(t, to.Remove(t.Context(), recent))
 	killedAgo(markerLife)
 	_, err := job(t, to, noon, "b").Run(t.Context())
 	require.NoError(t, err)
@@ -234,7 +235,7 @@ func TestAKilledRunHoldsUpDeletingForADay(t *testing.T) {
 func TestANodeCannotNameAFileOutsideTheBackup(t *testing.T) {
 	for _, name := range []string{"x/../../../../authorized_keys", "../../../authorized_keys", "..", "/etc/x", ""} {
 		home := t.TempDir()
-		_, err := job(t, folder(filepath.Join(home, "backups")), noon, name).Run(t.Context())
+		_, err := job(t, place.Folder(filepath.Join(home, "backups")), noon, name).Run(t.Context())
 		require.ErrorContains(t, err, "a file that no store has")
 		require.NoFileExists(t, filepath.Join(home, "authorized_keys"))
 	}
@@ -251,7 +252,7 @@ func TestABackupKeepsNoBytesThatFailTheirFilesChecksum(t *testing.T) {
 			}
 			return soundFile(name)
 		}
-		to := folder(t.TempDir())
+		to := place.Folder(t.TempDir())
 		first, err := job(t, to, noon, "a").Run(t.Context())
 		require.NoError(t, err)
 		_, err = jobOn(t, 1, to, noon, []disk{bad}, "b").Run(t.Context())

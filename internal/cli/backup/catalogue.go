@@ -17,6 +17,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cli/place"
 )
 
 const (
@@ -114,7 +115,7 @@ func (c *Catalogue) files() (all []File) {
 	return all
 }
 
-func (c *Catalogue) save(ctx context.Context, to Place) error {
+func (c *Catalogue) save(ctx context.Context, to place.Place) error {
 	text, err := json.Marshal(c)
 	if err == nil {
 		text, err = json.Marshal(checkedCatalogue{text, checksum(text)})
@@ -122,12 +123,12 @@ func (c *Catalogue) save(ctx context.Context, to Place) error {
 	if err != nil {
 		return err
 	}
-	return to.put(ctx, cataloguesPrefix+c.Name()+catalogueSuffix, bytes.NewReader(text), int64(len(text)))
+	return to.Put(ctx, cataloguesPrefix+c.Name()+catalogueSuffix, bytes.NewReader(text), int64(len(text)))
 }
 
 // List returns the names of the backups in a place, oldest first.
-func List(ctx context.Context, in Place) (names []string, err error) {
-	keys, err := in.list(ctx, cataloguesPrefix)
+func List(ctx context.Context, in place.Place) (names []string, err error) {
+	keys, err := in.List(ctx, cataloguesPrefix)
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		name, ok := strings.CutSuffix(strings.TrimPrefix(key, cataloguesPrefix), catalogueSuffix)
 		if _, err := time.Parse(timeLayout, name); ok && err == nil {
@@ -138,7 +139,7 @@ func List(ctx context.Context, in Place) (names []string, err error) {
 }
 
 // Load reads the catalogue of the backup that has a name, or of the newest if name is empty.
-func Load(ctx context.Context, from Place, name string) (*Catalogue, error) {
+func Load(ctx context.Context, from place.Place, name string) (*Catalogue, error) {
 	switch names, err := List(ctx, from); {
 	case err != nil:
 		return nil, err
@@ -150,7 +151,7 @@ func Load(ctx context.Context, from Place, name string) (*Catalogue, error) {
 		return nil, fmt.Errorf("%s has no backup named %s, only %s", from, name, strings.Join(names, ", "))
 	}
 	var text bytes.Buffer
-	if err := from.get(ctx, cataloguesPrefix+name+catalogueSuffix, &text); err != nil {
+	if err := from.Get(ctx, cataloguesPrefix+name+catalogueSuffix, &text); err != nil {
 		return nil, err
 	}
 	file, c := checkedCatalogue{}, &Catalogue{name: name}
@@ -184,8 +185,8 @@ func (c *Catalogue) takeMark() {
 }
 
 // checkPresent finds files that are missing or cut short, without reading any.
-func (c *Catalogue) checkPresent(ctx context.Context, in Place) error {
-	sizes, err := in.list(ctx, shardsPrefix)
+func (c *Catalogue) checkPresent(ctx context.Context, in place.Place) error {
+	sizes, err := in.List(ctx, shardsPrefix)
 	if err != nil {
 		return err
 	}
@@ -198,9 +199,9 @@ func (c *Catalogue) checkPresent(ctx context.Context, in Place) error {
 }
 
 // copyTo reads a file, and checks it.
-func (f File) copyTo(ctx context.Context, w io.Writer, from Place) error {
+func (f File) copyTo(ctx context.Context, w io.Writer, from place.Place) error {
 	hash := sha256.New()
-	if err := from.get(ctx, f.Key, io.MultiWriter(w, hash)); err != nil {
+	if err := from.Get(ctx, f.Key, io.MultiWriter(w, hash)); err != nil {
 		return err
 	}
 	if hex.EncodeToString(hash.Sum(nil)) != f.SHA256 {

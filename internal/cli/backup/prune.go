@@ -27,20 +27,20 @@ var errOtherRun = errors.New("another backup is running, or was killed less than
 
 func (j *Job) announce(ctx context.Context) error {
 	j.marker = markersPrefix + time.Now().UTC().Format(timeLayout) + "-" + rand.Text()
-	return j.To.put(ctx, j.marker, strings.NewReader("\n"), 1)
+	return j.To.Put(ctx, j.marker, strings.NewReader("\n"), 1)
 }
 
 func (j *Job) withdraw(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
 	defer cancel()
-	if err := j.To.remove(ctx, j.marker); err != nil {
+	if err := j.To.Remove(ctx, j.marker); err != nil {
 		j.Logger.Warn("cannot remove this run's marker, so no older backup will be deleted for a day", "key", j.marker, "err", err)
 	}
 }
 
 // otherRuns returns their markers. It fails if this run has been taken for dead.
 func (j *Job) otherRuns(ctx context.Context) ([]string, error) {
-	markers, err := j.To.list(ctx, markersPrefix)
+	markers, err := j.To.List(ctx, markersPrefix)
 	if _, announced := markers[j.marker]; err == nil && !announced {
 		err = errors.New("a later run has taken this one for dead")
 	}
@@ -56,14 +56,14 @@ func (j *Job) checkAlone(ctx context.Context) error {
 		if began, _ := time.Parse(timeLayout, text); time.Since(began).Abs() < markerLife {
 			return fmt.Errorf("%w; if it is dead, you may remove %s", errOtherRun, key)
 		}
-		err = errors.Join(err, j.To.remove(ctx, key))
+		err = errors.Join(err, j.To.Remove(ctx, key))
 	}
 	return err
 }
 
 // prune deletes all but the newest backups, and the files that none of those has. It returns how many backups it deleted.
 func (j *Job) prune(ctx context.Context) (int, error) {
-	unused, err := j.To.list(ctx, shardsPrefix) // first, so that it has no file of a run that begins later
+	unused, err := j.To.List(ctx, shardsPrefix) // first, so that it has no file of a run that begins later
 	if err == nil {
 		err = j.checkAlone(ctx)
 	}
@@ -96,7 +96,7 @@ func (j *Job) prune(ctx context.Context) (int, error) {
 	}
 	maps.DeleteFunc(unused, func(key string, _ int64) bool { return !ownKey.MatchString(key) })
 	for _, key := range slices.AppendSeq(doomed, maps.Keys(unused)) {
-		if err := j.To.remove(ctx, key); err != nil {
+		if err := j.To.Remove(ctx, key); err != nil {
 			return 0, err
 		}
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
 // RestoreStore makes the data folder of one store of a topology.
-func (c *Catalogue) RestoreStore(ctx context.Context, from Place, dir string, t *topology.Topology, name string) error {
+func (c *Catalogue) RestoreStore(ctx context.Context, from place.Place, dir string, t *topology.Topology, name string) error {
 	if err := c.checkPresent(ctx, from); err != nil {
 		return err
 	}
@@ -22,7 +23,7 @@ func (c *Catalogue) RestoreStore(ctx context.Context, from Place, dir string, t 
 }
 
 // RestoreCluster makes a new cluster in dir, for `fanout up`. A shard is fetched once, and its replicas are hard links.
-func (c *Catalogue) RestoreCluster(ctx context.Context, from Place, dir string) error {
+func (c *Catalogue) RestoreCluster(ctx context.Context, from place.Place, dir string) error {
 	if err := c.checkPresent(ctx, from); err != nil {
 		return err
 	}
@@ -53,8 +54,8 @@ func (c *Catalogue) bases() (bases [][]byte) {
 	return bases
 }
 
-func (s Shard) fetch(ctx context.Context, from Place, dir string) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+func (s Shard) fetch(ctx context.Context, from place.Place, dir string) error {
+	if err := fsync.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	for _, f := range s.Files {

@@ -1,0 +1,106 @@
+// Package place keeps files in a folder or an S3 bucket, for backups and imports.
+//
+// A file is stored whole or not at all, and a read that succeeds has given every byte once.
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/typed"
+)
+
+// A Place keeps files by key.
+type Place interface {
+	fmt.Stringer
+	// Put stores a file durably, and whole or not at all.
+	Put(ctx context.Context, key string, r io.Reader, size int64) error
+	Get(ctx context.Context, key string, w io.Writer) error
+	// List returns the sizes of the files under a prefix that ends in a slash, by key.
+	List(ctx context.Context, prefix string) (map[string]int64, error)
+	// Children returns the sorted names directly under such a prefix, or under "". Those of folders end in a slash.
+	Children(ctx context.Context, prefix string) ([]string, error)
+	Remove(ctx context.Context, key string) error
+}
+
+// Open opens a folder or a bucket. What at leaves unsaid about a bucket is found where AWS's own tools look.
+func Open(ctx context.Context, at typed.Location) (Place, error) {
+	if at.Folder != "" {
+		return Folder(at.Folder), nil
+	}
+	return openBucket(ctx, at)
+}
+
+// A Folder is a Place on this machine.
+type Folder string
+
+func (f Folder) String() string         { return string(f) }
+func (f Folder) Path(key string) string { return filepath.Join(string(f), filepath.FromSlash(key)) }
+
+func (f Folder) Put(_ context.Context, key string, r io.Reader, _ int64) error {
+	dir := filepath.Dir(f.Path(key))
+	if err := fsync.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	out, err := renameio.NewPendingFile(f.Path(key), renameio.WithTempDir(dir))
+	if err != nil {
+		return err
+	}
+	defer out.Cleanup()
+	if _, err := io.Copy(out, r); err != nil {
+		return err
+	}
+	if err := out.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return fsync.Path(dir)
+}
+
+func (f Folder) Get(_ context.Context, key string, w io.Writer) error {
+	in, err := os.Open(f.Path(key))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	_, err = io.Copy(w, in)
+	return err
+}
+
+func (f Folder) List(_ context.Context, prefix string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	return sizes, fs.WalkDir(os.DirFS(string(f)), path.Clean(prefix), func(key string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil && !entry.IsDir() {
+			if info, err = os.Stat(f.Path(key)); err == nil {
+				sizes[key] = info.Size()
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (f Folder) Children(_ context.Context, prefix string) (names []string, err error) {
+	entries, err := os.ReadDir(f.Path(prefix))
+	for _, entry := range entries {
+		name := entry.Name()
+		if info, err := os.Stat(f.Path(prefix + name)); err == nil && info.IsDir() { // Stat follows a link.
+			name += "/"
+		}
+		names = append(names, name)
+	}
+	return names, err
+}
+
+func (f Folder) Remove(_ context.Context, key string) error { return os.Remove(f.Path(key)) }
