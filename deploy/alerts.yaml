@@ -33,6 +33,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is too far behind to answer for the present. Check its disk and its clock."}
 
+      - alert: FanoutReplicasDisagree
+        expr: rate(fanout_shard_disagreements_total[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A replica on {{ $labels.instance }} has applied its log differently from its leader, so answers may differ. The store's log names the shard."}
+
       - alert: FanoutQueriesFailing
         expr: |
           sum by (job) (rate(fanout_http_requests_total{handler=~"/api/v1/query(_range)?", code=~"429|5.."}[5m]))
