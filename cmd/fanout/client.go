@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"math"
 	"net/http"
 	"net/url"
 	"os"
@@ -17,12 +15,10 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/config"
-	"github.com/schollz/progressbar/v3"
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/client"
-	"github.com/fanoutdb/fanout/internal/cli/importer"
 	"github.com/fanoutdb/fanout/internal/cli/terminal"
 )
 
@@ -33,18 +29,24 @@ func withClient(cmd *kingpin.CmdClause, run func(context.Context, *client.Client
 	cmd.Flag("url", "A query node.").Envar("FANOUT_URL").Default("http://127.0.0.1:9090").SetValue(parsed(&base, typed.APIURL))
 	cmd.Flag("http.config.file", "Credentials and TLS settings, in promtool's format.").PlaceHolder("FILE").SetValue(optional(&file, typed.Path))
 	return func(ctx context.Context) error {
-		c := &client.Client{URL: base, HTTP: http.DefaultClient}
-		if file != "" {
-			settings, _, err := config.LoadHTTPConfigFile(file)
-			if err == nil {
-				c.HTTP, err = config.NewClientFromConfig(*settings, "fanout")
-			}
-			if err != nil {
-				return fmt.Errorf("--http.config.file: %w", err)
-			}
+		sender, err := httpClient(file)
+		if err != nil {
+			return fmt.Errorf("--http.config.file: %w", err)
 		}
-		return run(ctx, c)
+		return run(ctx, &client.Client{URL: base, HTTP: sender})
 	}
+}
+
+// httpClient follows a file of promtool's settings, if one is named.
+func httpClient(file string) (*http.Client, error) {
+	if file == "" {
+		return http.DefaultClient, nil
+	}
+	settings, _, err := config.LoadHTTPConfigFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return config.NewClientFromConfig(*settings, "fanout")
 }
 
 func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
@@ -161,48 +163,5 @@ func cancelCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Arg("id", "The query's id, from `fanout queries`.").Required().SetValue(parsed(&id, typed.ID))
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
 		return c.Delete(ctx, fmt.Sprint("queries/", id))
-	})
-}
-
-func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	cfg := importer.Config{Since: math.MinInt64, Labels: map[string]string{}, Logger: slog.Default()}
-	var since time.Time
-	paths := cmd.Arg("dir", "A TSDB block, or a folder of them, such as a snapshot.").Required().Strings()
-	cmd.Flag("since", "Leave out samples before this time, in RFC 3339 or Unix seconds.").PlaceHolder("TIME").SetValue(parsed(&since, typed.Time))
-	cmd.Flag("label", "A label for series that lack it. Repeat the server's external labels here: blocks do not have them.").PlaceHolder("NAME=VALUE").SetValue(each(func(text string) error { return typed.Labels(text, cfg.Labels) }))
-	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict, duplicates of another HA sender's, or invalid.").BoolVar(&cfg.SkipRefused)
-	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").SetValue(parsed(&cfg.State, typed.Path))
-
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		target, err := importer.Target(ctx, c)
-		if err != nil {
-			return err
-		}
-		if !since.IsZero() {
-			cfg.Since = since.UnixMilli()
-		}
-		var bar *progressbar.ProgressBar
-		cfg.Send, cfg.Target = c.Backfill, target
-		cfg.Progress = func(done, total uint64) {
-			if bar == nil {
-				bar = progressbar.Default(int64(total), "series")
-			}
-			_ = bar.Set64(int64(done)) // The import matters more than its picture.
-		}
-		tally, err := importer.Run(ctx, cfg, *paths)
-		if err != nil {
-			return err
-		}
-		switch now, err := importer.Target(ctx, c); {
-		case err != nil:
-			return err
-		case now != target:
-			return errors.New("a shard was restored or recovered during the import, and may lack its samples: run the same command again")
-		case tally.Skipped > 0:
-			fmt.Printf("This run sent %s samples, of which %s were refused and are not stored.\n", humanize.Comma(tally.Sent), humanize.Comma(tally.Skipped))
-		default:
-			fmt.Printf("Every block is imported; this run sent %s samples.\n", humanize.Comma(tally.Sent))
-		}
-		return nil
 	})
 }

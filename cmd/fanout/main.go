@@ -42,7 +42,7 @@ var commands = []struct {
 	{"cancel", "Cancel a running query.", cancelCommand},
 	{"backup", "Copy a running cluster to a folder or a bucket. Only new files are copied.", backupCommand},
 	{"restore", "Make a cluster's folder, or one store's, from a backup.", restoreCommand},
-	{"import", "Load Prometheus TSDB blocks, through backfill.", importCommand},
+	{"import", "Copy history in: from the blocks of Prometheus, Thanos, Cortex or Mimir, or from a server by remote read.", importCommand},
 }
 
 func main() {

@@ -247,15 +247,25 @@ func TestABadBackupIsRefused(t *testing.T) {
 	require.Contains(t, output, "another cluster")
 }
 
-func TestBackupToABucket(t *testing.T) {
-	t.Parallel()
+// startBucket serves the bucket "metrics". It returns its folder, and the parameters that lead to it.
+func startBucket(t *testing.T) (dir, params string) {
 	server, root, addr := harness.Need(t, "versitygw"), t.TempDir(), harness.FreeAddress(t)
 	require.NoError(t, os.Mkdir(filepath.Join(root, "metrics"), 0o755))
 	harness.Start(t, server, "--access", "fanout", "--secret", "secret", "--port", addr, "--health", "/health", "posix", root)
 	harness.Eventually(t, func() error { return harness.NewClient(t, "http://"+addr).Get("/health").Err() })
-	a, bucket := newArchived(t), "s3://metrics/eu?region=us-east-1&endpoint=http://"+addr
+	return filepath.Join(root, "metrics"), "?region=us-east-1&endpoint=http://" + addr
+}
+
+func withKey(secret string, argv []string) []string {
+	return append([]string{"env", "AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=fanout", "AWS_SECRET_ACCESS_KEY=" + secret}, argv...)
+}
+
+func TestBackupToABucket(t *testing.T) {
+	t.Parallel()
+	root, params := startBucket(t)
+	a, bucket := newArchived(t), "s3://metrics/eu"+params
 	run := func(secret string, args ...string) (string, error) {
-		return harness.Run(t, append([]string{"env", "AWS_ACCESS_KEY_ID=fanout", "AWS_SECRET_ACCESS_KEY=" + secret}, fanout(args...)...)...)
+		return harness.Run(t, withKey(secret, fanout(args...))...)
 	}
 	output, err := run("guess", "backup", "--url", a.URL, "--to", bucket)
 	require.Error(t, err)
@@ -265,7 +275,7 @@ func TestBackupToABucket(t *testing.T) {
 		output, err = run("secret", "backup", "--url", a.URL, "--to", bucket, "--keep", "1")
 		require.NoError(t, err, output)
 	}
-	require.Len(t, filesUnder(t, filepath.Join(root, "metrics", "eu", "backups")), 1)
+	require.Len(t, filesUnder(t, filepath.Join(root, "eu", "backups")), 1)
 	dir := t.TempDir()
 	output, err = run("secret", "restore", "--from", bucket, "--dir", dir)
 	require.NoError(t, err, output)

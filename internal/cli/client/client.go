@@ -7,11 +7,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -19,8 +21,11 @@ import (
 
 // A Client talks to one query node.
 type Client struct {
-	URL  *url.URL // its user and password, if any, go as basic auth
-	HTTP *http.Client
+	URL    *url.URL // its user and password, if any, go as basic auth
+	HTTP   *http.Client
+	Header http.Header // added to every request
+	// Errors name the flags that gave URL and HTTP, which are --url and --http.config.file unless these say otherwise.
+	URLFlag, ConfigFlag string
 }
 
 // A StatusError is a response other than 2xx.
@@ -53,7 +58,7 @@ func (c *Client) Post(ctx context.Context, path string, data any) error {
 func (c *Client) Fetch(ctx context.Context, path string, params url.Values) ([]byte, error) {
 	resp, b, err := c.do(ctx, http.MethodPost, path, params, nil)
 	if err == nil && resp.Header.Get("Content-Type") != "application/octet-stream" {
-		return nil, c.notAQueryNode(fmt.Errorf("its reply is of type %q", resp.Header.Get("Content-Type")))
+		return nil, c.Misdirected(fmt.Errorf("its reply is of type %q", resp.Header.Get("Content-Type")))
 	}
 	return b, err
 }
@@ -69,10 +74,10 @@ func (c *Client) call(ctx context.Context, method, path string, params url.Value
 		Warnings, Infos []string
 	}{Data: data}
 	if err := json.Unmarshal(b, &reply); err != nil {
-		return nil, c.notAQueryNode(err)
+		return nil, c.Misdirected(err)
 	}
 	if reply.Status != "success" {
-		return nil, c.notAQueryNode(fmt.Errorf("its reply has the status %q", reply.Status))
+		return nil, c.Misdirected(fmt.Errorf("its reply has the status %q", reply.Status))
 	}
 	return append(reply.Warnings, reply.Infos...), nil
 }
@@ -80,8 +85,9 @@ func (c *Client) call(ctx context.Context, method, path string, params url.Value
 // ErrNotAQueryNode is a reply that cannot have come from one. Asking again does not help.
 var ErrNotAQueryNode = errors.New("does not answer as a query node does")
 
-func (c *Client) notAQueryNode(why error) error {
-	return fmt.Errorf("%s %w (%w): check --url", c.URL.Redacted(), ErrNotAQueryNode, why)
+// Misdirected returns ErrNotAQueryNode, with its cause.
+func (c *Client) Misdirected(why error) error {
+	return fmt.Errorf("%s %w (%w): check %s", c.shownURL(), ErrNotAQueryNode, why, cmp.Or(c.URLFlag, "--url"))
 }
 
 // Delete deletes /api/v1/path.
@@ -98,18 +104,42 @@ func (c *Client) Backfill(ctx context.Context, body []byte) error {
 func (c *Client) act(ctx context.Context, method, path string, body []byte) error {
 	resp, _, err := c.do(ctx, method, path, nil, body)
 	if err == nil && resp.StatusCode != http.StatusNoContent {
-		return c.notAQueryNode(fmt.Errorf("it says %s, and not 204", resp.Status))
+		return c.Misdirected(fmt.Errorf("it says %s, and not 204", resp.Status))
 	}
 	return err
 }
 
-func (c *Client) do(ctx context.Context, method, path string, params url.Values, body []byte) (*http.Response, []byte, error) {
+// shownURL leaves out the password, and the query, where some servers take one.
+func (c *Client) shownURL() string {
+	shown, _, _ := strings.Cut(c.URL.Redacted(), "?")
+	return shown
+}
+
+// Endpoint returns the URL of /api/v1/path.
+func (c *Client) Endpoint(path string, params url.Values) *url.URL {
 	u := c.URL.JoinPath("api/v1", path)
 	u.RawQuery = params.Encode()
-	req, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
+	return u
+}
+
+func (c *Client) do(ctx context.Context, method, path string, params url.Values, body []byte) (*http.Response, []byte, error) {
+	resp, err := c.Open(ctx, method, c.Endpoint(path, params), body)
 	if err != nil {
 		return nil, nil, err
 	}
+	defer resp.Body.Close()
+	b, err := io.ReadAll(resp.Body)
+	return resp, b, err
+}
+
+// Open makes a request, whose body is compressed protobuf if it has one. It returns a 2xx, which the caller must close.
+func (c *Client) Open(ctx context.Context, method string, u *url.URL, body []byte) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(req.Header, c.Header.Clone())
+	req.Host = c.Header.Get("Host")
 	if body != nil {
 		req.Header.Set("Content-Type", "application/x-protobuf")
 		req.Header.Set("Content-Encoding", "snappy")
@@ -120,22 +150,25 @@ func (c *Client) do(ctx context.Context, method, path string, params url.Values,
 	}
 	resp, err := sender.Do(req)
 	if err != nil {
-		return nil, nil, fmt.Errorf("no answer from %s (%w): check --url", c.URL.Redacted(), errors.Unwrap(err))
+		return nil, fmt.Errorf("no answer from %s (%w): check %s", c.shownURL(), errors.Unwrap(err), cmp.Or(c.URLFlag, "--url"))
+	}
+	if resp.StatusCode/100 == 2 {
+		return resp, nil
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 == 3 {
-		return nil, nil, c.notAQueryNode(fmt.Errorf("it redirects to %q", resp.Header.Get("Location")))
+		return nil, c.Misdirected(fmt.Errorf("it redirects to %q", resp.Header.Get("Location")))
 	}
-	b, err := io.ReadAll(resp.Body)
-	if err != nil || resp.StatusCode/100 == 2 {
-		return resp, b, err
+	b, err := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	if err != nil {
+		return nil, err
 	}
 	var reply struct{ Error string }
 	if json.Unmarshal(b, &reply) != nil || reply.Error == "" {
 		reply.Error = strings.TrimSpace(string(b[:min(len(b), 2000)]))
 	}
 	if resp.StatusCode == http.StatusUnauthorized {
-		reply.Error += ": give credentials with --http.config.file"
+		reply.Error += ": give credentials with " + cmp.Or(c.ConfigFlag, "--http.config.file")
 	}
-	return nil, nil, &StatusError{Code: resp.StatusCode, Message: reply.Error, Header: resp.Header}
+	return nil, &StatusError{Code: resp.StatusCode, Message: reply.Error, Header: resp.Header}
 }

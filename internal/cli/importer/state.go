@@ -1,73 +1,92 @@
 package importer
 
 import (
-	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"os"
-	"slices"
-	"strings"
+	"sync"
+	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
 
-	"github.com/fanoutdb/fanout/internal/api"
-	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 )
 
-// Target names a cluster and the history of each shard. A `restore` or a `recover` changes it, and so voids all progress.
-func Target(ctx context.Context, c *client.Client) (string, error) {
-	var status api.ClusterStatus
-	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
-		return "", err
-	}
-	histories := make([]string, max(status.Shards, 0))
-	for _, store := range status.Stores {
-		for _, r := range store.Replicas {
-			if r.Serving && r.Shard >= 0 && r.Shard < len(histories) {
-				histories[r.Shard] = max(histories[r.Shard], r.History)
-			}
-		}
-	}
-	if shard := slices.Index(histories, ""); shard >= 0 {
-		return "", fmt.Errorf("no replica of shard %d is serving: run the same command again once `fanout status` succeeds", shard)
-	}
-	return fmt.Sprintf("%s at %016x", status.Cluster, xxhash.Sum64String(strings.Join(histories, " "))), nil
-}
-
-// state counts, for each block, the series that the cluster has in full. A
-// block never changes, and its series come in the order of their labels.
+// state is the file that records progress. Its keys are digests of all that
+// decides which samples are sent, so an import with other options has its own progress.
 type state struct {
-	path   string
-	series map[string]uint64
+	path  string
+	mu    sync.Mutex
+	saved time.Time
+
+	// Series counts, for each part, the series that the cluster has in full.
+	Series map[string]uint64
+	// Pivots has the selections that were too large, and Halved the parts that were cut in time for lack of a pivot.
+	Pivots map[string]remoteread.Pivot
+	Halved map[string]bool
+	// Began has the time of the first run of each import, until it is finished.
+	Began map[string]int64
+	// Tenants has the tenant that was imported with each set of labels.
+	Tenants map[string]string
 }
 
-// allSeries is the count of a block that is finished. Its own statistics may be wrong, or missing.
+// allSeries is the count of a part that is finished.
 const allSeries = math.MaxUint64
 
-func loadState(path string) (*state, error) {
-	s := &state{path: path, series: map[string]uint64{}}
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s, nil
-	}
-	if err == nil {
-		err = json.Unmarshal(b, &s.series)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w; remove it to start again, or choose another --state", path, err)
-	}
-	return s, nil
+func digest(values ...any) string {
+	sum := sha256.Sum256(fmt.Appendln(nil, values...))
+	return fmt.Sprintf("%x", sum[:12])
 }
 
-func (s *state) record(block string, series uint64) error {
-	s.series[block] = series
-	b, err := json.MarshalIndent(s.series, "", "  ")
-	if err != nil {
-		return err
+// loadState also finds out whether the file can be written.
+func loadState(path string) (*state, error) {
+	s := &state{path: path}
+	b, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(b, s)
 	}
-	return renameio.WriteFile(s.path, b, 0o644)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w; remove it to start again, or choose another --state", path, err)
+	}
+	return s, s.save()
+}
+
+// get reads from one of the state's tables.
+func get[V any](s *state, table *map[string]V, key string) V {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return (*table)[key]
+}
+
+// set changes one of the state's tables, where the zero value deletes. It saves the file once a second.
+func set[V comparable](s *state, table *map[string]V, key string, value V) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if *table == nil {
+		*table = map[string]V{}
+	}
+	if value == *new(V) {
+		delete(*table, key)
+	} else {
+		(*table)[key] = value
+	}
+	if time.Since(s.saved) > time.Second {
+		_ = s.save() // A failure costs only progress, and the last save reports it.
+	}
+}
+
+func (s *state) save() error {
+	b, err := json.MarshalIndent(s, "", "  ")
+	if err == nil {
+		err = renameio.WriteFile(s.path, b, 0o600)
+	}
+	s.saved = time.Now()
+	if err != nil {
+		return fmt.Errorf("record progress: %w; choose another --state", err)
+	}
+	return nil
 }

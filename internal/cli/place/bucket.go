@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,11 @@ type bucket struct {
 }
 
 func (b bucket) String() string { return "s3://" + b.name + "/" + b.prefix }
+
+func (b bucket) At(relative string) Place {
+	b.prefix = strings.TrimLeft(path.Join("/", b.prefix, relative)+"/", "/")
+	return b
+}
 
 func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) error {
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+key, r, size, minio.PutObjectOptions{SendContentMd5: true})

@@ -22,6 +22,8 @@ import (
 // A Place keeps files by key.
 type Place interface {
 	fmt.Stringer
+	// At returns the place at a relative path, which may be "..".
+	At(path string) Place
 	// Put stores a file durably, and whole or not at all.
 	Put(ctx context.Context, key string, r io.Reader, size int64) error
 	Get(ctx context.Context, key string, w io.Writer) error
@@ -45,6 +47,8 @@ type Folder string
 
 func (f Folder) String() string         { return string(f) }
 func (f Folder) Path(key string) string { return filepath.Join(string(f), filepath.FromSlash(key)) }
+
+func (f Folder) At(path string) Place { return Folder(f.Path(path)) }
 
 func (f Folder) Put(_ context.Context, key string, r io.Reader, _ int64) error {
 	dir := filepath.Dir(f.Path(key))

@@ -1,0 +1,85 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/typed"
+	"github.com/fanoutdb/fanout/internal/cli/client"
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
+)
+
+// A Cluster is where an import goes.
+type Cluster struct {
+	Send   func(ctx context.Context, body []byte) error // to /api/v1/backfill
+	Stored *remoteread.Server
+	// Target names the cluster and its shards' histories, in the state file.
+	Target    string
+	Retention time.Duration // 0 if it is not known
+	// HAGroups has, for each replica label that the cluster drops from live series, the label that they must also have.
+	HAGroups map[string]string
+}
+
+// Connect asks a query node about its cluster.
+func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
+	cluster := Cluster{Send: c.Backfill, Stored: remoteread.New(*c), HAGroups: map[string]string{}}
+	var flags map[string]string
+	var settings api.Settings
+	var err error
+	if cluster.Target, err = Target(ctx, c); err != nil {
+		return cluster, err
+	}
+	if _, err := c.Get(ctx, "status/flags", nil, &flags); err != nil {
+		return cluster, err
+	}
+	if flags["enable-backfill"] == "false" {
+		return cluster, fmt.Errorf("%s takes no history: start that query node with --enable-backfill", c.URL.Redacted())
+	}
+	replicas, groups := strings.Split(flags["ha-replica-label"], ","), strings.Split(flags["ha-cluster-label"], ",")
+	for i := range min(len(replicas), len(groups)) {
+		cluster.HAGroups[replicas[i]] = groups[i]
+	}
+	if _, err := c.Get(ctx, "settings", nil, &settings); err != nil {
+		return cluster, err
+	}
+	if cluster.Retention, err = typed.Duration(settings.Values["retention"], 0); err != nil {
+		return cluster, errors.New("the query node does not know the cluster's retention yet: run the same command again once `fanout status` succeeds")
+	}
+	return cluster, nil
+}
+
+// horizon is the time of the oldest sample that the cluster keeps.
+func (c Cluster) horizon(now time.Time) int64 {
+	if c.Retention == 0 {
+		return math.MinInt64
+	}
+	return now.Add(-c.Retention).UnixMilli()
+}
+
+// Target names a cluster and the history of each shard. A `restore` or a `recover` changes it, and so voids all progress.
+func Target(ctx context.Context, c *client.Client) (string, error) {
+	var status api.ClusterStatus
+	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
+		return "", err
+	}
+	histories := make([]string, max(status.Shards, 0))
+	for _, store := range status.Stores {
+		for _, r := range store.Replicas {
+			if r.Serving && r.Shard >= 0 && r.Shard < len(histories) {
+				histories[r.Shard] = max(histories[r.Shard], r.History)
+			}
+		}
+	}
+	if shard := slices.Index(histories, ""); shard >= 0 {
+		return "", fmt.Errorf("no replica of shard %d is serving: run the same command again once `fanout status` succeeds", shard)
+	}
+	return fmt.Sprintf("%s at %016x", status.Cluster, xxhash.Sum64String(strings.Join(histories, " "))), nil
+}

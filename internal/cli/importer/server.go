@@ -1,0 +1,87 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
+)
+
+// ahead is how far beyond the clock a server may have samples.
+const ahead = 10 * time.Minute
+
+// RunFrom imports what a server has, by remote read.
+func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, error) {
+	return with(cfg, func(r *run) error {
+		if err := from.Check(ctx); err != nil {
+			return err
+		}
+		id := digest(r.Target, from.Identity(), labels.FromMap(r.Labels), r.replicaLabels)
+		s := source{id: id, copy: func(ctx context.Context, p part, _ string) (bool, error) { return r.copyRead(ctx, from, p) }}
+		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, s, began) })
+	})
+}
+
+// copyServer cuts time as the import's first run did, and then adds the time that has passed since.
+func (r *run) copyServer(ctx context.Context, from source, began time.Time) error {
+	first, err := r.spanFrom(began)
+	if err != nil {
+		return err
+	}
+	// A server's history can change, so an import that follows a finished one reads it all again.
+	from.version = fmt.Sprint(began.UnixMilli())
+	since := span{max(first.start, first.end), min(r.Until, time.Now().Add(ahead).UnixMilli())}
+	for _, d := range slices.Concat(first.days(), since.days()) {
+		// An empty day uses none of its share, so the days before the source's history count for nothing.
+		share := (1 - r.share) * float64(d.end-d.start) / float64(max(first.end, since.end)-d.start)
+		if _, err := r.copyPart(ctx, from, part{span: d, share: share}); err != nil {
+			return fmt.Errorf("copy the samples from %s on: %w", formatTime(d.start), err)
+		}
+	}
+	return nil
+}
+
+// spanFrom returns the time that is asked of a server. Remote read cannot tell where its history begins.
+func (r *run) spanFrom(began time.Time) (span, error) {
+	whole := span{max(r.Since, 0), min(r.Until, began.UnixMilli())}
+	if r.Since != math.MinInt64 {
+		return whole, r.checkRetention(whole.start, began)
+	}
+	whole.start = max(whole.start, r.horizon(began))
+	r.tally.Gaps = append(r.tally.Gaps, fmt.Sprintf("Nothing before %s was read, since the cluster's retention ends there.", formatTime(whole.start)))
+	return whole, r.checkRetention(min(whole.start, whole.end), began)
+}
+
+func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part) (bool, error) {
+	series, err := r.read(ctx, from, part{span: p.widened(), selector: p.selector}, labels.EmptyLabels())
+	if err != nil || len(series) == 0 {
+		return err == nil, err
+	}
+	pieces := make([]piece, len(series))
+	for i, s := range series {
+		pieces[i] = r.newPiece(s, labels.EmptyLabels(), "")
+	}
+	stored, err := r.readStored(ctx, p, sharedLabels(pieces))
+	if err != nil {
+		return false, err
+	}
+	w := &writer{run: r, stored: func(uint64) {}}
+	whole, err := w.close(ctx, w.addPieces(ctx, pieces, p.span, stored))
+	r.advance(p.share)
+	return whole, err
+}
+
+func sharedLabels(all []piece) labels.Labels {
+	shared := labels.NewBuilder(all[0].name)
+	all[0].name.Range(func(l labels.Label) {
+		if slices.ContainsFunc(all, func(other piece) bool { return other.name.Get(l.Name) != l.Value }) {
+			shared.Del(l.Name)
+		}
+	})
+	return shared.Labels()
+}
