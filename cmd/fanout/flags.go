@@ -1,15 +1,12 @@
 package main
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
-	"regexp"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 
-	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/ingest"
@@ -64,9 +61,8 @@ type queryFlags struct {
 	clientHeader  string
 	ha            ingest.HALabels
 	cancel        bool
-	access        api.Access
+	access        accessFlags
 	rules         rules.Options
-	origins       string
 
 	backfill, changeSettings bool // `fanout up` always enables these
 }
@@ -82,8 +78,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("ha-cluster-label", "The label that names an HA group.").Default("cluster").StringVar(&f.ha.Cluster)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
-	cmd.Flag("single-tenant", "Take requests that name a tenant, since there is only one.").BoolVar(&f.access.SingleTenant)
-	cmd.Flag("web.cors.origin", "A regular expression for the origins of web pages that may read.").Default(".*").StringVar(&f.origins)
+	f.access.add(cmd)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)
 }
 
@@ -105,9 +100,6 @@ func (f *queryFlags) addRules(cmd flagger) {
 }
 
 func (f *queryFlags) check() (err error) {
-	if f.access.Origins, err = regexp.Compile("^(?s:" + f.origins + ")$"); err != nil {
-		return fmt.Errorf("--web.cors.origin: %w", err)
-	}
 	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {
 		return err
 	}

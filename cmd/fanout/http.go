@@ -6,15 +6,15 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/gate"
+	"github.com/fanoutdb/fanout/internal/api/web"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 // A scrape of /metrics takes about a megabyte, mostly to compress.
@@ -33,27 +33,18 @@ func (n *node) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
 	n.handleProbes(mux, error.Error)
 	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
-	mux.HandleFunc("GET /metrics", n.users.ForReaders(func(w http.ResponseWriter, r *http.Request) {
+	api.Handle(mux, n.users.ForReaders(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTimeout)) // Every connection here has deadlines.
 		metrics.ServeHTTP(w, r)
-	}))
+	}), "GET /metrics")
 	if n.profiling {
+		mux.HandleFunc("/debug/pprof", web.AddSlash)
 		mux.HandleFunc("/debug/pprof/", n.users.ForAdmins(pprof.Index))
 		mux.HandleFunc("/debug/pprof/profile", n.users.ForAdmins(pprof.Profile))
 		mux.HandleFunc("/debug/pprof/trace", n.users.ForAdmins(pprof.Trace))
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		switch s := n.service.Load(); {
-		case s == nil:
-			api.Unavailable(w, errStarting)
-		case s.handler == nil:
-			http.Error(w, "This is a store. Send queries and writes to a query node.", http.StatusNotFound)
-		default:
-			s.handler.ServeHTTP(w, r)
-		}
-	})
 	server := &http.Server{
-		Handler:        alsoUnder(n.routePrefix, mux),
+		Handler:        http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.site(mux).ServeHTTP(w, r) }),
 		MaxHeaderBytes: 320 << 10, // the longest query fits, if little of it is escaped
 		// A client's pool may hold connections that it has never used, and Go applies
 		// ReadHeaderTimeout to those, not IdleTimeout. If memory or file descriptors are short,
@@ -65,41 +56,53 @@ func (n *node) newHTTPServer() *http.Server {
 	// Strangers get a probe's status, but not its reason, which names nodes and folders.
 	probes := http.NewServeMux()
 	n.handleProbes(probes, func(error) string { return "Fanout is not ready. Ask with a password to learn why." })
-	n.gate.Guard(server, alsoUnder(n.routePrefix, probes))
+	n.gate.Guard(server, site{[]*http.ServeMux{probes}, n.prefixes(), probes}, n.turnedAway)
 	return server
+}
+
+// prefixes lists the paths under which everything is served too. It also stays where it was, for probes and for Fanout's own tools.
+func (n *node) prefixes() []string { return []string{n.externalPath, n.routePrefix, mimirPrefix} }
+
+// site returns what the node serves now: its own paths, and those of its service.
+func (n *node) site(own *http.ServeMux) site {
+	all := site{muxes: []*http.ServeMux{own}, prefixes: n.prefixes()}
+	switch s := n.service.Load(); {
+	case s == nil:
+		all.unknown = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { api.Unavailable(w, r, errStarting) })
+	case s.mux == nil:
+		const advice = "This is a store. Send queries and writes to a query node."
+		all.unknown = n.misdirected(advice, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, advice, http.StatusNotFound) })
+	default:
+		all.muxes = append(all.muxes, s.mux)
+		all.unknown = n.misdirected("samples are not taken here: POST remote write to /api/v1/write, and OTLP to /api/v1/otlp/v1/metrics", s.mux.ServeHTTP)
+	}
+	return all
+}
+
+// misdirected gives advice to a sender whose URL is wrong, and leaves other clients to notFound.
+func (n *node) misdirected(advice string, notFound http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if turnaway.IsSender(r) {
+			n.turnedAway.Refuse(w, r, turnaway.Path, advice)
+			return
+		}
+		notFound(w, r)
+	}
 }
 
 // handleProbes serves the health probes. reason words why the node is not ready.
 func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
-	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) {
+	api.Handle(mux, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(placementHeader, n.current.Load().Placement())
 		fmt.Fprintln(w, "Fanout is Healthy.")
-	})
-	mux.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
+	}, "GET /-/healthy")
+	api.Handle(mux, func(w http.ResponseWriter, _ *http.Request) {
 		if err := n.ready(); err != nil {
 			http.Error(w, reason(err), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "Fanout is Ready.")
-	})
-}
-
-// alsoUnder serves h's paths under a prefix too. They stay where they were, for probes and for Fanout's own tools.
-func alsoUnder(prefix string, h http.Handler) http.Handler {
-	if prefix = path.Join("/", prefix); prefix == "/" {
-		return h
-	}
-	stripped := http.StripPrefix(prefix, h)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Path == prefix: // The page's links are relative.
-			http.Redirect(w, r, prefix+"/", http.StatusFound)
-		case strings.HasPrefix(r.URL.Path, prefix+"/"):
-			stripped.ServeHTTP(w, r)
-		default:
-			h.ServeHTTP(w, r)
-		}
-	})
+	}, "GET /-/ready", "GET /ready") // The second is Mimir's.
 }
 
 // checkUsers refuses permissions for users whose passwords nothing would check.

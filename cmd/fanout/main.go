@@ -56,9 +56,10 @@ func main() {
 	for _, c := range commands {
 		runners[c.name] = c.define(app.Command(c.name, c.help))
 	}
-	name, err := app.Parse(os.Args[1:])
+	args := completeTenantFlag(os.Args[1:])
+	name, err := app.Parse(args)
 	if err != nil {
-		fmt.Fprintf(os.Stderr, "fanout: %s%v; try --help\n", culprit(app, err), err)
+		fmt.Fprintf(os.Stderr, "fanout: %s%v; try --help\n", culprit(app, args, err), err)
 		os.Exit(2)
 	}
 
@@ -72,8 +73,8 @@ func main() {
 }
 
 // culprit names the flag whose value gave err, since kingpin does not.
-func culprit(app *kingpin.Application, err error) string {
-	parsed, _ := app.ParseContext(os.Args[1:])
+func culprit(app *kingpin.Application, args []string, err error) string {
+	parsed, _ := app.ParseContext(args)
 	if parsed == nil {
 		return ""
 	}

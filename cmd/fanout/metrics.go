@@ -10,7 +10,7 @@ import (
 
 func (n *node) newRegistry() *prometheus.Registry {
 	r := prometheus.NewRegistry()
-	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.turnedAway.Collector())
 	build := api.ThisBuild()
 	promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "fanout_build_info", Help: "Always 1; the labels describe the program.",

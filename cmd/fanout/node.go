@@ -29,6 +29,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 // identityFlags say which node of which cluster this is.
@@ -68,6 +69,7 @@ type nodeFlags struct {
 	credentialFlags
 	listen, rpcListen string
 	webConfig         string
+	externalPath      string // of a query node's --web.external-url
 	users             api.Users
 	memory            size
 	cpus              int
@@ -96,6 +98,7 @@ type node struct {
 	pool        *budget.Pool
 	connections *budget.Share // the memory of HTTP connections
 	gate        *gate.Gate
+	turnedAway  *turnaway.Log
 	peers       *transport.Peers
 	rpc         *transport.Server
 	// service is nil while the node starts.
@@ -104,7 +107,7 @@ type node struct {
 
 // A service is a role at work.
 type service struct {
-	handler     http.Handler // the paths beyond every node's own; may be nil
+	mux         *http.ServeMux // the paths beyond every node's own; may be nil
 	ready       func() error
 	setTopology func(*topology.Topology) error
 	close       func() error
@@ -151,7 +154,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	}
 	defer lock.Close()
 
-	n := &node{nodeFlags: f, log: log, gate: webGate, peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
+	n := &node{nodeFlags: f, log: log, gate: webGate, turnedAway: turnaway.NewLog(log), peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
 	slog.SetDefault(n.log) // which gets the stack of a query that panics
 	defer n.rpc.Close()
 	defer n.peers.Close()

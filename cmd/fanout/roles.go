@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"net/http"
 	"net/url"
 	"path/filepath"
 	"sync"
@@ -57,6 +56,9 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err := f.check(); err != nil {
 			return err
 		}
+		if f.rules.ExternalURL != nil {
+			base.externalPath = f.rules.ExternalURL.Path
+		}
 		flags := map[string]string{}
 		for _, flag := range cmd.Model().Flags {
 			flags[flag.Name] = flag.String()
@@ -87,11 +89,11 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	})
 	writes := ingest.New(ingest.Config{
 		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Histories: reads, Seal: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
-		Logger: n.log, Registerer: n.registry,
+		TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
 		self, _ := n.current.Load().Node(n.name)
-		f.rules.ExternalURL = &url.URL{Scheme: "http", Host: self.HTTP}
+		f.rules.ExternalURL = &url.URL{Scheme: n.gate.Scheme(), Host: self.HTTP}
 	}
 	ruler, err := rules.Start(rules.Config{
 		Options: f.rules, Name: n.name, Dir: filepath.Join(n.data, "alerts"), Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes,
@@ -105,20 +107,17 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	saver.Go(func() {
 		reads.PersistCache(saving, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
 	})
-	mux := http.NewServeMux()
-	web.Register(mux)
-	endpoints := api.New(api.Config{
+	mux := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
-		Lookback: f.plan.Lookback, Access: f.access, Now: n.now, Logger: n.log, Registerer: n.registry,
+		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
-	mux.Handle("/api/", endpoints)
-	mux.Handle("/federate", endpoints)
+	web.Register(mux)
 	return &service{
-		handler: mux,
-		ready:   reads.Readiness,
+		mux:   mux,
+		ready: reads.Readiness,
 		setTopology: func(t *topology.Topology) error {
 			reads.SetTopology(t)
 			return nil

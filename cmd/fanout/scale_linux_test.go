@@ -121,7 +121,7 @@ func (s *scale) start(role topology.Role, args ...string) {
 		}
 		service, err := s.openQuery(&asQuery, n, nil)
 		if err == nil {
-			service.handler = s.watch(service.handler)
+			service.mux = s.watch(service.handler)
 		}
 		return service, err
 	}

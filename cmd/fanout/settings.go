@@ -16,10 +16,15 @@ import (
 func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	values := addSettingFlags(cmd, "")
 	confirm := cmd.Flag(api.ConfirmGap, "Confirm that the clocks are right, and that shards really were down for over a day, so that this time counts towards retention.").Bool()
+	var tenant string
+	cmd.Flag(api.SingleTenant, "Rename the cluster's tenant. Requests with this name then see all its series.").PlaceHolder("NAME").SetValue(parsed(&tenant, settings.ParseTenant))
 	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
 		params := settingParams(values)
 		if *confirm {
 			params.Set(api.ConfirmGap, "true")
+		}
+		if tenant != "" {
+			params.Set(api.SingleTenant, tenant)
 		}
 		var now api.Settings
 		if len(params) == 0 {

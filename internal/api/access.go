@@ -1,11 +1,15 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 // A permission is what a route asks of its user. Its value is the flag that grants it.
@@ -24,8 +28,8 @@ type Users struct{ Readers, Writers, Admins []string }
 // Access says which requests the API takes.
 type Access struct {
 	Users
-	// SingleTenant says that the cluster has one tenant, so a request may name it in any way.
-	SingleTenant bool
+	// SingleTenant is the tenant that a request may name, or FirstTenant. If it is empty, no request may name one.
+	SingleTenant string
 	// Origins matches the web pages that may read from other sites. If it is nil, none may.
 	Origins *regexp.Regexp
 }
@@ -44,19 +48,26 @@ func (u Users) ForReaders(h http.HandlerFunc) http.HandlerFunc { return u.requir
 // ForAdmins serves h to admins.
 func (u Users) ForAdmins(h http.HandlerFunc) http.HandlerFunc { return u.require(administering, h) }
 
-// require serves h to the requests that have the permission. A web page has none but reading, whoever's
-// password its browser has kept.
 func (u Users) require(p permission, h http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		switch user, _, _ := r.BasicAuth(); {
-		case !u.allows(user, p):
-			writeError(w, http.StatusForbidden, "forbidden", fmt.Sprintf("the user %q is not among this node's %s", abridge(user), p))
-		case p != reading && fromWebPage(r):
-			writeError(w, http.StatusForbidden, "forbidden", "a web page may only read, and this request's Origin or Sec-Fetch-Site header says that one sent it")
-		default:
-			h(w, r)
+		if err := u.check(p, r); err != nil {
+			writeError(w, http.StatusForbidden, "forbidden", err.Error())
+			return
 		}
+		h(w, r)
 	}
+}
+
+// check returns why a request lacks a permission, or nil. A web page has none but reading, whoever's
+// password its browser has kept.
+func (u Users) check(p permission, r *http.Request) error {
+	switch user, _, _ := r.BasicAuth(); {
+	case !u.allows(user, p):
+		return fmt.Errorf("the user %q is not among this node's %s", abridge(user), p)
+	case p != reading && fromWebPage(r):
+		return errors.New("a web page may only read, and this request's Origin or Sec-Fetch-Site header says that one sent it")
+	}
+	return nil
 }
 
 // fromWebPage goes by headers that a page cannot remove. Browsers give every request but a GET an
@@ -67,27 +78,39 @@ func fromWebPage(r *http.Request) bool {
 	return r.Header.Get("Origin") != "" || site == "cross-site" || site == "same-site"
 }
 
-// tenantHeaders are how the clients of Mimir, Thanos and VictoriaMetrics name a tenant.
-var tenantHeaders = []string{"X-Scope-OrgID", "Thanos-Tenant", "AccountID", "ProjectID"}
-
-// guard serves h to the requests that have the permission.
-func (a Access) guard(p permission, h http.HandlerFunc) http.HandlerFunc {
-	permitted := a.require(p, func(w http.ResponseWriter, r *http.Request) {
-		for _, name := range tenantHeaders {
-			if !a.SingleTenant && r.Header.Get(name) != "" {
-				writeError(w, http.StatusBadRequest, "bad_data", "the header "+name+" names a tenant, but Fanout keeps all series together, and would "+
-					"mix this tenant's with any other's: drop the header or, if there is only one tenant, start the query node with --single-tenant")
-				return
-			}
-		}
-		h(w, r)
-	})
+// guard serves h to the requests that have the permission, and that ask for nothing that would mix or leak series.
+func (s *server) guard(p permission, h http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if p == reading {
-			a.shareAcrossOrigins(w.Header(), r)
+			s.Access.shareAcrossOrigins(w.Header(), r)
 		}
-		permitted(w, r)
+		r.URL.RawQuery = strings.ReplaceAll(r.URL.RawQuery, semicolon, escapedSemicolon)
+		switch reason, err := s.objection(p, r); {
+		case err == nil:
+			h(w, r)
+		case p == writing:
+			s.TurnedAway.Refuse(w, r, reason, err.Error())
+		case reason == turnaway.Permission:
+			writeError(w, http.StatusForbidden, "forbidden", err.Error())
+		default:
+			writeFailure(w, err)
+		}
 	}
+}
+
+// objection returns the first error that a request's URL and headers give, and its reason.
+func (s *server) objection(p permission, r *http.Request) (turnaway.Reason, error) {
+	if err := s.Access.check(p, r); err != nil {
+		return turnaway.Permission, err
+	}
+	params, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return turnaway.Parameter, blameBody(err)
+	}
+	if err := checkFilters(params, r.Header); err != nil {
+		return turnaway.Parameter, err
+	}
+	return turnaway.Tenant, s.checkTenant(r)
 }
 
 // shareAcrossOrigins sets the headers of CORS, if the request comes from a page that may read.

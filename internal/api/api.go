@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules"
 )
@@ -39,6 +40,8 @@ type Config struct {
 	Lookback time.Duration // likewise
 	Pool     *budget.Pool
 	Access   Access
+
+	TurnedAway *turnaway.Log
 
 	ClientHeader string // names the client, if a request has it
 
@@ -62,14 +65,15 @@ type server struct {
 	forms   *upload.Set
 	running running
 	costs   costLedger
+	claims  tenantClaims
 
 	mux       *http.ServeMux
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
 }
 
-// New returns the handler of /federate and of every path under /api/.
-func New(cfg Config) http.Handler {
+// New returns a mux with every endpoint of the API.
+func New(cfg Config) *http.ServeMux {
 	metrics := promauto.With(cfg.Registerer)
 	s := &server{
 		Config:  cfg,
@@ -115,9 +119,10 @@ func (s *server) routes() {
 	s.route("parse_query", s.serve(s.parseQuery), get, post)
 	s.handle(reading, "/federate", s.serve(s.federate), get)
 	s.route("read", s.serve(s.remoteRead), post)
-	s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post)
-	s.handle(writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post)
-	s.handle(administering, "/api/v1/backfill", only(s.EnableBackfill, "--enable-backfill", s.Ingest.ServeBackfill), post)
+	// Senders may keep the paths of Mimir, Cortex and Thanos, and the default path of OTLP.
+	Handle(s.mux, s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
+	Handle(s.mux, s.handle(writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post), "POST /otlp/v1/metrics", "POST /v1/metrics")
+	s.handle(administering, "/api/v1/backfill", only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
 
 	s.route("rules", s.serve(s.rules), get)
 	s.route("alerts", s.serve(s.alerts), get)
@@ -133,11 +138,11 @@ func (s *server) routes() {
 	s.route("settings", s.serve(s.showSettings), get)
 	s.handle(administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
 	s.route("upgrade", s.serve(s.showUpgrade), get)
-	s.handle(administering, "/api/v1/upgrade/finish", s.serve(s.finishUpgrade), post)
-	s.handle(administering, "/api/v1/backup", s.serve(s.beginBackup), post)
+	s.handle(administering, "/api/v1/upgrade/finish", takingOnly(withoutBody(s.serve(s.finishUpgrade))), post)
+	s.handle(administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)
 	s.handle(administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
 	s.route("queries", s.serve(s.listQueries), get)
-	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", s.cancelQuery), http.MethodDelete)
+	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", takingOnly(withoutBody(s.cancelQuery))), http.MethodDelete)
 
 	// Fanout does not scrape, and keeps no exemplars, but clients ask.
 	none := []any{}
@@ -151,16 +156,26 @@ func (s *server) route(path string, h http.HandlerFunc, methods ...string) {
 	s.handle(reading, "/api/v1/"+path, h, methods...)
 }
 
-func (s *server) handle(needs permission, path string, h http.HandlerFunc, methods ...string) {
+// handle adds a path, and returns its handler with the checks and metrics around it.
+func (s *server) handle(needs permission, path string, h http.HandlerFunc, methods ...string) http.HandlerFunc {
 	if needs == reading {
-		s.mux.HandleFunc(http.MethodOptions+" "+path, s.Access.preflight)
+		Handle(s.mux, s.Access.preflight, http.MethodOptions+" "+path)
 	}
-	h = s.Access.guard(needs, h)
+	h = s.guard(needs, h)
 	handler := prometheus.Labels{"handler": path}
 	h = promhttp.InstrumentHandlerCounter(s.requests.MustCurryWith(handler), h)
 	h = promhttp.InstrumentHandlerDuration(s.durations.MustCurryWith(handler), h)
 	for _, method := range methods {
-		s.mux.Handle(method+" "+path, h)
+		Handle(s.mux, h, method+" "+path)
+	}
+	return h
+}
+
+// Handle adds patterns to a mux, each with and without a slash at its end.
+func Handle(mux *http.ServeMux, h http.HandlerFunc, patterns ...string) {
+	for _, pattern := range patterns {
+		mux.Handle(pattern, h)
+		mux.Handle(pattern+"/{$}", h)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 // statuses says how each kind of failure reaches a client.
@@ -45,6 +46,12 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err 
 	writeError(w, statuses[kind].code, statuses[kind].errorType, message)
 }
 
+// writeFailure is for an error whose message is short.
+func writeFailure(w http.ResponseWriter, err error) {
+	status := statuses[failure.KindOf(err)]
+	writeError(w, status.code, status.errorType, err.Error())
+}
+
 func writeError(w http.ResponseWriter, code int, errorType, message string) {
 	b, _ := json.Marshal(struct { // Strings always marshal.
 		Status    string `json:"status"`
@@ -57,6 +64,10 @@ func writeError(w http.ResponseWriter, code int, errorType, message string) {
 }
 
 // Unavailable tells a client to come back later, and why.
-func Unavailable(w http.ResponseWriter, reason error) {
+func Unavailable(w http.ResponseWriter, r *http.Request, reason error) {
+	if turnaway.IsSender(r) {
+		turnaway.Reply(w, r, http.StatusServiceUnavailable, reason.Error())
+		return
+	}
 	writeError(w, http.StatusServiceUnavailable, "unavailable", reason.Error())
 }

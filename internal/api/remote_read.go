@@ -12,26 +12,22 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
-// maxRead bounds a remote read request after decompression, in bytes.
-const maxRead = 64 << 10
+// maxRead bounds a remote read request after decompression, in bytes. It has room for the matchers of any query.
+const maxRead = plan.LongestText + 1<<10
 
 // remoteRead serves Prometheus's remote read, so that raw samples can leave again.
 func (s *server) remoteRead(c *call) error {
-	request, err := decodeRead(c.Body)
-	if failure.KindOf(err) == failure.Busy {
-		return err
-	}
+	request, err := c.decodeRead()
 	if err != nil {
-		return failure.New(failure.BadData, "the body is not a remote read request: %w", err)
-	}
-	if err := c.checkPatterns(request); err != nil {
 		return err
 	}
 	options := c.options()
@@ -62,25 +58,29 @@ func (s *server) remoteRead(c *call) error {
 	})
 }
 
-func decodeRead(body io.Reader) (*prompb.ReadRequest, error) {
-	b, err := io.ReadAll(body)
+func (c *call) decodeRead() (*prompb.ReadRequest, error) {
+	b, err := io.ReadAll(c.Body)
 	if err != nil {
-		return nil, err
+		return nil, blameBody(err)
 	}
-	if n, _ := snappy.DecodedLen(b); n > maxRead {
-		return nil, snappy.ErrTooLarge
+	size, _ := snappy.DecodedLen(b) // Decode reports a broken length.
+	if size > maxRead {
+		return nil, failure.New(failure.BadData, "the remote read request is over %d KiB long: use fewer or shorter matchers", maxRead>>10)
 	}
-	if b, err = snappy.Decode(nil, b); err != nil {
+	if err := c.account.Reserve(plan.BytesPerChar * int64(size)); err != nil {
 		return nil, err
 	}
 	request := new(prompb.ReadRequest)
-	return request, request.Unmarshal(b)
+	if b, err = snappy.Decode(nil, b); err == nil {
+		err = request.Unmarshal(b)
+	}
+	if err != nil {
+		return nil, failure.New(failure.BadData, "the body is not a remote read request: %w", err)
+	}
+	return request, checkPatterns(request)
 }
 
-func (c *call) checkPatterns(request *prompb.ReadRequest) error {
-	if err := c.account.Reserve(plan.BytesPerChar * int64(request.Size())); err != nil {
-		return err
-	}
+func checkPatterns(request *prompb.ReadRequest) error {
 	var patterns []string
 	for _, q := range request.Queries {
 		for _, m := range q.Matchers {
@@ -117,38 +117,40 @@ func readLookup(q *prompb.Query) (plan.Lookup, error) {
 
 // replySamples makes one message of everything.
 func (c *call) replySamples(results []promql.Matrix) error {
-	// A point is held three more times: as a struct, encoded, and compressed.
-	// So is a label, however short, and its struct may stand in a list that has doubled. Its text was reserved with the samples.
-	const bytesPerPoint, bytesPerLabel, bytesPerSeries = 3 * 40, 2*64 + 2*8, 160
-	var response prompb.ReadResponse
+	// Encoded bytes are held in their series, their result and the response, each of which grows by copying, and then compressed.
+	const copies = 6
+	var response []byte
 	for _, matrix := range results {
-		if err := c.account.Reserve(bytesPerPoint * int64(matrix.TotalSamples())); err != nil {
-			return err
-		}
-		result := new(prompb.QueryResult)
+		var result remotewrite.Request
 		for _, s := range matrix {
-			if err := c.account.Reserve(bytesPerSeries + bytesPerLabel*int64(s.Metric.Len())); err != nil {
+			if err := c.account.Reserve(copies * encodedSize(s)); err != nil {
 				return err
 			}
-			series := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Metric, nil), Samples: make([]prompb.Sample, len(s.Floats))}
-			for i, p := range s.Floats {
-				series.Samples[i] = prompb.Sample{Timestamp: p.T, Value: p.F}
+			result.Series(s.Metric)
+			for _, p := range s.Floats {
+				result.Float(p.T, p.F)
 			}
 			for _, p := range s.Histograms {
-				series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(p.T, p.H))
+				result.FloatHistogram(p.T, p.H)
 			}
-			result.Timeseries = append(result.Timeseries, series)
 		}
-		response.Results = append(response.Results, result)
-	}
-	b, err := response.Marshal()
-	if err != nil {
-		return err
+		const resultsField = 1 // of a ReadResponse
+		response = protowire.AppendBytes(protowire.AppendTag(response, resultsField, protowire.BytesType), result.Bytes())
 	}
 	c.header.Set("Content-Type", "application/x-protobuf")
 	c.header.Set("Content-Encoding", "snappy")
-	_, err = c.body.Write(snappy.Encode(nil, b))
+	_, err := c.body.Write(snappy.Encode(nil, response))
 	return err
+}
+
+// encodedSize is about the length of a series in protobuf.
+func encodedSize(s promql.Series) int64 {
+	const bytesPerFloat, bytesPerLabel = 18, 6
+	size := int(s.Metric.ByteSize()) + bytesPerLabel*s.Metric.Len() + bytesPerFloat*len(s.Floats)
+	for _, p := range s.Histograms {
+		size += p.H.Size()
+	}
+	return int64(size)
 }
 
 // maxFrame is the largest frame that Prometheus's client takes by default. Smaller ones would not do better: it does not join the

@@ -24,9 +24,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
-// maxForm bounds the parameters of a request, in bytes.
-const maxForm = 1 << 20
-
 // callBytes is what any request takes in stacks and buffers. Reserving it is what
 // bounds the number of light queries.
 const callBytes = 32 << 10
@@ -95,15 +92,8 @@ func (c *call) run(e endpoint) error {
 		return err
 	}
 	c.Body = reservedBody{c.Body, c.account}
-	err := c.ParseForm()
-	if err == nil {
-		err = c.ParseMultipartForm(maxForm)
-	}
-	switch {
-	case failure.KindOf(err) == failure.Busy:
+	if err := c.parseForm(); err != nil {
 		return err
-	case err != nil && !errors.Is(err, http.ErrNotMultipart):
-		return failure.New(failure.BadData, "error parsing form values: %w", err)
 	}
 	text := len(c.Form.Get("query"))
 	for _, selector := range c.Form["match[]"] {

@@ -1,18 +1,32 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
 // ConfirmGap is the parameter by which an operator confirms that shards were down for over a day.
 const ConfirmGap = "confirm-gap"
+
+// SingleTenant is the flag that names the cluster's tenant, and the parameter that renames it.
+const SingleTenant = "single-tenant"
 
 // settingsTimeout outlasts an election, and then the spread of a change to every shard.
 const settingsTimeout = 15 * time.Second
@@ -21,6 +35,8 @@ const settingsTimeout = 15 * time.Second
 type Settings struct {
 	Version uint64            `json:"version"`
 	Values  map[string]string `json:"values"` // by the names of their flags
+	// Tenant is the one whose series the cluster holds, once a request has named it.
+	Tenant string `json:"tenant,omitempty"`
 	// Behind names the stores with a replica that is not known to go by this version.
 	Behind []string `json:"behind,omitempty"`
 	// UnconfirmedGapSeconds is the longest downtime that any shard leaves out of its samples' age.
@@ -32,7 +48,7 @@ func (s *server) settings() Settings {
 	if known.Version == 0 {
 		return Settings{}
 	}
-	shown := Settings{Version: known.Version, Values: known.Values().Text()}
+	shown := Settings{Version: known.Version, Values: known.Values().Text(), Tenant: known.Tenant}
 	for _, store := range s.Query.Stores() {
 		if slices.ContainsFunc(store.Shards, func(r feed.Replica) bool { return r.SettingsVersion < known.Version }) {
 			shown.Behind = append(shown.Behind, store.Name)
@@ -55,30 +71,89 @@ func (s *server) showSettings(c *call) error {
 }
 
 func (s *server) changeSettings(c *call) error {
-	var confirm bool
-	text := map[string]string{}
-	for name := range c.Form {
-		if name != ConfirmGap {
-			text[name] = c.Form.Get(name)
-			continue
-		}
-		var err error
-		confirm, err = strconv.ParseBool(c.Form.Get(name))
-		c.check(name, err)
-	}
-	values, err := settings.ParseValues(text)
+	text, err := c.settingsText()
 	if err != nil {
-		c.reject("%w", err)
+		return err
 	}
-	if c.err != nil {
-		return c.err
+	change, err := parseChange(text)
+	if err != nil {
+		return failure.New(failure.BadData, "%w", err)
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
 	defer cancel()
-	changed, err := s.Ingest.ChangeSettings(ctx, s.Query.Watcher, values, confirm)
+	changed, err := s.Ingest.ChangeSettings(ctx, s.Query.Watcher, change)
 	if err != nil {
 		return err
 	}
 	s.Logger.Info("a client has set the cluster's settings", "client", c.RemoteAddr, "given", c.Form.Encode(), "version", changed.Version)
 	return s.showSettings(c)
+}
+
+// settingsText returns the settings that a request names in its URL, in a form or in a JSON object.
+func (c *call) settingsText() (map[string]string, error) {
+	body, err := io.ReadAll(c.Body) // A form has been read already.
+	if err != nil {
+		return nil, blameBody(err)
+	}
+	if len(bytes.TrimSpace(body)) > 0 {
+		if err := addJSON(c.Form, body); err != nil {
+			return nil, failure.New(failure.BadData, `the body is neither a form nor a JSON object such as {"retention": "90d"}: %w`, err)
+		}
+	}
+	text := map[string]string{}
+	for name, values := range c.Form {
+		if strings.HasPrefix(name, "{") {
+			return nil, failure.New(failure.BadData, "the body is JSON: send it with Content-Type: application/json")
+		}
+		if slices.Min(values) != slices.Max(values) {
+			return nil, failure.New(failure.BadData, "%q is given more than once, with different values", name)
+		}
+		text[name] = values[0]
+	}
+	if len(text) == 0 || c.MultipartForm != nil && len(c.MultipartForm.File) > 0 {
+		return nil, failure.New(failure.BadData, "name the settings to change as parameters, such as retention=90d, or in a JSON object")
+	}
+	return text, nil
+}
+
+// addJSON adds the members of a JSON object to params. They may also be under "values", as in a reply.
+func addJSON(params url.Values, body []byte) error {
+	const longest = 16 << 10 // Decoding takes many times the length.
+	if len(body) > longest {
+		return fmt.Errorf("it is over %d KiB long", longest>>10)
+	}
+	var object struct {
+		Values map[string]jsontext.Value `json:"values"`
+		Others map[string]jsontext.Value `json:",inline"`
+	}
+	if err := json.Unmarshal(body, &object); err != nil {
+		return err
+	}
+	for _, members := range []map[string]jsontext.Value{object.Values, object.Others} {
+		for name, value := range members {
+			text, err := jsontext.AppendUnquote(nil, value)
+			if err != nil { // It is no string. The setting's own parser judges it.
+				text = value
+			}
+			params.Add(name, string(text))
+		}
+	}
+	return nil
+}
+
+func parseChange(text map[string]string) (change ingest.SettingsChange, err error) {
+	if value, given := text[ConfirmGap]; given {
+		if change.ConfirmGaps, err = strconv.ParseBool(value); err != nil {
+			return change, fmt.Errorf("%s is %q: use true or false", ConfirmGap, value)
+		}
+	}
+	if value, given := text[SingleTenant]; given {
+		if change.Tenant, err = settings.ParseTenant(value); err != nil || change.Tenant == FirstTenant {
+			return change, cmp.Or(err, errors.New("--single-tenant needs the tenant's new name"))
+		}
+	}
+	delete(text, ConfirmGap)
+	delete(text, SingleTenant)
+	change.Values, err = settings.ParseValues(text)
+	return change, err
 }

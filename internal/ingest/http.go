@@ -9,10 +9,12 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 const (
@@ -77,15 +79,17 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 		status, err = r.handle(w, req, p, deliver)
 	}
 	r.metrics.requests.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(began).Seconds())
-	if status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
+	switch {
+	case err == nil:
+		p.acknowledge(w, status)
+	case status == http.StatusUnsupportedMediaType:
+		r.turnaway.Refuse(w, req, turnaway.ContentType, err.Error())
+	case status == http.StatusRequestEntityTooLarge && turnaway.IsSender(req):
+		r.turnaway.Refuse(w, req, turnaway.BatchSize, err.Error())
+	default:
+		turnaway.Reply(w, req, status, err.Error())
 	}
-	if err != nil {
-		http.Error(w, err.Error(), status)
-		return status, err
-	}
-	p.acknowledge(w, status)
-	return status, nil
+	return status, err
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
@@ -129,8 +133,8 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 }
 
 func chooseDecoder(header http.Header) (func(*decoder, []byte) error, error) {
-	if encoding := header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
-		return nil, fmt.Errorf("the Content-Encoding is %q: remote write uses snappy", encoding)
+	if encoding := header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
+		return nil, fmt.Errorf("the Content-Encoding is %.100q: remote write uses snappy", encoding)
 	}
 	contentType := cmp.Or(header.Get("Content-Type"), mediaType)
 	if media, parameters, err := mime.ParseMediaType(contentType); err == nil && media == mediaType {
@@ -141,7 +145,7 @@ func chooseDecoder(header http.Header) (func(*decoder, []byte) error, error) {
 			return (*decoder).version2, nil
 		}
 	}
-	return nil, fmt.Errorf("the Content-Type is %q: use %s, with proto=%s or proto=%s", contentType, mediaType, message1, message2)
+	return nil, fmt.Errorf("the Content-Type is %.200q: use %s, with proto=%s or proto=%s", contentType, mediaType, message1, message2)
 }
 
 // refuseBody never chooses 429, on which Prometheus drops the samples.

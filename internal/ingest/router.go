@@ -29,6 +29,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 const (
@@ -50,6 +51,7 @@ type Config struct {
 	Pool       *budget.Pool // not nil
 	HA         HALabels
 	Metadata   *metadata.Table
+	TurnedAway *turnaway.Log // may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -83,6 +85,7 @@ type Router struct {
 	bodies    *upload.Set
 	logger    *slog.Logger
 	metrics   *metrics
+	turnaway  *turnaway.Log
 	ha        HALabels
 	metadata  *metadata.Table
 	roster    roster
@@ -108,6 +111,7 @@ func New(config Config) *Router {
 		pool:           config.Pool,
 		bodies:         upload.NewSet(config.Pool.Size() / 8),
 		logger:         config.Logger,
+		turnaway:       cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
 		metrics:        newMetrics(config.Registerer),
 		ha:             config.HA,
 		metadata:       config.Metadata,

@@ -13,12 +13,18 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
-// ChangeSettings gives new values to some of the cluster's settings, and may
-// confirm the gaps that the shards report. It returns once every replica that is
+// A SettingsChange is what an operator asks for. What it leaves empty stays as it is.
+type SettingsChange struct {
+	Values      settings.Values
+	ConfirmGaps bool // those that the shards report
+	Tenant      string
+}
+
+// ChangeSettings changes some of the cluster's settings. It returns once every replica that is
 // in step with its shard goes by them. The others follow when they catch up.
-func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values settings.Values, confirmGaps bool) (settings.Settings, error) {
+func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change SettingsChange) (settings.Settings, error) {
 	var confirmed int64
-	if confirmGaps {
+	if change.ConfirmGaps {
 		confirmed = lastGapEnd(w.Stores())
 		if ahead := time.UnixMilli(confirmed).Sub(w.Wall()); ahead > gapLeeway {
 			return settings.Settings{}, failure.New(failure.Unavailable, "the gap ends %s ahead of this node's clock, so nothing was changed: set the clocks right first", ahead.Round(time.Second))
@@ -26,7 +32,8 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, values set
 	}
 	return r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
-		return s.With(values)
+		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
+		return s.With(change.Values)
 	})
 }
 
@@ -39,18 +46,38 @@ func (r *Router) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cl
 	return err
 }
 
-// editSettings is a compare-and-swap on the settings' version. If another operator's change gets
-// in first, this one is made again on top of it, so neither is lost.
+// editSettings is decideSettings, and then waits for the shards to adopt the result.
 func (r *Router) editSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {
+	decided, changed, err := r.decideSettings(ctx, w, edit)
+	if err != nil {
+		return decided, err
+	}
+	return decided, awaitAdoption(ctx, w, decided.Version, changed)
+}
+
+// ClaimTenant makes a tenant the cluster's, unless the cluster has one. It returns the settings that then hold.
+func (r *Router) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string) (settings.Settings, error) {
+	decided, _, err := r.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+		s.Tenant = cmp.Or(s.Tenant, tenant)
+		return s
+	})
+	return decided, err
+}
+
+// decideSettings has the deciding shard commit an edit of the settings.
+//
+// A change is a compare-and-swap on the version. If another change gets in first, the edit
+// is made again on top of it, so neither is lost.
+func (r *Router) decideSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (_ settings.Settings, changed bool, _ error) {
 	if w.Settings().Version == 0 {
-		return settings.Settings{}, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
+		return settings.Settings{}, false, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
 	}
 	// What this node has heard may be of a history that has just been given up, so it asks. No change has version 1.
 	question := settings.Defaults()
 	question.Version = 1
 	current, err := r.proposeSettings(ctx, question)
 	if err != nil {
-		return current, err
+		return current, false, err
 	}
 	for {
 		next := edit(current)
@@ -65,13 +92,13 @@ func (r *Router) editSettings(ctx context.Context, w *feed.Watcher, edit func(se
 		decided, err := r.proposeSettings(ctx, next)
 		switch {
 		case err != nil:
-			return decided, err
+			return decided, false, err
 		case decided != next:
 			current = decided
 		case invalid != nil:
-			return decided, failure.New(failure.BadData, "%w", invalid)
+			return decided, false, failure.New(failure.BadData, "%w", invalid)
 		default:
-			return decided, awaitAdoption(ctx, w, decided.Version, decided != current)
+			return decided, decided != current, nil
 		}
 	}
 }

@@ -62,9 +62,9 @@ func TestAUserDoesOnlyWhatItMay(t *testing.T) {
 	now := time.Now()
 	for user, want := range map[string][]string{
 		"nobody":     nil,
-		"grafana":    {"federate", "metrics", "query", "store metrics"},
-		"prometheus": {"write"},
-		"root":       {"backfill", "cancel", "federate", "metrics", "profile", "query", "settings", "store metrics", "store profile", "write"},
+		"grafana":    {"federate", "metrics", "mimir query", "query", "store metrics"},
+		"prometheus": {"mimir otlp", "mimir write", "write"},
+		"root":       {"backfill", "cancel", "federate", "metrics", "mimir otlp", "mimir query", "mimir write", "profile", "query", "settings", "store metrics", "store profile", "write"},
 	} {
 		var allowed []string
 		for name, r := range map[string]harness.Response{
@@ -74,6 +74,10 @@ func TestAUserDoesOnlyWhatItMay(t *testing.T) {
 			"backfill": as(user).Backfill(harness.Sample(now, 1, "y", "by", user)),
 			"settings": as(user).Do(http.MethodPatch, "/api/v1/settings", nil),
 			"cancel":   as(user).Do(http.MethodDelete, "/api/v1/queries/1", nil),
+
+			"mimir query": as(user).Get("/prometheus/api/v1/labels"),
+			"mimir write": as(user).Do(http.MethodPost, "/api/v1/push", nil),
+			"mimir otlp":  as(user).Do(http.MethodPost, "/otlp/v1/metrics", nil),
 
 			"metrics":       as(user).Get("/metrics"),
 			"profile":       as(user).Get("/debug/pprof/heap"),
@@ -88,6 +92,11 @@ func TestAUserDoesOnlyWhatItMay(t *testing.T) {
 		require.Equal(t, want, allowed, user)
 	}
 	require.Len(t, c.Strong().Query("x", now).OK().Vector(), 2)
+	stranger := harness.NewClient(t, "http://"+addr)
+	stranger.Get("/ready").OK()
+	requireRefusal(t, stranger.Write(harness.Sample(now, 1, "x")), http.StatusUnauthorized, "password")
+	requireTurnedAway(t, as("root"), "credentials", 1)
+	requireTurnedAway(t, as("root"), "permission", 6)
 }
 
 func TestARequestThatNamesATenantIsRefused(t *testing.T) {
@@ -95,14 +104,17 @@ func TestARequestThatNamesATenantIsRefused(t *testing.T) {
 	c, now := small(t), time.Now()
 	for _, header := range []string{"X-Scope-OrgID", "THANOS-TENANT"} {
 		tenant := c.With(header, "payments")
-		for _, r := range []harness.Response{tenant.Query("x", now), tenant.Get("/api/v1/labels"), tenant.Write(harness.Sample(now, 1, "x"))} {
+		for _, r := range []harness.Response{tenant.Query("x", now), tenant.Get("/api/v1/labels")} {
 			require.Equal(t, http.StatusBadRequest, r.Code)
 			require.Contains(t, r.Body, "--single-tenant")
 		}
+		requireRefusal(t, tenant.Write(harness.Sample(now, 1, "x")), http.StatusServiceUnavailable, "--single-tenant=payments")
 	}
+	requireTurnedAway(t, c.Client, "tenant", 2)
 	require.Empty(t, c.Strong().Query("x", now).OK().Vector())
 
-	only := small(t, "--single-tenant").With("X-Scope-OrgID", "payments")
+	only := small(t, "--single-tenant", "payments").With("X-Scope-OrgID", "payments")
+	requireRefusal(t, only.With("X-Scope-OrgID", "search").Write(harness.Sample(now, 2, "x")), http.StatusServiceUnavailable, "--single-tenant=payments")
 	only.Write(harness.Sample(now, 1, "x")).OK()
 	awaitValue(t, only, "x", 1)
 }

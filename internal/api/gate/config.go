@@ -72,14 +72,18 @@ func parse(text []byte) (*toolkit.Config, error) {
 	if err := errors.Join(decoder.Decode(config), yaml.Unmarshal(text, &sections)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	_, hasUsers := sections["basic_auth_users"]
-	_, hasTLS := sections["tls_server_config"]
+	// A file that is cut short can end in a bare name, but never in {}, which says that a section is not in use.
+	inUse := func(name string) bool {
+		section, present := sections[name]
+		members, isMap := section.(map[string]any)
+		return present && (!isMap || len(members) > 0)
+	}
 	switch {
 	case len(sections) == 0:
 		return nil, errors.New("the file is empty")
-	case hasUsers && len(config.Users) == 0:
+	case inUse("basic_auth_users") && len(config.Users) == 0:
 		return nil, errors.New("basic_auth_users is empty: add a user, or remove that line")
-	case hasTLS && !config.TLSConfig.IsEnabled():
+	case inUse("tls_server_config") && !config.TLSConfig.IsEnabled():
 		return nil, errors.New("tls_server_config has no certificate: add one, or remove that section")
 	}
 	for user, hash := range config.Users {

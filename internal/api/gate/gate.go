@@ -11,11 +11,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
+	"path"
 	"time"
 
 	toolkit "github.com/prometheus/exporter-toolkit/web"
 	"golang.org/x/time/rate"
+
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 const (
@@ -35,7 +37,7 @@ type Gate struct {
 	limiter   *rate.Limiter
 }
 
-// Open reads a web config, which must protect something. With no path, everybody passes.
+// Open reads a web config, which must not be empty. With no path, everybody passes.
 func Open(path string, log *slog.Logger) (*Gate, error) {
 	g := &Gate{file: configFile{path: path, log: log, config: new(toolkit.Config)}, passwords: newPasswords(), limiter: rate.NewLimiter(rate.Inf, 0)}
 	if err := g.file.load(); err != nil {
@@ -54,10 +56,10 @@ func (g *Gate) Knows(user string) bool {
 }
 
 // Guard puts the gate round the server's handler. probes answers the health probes that come without a
-// password, since load balancers and kubelets have none.
-func (g *Gate) Guard(server *http.Server, probes http.Handler) {
+// password, since load balancers and kubelets have none. senders is told of those whose password is wrong.
+func (g *Gate) Guard(server *http.Server, probes http.Handler, senders *turnaway.Log) {
 	inner := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.serve(w, r, inner, probes) })
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.serve(w, r, inner, probes, senders) })
 	// The server answers some requests without its handler, and waits for their bodies too.
 	server.DisableGeneralOptionsHandler = true
 	server.ConnState = func(c net.Conn, state http.ConnState) {
@@ -66,6 +68,14 @@ func (g *Gate) Guard(server *http.Server, probes http.Handler) {
 			_ = c.SetWriteDeadline(time.Now().Add(strangerWrite))
 		}
 	}
+}
+
+// Scheme returns that of the node's URLs.
+func (g *Gate) Scheme() string {
+	if g.file.current().TLSConfig.IsEnabled() {
+		return "https"
+	}
+	return "http"
 }
 
 // Listen returns l, with TLS if the file asks for that. Certificates are read for each connection.
@@ -83,7 +93,7 @@ func (g *Gate) Listen(l net.Listener) net.Listener {
 	}})
 }
 
-func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.Handler) {
+func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.Handler, senders *turnaway.Log) {
 	config := g.file.current()
 	for name, value := range config.HTTPConfig.Header {
 		w.Header().Set(name, value)
@@ -92,7 +102,7 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.
 	if len(config.Users) > 0 {
 		err = g.passwords.check(r, config.Users)
 	}
-	probe := len(r.RequestURI) <= longestProbe && (strings.HasSuffix(r.URL.Path, "/-/healthy") || strings.HasSuffix(r.URL.Path, "/-/ready"))
+	probe := len(r.RequestURI) <= longestProbe && (path.Base(r.URL.Path) == "healthy" || path.Base(r.URL.Path) == "ready")
 	if err == nil && !probe && !g.limiter.Allow() { // only now, so that strangers cannot use it up
 		err = errors.New("requests are over the rate_limit of the web config: try again")
 	}
@@ -108,10 +118,13 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.
 		probes.ServeHTTP(w, r)
 	case errors.Is(err, errStranger):
 		w.Header().Set("WWW-Authenticate", "Basic")
-		http.Error(w, http.StatusText(http.StatusUnauthorized), http.StatusUnauthorized)
+		if turnaway.IsSender(r) {
+			senders.Refuse(w, r, turnaway.Credentials, err.Error())
+		} else {
+			http.Error(w, http.StatusText(http.StatusUnauthorized), http.StatusUnauthorized)
+		}
 	default: // On 401 or 429 Prometheus would drop its samples.
-		w.Header().Set("Retry-After", "1")
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		turnaway.Reply(w, r, http.StatusServiceUnavailable, err.Error())
 	}
 }
 

@@ -31,6 +31,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 var hashOfSecret = sync.OnceValue(func() []byte {
@@ -57,7 +58,7 @@ func open(t *testing.T, config string) (site, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
 	s := site{g, &http.Server{Handler: mux}}
-	g.Guard(s.server, http.NewServeMux())
+	g.Guard(s.server, http.NewServeMux(), turnaway.NewLog(slog.New(slog.DiscardHandler)))
 	return s, nil
 }
 
@@ -99,6 +100,16 @@ func TestAFileThatIsBeingRewrittenOpensNothing(t *testing.T) {
 		_, err := open(t, config)
 		require.Error(t, err, config)
 	}
+}
+
+// Ansible's role for Prometheus writes {} for each section that is not in use.
+func TestASectionMayBeEmptyOnPurpose(t *testing.T) {
+	const unused = "tls_server_config: {}\nhttp_server_config: {}\nrate_limit: {}\n"
+	s := mustOpen(t, unused+withUser("admin"))
+	require.Equal(t, http.StatusOK, s.ask("a", "admin", "secret").Code)
+	s.rewrite(t, unused+"basic_auth_users: {}\n")
+	require.Equal(t, http.StatusUnauthorized, s.ask("a", "admin", "guess").Code, "a running node keeps its users")
+	require.Equal(t, http.StatusOK, mustOpen(t, unused+"basic_auth_users: {}\n").ask("a", "anybody", "").Code)
 }
 
 func TestClientCertificatesStayRequired(t *testing.T) {

@@ -10,6 +10,8 @@ package web
 import (
 	"embed"
 	"net/http"
+	"net/url"
+	"path"
 )
 
 //go:embed static
@@ -20,11 +22,23 @@ const policy = "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 's
 
 // Register adds the page to mux, also where links that were made for Prometheus lead.
 func Register(mux *http.ServeMux) {
-	for _, path := range []string{"/{$}", "/graph", "/query"} {
-		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", policy)
-			http.ServeFileFS(w, r, files, "static/index.html")
-		})
+	page := func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		http.ServeFileFS(w, r, files, "static/index.html")
 	}
-	mux.Handle("GET /static/", http.FileServerFS(files))
+	mux.HandleFunc("GET /{$}", page)
+	for _, name := range []string{"graph", "query", "alerts", "rules"} {
+		mux.HandleFunc("GET /"+name, page)
+		mux.HandleFunc("GET /"+name+"/{$}", func(w http.ResponseWriter, r *http.Request) { redirect(w, r, "../"+name) })
+	}
+	mux.Handle("GET /static/{file}", http.FileServerFS(files))
+}
+
+// AddSlash redirects to the request's path with a slash at its end.
+func AddSlash(w http.ResponseWriter, r *http.Request) { redirect(w, r, "./"+path.Base(r.URL.Path)+"/") }
+
+// redirect keeps the query. Unlike http.Redirect it leaves the target relative, since a proxy may have removed a prefix.
+func redirect(w http.ResponseWriter, r *http.Request, target string) {
+	w.Header().Set("Location", (&url.URL{Path: target, RawQuery: r.URL.RawQuery}).String())
+	w.WriteHeader(http.StatusFound)
 }

@@ -20,6 +20,7 @@ func (s Settings) Proto() *settingspb.Settings {
 		MaxSeriesPerMetric:   s.MaxSeriesPerMetric,
 		SeriesIdleAfterNanos: int64(s.SeriesIdleAfter),
 		ClusterVersion:       uint32(s.ClusterVersion),
+		Tenant:               []byte(s.Tenant),
 	}
 }
 
@@ -36,6 +37,7 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		MaxSeriesPerMetric: p.GetMaxSeriesPerMetric(),
 		SeriesIdleAfter:    time.Duration(p.GetSeriesIdleAfterNanos()),
 		ClusterVersion:     version.Cluster(p.GetClusterVersion()),
+		Tenant:             string(p.GetTenant()),
 	}
 	if s == (Settings{}) {
 		return s, nil

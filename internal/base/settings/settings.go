@@ -43,6 +43,9 @@ type Settings struct {
 	MaxSeriesPerJob, MaxSeriesPerMetric int64 // 0 is a share of MaxSeries
 	SeriesIdleAfter                     time.Duration
 
+	// Tenant is the one tenant that requests may name. It is empty until one has.
+	Tenant string
+
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.
 	ConfirmedThrough int64
@@ -194,6 +197,11 @@ func (s Settings) Validate() error {
 	for _, f := range Fields {
 		if value := f.Of(s); value < f.least || !f.isDuration && value > math.MaxInt32 {
 			return fmt.Errorf("--%s is out of range: %s", f.Name, f.Format(value))
+		}
+	}
+	if s.Tenant != "" {
+		if _, err := ParseTenant(s.Tenant); err != nil {
+			return err
 		}
 	}
 	if s.Retention < s.LateWindow {

@@ -19,6 +19,9 @@ func PrintSettings(w io.Writer, s api.Settings) {
 	for _, f := range settings.Fields {
 		fmt.Fprintf(table, "%s\t%s\n", f.Name, oneLine(s.Values[f.Name]))
 	}
+	if s.Tenant != "" {
+		fmt.Fprintf(table, "%s\t%s\n", api.SingleTenant, oneLine(s.Tenant))
+	}
 	if len(s.Behind) > 0 {
 		fmt.Fprintf(table, "These stores will adopt the settings when they have caught up: %s\n", oneLine(strings.Join(s.Behind, " ")))
 	}

@@ -33,6 +33,7 @@ type Settings struct {
 	MaxSeriesPerMetric   int64                  `protobuf:"varint,7,opt,name=max_series_per_metric,json=maxSeriesPerMetric,proto3" json:"max_series_per_metric,omitempty"`
 	SeriesIdleAfterNanos int64                  `protobuf:"varint,8,opt,name=series_idle_after_nanos,json=seriesIdleAfterNanos,proto3" json:"series_idle_after_nanos,omitempty"`
 	ClusterVersion       uint32                 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Tenant               []byte                 `protobuf:"bytes,10,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -130,11 +131,18 @@ func (x *Settings) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Settings) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
 var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescriptor
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x85\x03\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x9d\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -145,7 +153,9 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\x12max_series_per_job\x18\x06 \x01(\x03R\x0fmaxSeriesPerJob\x121\n" +
 	"\x15max_series_per_metric\x18\a \x01(\x03R\x12maxSeriesPerMetric\x125\n" +
 	"\x17series_idle_after_nanos\x18\b \x01(\x03R\x14seriesIdleAfterNanos\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersionB>Z<github.com/fanoutdb/fanout/internal/base/settings/settingspbb\x06proto3"
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12\x16\n" +
+	"\x06tenant\x18\n" +
+	" \x01(\fR\x06tenantB>Z<github.com/fanoutdb/fanout/internal/base/settings/settingspbb\x06proto3"
 
 var (
 	file_internal_base_settings_settingspb_settings_proto_rawDescOnce sync.Once

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+)
+
+// A cluster holds one set of series, so it must never serve two tenants. The first tenant that a
+// query node accepts is recorded in the cluster's settings, and every node refuses any other.
+
+// FirstTenant is the value of Access.SingleTenant that accepts whichever tenant comes first.
+const FirstTenant = "*"
+
+// claimTimeout outlasts an election.
+const claimTimeout = 8 * time.Second
+
+// tenantHeaders are how the clients of Mimir, Thanos and VictoriaMetrics name a tenant.
+var tenantHeaders = []string{"X-Scope-OrgID", "Thanos-Tenant", "AccountID", "ProjectID"}
+
+// tenantOf returns the tenant that a request names, or "".
+func tenantOf(header http.Header) (string, error) {
+	only := func(names ...string) (found string, err error) {
+		for _, name := range names {
+			for _, value := range header.Values(name) {
+				switch {
+				case found == "":
+					found = value
+				case value != "" && value != found:
+					return "", fmt.Errorf("it names both %.200q and %.200q", found, value)
+				}
+			}
+		}
+		return found, nil
+	}
+	tenant, err := only(tenantHeaders[:3]...)
+	if err != nil {
+		return "", err
+	}
+	project, err := only("ProjectID")
+	if project != "" && project != "0" { // VictoriaMetrics writes a tenant as ACCOUNT:PROJECT.
+		tenant += ":" + project
+	}
+	if err != nil || tenant == "" {
+		return "", err
+	}
+	return settings.ParseTenant(tenant)
+}
+
+// checkTenant refuses a request that names any tenant but the cluster's.
+func (s *server) checkTenant(r *http.Request) error {
+	tenant, err := tenantOf(r.Header)
+	switch accepted := s.Access.SingleTenant; {
+	case err != nil:
+		return failure.New(failure.BadData, "a request may name only the one tenant of --single-tenant: %w", err)
+	case tenant == "":
+		return nil
+	case accepted == "":
+		return failure.New(failure.BadData, "a header names the tenant %q, but Fanout keeps all series together, and would mix this tenant's with any other's: "+
+			"drop the header or, if there is only one tenant, start the query nodes with --single-tenant=%[1]s", tenant)
+	case accepted != FirstTenant && accepted != tenant:
+		return failure.New(failure.BadData, "a header names the tenant %q, but this node has --single-tenant=%s: each tenant needs a cluster of its own", tenant, accepted)
+	}
+	owner, err := s.ownerOr(tenant)
+	if err == nil && owner != tenant {
+		return failure.New(failure.BadData, "a header names the tenant %q, but this cluster holds the series of another: each tenant needs a cluster of its own. "+
+			"If the tenant has been renamed, run `fanout settings --single-tenant=%[1]s`", tenant)
+	}
+	return err
+}
+
+// tenantClaims lets concurrent requests share one claim, and keeps its result until the stores' reports have it too.
+type tenantClaims struct {
+	flight  singleflight.Group
+	decided atomic.Pointer[settings.Settings]
+}
+
+// ownerOr returns the cluster's tenant. A cluster that has none yet is given to candidate.
+func (s *server) ownerOr(candidate string) (string, error) {
+	if owner := s.Query.Settings().Tenant; owner != "" {
+		s.claims.decided.Store(nil)
+		return owner, nil
+	}
+	if decided := s.claims.decided.Load(); decided != nil {
+		return decided.Tenant, nil
+	}
+	owner, err, _ := s.claims.flight.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+		defer cancel()
+		decided, err := s.Ingest.ClaimTenant(ctx, s.Query.Watcher, candidate)
+		if err == nil {
+			s.claims.decided.Store(&decided)
+			s.Logger.Info("the cluster belongs to one tenant, and refuses all others", "tenant", decided.Tenant)
+		}
+		return decided.Tenant, err
+	})
+	return owner.(string), err
+}

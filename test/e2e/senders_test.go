@@ -1,0 +1,184 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/genproto/googleapis/rpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+// writeTo sends one sample of x by remote write, to any path.
+func writeTo(t *testing.T, c harness.Client, path string) harness.Response {
+	message, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{harness.Sample(time.Now(), 1, "x", "path", path)}}).Marshal()
+	require.NoError(t, err)
+	return c.With("Content-Type", "application/x-protobuf").Do(http.MethodPost, path, snappy.Encode(nil, message))
+}
+
+// exportTo is writeTo for OTLP.
+func exportTo(c harness.Client, path string) harness.Response {
+	const request = `{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "x", "gauge": {"dataPoints": [
+		{"timeUnixNano": "%d", "asDouble": 1, "attributes": [{"key": "path", "value": {"stringValue": %q}}]}]}}]}]}]}`
+	return c.With("Content-Type", "application/json").Do(http.MethodPost, path, fmt.Appendf(nil, request, time.Now().UnixNano(), path))
+}
+
+func requireTurnedAway(t *testing.T, c harness.Client, reason string, requests int) {
+	t.Helper()
+	require.Contains(t, c.Get("/metrics").OK().Body, fmt.Sprintf("fanout_ingest_requests_turned_away_total{reason=%q} %d\n", reason, requests))
+}
+
+func requireRefusal(t *testing.T, r harness.Response, code int, says string) {
+	t.Helper()
+	require.Equal(t, code, r.Code, r.Body)
+	require.Contains(t, r.Body, says)
+}
+
+func TestThePathsOfOtherServersWork(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--web.external-url", "https://example.com/metrics/")
+	paths := []string{"/api/v1/push", "/api/prom/push", "/api/v1/receive", "/prometheus/api/v1/write", "//api/v1/write", "/api/v1/write/", "/metrics//api/v1/push"}
+	for _, path := range paths {
+		writeTo(t, c.Client, path).OK()
+	}
+	exportTo(c.Client, "/otlp/v1/metrics").OK()
+	exportTo(c.Client, "/v1/metrics").OK()
+	for _, prefix := range []string{"/prometheus", "/metrics", "/metrics/prometheus", "/"} {
+		awaitValue(t, harness.NewClient(t, c.URL+prefix), "count(x)", float64(len(paths)+2))
+	}
+	for _, path := range []string{"/ready", "/-/ready/", "/-/healthy/", "/metrics/", "/federate/", "/api/v1/label/a%2Fb/values/"} {
+		c.Get(path).OK()
+	}
+	require.Contains(t, c.Get("/metrics").OK().Body, "fanout_ready 1", "a prefix hides no path")
+	require.Contains(t, c.Do(http.MethodGet, `/api/v1/query?query="a;b"&note=c;d`, nil).OK().Body, `"a;b"`)
+	require.Contains(t, c.With("Content-Type", "application/x-www-form-urlencoded").Do(http.MethodPost, "/api/v1/query", []byte(`query="a;b"`)).OK().Body, `"a;b"`)
+
+	// A proxy may have removed a prefix, so redirects are relative.
+	direct := harness.NewClient(t, c.URL)
+	direct.HTTP.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	for from, to := range map[string]string{"/prometheus?g0.expr=x": "./prometheus/?g0.expr=x", "/metrics/graph/?g0.expr=x": "../graph?g0.expr=x", "/metrics//alerts": ""} {
+		r := direct.Do(http.MethodGet, from, nil)
+		require.Less(t, r.Code, http.StatusBadRequest, from)
+		require.Equal(t, to, r.Header.Get("Location"), from)
+	}
+}
+
+func TestAMisconfiguredSenderIsCountedAndKeepsItsSamples(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	requireRefusal(t, writeTo(t, c.Client, "/insert/7/prometheus"), http.StatusServiceUnavailable, "/api/v1/write")
+	requireRefusal(t, writeTo(t, c.Client, "/"), http.StatusServiceUnavailable, "/api/v1/write")
+	requireRefusal(t, exportTo(c.Client, otlpPath+"/v1/metrics"), http.StatusServiceUnavailable, `"message"`)
+	require.Equal(t, http.StatusNotFound, c.Get("/api/v1/nothing").Code)
+	require.Equal(t, http.StatusNotFound, writeTo(t, c.Client, "/elsewhere/read").Code)
+	requireTurnedAway(t, c.Client, "path", 3)
+
+	requireRefusal(t, writeTo(t, c.Via("store-0"), "/api/v1/write"), http.StatusServiceUnavailable, "This is a store")
+	requireTurnedAway(t, c.Via("store-0"), "path", 1)
+
+	requireRefusal(t, writeTo(t, c.With("Content-Encoding", "zstd"), "/api/v1/write"), http.StatusUnsupportedMediaType, "snappy")
+	r := c.With("Content-Type", "application/x-protobuf").With("Content-Encoding", "br").Do(http.MethodPost, otlpPath, nil)
+	var reason status.Status
+	require.NoError(t, proto.Unmarshal([]byte(r.Body), &reason))
+	require.Contains(t, reason.Message, "gzip")
+	requireTurnedAway(t, c.Client, "content_type", 2)
+}
+
+func TestFiltersOfOtherServersAreRefused(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	for _, path := range []string{"query", "query_range", "series", "labels", "label/job/values", "metadata", "status/tsdb", "rules", "alerts", "../../federate"} {
+		for _, name := range []string{"extra_label", "extra_filters", "extra_filters[]", "storeMatch[]"} {
+			requireRefusal(t, c.Get("/api/v1/"+path, "query", "x", "match[]", "x", name, "team=a"), http.StatusBadRequest, name)
+		}
+	}
+	requireRefusal(t, c.Post("/api/v1/query", "query", "x", "extra_label", "", "extra_label", "team=a"), http.StatusBadRequest, "extra_label")
+	requireRefusal(t, c.With("X-Prom-Label-Policy", "a:{}").Query("x", time.Now()), http.StatusBadRequest, "X-Prom-Label-Policy")
+	requireRefusal(t, writeTo(t, c.Client, "/api/v1/read?extra_label=team=a"), http.StatusBadRequest, "extra_label")
+	requireRefusal(t, writeTo(t, c.Client, "/api/v1/backfill?extra_label=team=a"), http.StatusBadRequest, "extra_label")
+	requireRefusal(t, writeTo(t, c.Client, "/api/v1/write?extra_label=team=a;b"), http.StatusServiceUnavailable, "extra_label")
+	requireRefusal(t, exportTo(c.Client, otlpPath+"?extra_label=team=a"), http.StatusServiceUnavailable, "extra_label")
+	requireTurnedAway(t, c.Client, "parameter", 2)
+	require.Empty(t, c.Strong().WithParam("extra_label", "").Query("x", time.Now()).OK().Vector())
+
+	page := c.With("Origin", "https://elsewhere.example")
+	for _, r := range []harness.Response{page.Query("x", time.Now()), page.Do(http.MethodOptions, "/api/v1/query", nil)} {
+		require.Empty(t, r.Header.Get("Access-Control-Allow-Origin"), "by default no other origin may read")
+	}
+}
+
+func TestNoChangeIgnoresWhatItIsGiven(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	const jsonType, formType = "application/json", "application/x-www-form-urlencoded"
+	patch := func(contentType, query, body string) harness.Response {
+		return c.With("Content-Type", contentType).Do(http.MethodPatch, "/api/v1/settings"+query, []byte(body))
+	}
+	patch(jsonType, "?late-window=1h", `{"retention": "90d", "values": {"max-series": 3e6}}`).OK()
+	patch(formType, "", "max-series-per-job=1M").OK()
+	for says, r := range map[string]harness.Response{
+		"no setting named":   patch(jsonType, "", `{"retension": "7d"}`),
+		"duplicate":          patch(jsonType, "", `{"retention": "7d", "retention": "8d"}`),
+		"more than once":     patch(jsonType, "?retention=8d", `{"retention": "7d"}`),
+		"--retention":        patch(jsonType, "", `{"retention": null}`),
+		"neither a form":     patch("text/plain", "", "retention: 7d"),
+		jsonType:             patch(formType, "", `{"retention": "7d"}`),
+		"name the settings":  patch(jsonType, "", ""),
+		`parameter \"dry\"`:  writeTo(t, c.Client, "/api/v1/backfill?dry=true"),
+		`parameter \"to\"`:   c.Do(http.MethodPost, "/api/v1/backup?to=s3://bucket", nil),
+		`parameter \"node\"`: c.Do(http.MethodPost, "/api/v1/backup?node=a", []byte("{}")),
+		"takes no body":      c.Post("/api/v1/backup", "to", "s3://bucket"),
+	} {
+		requireRefusal(t, r, http.StatusBadRequest, says)
+	}
+	require.Subset(t, settingsOf(c.Client).Values, map[string]string{"retention": "90d", "late-window": "1h", "max-series": "3000000", "max-series-per-job": "1000000"})
+}
+
+func TestTwoTenantsAreNeverMixed(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--single-tenant", "--queries", "2"), time.Now()
+	nodes := []string{"query-0", "query-1"}
+
+	// Two tenants arrive at once, each at a node of its own.
+	var codes [2]int
+	var senders sync.WaitGroup
+	for i, node := range nodes {
+		senders.Go(func() {
+			codes[i] = c.Via(node).With("X-Scope-OrgID", node).Write(harness.Sample(now, 1, "x", "of", node)).Code
+		})
+	}
+	senders.Wait()
+	require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusServiceUnavailable}, codes)
+	winner, loser := nodes[0], nodes[1]
+	if codes[0] != http.StatusNoContent {
+		winner, loser = loser, winner
+	}
+	requireOnly := func(tenant, other string) {
+		t.Helper()
+		for _, node := range nodes {
+			for _, header := range []string{"X-Scope-OrgID", "THANOS-TENANT", "AccountID"} {
+				awaitValue(t, c.Via(node).With(header, tenant), "count(x)", 1)
+				for _, wrong := range []string{other, tenant + "|" + other, strings.ToUpper(tenant)} {
+					requireRefusal(t, c.Via(node).With(header, wrong).Query("x", now), http.StatusBadRequest, "--single-tenant")
+				}
+			}
+			requireRefusal(t, c.Via(node).With("X-Scope-OrgID", tenant).With("THANOS-TENANT", other).Query("x", now), http.StatusBadRequest, "names both")
+		}
+	}
+	requireOnly(winner, loser)
+	c.Signal(syscall.SIGKILL, nodes...)
+	c.Restart(nodes...)
+	requireRefusal(t, c.With("X-Scope-OrgID", loser).Query("x", now), http.StatusBadRequest, "the series of another")
+
+	require.Contains(t, changeSettings(t, c.Client, "--single-tenant", "renamed"), "renamed")
+	requireOnly("renamed", winner)
+}
