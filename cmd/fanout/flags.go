@@ -62,6 +62,7 @@ type queryFlags struct {
 	ha            ingest.HALabels
 	cancel        bool
 	access        accessFlags
+	otlp          otlpFlags
 	rules         rules.Options
 
 	backfill, changeSettings bool // `fanout up` always enables these
@@ -79,6 +80,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	f.access.add(cmd)
+	f.otlp.add(cmd)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)
 }
 
@@ -100,6 +102,9 @@ func (f *queryFlags) addRules(cmd flagger) {
 }
 
 func (f *queryFlags) check() (err error) {
+	if err := f.otlp.check(); err != nil {
+		return err
+	}
 	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {
 		return err
 	}

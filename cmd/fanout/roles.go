@@ -89,7 +89,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	})
 	writes := ingest.New(ingest.Config{
 		Shards: len(n.current.Load().Shards), Holders: reads.Holders, Histories: reads, Seal: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
-		TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
+		OTLP: ingest.OTLPOptions{Naming: &f.otlp.OTLPConfig, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
 		self, _ := n.current.Load().Node(n.name)

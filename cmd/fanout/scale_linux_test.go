@@ -121,7 +121,9 @@ func (s *scale) start(role topology.Role, args ...string) {
 		}
 		service, err := s.openQuery(&asQuery, n, nil)
 		if err == nil {
-			service.mux = s.watch(service.handler)
+			watched := s.watch(service.mux)
+			service.mux = http.NewServeMux()
+			service.mux.Handle("/", watched)
 		}
 		return service, err
 	}

@@ -191,7 +191,7 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 		"empty symbols":    {version2, snappy.Encode(nil, bytes.Repeat([]byte{byte(v2Symbol), 0}, 1<<20)), 413, "too large"},
 		"missing symbol":   {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 3)}), 400, "symbol"},
 		"odd references":   {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 2, 1)}), 400, "no value"},
-		"too many labels":  {mediaType, compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{wide}}), 400, "at most 256 labels"},
+		"too many labels":  {mediaType, compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{wide}}), 400, "at most 4096 labels"},
 		"only metadata":    {"", compress(&prompb.WriteRequest{Metadata: []prompb.MetricMetadata{{Help: "help"}}}), 204, ""},
 		"an empty message": {mediaType, compress(&prompb.WriteRequest{}), 204, ""},
 	} {

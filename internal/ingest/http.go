@@ -45,7 +45,7 @@ func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) {
 
 // ServeOTLP serves OTLP over HTTP, under the same rules.
 func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
-	r.tellSeal(r.serve(w, req, otlpProtocol, r.deliver))
+	r.tellSeal(r.serve(w, req, r.otlp.protocol, r.deliver))
 }
 
 // ServeBackfill serves remote write, for samples of any age inside retention.

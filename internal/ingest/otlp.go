@@ -2,33 +2,27 @@ package ingest
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"mime"
 	"net/http"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
-	"github.com/prometheus/prometheus/config"
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/prompb"
-	"github.com/prometheus/prometheus/storage"
-	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
 
-// otlpProtocol reads OTLP over HTTP. Prometheus's translator names the series, with that server's defaults.
-func otlpProtocol(header http.Header) (protocol, error) {
+// protocol reads OTLP over HTTP. Prometheus's translator names the series.
+func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
 	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
-	encoding := header.Get("Content-Encoding")
-	if media != mediaType && media != "application/json" || encoding != "" && encoding != "gzip" {
+	encoding := cmp.Or(strings.ToLower(header.Get("Content-Encoding")), "identity")
+	if media != mediaType && media != "application/json" || encoding != "identity" && encoding != "gzip" {
 		return protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip or no compression", mediaType)
 	}
 	read := func(body io.Reader, account *budget.Account, begin func() *decoder) (err error) {
@@ -47,7 +41,7 @@ func otlpProtocol(header http.Header) (protocol, error) {
 		if err != nil {
 			return err
 		}
-		return begin().translate(request, held)
+		return o.translate(begin(), request.Metrics(), held)
 	}
 	return protocol{read: read, acknowledge: func(w http.ResponseWriter, _ int) {
 		// The reply is an empty message.
@@ -196,90 +190,4 @@ func (shape messageShape) size(message []byte, depth int) (int64, error) {
 		return 0, errors.New("it is not protobuf")
 	}
 	return size, nil
-}
-
-// translate adds a request's samples. A metric that Prometheus does not take, such as one with deltas, is refused by itself.
-func (d *decoder) translate(request pmetricotlp.ExportRequest, account *budget.Account) error {
-	p := pruner{refusals: &d.out.refusals}
-	p.prune(request.Metrics())
-	if err := awaitMemory(account, p.retained); err != nil {
-		return err
-	}
-	return d.out.fill(func() error { return d.convert(request, p.targets) })
-}
-
-func (d *decoder) convert(request pmetricotlp.ExportRequest, targets []target) error {
-	ctx, stop := context.WithCancelCause(context.Background())
-	defer stop(nil)
-	note := func(err error) {
-		if err != nil && ctx.Err() == nil {
-			d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, firstOf(err)) })
-		}
-	}
-	out, withoutTargets := &translated{decoder: d, stop: stop}, otlpSettings
-	withoutTargets.DisableTargetInfo = true
-	_, err := translator.NewPrometheusConverter(out).FromMetrics(ctx, request.Metrics(), withoutTargets)
-	note(err)
-	for _, t := range targets {
-		if ctx.Err() == nil {
-			note(targetAppender{out, t}.translate(ctx, otlpSettings))
-		}
-	}
-	return context.Cause(ctx)
-}
-
-var otlpSettings = translator.Settings{
-	AddMetricSuffixes:                    config.DefaultOTLPConfig.TranslationStrategy.ShouldAddSuffixes(),
-	AllowUTF8:                            !config.DefaultOTLPConfig.TranslationStrategy.ShouldEscape(),
-	PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(config.DefaultOTLPConfig),
-	LabelNameUnderscoreSanitization:      config.DefaultOTLPConfig.LabelNameUnderscoreSanitization,
-	LabelNamePreserveMultipleUnderscores: config.DefaultOTLPConfig.LabelNamePreserveMultipleUnderscores,
-}
-
-// firstOf returns the first of the translator's errors. It nests them one in another, so printing
-// them all would take time by the square of their number.
-func firstOf(err error) error {
-	for {
-		joined, ok := err.(interface{ Unwrap() []error })
-		if !ok {
-			return err
-		}
-		err = joined.Unwrap()[0]
-	}
-}
-
-// labelCopies is how often the translator copies a sample's labels, at most.
-const labelCopies = 4
-
-// translated takes the translator's samples, by way of remote write's encoding.
-type translated struct {
-	*decoder
-	storage.AppenderTransaction // never used
-	stop                        context.CancelCauseFunc
-	spelledBytes                uint64 // of the labels so far, also of series that were refused and so hold no memory
-}
-
-func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, _, at int64, v float64, h *histogram.Histogram, _ *histogram.FloatHistogram, o storage.AOptions) (storage.SeriesRef, error) {
-	if t.spelledBytes += ls.ByteSize(); t.spelledBytes > maxRecordBytes {
-		t.stop(errTooLarge)
-		return 0, errTooLarge
-	}
-	t.out.account.Litter(labelCopies * int64(ls.ByteSize()))
-	t.series.reset()
-	ls.Range(func(l labels.Label) { t.series.add(l.Name, l.Value) })
-	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: at, Value: v}}}
-	if h != nil {
-		s = prompb.TimeSeries{Histograms: []prompb.Histogram{prompb.FromIntHistogram(at, h)}}
-	}
-	message, err := s.Marshal()
-	if err == nil {
-		err = t.samples(message, v1Histogram)
-	}
-	if err == nil {
-		err = t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit})
-	}
-	if err != nil {
-		t.stop(err)
-	}
-	return 0, err
 }

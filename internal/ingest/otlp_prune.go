@@ -19,6 +19,7 @@ const textCopies = 8
 // A pruner refuses the parts of an OTLP request that could never be a sample, before the translator sees them.
 // That gives a metric up at its first bad point, takes many times the length of a string, and panics on one of 16 MiB.
 type pruner struct {
+	*otlpReceiver
 	refusals *refusals
 	retained int64 // the bytes that translating the rest may hold
 	targets  []target
@@ -33,24 +34,40 @@ func (p *pruner) prune(all pmetric.Metrics) {
 	for _, r := range all.ResourceMetrics().All() {
 		attributes := r.Resource().Attributes()
 		flaw := p.admit(attributes)
-		if flaw != "" {
-			// Only target_info has all of them. The other series need just their job and instance.
+		whole := flaw == ""
+		if !whole {
+			// Only target_info has all of them. The other series need just their job, their instance and what is promoted.
 			p.refuse("the resource attributes of", targetInfo, flaw)
-			attributes.RemoveIf(func(key string, _ pcommon.Value) bool {
-				return key != "service.namespace" && key != "service.name" && key != "service.instance.id"
-			})
+			attributes.RemoveIf(func(key string, _ pcommon.Value) bool { return !p.labelsEverySeries(key) })
 			if flaw = p.admit(attributes); flaw != "" {
 				attributes.Clear()
 			}
 		}
 		p.times = nil
 		for _, scope := range r.ScopeMetrics().All() {
+			flaw := cmp.Or(flaw, p.admitScope(scope))
 			scope.Metrics().RemoveIf(func(m pmetric.Metric) bool { return p.pruneMetric(m, flaw) })
 		}
-		if len(p.times) > 0 && attributes.Len() > 0 {
+		if whole && len(p.times) > 0 && attributes.Len() > 0 {
 			p.targets = append(p.targets, target{r.Resource(), p.times})
 		}
 	}
+}
+
+// admitScope returns why a scope that is promoted could not label a series, or counts it.
+func (p *pruner) admitScope(metrics pmetric.ScopeMetrics) (flaw string) {
+	scope := metrics.Scope()
+	if !p.settings.PromoteScopeMetadata || scope.Name() == "" {
+		return ""
+	}
+	flaw = p.admit(scope.Attributes())
+	if len(scope.Name())+len(scope.Version())+len(metrics.SchemaUrl()) > maxLabelBytes {
+		flaw = tooLarge
+	}
+	if flaw != "" {
+		scope.SetName("") // The translator then reads nothing of it.
+	}
+	return flaw
 }
 
 // pruneMetric reports whether all of m is refused, as it is if its resource has a flaw.
@@ -88,7 +105,7 @@ func (p *pruner) admitName(m pmetric.Metric) (flaw string) {
 	if length > maxLabelBytes {
 		return tooLarge
 	}
-	namer := otlptranslator.MetricNamer{WithMetricSuffixes: otlpSettings.AddMetricSuffixes, UTF8Allowed: otlpSettings.AllowUTF8}
+	namer := otlptranslator.MetricNamer{WithMetricSuffixes: p.settings.AddMetricSuffixes, UTF8Allowed: p.settings.AllowUTF8}
 	if _, err := namer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
 		return "its name has no letter or digit"
 	}
@@ -132,7 +149,7 @@ func (p *pruner) admitPoint(point dataPoint) (flaw string) {
 func (p *pruner) admit(attributes pcommon.Map) (flaw string) {
 	plain, other := 0, 0
 	for key, value := range attributes.All() {
-		if !strings.ContainsFunc(key, isAlphanumeric) {
+		if key == "" || !p.settings.AllowUTF8 && !strings.ContainsFunc(key, isAlphanumeric) {
 			return "an attribute's name has no letter or digit"
 		}
 		if other += len(key); value.Type() == pcommon.ValueTypeStr {

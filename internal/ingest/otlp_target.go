@@ -13,12 +13,11 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 )
 
-// Prometheus gives target_info a sample for each targetInterval between a resource's first and last
+// Prometheus gives target_info a sample for each half of the lookback between a resource's first and last
 // points. So does Fanout, but not across a gap of over targetGap: one stray time would stand for millions.
 const (
-	targetInfo     = "target_info"
-	targetInterval = int64(150 * time.Second / time.Millisecond)
-	targetGap      = int64(time.Hour / time.Millisecond)
+	targetInfo = "target_info"
+	targetGap  = int64(time.Hour / time.Millisecond)
 )
 
 // A target is a resource, and the times of its points in milliseconds.
@@ -28,14 +27,14 @@ type target struct {
 }
 
 // sampleTimes yields the times of target_info. They depend only on the request, so a resend has the same.
-func (t target) sampleTimes(yield func(int64) bool) {
-	slices.Sort(t.times)
-	for rest := t.times; len(rest) > 0; {
+func (a targetAppender) sampleTimes(yield func(int64) bool) {
+	slices.Sort(a.times)
+	for rest := a.times; len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n]-rest[n-1] <= targetGap {
 			n++
 		}
-		for at, last := rest[0], rest[n-1]; at < last+targetInterval; at += targetInterval {
+		for at, last := rest[0], rest[n-1]; at < last+a.interval; at += a.interval {
 			if !yield(min(at, last)) {
 				return
 			}
@@ -48,13 +47,15 @@ func (t target) sampleTimes(yield func(int64) bool) {
 type targetAppender struct {
 	*translated
 	target
+	interval int64 // between two samples, in milliseconds
 }
 
 // translate shows the translator the resource with a single point, to learn the labels of its target_info.
-func (a targetAppender) translate(ctx context.Context, settings translator.Settings) error {
+func (t target) translate(ctx context.Context, out *translated, settings translator.Settings) error {
+	a := targetAppender{out, t, max(settings.LookbackDelta.Milliseconds()/2, 1)}
 	alone := pmetric.NewMetrics()
 	r := alone.ResourceMetrics().AppendEmpty()
-	a.resource.CopyTo(r.Resource())
+	t.resource.CopyTo(r.Resource())
 	m := r.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
 	m.SetName("point")
 	m.SetEmptyGauge().DataPoints().AppendEmpty()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -17,8 +18,13 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/otlptranslator"
+	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -110,7 +116,19 @@ func TestABadOTLPPointIsRefusedByItself(t *testing.T) {
 	})
 }
 
+func receiverWith(options OTLPOptions) *otlpReceiver {
+	return newOTLPReceiver(options, newSenderWatch(slog.New(slog.DiscardHandler), nil))
+}
+
 func TestTargetInfoHasPrometheussSamples(t *testing.T) {
+	for _, options := range []OTLPOptions{{}, {Lookback: time.Minute}, {Lookback: 3 * time.Hour}, {Naming: &config.OTLPConfig{
+		TranslationStrategy: otlptranslator.NoTranslation, PromoteAllResourceAttributes: true, KeepIdentifyingResourceAttributes: true,
+	}}} {
+		requirePrometheussSamples(t, receiverWith(options))
+	}
+}
+
+func requirePrometheussSamples(t *testing.T, receiver *otlpReceiver) {
 	for _, seconds := range [][]int64{{7}, {7, 7}, {157, 7}, {7, 3000, 158, 6000}} {
 		var points []string
 		for _, s := range seconds {
@@ -125,12 +143,61 @@ func TestTargetInfoHasPrometheussSamples(t *testing.T) {
 			return slices.Sorted(slices.Values(all))
 		}
 		theirs, ours := &decoder{out: newRequest(1, nil)}, &decoder{out: newRequest(1, nil)}
-		_, err := prometheusremotewrite.NewPrometheusConverter(&translated{decoder: theirs}).FromMetrics(t.Context(), export.Metrics(), otlpSettings)
+		_, err := prometheusremotewrite.NewPrometheusConverter(&translated{decoder: theirs}).FromMetrics(t.Context(), export.Metrics(), receiver.settings)
 		require.NoError(t, err)
-		require.NoError(t, ours.translate(export, nil))
+		require.NoError(t, receiver.translate(ours, export.Metrics(), nil))
 		require.Greater(t, len(ours.out.samples), len(points))
 		require.Equal(t, lines(theirs.out), lines(ours.out))
 	}
+}
+
+// counterOf returns one point of a pod's counter, which has run since start.
+func counterOf(pod string, start, at int64) pmetric.Metrics {
+	const epoch = 1_700_000_000
+	metrics := pmetric.NewMetrics()
+	r := metrics.ResourceMetrics().AppendEmpty()
+	r.Resource().Attributes().PutStr("service.name", "shop")
+	r.Resource().Attributes().PutStr("pod", pod)
+	m := r.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+	m.SetName("orders")
+	m.SetEmptySum().SetIsMonotonic(true)
+	m.Sum().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+	point := m.Sum().DataPoints().AppendEmpty()
+	point.SetDoubleValue(math.Copysign(0, -1))
+	point.SetStartTimestamp(pcommon.NewTimestampFromTime(time.Unix(epoch+start, 0)))
+	point.SetTimestamp(pcommon.NewTimestampFromTime(time.Unix(epoch+at, 0)))
+	return metrics
+}
+
+func TestTwoOTLPSendersOfOneSeriesAreNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		pods, starts string // a character for each request
+		promoted     []string
+		noticed      bool
+	}{
+		"two pods":            {pods: "ababab", starts: "000000", noticed: true},
+		"three pods":          {pods: "abcabc", starts: "000000", noticed: true},
+		"equal resources":     {pods: "aaaaaa", starts: "010101", noticed: true},
+		"restarts":            {pods: "aaaabb", starts: "001122"},
+		"a label tells apart": {pods: "ababab", starts: "010101", promoted: []string{"pod"}},
+	} {
+		receiver := receiverWith(OTLPOptions{Naming: &config.OTLPConfig{PromoteResourceAttributes: c.promoted}})
+		for i, pod := range c.pods {
+			require.NoError(t, receiver.translate(&decoder{out: newRequest(1, nil)}, counterOf(string(pod), int64(c.starts[i]), int64(100+30*i)), nil))
+		}
+		require.Equal(t, c.noticed, testutil.ToFloat64(receiver.senders.noticed) > 0, name)
+	}
+}
+
+func TestABadResourceAttributeLeavesThePromotedOnes(t *testing.T) {
+	receiver := receiverWith(OTLPOptions{Naming: &config.OTLPConfig{PromoteResourceAttributes: []string{"pod"}}})
+	metrics, r := counterOf("a", 0, 1), newRequest(1, nil)
+	metrics.ResourceMetrics().At(0).Resource().Attributes().PutStr("command", strings.Repeat("x", maxLabelBytes))
+	require.NoError(t, receiver.translate(&decoder{out: r}, metrics, nil))
+	require.ErrorContains(t, r.refusals.err(), targetInfo)
+	require.Len(t, r.samples, 1)
+	require.Equal(t, `{__name__="orders", job="shop", pod="a"}`, samples.KeyLabels(r.at(r.series[0].key)).String())
+	require.True(t, math.Signbit(r.samples[0].f), "-0 keeps its sign")
 }
 
 func TestBrokenGzipIsRefusedForGood(t *testing.T) {

@@ -51,6 +51,7 @@ type Config struct {
 	Pool       *budget.Pool // not nil
 	HA         HALabels
 	Metadata   *metadata.Table
+	OTLP       OTLPOptions
 	TurnedAway *turnaway.Log // may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -85,6 +86,7 @@ type Router struct {
 	bodies    *upload.Set
 	logger    *slog.Logger
 	metrics   *metrics
+	otlp      *otlpReceiver
 	turnaway  *turnaway.Log
 	ha        HALabels
 	metadata  *metadata.Table
@@ -111,6 +113,7 @@ func New(config Config) *Router {
 		pool:           config.Pool,
 		bodies:         upload.NewSet(config.Pool.Size() / 8),
 		logger:         config.Logger,
+		otlp:           newOTLPReceiver(config.OTLP, newSenderWatch(config.Logger, config.Registerer)),
 		turnaway:       cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
 		metrics:        newMetrics(config.Registerer),
 		ha:             config.HA,

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	maxLabels     = 256
-	maxLabelBytes = 64 << 10 // of all of a series' names and values
-	maxNamedBytes = 1000     // of a series quoted in an error
+	maxLabels     = 4096
+	maxLabelBytes = 256 << 10 // of all of a series' names and values
+	maxKeptBytes  = 4 << 10   // of a series whose labels are kept for the next; see reset
+	maxNamedBytes = 1000      // of a series quoted in an error
 )
 
 var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in all", maxLabels, maxLabelBytes)
@@ -63,7 +64,13 @@ const (
 	roles
 )
 
-func (s *series) reset() { s.count, s.size, s.taken, s.flaw = 0, 0, 0, "" }
+func (s *series) reset() {
+	if s.size > maxKeptBytes { // Nothing reserves the labels that are kept, and each place could keep a long one.
+		clear(s.labels)
+		s.labels, s.sorted = s.labels[:0], 0
+	}
+	s.count, s.size, s.taken, s.flaw = 0, 0, 0, ""
+}
 
 func (s *series) add(name, value string) {
 	s.size += len(name) + len(value)

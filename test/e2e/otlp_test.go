@@ -64,6 +64,33 @@ func TestAnOpenTelemetrySDKWrites(t *testing.T) {
 	awaitMetadata(t, c.Client, "latency_seconds", `{"type":"histogram","help":"","unit":"seconds"}`)
 }
 
+func TestOTLPHasPrometheussOptions(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--otlp.promote-resource-attributes", "k8s.pod.name, region", "--otlp.translation-strategy", "UnderscoreEscapingWithoutSuffixes",
+		"--otlp.promote-scope-metadata", "--otlp.convert-histograms-to-nhcb")
+	for _, pod := range []string{"a", "b"} {
+		exporter, err := otlpmetrichttp.New(t.Context(), otlpmetrichttp.WithEndpointURL(c.URL+"/otlp/v1/metrics"))
+		require.NoError(t, err)
+		provider := sdk.NewMeterProvider(sdk.WithReader(sdk.NewPeriodicReader(exporter)),
+			sdk.WithResource(resource.NewSchemaless(attribute.String("service.name", "shop"), attribute.String("k8s.pod.name", pod))))
+		latency, _ := provider.Meter("cart").Float64Histogram("shop.latency", metric.WithUnit("s"))
+		latency.Record(t.Context(), 2)
+		require.NoError(t, provider.Shutdown(t.Context()))
+		awaitValue(t, c.Client, fmt.Sprintf(`histogram_sum(shop_latency{k8s_pod_name=%q, otel_scope_name="cart"})`, pod), 2)
+	}
+	for flag, says := range map[string]string{
+		"--otlp.promote-resource-attributes=[a, b]": "no brackets",
+		"--otlp.ignore-resource-attributes=a":       "needs --otlp.promote-all",
+		"--otlp.translation-strategy=none":          "NoTranslation",
+		"--web.cors.origin=https://a.example/":      "matches no origin",
+		"--single-tenant=a,b":                       "one tenant",
+	} {
+		output, err := harness.Run(t, fanout("up", "--dir", t.TempDir(), "--listen", "127.0.0.1:0", flag)...)
+		require.Error(t, err)
+		require.Contains(t, output, says)
+	}
+}
+
 func TestOTLPFollowsTheRulesOfWrite(t *testing.T) {
 	t.Parallel()
 	c := small(t, "--query-memory-limit", "128MiB")

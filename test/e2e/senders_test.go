@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"sync"
@@ -10,11 +11,13 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -181,4 +184,36 @@ func TestTwoTenantsAreNeverMixed(t *testing.T) {
 
 	require.Contains(t, changeSettings(t, c.Client, "--single-tenant", "renamed"), "renamed")
 	requireOnly("renamed", winner)
+}
+
+func TestLargeInputsThatUsersSendAreTaken(t *testing.T) {
+	t.Parallel()
+	c, now := small(t), time.Now()
+	var pairs, pods []string
+	for i := range 4000 {
+		pairs, pods = append(pairs, fmt.Sprintf("label_feature_%04d", i), "true"), append(pods, fmt.Sprintf("checkout-%015d", i))
+	}
+	c.Write(harness.Sample(now, 1, "wide", pairs...), harness.Sample(now, 1, "long", "sql", strings.Repeat("x", 250<<10))).OK()
+	require.Len(t, c.Strong().Query(`wide{label_feature_3999="true"}`, now).OK().Vector()[0].Metric, 4001)
+	require.Len(t, c.Strong().Query("long", now).OK().Vector()[0].Metric["sql"], 250<<10)
+	requireRefusal(t, c.Write(harness.Sample(now, 1, "long", "sql", strings.Repeat("x", 256<<10))), http.StatusBadRequest, "at most")
+
+	var zero remotewrite.Request
+	zero.Series(labels.FromStrings("__name__", "drift", "pod", pods[7]))
+	zero.Float(now.UnixMilli(), math.Copysign(0, -1))
+	protobuf := c.Strong().With("Content-Type", "application/x-protobuf")
+	protobuf.Do(http.MethodPost, "/api/v1/write", snappy.Encode(nil, zero.Bytes())).OK()
+	read := func(pattern string) harness.Response {
+		matchers := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: "pod", Value: pattern}}
+		message, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: now.UnixMilli(), Matchers: matchers}}}).Marshal()
+		require.NoError(t, err)
+		return protobuf.Do(http.MethodPost, "/api/v1/read", snappy.Encode(nil, message))
+	}
+	message, err := snappy.Decode(nil, []byte(read(strings.Join(pods, "|")).OK().Body))
+	require.NoError(t, err)
+	var response prompb.ReadResponse
+	require.NoError(t, response.Unmarshal(message))
+	require.True(t, math.Signbit(response.Results[0].Timeseries[0].Samples[0].Value), "-0 keeps its sign")
+	requireRefusal(t, read(strings.Repeat("x", 300<<10)), http.StatusBadRequest, "fewer or shorter matchers")
+	requireRefusal(t, c.Post("/api/v1/query", "query", strings.Repeat("x", 1<<20)), http.StatusBadRequest, "over 1024 KiB")
 }

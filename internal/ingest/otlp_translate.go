@@ -1,0 +1,120 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/remotewrite"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+)
+
+// translate adds a request's samples to d. A metric that Prometheus does not take, such as one with deltas, is refused by itself.
+func (o *otlpReceiver) translate(d *decoder, metrics pmetric.Metrics, account *budget.Account) error {
+	p := pruner{otlpReceiver: o, refusals: &d.out.refusals}
+	p.prune(metrics)
+	if err := awaitMemory(account, p.retained); err != nil {
+		return err
+	}
+	return d.out.fill(func() error { return o.convert(d, metrics, p.targets) })
+}
+
+func (o *otlpReceiver) convert(d *decoder, metrics pmetric.Metrics, targets []target) error {
+	ctx, stop := context.WithCancelCause(context.Background())
+	defer stop(nil)
+	note := func(err error) {
+		if err != nil && ctx.Err() == nil {
+			d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, firstOf(err)) })
+		}
+	}
+	out, withoutTargets := &translated{decoder: d, stop: stop, watch: o.senders}, o.settings
+	withoutTargets.DisableTargetInfo = true
+
+	// The translator is lent one resource at a time, so that each sample's sender is known.
+	converter, alone := translator.NewPrometheusConverter(out), pmetric.NewMetrics()
+	lent := alone.ResourceMetrics().AppendEmpty()
+	for _, r := range metrics.ResourceMetrics().All() {
+		if ctx.Err() != nil {
+			break
+		}
+		out.resource = hashAttributes(r.Resource().Attributes())
+		r.MoveTo(lent)
+		_, err := converter.FromMetrics(ctx, alone, withoutTargets)
+		lent.MoveTo(r)
+		note(err)
+	}
+	out.watch = nil
+	for _, t := range targets {
+		if ctx.Err() == nil {
+			note(t.translate(ctx, out, o.settings))
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// firstOf returns the first of the translator's errors. It nests them one in another, so printing
+// them all would take time by the square of their number.
+func firstOf(err error) error {
+	for {
+		joined, ok := err.(interface{ Unwrap() []error })
+		if !ok {
+			return err
+		}
+		err = joined.Unwrap()[0]
+	}
+}
+
+// labelCopies is how often the translator copies a sample's labels, at most.
+const labelCopies = 4
+
+// translated takes the translator's samples, by way of remote write's encoding.
+type translated struct {
+	*decoder
+	storage.AppenderTransaction // never used
+	stop                        context.CancelCauseFunc
+	spelledBytes                uint64 // of the labels so far, also of series that were refused and so hold no memory
+	encoded                     remotewrite.Request
+
+	watch    *senderWatch // may be nil
+	resource uint64       // the hash of the current one's attributes
+}
+
+func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, start, at int64, v float64, h *histogram.Histogram, _ *histogram.FloatHistogram, o storage.AOptions) (storage.SeriesRef, error) {
+	if t.spelledBytes += ls.ByteSize(); t.spelledBytes > maxRecordBytes {
+		t.stop(errTooLarge)
+		return 0, errTooLarge
+	}
+	t.out.account.Litter(labelCopies * int64(ls.ByteSize()))
+	t.series.reset()
+	ls.Range(func(l labels.Label) { t.series.add(l.Name, l.Value) })
+	if t.watch != nil {
+		sender := t.resource
+		if o.Metadata.Type != model.MetricTypeGauge { // A gauge's start may change with each point.
+			sender += uint64(start)
+		}
+		t.watch.note(ls, sender, at)
+	}
+	t.encoded.Reset()
+	if h != nil {
+		t.encoded.Histogram(at, h)
+	} else {
+		t.encoded.Float(at, v)
+	}
+	series := fields{message: t.encoded.Bytes()}
+	series.next()
+	err := t.samples(series.bytes(), v1Histogram)
+	if err == nil {
+		err = t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit})
+	}
+	if err != nil {
+		t.stop(err)
+	}
+	return 0, err
+}
