@@ -3,10 +3,14 @@
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 TESTFLAGS ?=
 
-.PHONY: build demo test tiny lint web
+.PHONY: build dist demo test tiny lint web
 
 build:
 	go build -o bin/ ./cmd/...
+
+# Builds a release into dist/: binaries for Linux on amd64 and arm64, and an image. See docs/installing.md.
+dist:
+	go run ./deploy/dist
 
 # Serves a week of a synthetic fleet until Ctrl-C. LISTEN=host:port moves it off port 9090.
 demo: build
@@ -26,7 +30,7 @@ tiny: build
 	go run ./test/tiny
 
 lint:
-	@unformatted=$$(gofmt -l cmd internal test); test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }
+	@unformatted=$$(gofmt -l cmd deploy internal test); test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }
 	go vet ./...
 	go run $(STATICCHECK) ./...
 

@@ -1,14 +1,17 @@
+# An image with a shell. `make dist` builds one without, and needs no Docker.
 # From the repository's root: docker build -f deploy/Dockerfile -t fanout .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
+COPY LICENSE CHANGELOG.md ./
 COPY cmd cmd
+COPY deploy deploy
 COPY internal internal
-RUN CGO_ENABLED=0 go build -trimpath -o /fanout ./cmd/fanout
+RUN go run ./deploy/dist -arch "$(go env GOARCH)" && tar -xf dist/*.tar.gz -C dist --strip-components 1
 
-# The shell is for the step that founds a cluster in Kubernetes.
 FROM busybox:stable
-COPY --from=build /fanout /usr/local/bin/fanout
+COPY --from=build /src/dist/fanout /usr/local/bin/fanout
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 RUN mkdir /data && chown 65534:65534 /data
 USER 65534:65534
 VOLUME /data
