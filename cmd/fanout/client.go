@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -47,19 +46,6 @@ func httpClient(file string) (*http.Client, error) {
 		return nil, err
 	}
 	return config.NewClientFromConfig(*settings, "fanout")
-}
-
-func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		var status api.ClusterStatus
-		if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
-			return err
-		}
-		if !terminal.PrintStatus(os.Stdout, status) {
-			return errors.New("the cluster is not whole: do not restart a store that is serving")
-		}
-		return nil
-	})
 }
 
 func haCommand(cmd *kingpin.CmdClause) func(context.Context) error {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -26,9 +27,14 @@ const storePort, queryPort, rpcOffset = 9095, 9090, 100
 func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var stores, queries []string
 	cmd.Flag("store", "A store's HTTP address (port 9095 unless given; RPC is 100 higher). Stores take zones a, b and c in turn.").
-		PlaceHolder("HOST[:PORT]").Required().SetValue(addresses(&stores))
+		PlaceHolder("HOST[:PORT]").SetValue(addresses(&stores))
 	cmd.Flag("query", "A query node's HTTP address (port 9090 unless given; RPC is 100 higher).").
-		PlaceHolder("HOST[:PORT]").Required().SetValue(addresses(&queries))
+		PlaceHolder("HOST[:PORT]").SetValue(addresses(&queries))
+	var release string
+	var storePods, queryPods int
+	cmd.Flag("kubernetes", "In place of addresses: the name of the Helm release whose pods the nodes will be.").PlaceHolder("RELEASE").SetValue(parsed(&release, helmRelease))
+	cmd.Flag("stores", "With --kubernetes, the number of stores.").PlaceHolder("3").SetValue(count{&storePods, topology.Replicas})
+	cmd.Flag("queries", "With --kubernetes, the number of query nodes.").PlaceHolder("2").SetValue(count{&queryPods, 1})
 	var shards int
 	cmd.Flag("shards", "The number of shards, which never changes. Give as many as the stores that the cluster may grow to.").
 		PlaceHolder("STORES").SetValue(count{&shards, 1})
@@ -37,14 +43,18 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if shards > topology.MaxShards {
 			return fmt.Errorf("--shards: a cluster may have at most %d", topology.MaxShards)
 		}
-		t, err := topology.New(len(stores), len(queries))
+		var t *topology.Topology
+		var err error
+		switch {
+		case release != "" && len(stores)+len(queries) == 0:
+			t, err = podTopology(release, cmp.Or(storePods, topology.Replicas), cmp.Or(queryPods, 2))
+		case release == "" && storePods+queryPods == 0 && len(stores) > 0:
+			t, err = hostTopology(stores, queries)
+		default:
+			err = errors.New("give either addresses, with --store and --query, or --kubernetes, with --stores and --queries")
+		}
 		if err != nil {
 			return err
-		}
-		for i, addr := range append(stores, queries...) {
-			if err := setAddresses(&t.Nodes[i], addr); err != nil {
-				return err
-			}
 		}
 		for i := 0; len(t.Shards) < shards; i++ {
 			t.Shards = append(t.Shards, t.Shards[i])
@@ -57,6 +67,19 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		return yaml.NewEncoder(os.Stdout).Encode(t)
 	}
+}
+
+func hostTopology(stores, queries []string) (*topology.Topology, error) {
+	t, err := topology.New(len(stores), len(queries))
+	if err != nil {
+		return nil, err
+	}
+	for i, addr := range append(stores, queries...) {
+		if err := setAddresses(&t.Nodes[i], addr); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
 }
 
 // addresses is a flag that takes nodes' addresses. One that is given twice stays, to be refused later.
@@ -108,7 +131,15 @@ func checkAddressesDiffer(nodes []topology.Node) error {
 func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var id identityFlags
 	id.add(cmd)
+	var marker string
+	cmd.Flag("only-if", "For a step that runs before every start: succeed and do nothing, unless this file exists and the folder is empty.").
+		PlaceHolder("FILE").SetValue(parsed(&marker, typed.Path))
 	return func(ctx context.Context) error {
+		if marker != "" {
+			if due, err := initIsDue(marker, id.data); err != nil || !due {
+				return err
+			}
+		}
 		t, _, err := id.load(topology.Store)
 		if err != nil {
 			return err
@@ -127,6 +158,19 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		fmt.Printf("%s is ready for %s of cluster %s. Never run init for it again: a replaced disk starts empty, and fills from its peers.\n", id.data, id.name, t.Cluster)
 		return nil
 	}
+}
+
+func initIsDue(marker, data string) (bool, error) {
+	if _, err := os.Stat(marker); errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	entries, err := os.ReadDir(data)
+	if errors.Is(err, os.ErrNotExist) {
+		return true, nil
+	}
+	return len(entries) == 0, err
 }
 
 // placementHeader is where a node's health probe gives its topology's Placement. The probe is open to anyone, and that names no store.

@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -115,25 +114,5 @@ func TestEveryCommandAndFlagIsDocumented(t *testing.T) {
 	}
 	for _, command := range regexp.MustCompile(`(?m)^([a-z]+)( [-\[<].*)?$`).FindAllStringSubmatch(help, -1) {
 		require.True(t, command[1] == "help" || strings.Contains(manual, "fanout "+command[1]), "the manual lacks fanout %s", command[1])
-	}
-	_, err = topology.Load(filepath.Join(root, "deploy/kubernetes/topology.yaml"))
-	require.NoError(t, err)
-}
-
-// LY2.
-func TestKubernetesKeepsEveryNodesFolder(t *testing.T) {
-	t.Parallel()
-	for _, file := range []string{"stores.yaml", "queries.yaml"} {
-		manifest := string(source(t, "deploy/kubernetes/"+file))
-		require.Contains(t, manifest, "--data=/data")
-		require.Contains(t, manifest, "{name: data, mountPath: /data}")
-		var set struct {
-			Spec struct {
-				Claims []struct{ Metadata struct{ Name string } } `yaml:"volumeClaimTemplates"`
-			}
-		}
-		require.NoError(t, yaml.Unmarshal([]byte(manifest), &set))
-		require.Len(t, set.Spec.Claims, 1, file)
-		require.Equal(t, "data", set.Spec.Claims[0].Metadata.Name)
 	}
 }

@@ -48,6 +48,12 @@ func UpWith(t testing.TB, program, dir string, flags ...string) *Cluster {
 	return up(t, Program(program), dir, flags)
 }
 
+// UpInstalled is UpIn with the program at a path.
+func UpInstalled(t testing.TB, path, dir string, flags ...string) *Cluster {
+	t.Helper()
+	return up(t, path, dir, flags)
+}
+
 func up(t testing.TB, program, dir string, flags []string) *Cluster {
 	t.Helper()
 	t.Cleanup(func() {

@@ -1,0 +1,138 @@
+{{/* These take a dict of `root`, which is the chart's context, and `set`, which is one of fanout.sets. */}}
+
+{{/* A digest of all that a pod is made from. The rollout restarts the pods that have another. */}}
+{{- define "fanout.revision" -}}
+{{ print (include "fanout.pod" .) (get .root.Values .set.role).podAnnotations | sha256sum | trunc 16 }}
+{{- end }}
+
+{{- define "fanout.pod" -}}
+{{- $values := .root.Values }}
+{{- $own := get $values .set.role }}
+{{- $scheme := $values.http.tls | ternary "HTTPS" "HTTP" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+terminationGracePeriodSeconds: 120
+{{ include "fanout.podSecurity" .root }}
+tolerations: {{ toJson $own.tolerations }}
+{{- if eq .set.role "store" }}
+{{- $place := required (printf "set zones.%s to the %s of that zone's machines" .set.zone $values.zoneLabel) (get $values.zones .set.zone) }}
+nodeSelector: {{ merge (dict $values.zoneLabel (toString $place)) $own.nodeSelector | toJson }}
+initContainers:
+  - name: found
+    {{- include "fanout.container" . | nindent 4 }}
+    args: [init, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data/node, --only-if=/etc/fanout/founding]
+    resources: {{ toJson $own.resources }}
+    volumeMounts:
+      - {name: data, mountPath: /data}
+      - {name: topology, mountPath: /etc/fanout}
+{{- else }}
+nodeSelector: {{ toJson $own.nodeSelector }}
+topologySpreadConstraints:
+  - maxSkew: 1
+    minDomains: 3
+    topologyKey: {{ quote $values.zoneLabel }}
+    whenUnsatisfiable: DoNotSchedule
+    labelSelector:
+      matchLabels:
+        {{- include "fanout.selector" .root | nindent 8 }}
+        app.kubernetes.io/component: query
+{{- end }}
+containers:
+  - name: fanout
+    {{- include "fanout.container" . | nindent 4 }}
+    args:
+      - {{ .set.role }}
+      - --name=$(NAME)
+      - --topology=/etc/fanout/topology.yaml
+      - --data=/data/node
+      - --listen=:9090
+      - --rpc-listen=:9190
+      - --credentials=/credentials.pem
+      {{- if $values.http.serverSecret }}
+      - --web.config.file=/web/web.yaml
+      {{- end }}
+      {{- if eq .set.role "query" }}
+      {{- include "fanout.queryArgs" .root | nindent 6 }}
+      {{- end }}
+      {{- range $own.extraArgs }}
+      - {{ include "fanout.literal" . }}
+      {{- end }}
+    ports: [{name: http, containerPort: 9090}, {name: rpc, containerPort: 9190}]
+    readinessProbe:
+      httpGet: {path: /-/ready, port: http, scheme: {{ $scheme }}}
+      periodSeconds: 2
+      timeoutSeconds: 5
+    livenessProbe:
+      httpGet: {path: /-/healthy, port: http, scheme: {{ $scheme }}}
+      timeoutSeconds: 10
+      failureThreshold: 6
+    {{- if eq .set.role "query" }}
+    # SIGTERM closes the port at once, so the Service must drop the pod first.
+    lifecycle:
+      preStop:
+        sleep: {seconds: 5}
+    {{- end }}
+    resources: {{ toJson $own.resources }}
+    volumeMounts:
+      - {name: data, mountPath: /data}
+      - {name: tmp, mountPath: /tmp}
+      - {name: topology, mountPath: /etc/fanout}
+      # Only its own file, so that it cannot pass for another node.
+      - {name: credentials, mountPath: /credentials.pem, subPathExpr: $(NAME).pem, readOnly: true}
+      {{- if $values.http.serverSecret }}
+      - {name: web, mountPath: /web}
+      {{- end }}
+      {{- if eq .set.role "query" }}
+      - {name: rules, mountPath: /rules}
+      {{- end }}
+volumes:
+  - {name: tmp, emptyDir: {}}
+  - {name: topology, configMap: {name: {{ .root.Release.Name }}-topology}}
+  - {name: credentials, secret: {secretName: {{ quote $values.credentialsSecret }}, defaultMode: 0440}}
+  {{- with $values.http.serverSecret }}
+  - {name: web, secret: {secretName: {{ quote . }}, defaultMode: 0440}}
+  {{- end }}
+  {{- if eq .set.role "query" }}
+  - name: rules
+    projected:
+      sources:
+        {{- range $name, $_ := $values.rules.files }}
+        - configMap: {name: {{ include "fanout.rulesMap" (list $.root.Release.Name $name) }}}
+        {{- end }}
+        {{- range $values.rules.configMaps }}
+        - configMap: {name: {{ quote . }}}
+        {{- end }}
+  {{- end }}
+{{- end }}
+
+{{- define "fanout.container" -}}
+image: {{ include "fanout.image" .root }}
+{{ include "fanout.containerSecurity" .root }}
+env:
+  - {name: NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+  {{- if eq .set.role "query" }}
+  {{- range $i, $key := .root.Values.alertmanager.urlSecrets }}
+  - {name: ALERTMANAGER_{{ $i }}, valueFrom: {secretKeyRef: {{ toJson $key }}}}
+  {{- end }}
+  {{- end }}
+{{- end }}
+
+{{/* This takes the chart's context. */}}
+{{- define "fanout.queryArgs" -}}
+- --rule-files=/rules/*.y*ml
+{{- if .Values.query.enableSettings }}
+- --enable-settings
+{{- end }}
+{{- if .Values.query.enableBackfill }}
+- --enable-backfill
+{{- end }}
+{{- with .Values.externalURL }}
+- {{ include "fanout.literal" (print "--web.external-url=" .) }}
+{{- end }}
+{{- range .Values.alertmanager.urls }}
+- {{ include "fanout.literal" (print "--alertmanager-url=" .) }}
+{{- end }}
+{{- range $i, $_ := .Values.alertmanager.urlSecrets }}
+- --alertmanager-url=$(ALERTMANAGER_{{ $i }})
+{{- end }}
+{{- end }}

@@ -1,0 +1,53 @@
+{{- range $name, $set := include "fanout.sets" . | fromYaml }}
+{{- $pod := dict "root" $ "set" $set }}
+{{- $own := get $.Values $set.role }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  labels:
+    {{- include "fanout.selector" $ | nindent 4 }}
+spec:
+  serviceName: {{ $.Release.Name }}-nodes
+  replicas: {{ $set.replicas }}
+  podManagementPolicy: Parallel
+  # Kubernetes would update the three zones at the same time. rollout.yaml takes them in turn.
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels:
+      {{- include "fanout.selector" $ | nindent 6 }}
+      fanout/set: {{ $name }}
+  template:
+    metadata:
+      labels:
+        {{- include "fanout.selector" $ | nindent 8 }}
+        app.kubernetes.io/component: {{ $set.role }}
+        fanout/set: {{ $name }}
+        fanout/revision: {{ include "fanout.revision" $pod | quote }}
+      annotations: {{ toJson $own.podAnnotations }}
+    spec:
+      {{- include "fanout.pod" $pod | nindent 6 }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $own.disk.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ quote $own.disk.size }}}
+{{- end }}
+{{- range list "store" "query" }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $.Release.Name }}-{{ . }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      {{- include "fanout.selector" $ | nindent 6 }}
+      app.kubernetes.io/component: {{ . }}
+{{- end }}

@@ -1,0 +1,78 @@
+# docs/kubernetes.md has the steps.
+
+# The cluster's topology file, which decides how many pods there are. Give it with --set-file topology=topology.yaml.
+topology: ""
+
+# True only for the first install. While it is true, a store with an empty disk prepares it for a new cluster.
+founding: false
+
+# For each of the topology's zones, the value of zoneLabel on its machines, such as {a: eu-west-1a, b: eu-west-1b, c: eu-west-1c}.
+zones: {}
+zoneLabel: topology.kubernetes.io/zone
+
+image:
+  repository: "" # where you pushed the image from `make dist`
+  tag: "" # by default, the chart's version
+  pullSecrets: []
+
+# The Secret that holds the files of certs/nodes, from `fanout certs`.
+credentialsSecret: fanout-credentials
+
+store:
+  # A node takes half of the memory limit, and the page cache has the rest.
+  resources:
+    requests: {cpu: "2", memory: 8Gi}
+    limits: {memory: 8Gi}
+  disk: {size: 200Gi, storageClass: ""}
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
+
+query:
+  resources:
+    requests: {cpu: "2", memory: 8Gi}
+    limits: {memory: 8Gi}
+  disk: {size: 20Gi, storageClass: ""}
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
+  enableSettings: true # for `fanout settings`
+  enableBackfill: false # for `fanout import`
+
+rules:
+  # Prometheus's rule files, by name: --set-file rules.files.api=api.yaml. Each becomes a ConfigMap, which holds 1 MiB.
+  files: {}
+  # Your own ConfigMaps. Their keys that end in .yaml or .yml are rule files, and no two may have the same name.
+  configMaps: []
+
+alertmanager:
+  urls: [] # one for each Alertmanager
+  # For URLs with a password: keys of Secrets, each as {name: SECRET, key: KEY}.
+  urlSecrets: []
+
+# Where links in alerts lead.
+externalURL: ""
+
+http:
+  # A Secret with web.yaml, for --web.config.file, and the files that it names.
+  serverSecret: ""
+  tls: false # whether web.yaml turns TLS on
+  # A Secret with client.yaml, for --http.config.file. An upgrade asks for the cluster's status with it.
+  clientSecret: ""
+
+networkPolicy:
+  enabled: true
+  # Who may reach HTTP, as the `from` of a NetworkPolicy. Without http.serverSecret, they can read and write everything.
+  clients:
+    - podSelector: {}
+    - namespaceSelector:
+        matchLabels: {fanout-client: "true"}
+
+# The Job that restarts outdated pods, a zone at a time, after `helm upgrade` or `helm rollback`.
+# Without it, a pod changes only when you delete it.
+rollout:
+  enabled: true
+  kubectlImage: rancher/kubectl:v1.33.0 # any image that has kubectl on its path
+  wait: 30m # the longest that it waits, each time, for the cluster to be whole
