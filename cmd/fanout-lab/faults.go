@@ -45,6 +45,7 @@ func faultsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	memory := cmd.Flag("memory-limit", "Each node's. By default 512MiB, or 128MiB for a fault that attacks memory.").PlaceHolder("SIZE").Bytes()
 	self, _ := os.Executable()
 	cmd.Flag("program", "The fanout binary to try.").Default(filepath.Join(filepath.Dir(self), "fanout")).StringVar(&c.Program)
+	cmd.Flag("stores", "How many stores the cluster has. The fault upgrade takes any number; others are written for six.").Default("6").IntVar(&c.Stores)
 	cmd.Flag("next-program", "The binary of the release after --program, for the fault upgrade. `make tiny` builds bin/fanout-next.").PlaceHolder("FILE").StringVar(&c.NextProgram)
 	cmd.Flag("changed-function", "A function of one vector whose answers --next-program changes. That of bin/fanout-next is deg.").PlaceHolder("NAME").StringVar(&c.ChangedFunction)
 	parent := cmd.Flag("dir", "Where each run makes a folder. That of a failed run is kept, with its logs and record.").Default(os.TempDir()).String()
@@ -90,8 +91,12 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 		}
 		err = errors.Join(errors.New("a promise is broken"), record.Save(filepath.Join(c.Dir, "record")))
 	}
-	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g --memory-limit %dB --program %s",
-		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate, c.Memory, c.Program)
+	programs := c.Program
+	if f.NeedsNext {
+		programs += fmt.Sprintf(" --next-program %s --changed-function=%s", c.NextProgram, c.ChangedFunction)
+	}
+	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g --memory-limit %dB --stores %d --program %s",
+		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate, c.Memory, c.Stores, programs)
 }
 
 func witnessCommand(cmd *kingpin.CmdClause) func(context.Context) error {

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"net/http"
 	"os"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -22,6 +25,9 @@ func upgradeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			err = c.Post(ctx, finishUpgradePath, &now)
 		} else {
 			_, err = c.Get(ctx, "upgrade", nil, &now)
+		}
+		if status, ok := errors.AsType[*client.StatusError](err); ok && status.Code == http.StatusNotFound {
+			return fmt.Errorf("%w: --url is not a query node, or it runs release 0.1.0, which you upgrade by stopping every node", err)
 		}
 		if err == nil {
 			terminal.PrintUpgrade(os.Stdout, now)

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/release"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
 // versionFile holds the version.Mark of a query node's data folder.
@@ -72,7 +73,7 @@ func (n *Node) evaluateAlone(ctx context.Context, r Request, p *plan.Plan, accou
 	}
 	r.NoStore = true // The engine rounds sums otherwise, so its values must not outlast the upgrade.
 	result, _, err := n.evaluate(ctx, r, whole, account)
-	if failure.KindOf(err) == failure.Execution {
+	if failure.KindOf(err) == failure.Execution && !upstream.IsPromQLError(err) {
 		err = failure.New(failure.Unavailable, "%w; without the stores' help, it fails: %w", declined, err)
 	}
 	return result, err

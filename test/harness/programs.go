@@ -56,6 +56,7 @@ var programs = map[string]func() string{
 	}),
 	"fanout-quick":   sync.OnceValue(func() string { return buildEdited("fanout-quick", nil, false) }),
 	"fanout-shifted": sync.OnceValue(func() string { return buildEdited("fanout-shifted", overlay.ShiftedClock, Race()) }),
+	"fanout-next":    sync.OnceValue(func() string { return buildEdited("fanout-next", overlay.Next, false) }),
 	"fanout-busy":    sync.OnceValue(func() string { return buildEdited("fanout-busy", overlay.Busy, Race()) }),
 	"fanout-tiny": sync.OnceValue(func() string {
 		thresholds := must(os.ReadFile(filepath.Join(moduleRoot(), "test/tiny/thresholds.txt")))
@@ -65,7 +66,7 @@ var programs = map[string]func() string{
 }
 
 // Program returns the path of one that it builds on first use: fanout, fanout-lab, fanout-busy (see overlay.Busy), fanout-shifted (see
-// overlay.ShiftedClock), or one of two that never have the race detector: fanout-quick, and fanout-tiny (see overlay.Tiny).
+// overlay.ShiftedClock), or one of three that never have the race detector: fanout-quick, fanout-next (see overlay.Next), and fanout-tiny (see overlay.Tiny).
 func Program(name string) string { return programs[name]() }
 
 func build(name string, race bool) string {

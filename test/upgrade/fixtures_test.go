@@ -56,8 +56,23 @@ func (u unpacked) topology() *topology.Topology {
 	return layout
 }
 
+// takeFreeAddresses lets nodes be started without `fanout up`.
+func (u unpacked) takeFreeAddresses() {
+	layout := u.topology()
+	for i := range layout.Nodes {
+		layout.Nodes[i].HTTP, layout.Nodes[i].RPC = harness.FreeAddress(u.t), harness.FreeAddress(u.t)
+	}
+	require.NoError(u.t, layout.Save(filepath.Join(u.dir, launch.TopologyFile)))
+}
+
+func (u unpacked) startStore(name string) *launch.Process {
+	return harness.Start(u.t, harness.Program("fanout-shifted"), "store", "--name", name,
+		"--topology", filepath.Join(u.dir, launch.TopologyFile), "--data", filepath.Join(u.dir, name), "--memory-limit", "1GiB")
+}
+
 // setClocks has the nodes start so long after the fixture was made, whatever today's date is. It returns the shift.
 func (u unpacked) setClocks(after time.Duration) time.Duration {
+	harness.Program("fanout-shifted") // The first call builds it, which must not count as time.
 	shift := time.Until(u.Time.Add(after))
 	for _, node := range u.topology().Nodes {
 		require.NoError(u.t, os.WriteFile(filepath.Join(u.dir, node.Name+".clock"), []byte(shift.String()), 0o600))
@@ -143,6 +158,9 @@ func TestAKilledClusterGoesOn(t *testing.T) {
 			return reply.Err()
 		})
 		u.checkWhole(c)
+		for _, name := range []string{fixture.BehindTheLog, fixture.BehindTheArchive} {
+			require.False(t, tookSnapshot(t, c, name), name)
+		}
 
 		harness.Eventually(t, func() error {
 			activeAt, err := fixture.ActiveAt(t.Context(), api)
@@ -176,25 +194,29 @@ func TestALaggingStoreCatchesUpBySnapshot(t *testing.T) {
 			require.NoError(t, os.RemoveAll(path))
 		}
 		u.setClocks(time.Hour)
-		u.checkWhole(harness.UpWith(t, "fanout-shifted", u.dir))
+		c := harness.UpWith(t, "fanout-shifted", u.dir)
+		u.checkWhole(c)
+		require.True(t, tookSnapshot(t, c, fixture.BehindTheArchive))
 	})
+}
+
+func tookSnapshot(t *testing.T, c *harness.Cluster, store string) bool {
+	log, err := os.ReadFile(c.Node(store).Log)
+	require.NoError(t, err)
+	return strings.Contains(string(log), "snapshot")
 }
 
 func TestKillsDuringTheMigrationLoseNothing(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, release string) {
-		u, program := unpack(t, release, fixture.Killed), harness.Program("fanout-shifted")
+		u := unpack(t, release, fixture.Killed)
 		u.setClocks(time.Minute)
-		layout, file := u.topology(), filepath.Join(u.dir, launch.TopologyFile)
-		for i := range layout.Nodes {
-			layout.Nodes[i].HTTP, layout.Nodes[i].RPC = harness.FreeAddress(t), harness.FreeAddress(t)
-		}
-		require.NoError(t, layout.Save(file))
+		u.takeFreeAddresses()
 		// Each round gets further: into opening the folder, replaying the log, catching up, and the first checkpoint.
 		for life := 20 * time.Millisecond; life < 5*time.Second; life += life/8 + rand.N(life/2) {
 			t.Log("the stores run for", life)
 			var stores []*launch.Process
-			for _, node := range layout.WithRole(topology.Store) {
-				stores = append(stores, harness.Start(t, program, "store", "--name", node.Name, "--topology", file, "--data", filepath.Join(u.dir, node.Name), "--memory-limit", "1GiB"))
+			for _, node := range u.topology().WithRole(topology.Store) {
+				stores = append(stores, u.startStore(node.Name))
 			}
 			for _, i := range rand.Perm(len(stores)) {
 				time.Sleep(life / time.Duration(len(stores)))

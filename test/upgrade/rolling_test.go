@@ -2,12 +2,16 @@ package upgrade
 
 import (
 	"flag"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/test/harness"
 	"github.com/fanoutdb/fanout/test/overlay"
 )
@@ -16,20 +20,35 @@ var plant = flag.Bool("plant", false, "upgrade to a next release with each plant
 
 const repository = "../.."
 
-// upgradeTo runs the fault checker's upgrade from this build to one with some edits.
-func upgradeTo(t *testing.T, edits []overlay.Edit) (report string, err error) {
-	next := filepath.Join(t.TempDir(), "fanout-next")
-	require.NoError(t, overlay.Build(next, repository, edits))
+// upgradeTo runs the fault checker's upgrade from this build to another.
+func upgradeTo(t *testing.T, next string) (report string, err error) {
 	return harness.Run(t, harness.Program("fanout-lab"), "faults", "--fault=upgrade", "--program", harness.Program("fanout-quick"), "--next-program", next,
 		"--changed-function", overlay.ChangedInNext, "--late-window=30s", "--series=300", "--rate=40", "--dir", t.TempDir())
 }
 
 func TestARollingUpgradeFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	report, err := upgradeTo(t, overlay.Next)
+	report, err := upgradeTo(t, harness.Program("fanout-next"))
 	t.Log(report)
 	require.NoError(t, err)
 }
+
+func TestUpFinishesAnUpgrade(t *testing.T) {
+	t.Parallel()
+	old, now := harness.UpWith(t, "fanout-quick", t.TempDir(), "--stores=3"), time.Now()
+	old.Write(harness.Sample(now, 1, "kept")).OK()
+	old.Stop()
+	for _, dir := range []string{t.TempDir(), old.Dir} { // A new cluster starts at the newest version.
+		c := harness.UpWith(t, "fanout-next", dir, "--stores=3")
+		require.Contains(t, harness.MustRun(t, harness.Program("fanout-next"), "upgrade", "--url", c.URL),
+			fmt.Sprintf("at version %d. There is no upgrade left", version.Newest+1))
+		require.Equal(t, dir == old.Dir, len(c.Strong().Query("kept", now).Vector()) == 1)
+		c.Stop()
+	}
+}
+
+// flawInCI is planted even without -plant, if CI is set.
+const flawInCI = "it applies old entries by a new rule"
 
 // flaws are mistakes that a next release could make, and what the checker must then say.
 var flaws = map[string]struct{ file, old, new, finding string }{
@@ -39,7 +58,7 @@ var flaws = map[string]struct{ file, old, new, finding string }{
 	"it writes new checkpoints too soon": {
 		"store/shard/state.go", "encodeVersion(&e, m.Version())", "encodeVersion(&e, version.Newest)", "it has format version",
 	},
-	"it applies old entries by a new rule": {
+	flawInCI: {
 		"store/shard/command.go", "a.version == version.Newest", "a.version <= version.Newest", "applied the log differently",
 	},
 	"its stores evaluate for an old query node": {
@@ -63,11 +82,13 @@ func TestPlantedFlawsAreCaught(t *testing.T) {
 			edits := append(slices.Clone(overlay.Next), overlay.Edit{File: "internal/" + flaw.file, Old: flaw.old, New: flaw.new})
 			_, err := overlay.Write(t.TempDir(), repository, edits) // even without -plant, so that the edits keep up with the source
 			require.NoError(t, err)
-			if !*plant {
+			if !*plant && (name != flawInCI || os.Getenv("CI") == "") {
 				return
 			}
 			t.Parallel()
-			report, err := upgradeTo(t, edits)
+			next := filepath.Join(t.TempDir(), "fanout-next")
+			require.NoError(t, overlay.Build(next, repository, edits))
+			report, err := upgradeTo(t, next)
 			require.Error(t, err, report)
 			require.Contains(t, report, flaw.finding)
 		})

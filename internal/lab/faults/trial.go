@@ -22,6 +22,7 @@ import (
 type Config struct {
 	witness.Config  // less its URLs
 	Program         string
+	Stores          int           // 0 for six, which some faults need
 	NextProgram     string        // the release after Program
 	ChangedFunction string        // a function of one vector for which the two give different answers, if there is one
 	Dir             string        // empty, for the nodes' data and logs

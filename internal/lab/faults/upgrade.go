@@ -172,15 +172,18 @@ func (r *rollout) checkOldProgramIsRefused() error {
 	w := witness.Wound{Name: fmt.Sprintf("try the old program as %s and %s", store, query), Out: []string{query}, Restarts: true}
 	return r.seamlessly(w, r.kill([]string{store, query}, func(dir string) error {
 		node, _ := r.Node(filepath.Base(dir))
-		argv := []string{r.Program, string(node.Role), "--name", node.Name, "--topology", r.topologyOf(node.Name), "--memory-limit=128MiB", "--data"}
+		argv := []string{r.Program, string(node.Role), "--name", node.Name, "--topology", r.topologyOf(node.Name), "--memory-limit=512MiB"}
+		if node.Role == topology.Query {
+			argv = append(argv, "--enable-backfill") // The witness goes on sending to its address.
+		}
 		before := digestFolder(dir)
-		if err := r.refuses(advice, append(argv, dir)...); err != nil {
+		if err := r.refuses(advice, append(argv, "--data", dir)...); err != nil {
 			return err
 		}
 		if digestFolder(dir) != before {
 			return fmt.Errorf("the old program has changed %s", dir)
 		}
-		return r.checkCannotJoin(node.Name, append(argv, dir+".empty"))
+		return r.checkCannotJoin(node.Name, append(argv, "--data", dir+".empty"))
 	}))
 }
 
