@@ -19,7 +19,8 @@ type merge struct {
 	ids      []string // of its blocks
 	queriers []storage.Querier
 	sets     []storage.SeriesSet
-	// shared has the labels that all its series will have.
+	// shared and values become its outline.
+	values     map[string][]string
 	shared     *labels.Builder
 	replicated bool
 	series     uint64 // in all its blocks, by their statistics
@@ -28,7 +29,7 @@ type merge struct {
 // copyBlocks sends a part of a stream. Blocks never change, and their series come in the order
 // of their labels, so its progress is a count of series.
 func (s *stream) copyBlocks(ctx context.Context, p part, key string) (bool, error) {
-	m := &merge{stream: s, part: p}
+	m := &merge{stream: s, part: p, values: map[string][]string{}}
 	defer m.close()
 	if err := m.begin(ctx); err != nil {
 		return false, err
@@ -37,7 +38,7 @@ func (s *stream) copyBlocks(ctx context.Context, p part, key string) (bool, erro
 	// Mimir, Cortex and Thanos may have chosen a replica themselves, and dropped its label.
 	if m.replicated || s.blocks[0].Thanos.Source != "" {
 		var err error
-		if stored, err = s.readStored(ctx, p, m.shared.Labels()); err != nil {
+		if stored, err = s.readStored(ctx, p, outline{m.shared.Labels(), m.values}); err != nil {
 			return false, err
 		}
 	}
@@ -91,12 +92,18 @@ func (m *merge) add(ctx context.Context, b *blocks.Block) error {
 	selectors := []remoteread.Selector{m.part.selector}
 	for _, name := range names {
 		m.shared.Del(name)
-		if slices.Contains(m.replicaLabels, name) {
-			values, _, err := q.LabelValues(ctx, name, nil)
-			if err != nil {
-				return err
-			}
+		ofReplicas := slices.Contains(m.replicaLabels, name)
+		if !ofReplicas && !slices.Contains(outlined, name) {
+			continue
+		}
+		values, _, err := q.LabelValues(ctx, name, nil)
+		switch {
+		case err != nil:
+			return err
+		case ofReplicas:
 			selectors = forEachValue(selectors, name, append(values, ""))
+		default:
+			m.values[name] = append(append(m.values[name], values...), m.Labels[name])
 		}
 	}
 	m.replicated = m.replicated || m.replicas[b] != "" || len(selectors) > 1

@@ -3,7 +3,6 @@ package importer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -126,23 +125,4 @@ func (r *run) read(ctx context.Context, from *remoteread.Server, p part, externa
 		return nil, tooLarge{err, pivot}
 	}
 	return series, err
-}
-
-// readStored fetches what the cluster has of a part whose series all have the labels shared.
-// That may be another replica's scrapes of the same targets, from live writes or an earlier import.
-func (r *run) readStored(ctx context.Context, p part, shared labels.Labels) (storedSeries, error) {
-	p.selector = slices.DeleteFunc(slices.Clone(p.selector), func(m *labels.Matcher) bool { return shared.Has(m.Name) })
-	shared.Range(func(l labels.Label) {
-		p.selector = append(p.selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-	})
-	series, err := r.read(ctx, r.Stored, p, shared)
-	if err != nil {
-		return nil, fmt.Errorf("read what the cluster already has: %w", err)
-	}
-	stored := storedSeries{}
-	for _, s := range series {
-		key := string(s.Labels().Bytes(nil))
-		stored[key] = append(stored[key], piece{Series: s})
-	}
-	return stored, nil
 }

@@ -63,9 +63,6 @@ func runs[T any](list []T, equal func(a, b T) bool) iter.Seq[[]T] {
 	}
 }
 
-// storedSeries is what the cluster already has of a part, by the bytes of its labels.
-type storedSeries map[string][]piece
-
 // addPieces sends the samples that some series have in a span. It must be given all pieces of each.
 func (w *writer) addPieces(ctx context.Context, pieces []piece, within span, stored storedSeries) error {
 	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Or(labels.Compare(a.name, b.name), cmp.Compare(a.replica, b.replica)) })

@@ -66,7 +66,7 @@ func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part) (bo
 	for i, s := range series {
 		pieces[i] = r.newPiece(s, labels.EmptyLabels(), "")
 	}
-	stored, err := r.readStored(ctx, p, sharedLabels(pieces))
+	stored, err := r.readStored(ctx, p, outlineOf(pieces))
 	if err != nil {
 		return false, err
 	}
@@ -74,14 +74,4 @@ func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part) (bo
 	whole, err := w.close(ctx, w.addPieces(ctx, pieces, p.span, stored))
 	r.advance(p.share)
 	return whole, err
-}
-
-func sharedLabels(all []piece) labels.Labels {
-	shared := labels.NewBuilder(all[0].name)
-	all[0].name.Range(func(l labels.Label) {
-		if slices.ContainsFunc(all, func(other piece) bool { return other.name.Get(l.Name) != l.Value }) {
-			shared.Del(l.Name)
-		}
-	})
-	return shared.Labels()
 }

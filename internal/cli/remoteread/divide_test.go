@@ -3,9 +3,12 @@ package remoteread
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 func TestPivotsHalveAnyValuesDownToOne(t *testing.T) {
@@ -31,4 +34,12 @@ func TestPivotsHalveAnyValuesDownToOne(t *testing.T) {
 		}
 	}
 	check(nil, all)
+}
+
+func TestFanoutTakesTheLongestPivots(t *testing.T) {
+	var patterns []string
+	for _, half := range (Selector{}).Divide(Pivot{"a", strings.Repeat("x", maxPivot)}) {
+		patterns = append(patterns, half[0].Value, half[0].Value)
+	}
+	require.NoError(t, plan.CheckPatterns(patterns))
 }

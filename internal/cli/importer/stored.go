@@ -1,0 +1,77 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// An outline is what is known of the labels that a part's series will have. It keeps
+// a small import from reading all that a large cluster has for the same time.
+type outline struct {
+	shared labels.Labels // all the series have these
+	// values has, for some of the outlined labels, every value that the series have.
+	values map[string][]string
+}
+
+var outlined = []string{model.MetricNameLabel, model.JobLabel, model.InstanceLabel}
+
+// maxChoices bounds the bytes of a matcher that lists values.
+const maxChoices = 16 << 10
+
+func outlineOf(all []piece) outline {
+	shared, values := labels.NewBuilder(all[0].name), map[string][]string{}
+	all[0].name.Range(func(l labels.Label) {
+		if slices.ContainsFunc(all, func(other piece) bool { return other.name.Get(l.Name) != l.Value }) {
+			shared.Del(l.Name)
+		}
+	})
+	for _, label := range outlined {
+		seen := map[string]bool{}
+		for _, p := range all {
+			seen[p.name.Get(label)] = true
+		}
+		values[label] = slices.Collect(maps.Keys(seen))
+	}
+	return outline{shared.Labels(), values}
+}
+
+// storedSeries is what the cluster already has of a part, by the bytes of its labels.
+type storedSeries map[string][]piece
+
+// readStored fetches what the cluster has of a part. That may be another
+// replica's scrapes of the same targets, from live writes or an earlier import.
+func (r *run) readStored(ctx context.Context, p part, o outline) (storedSeries, error) {
+	p.selector = slices.DeleteFunc(slices.Clone(p.selector), func(m *labels.Matcher) bool { return o.shared.Has(m.Name) })
+	o.shared.Range(func(l labels.Label) {
+		p.selector = append(p.selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+	})
+	for label, values := range o.values {
+		var choices strings.Builder // The first is empty, for series without the label.
+		for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+			choices.WriteString("|" + regexp.QuoteMeta(value))
+		}
+		if choices.Len() > maxChoices || o.shared.Has(label) {
+			continue
+		}
+		if m, err := labels.NewMatcher(labels.MatchRegexp, label, choices.String()); err == nil { // A value may not be UTF-8.
+			p.selector = append(p.selector, m)
+		}
+	}
+	series, err := r.read(ctx, r.Stored, p, o.shared)
+	if err != nil {
+		return nil, fmt.Errorf("read what the cluster already has: %w", err)
+	}
+	stored := storedSeries{}
+	for _, s := range series {
+		key := string(s.Labels().Bytes(nil))
+		stored[key] = append(stored[key], piece{Series: s})
+	}
+	return stored, nil
+}
