@@ -83,7 +83,9 @@ func Init(dir string, t *topology.Topology, name string) error {
 func undoInit(dir string) error {
 	made, err := samplesDirs(dir)
 	for _, path := range slices.Concat([]string{RaftDir(dir)}, made, []string{filepath.Join(dir, identityFile)}) {
-		err = errors.Join(err, os.RemoveAll(path))
+		if _, notLink := os.Readlink(path); notLink != nil { // A link that leads nowhere is the operator's.
+			err = errors.Join(err, os.RemoveAll(path))
+		}
 	}
 	return err
 }

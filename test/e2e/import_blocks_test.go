@@ -178,7 +178,8 @@ func TestImportOfMimirsBlocks(t *testing.T) {
 	uploaded(t, cut, nil, counter(0, 600, 1, "x"))
 	require.NoError(t, os.RemoveAll(string(uploaded(t, cut, nil, counter(900, 1200, 1, "x")))+"/chunks"))
 	uploaded(t, old, nil, counter(-4e6, -4e6+60, 1, "x"))
-	for _, refused := range [][]string{{"would be mixed", dir}, {"would be mixed", a, b}, {"missing or cut short", cut}, {"raise its retention", old}} {
+	for _, refused := range [][]string{{"would be mixed", dir}, {"would be mixed", a, b}, {"missing or cut short", cut}, {"raise its retention", old},
+		{"every block has its own", "--tenant-label", "team", "--label", "team=c", dir}} {
 		output, err := harness.Run(t, importInto(t, c, refused[1:]...)...)
 		require.Error(t, err)
 		require.Contains(t, output, refused[0])

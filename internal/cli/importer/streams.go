@@ -129,6 +129,11 @@ func (r *run) sortIntoStreams(found []*blocks.Block, scratch string) (streams []
 			return nil, fmt.Errorf("the series of %q would be mixed with those of %q, which %s records as imported: %s", s.tenant(), earlier, r.State, keepApart)
 		}
 	}
+	for name, value := range r.Labels {
+		if !slices.ContainsFunc(streams, func(s *stream) bool { return cmp.Or(s.external.Get(name), value) == value }) {
+			return nil, fmt.Errorf("no series would get --label %s=%q, since every block has its own, such as %q: choose another name", name, value, streams[0].external.Get(name))
+		}
+	}
 	return streams, nil
 }
 

@@ -49,7 +49,7 @@ func New(c client.Client) *Server {
 	switch {
 	case strings.HasSuffix(c.URL.Path, "/api/v1/read"):
 		c.URL = c.URL.JoinPath("../../..")
-	case !strings.HasSuffix(c.URL.Path, "read"):
+	case !strings.HasSuffix(c.URL.Path, "/read"):
 		s.endpoint = c.URL.JoinPath("api/v1/read")
 	}
 	// With this header, Fanout and Mimir answer with every sample that they have acknowledged.
