@@ -24,13 +24,13 @@ type Cluster struct {
 	// Target names the cluster and its shards' histories, in the state file.
 	Target    string
 	Retention time.Duration // 0 if it is not known
-	// HAGroups has, for each replica label that the cluster drops from live series, the label that they must also have.
-	HAGroups map[string]string
+	// HAGroups has, for each replica label that the cluster drops from live series, the labels of which they must also have one.
+	HAGroups map[string][]string
 }
 
 // Connect asks a query node about its cluster.
 func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
-	cluster := Cluster{Send: c.Backfill, Stored: remoteread.New(*c), HAGroups: map[string]string{}}
+	cluster := Cluster{Send: c.Backfill, Stored: remoteread.New(*c), HAGroups: map[string][]string{}}
 	var flags map[string]string
 	var settings api.Settings
 	var err error
@@ -43,9 +43,10 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if flags["enable-backfill"] == "false" {
 		return cluster, fmt.Errorf("%s takes no history: start that query node with --enable-backfill", c.URL.Redacted())
 	}
-	replicas, groups := strings.Split(flags["ha-replica-label"], ","), strings.Split(flags["ha-cluster-label"], ",")
+	replicas, _ := typed.List(typed.LabelName)(flags["ha-replica-label"]) // The node has checked both, and either may be empty.
+	groups, _ := typed.List(typed.LabelName)(flags["ha-cluster-label"])
 	for i := range min(len(replicas), len(groups)) {
-		cluster.HAGroups[replicas[i]] = groups[i]
+		cluster.HAGroups[replicas[i]] = append(cluster.HAGroups[replicas[i]], groups[i])
 	}
 	if _, err := c.Get(ctx, "settings", nil, &settings); err != nil {
 		return cluster, err

@@ -39,8 +39,9 @@ func (r *run) newPiece(s storage.Series, external labels.Labels, replica string)
 	for name, value := range r.Labels {
 		b.Set(name, cmp.Or(b.Get(name), value))
 	}
+	has := func(name string) bool { return b.Get(name) != "" }
 	for _, name := range r.replicaLabels {
-		if value := b.Get(name); value != "" && (slices.Contains(r.ReplicaLabels, name) || b.Get(r.HAGroups[name]) != "") {
+		if value := b.Get(name); value != "" && (slices.Contains(r.ReplicaLabels, name) || slices.ContainsFunc(r.HAGroups[name], has)) {
 			replica += value + "\x00"
 			b.Del(name)
 		}
