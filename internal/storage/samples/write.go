@@ -2,6 +2,7 @@ package samples
 
 import (
 	"errors"
+	"iter"
 	"math"
 	"runtime/debug"
 	"slices"
@@ -42,6 +43,9 @@ func KeyLabels(key []byte) labels.Labels { return index.KeyLabels(key) }
 
 // KeyValue returns one label of a key, or "". The result shares the key's memory.
 func KeyValue(key []byte, name string) string { return index.KeyValue(key, name) }
+
+// KeyPairs yields the name and the value of each label of a key. They share the key's memory.
+func KeyPairs(key []byte) iter.Seq2[string, string] { return index.KeyPairs(key) }
 
 // An Outcome is what became of a sample.
 type Outcome uint8

@@ -3,6 +3,7 @@ package index
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -83,6 +84,19 @@ func cutString(s string) (head, rest string) {
 
 // KeyValue returns one label of a key, or "". The result shares the key's memory.
 func KeyValue(key []byte, name string) string { return keyValue(alias(key), name) }
+
+// KeyPairs yields the name and the value of each label of a key. They share the key's memory.
+func KeyPairs(key []byte) iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for rest := alias(key); rest != ""; {
+			var name, value string
+			name, value, rest = cutPair(rest)
+			if !yield(name, value) {
+				return
+			}
+		}
+	}
+}
 
 func keyValue(key, name string) string {
 	for key != "" {
