@@ -65,6 +65,8 @@ type queryFlags struct {
 	otlp          otlpFlags
 	rules         rules.Options
 
+	replicaLabels, clusterLabels string // as typed; check pairs them into ha
+
 	backfill, changeSettings bool // `fanout up` always enables these
 }
 
@@ -75,8 +77,8 @@ func (f *queryFlags) add(cmd flagger) {
 	f.addLimits(cmd)
 	f.addRules(cmd)
 	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, X-Dashboard-Uid, the HTTP user or the address does.").Default("X-Grafana-User").SetValue(optional(&f.clientHeader, typed.HeaderName))
-	cmd.Flag("ha-replica-label", "The label that tells the senders of an HA group apart. It is dropped, and one sender's samples are kept.").Default("__replica__").StringVar(&f.ha.Replica)
-	cmd.Flag("ha-cluster-label", "The label that names an HA group.").Default("cluster").StringVar(&f.ha.Cluster)
+	cmd.Flag("ha-replica-label", "The labels that tell the senders of an HA group apart, with commas between them. Such a label is dropped, and one sender's scrapes are kept.").Default(ingest.DefaultReplicaLabels).StringVar(&f.replicaLabels)
+	cmd.Flag("ha-cluster-label", "For each label of --ha-replica-label in turn, the label that names the HA group.").Default(ingest.DefaultClusterLabels).StringVar(&f.clusterLabels)
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	f.access.add(cmd)
@@ -106,6 +108,9 @@ func (f *queryFlags) check() (err error) {
 		return err
 	}
 	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {
+		return err
+	}
+	if f.ha, err = ingest.ParseHALabels(f.replicaLabels, f.clusterLabels); err != nil {
 		return err
 	}
 	return f.rules.Check()

@@ -56,7 +56,7 @@ func (s *server) serveSenders(context.Context, []byte) ([]byte, error) {
 
 // haStatus lists the HA groups that any query node has heard from.
 func (s *server) haStatus(c *call) error {
-	const longestReply = 2 << 20
+	const longestReply = 8 << 20
 	lists, warnings, err := gather(s, c, methodSenders, "senders", longestReply, s.Ingest.Senders())
 	if err != nil {
 		return err

@@ -38,6 +38,7 @@ func (s *server) remoteRead(c *call) error {
 			if err != nil {
 				return stats, err
 			}
+			l.Matchers = s.Ingest.HALabels().Selectors(l.Matchers[0])
 			read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 			if err != nil {
 				return stats, err

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,59 +26,85 @@ const (
 	shortestAttempt = time.Second
 )
 
+// A link is the way from this node to the leader of one shard.
+type link struct {
+	router *Router
+	shard  int
+}
+
 // send makes one attempt to commit parts, which takes a second call if some series are new.
-// It gives up on a leader as soon as there is another, and leaves that one for the next attempt:
-// the old one may still say that it leads, and would win a new search if it is nearer.
 func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err error) {
-	successor := make(chan string, 1)
-	defer func() {
-		if err == nil {
-			return
-		}
-		select {
-		case l.leader = <-successor:
-		default:
-			l.leader = ""
-		}
-	}()
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
 	defer cancel()
-	if l.leader == "" || l.router.histories.Doubts(l.shard, l.leader) {
-		if l.leader, err = l.seekLeader(ctx, ""); err != nil {
-			return receipt, err
+	way := link{l.router, l.shard}
+	err = way.attempt(ctx, &l.leader, func(ctx context.Context) error {
+		if size > reserveStep { // the batch may take that much, and the link makes a copy
+			account := l.router.pool.Open()
+			defer account.Close()
+			if err := account.Reserve(2 * int64(size)); err != nil {
+				return err
+			}
+		}
+		for {
+			reply, err := way.hedge(ctx, l.leader, write.MethodCommit, l.encode(parts))
+			if err != nil {
+				return err
+			}
+			receipt, err = write.ParseReceipt(reply)
+			switch err = cmp.Or(err, way.checkHistory(l.leader, receipt.History)); {
+			case err != nil:
+				return err
+			case len(receipt.Unknown) == 0:
+				return way.checkEra(ctx, l.leader, receipt.Era, receipt.InEra)
+			case !markUnknown(parts, receipt.Unknown):
+				return fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", l.leader, l.shard)
+			}
+			l.router.metrics.labelResends.Inc()
+		}
+	})
+	return receipt, err
+}
+
+// attempt finds the leader unless it is known, and then runs call. It gives up on a leader as soon as there is another, and
+// leaves that one for the next attempt: the old one may still say that it leads, and would win a new search if it is nearer.
+func (l link) attempt(ctx context.Context, leader *string, call func(context.Context) error) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if *leader == "" || l.router.histories.Doubts(l.shard, *leader) {
+		if *leader, err = l.seekLeader(ctx, ""); err != nil {
+			return err
 		}
 	}
-	if size > reserveStep { // the batch may take that much, and the link makes a copy
-		account := l.router.pool.Open()
-		defer account.Close()
-		if err := account.Reserve(2 * int64(size)); err != nil {
-			return receipt, err
-		}
-	}
-	leader := l.leader
+	tried, successor := *leader, make(chan string, 1)
 	doubt := time.AfterFunc(patience, func() {
-		name, _ := l.seekLeader(ctx, leader) // an error means that the attempt is over
+		name, _ := l.seekLeader(ctx, tried) // an error means that the attempt is over
 		successor <- name
 		cancel()
 	})
 	defer doubt.Stop()
-	for {
-		receipt, err = l.hedge(ctx, l.encode(parts))
-		switch {
-		case err != nil:
-			return receipt, fmt.Errorf("%s, the leader of shard %d: %w", leader, l.shard, err)
-		case l.router.histories.Contradicted(l.shard, receipt.History): // a fork takes writes before the feed reports it
-			return receipt, fmt.Errorf("%s leads another history of shard %d: see `fanout status`", leader, l.shard)
-		case len(receipt.Unknown) == 0:
-			if !l.router.histories.Follows(ctx, l.shard, receipt.Era, receipt.InEra) {
-				return receipt, fmt.Errorf("%s leads a log of shard %d that is not known to continue what this node has heard: see `fanout status`", leader, l.shard)
-			}
-			return receipt, nil
-		case !markUnknown(parts, receipt.Unknown):
-			return receipt, fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", leader, l.shard)
+	if err = call(ctx); err != nil {
+		select {
+		case *leader = <-successor:
+		default:
+			*leader = ""
 		}
-		l.router.metrics.labelResends.Inc()
 	}
+	return err
+}
+
+// checkHistory refuses an answer from another history of the shard. A fork takes writes before the feed reports it.
+func (l link) checkHistory(leader string, history uint64) error {
+	if l.router.histories.Contradicted(l.shard, history) {
+		return fmt.Errorf("%s leads another history of shard %d: see `fanout status`", leader, l.shard)
+	}
+	return nil
+}
+
+func (l link) checkEra(ctx context.Context, leader string, era, entries uint64) error {
+	if !l.router.histories.Follows(ctx, l.shard, era, entries) {
+		return fmt.Errorf("%s leads a log of shard %d that is not known to continue what this node has heard: see `fanout status`", leader, l.shard)
+	}
+	return nil
 }
 
 // encode returns a batch of parts.
@@ -93,23 +120,23 @@ func (l *shardQueue) encode(parts []*part) []byte {
 	return batch.B
 }
 
-// hedge sends a batch to the leader and, once that link is stuck or clogged, by way of each
+// hedge sends a request to the leader and, once that link is stuck or clogged, by way of each
 // follower too: after a few lost packets TCP waits for seconds. A leader that is
 // only busy still answers pings, and so gets no copies to add to its work.
-func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, error) {
+func (l link) hedge(ctx context.Context, leaderName, method string, request []byte) ([]byte, error) {
 	type outcome struct {
-		receipt write.Receipt
-		err     error
+		reply []byte
+		err   error
 	}
 	peers, outcomes, calls := l.router.peers, make(chan outcome), 0
-	leader, over := peers.Apart(l.leader), make(chan struct{})
+	leader, over := peers.Apart(leaderName), make(chan struct{})
 	defer close(over)
 	call := func(name string) {
 		calls++
 		go func() {
-			receipt, err := write.Commit(ctx, peers.Apart(name), leader.Name(), batch)
+			reply, err := write.CallLeader(ctx, peers.Apart(name), leaderName, method, request)
 			select {
-			case outcomes <- outcome{receipt, err}:
+			case outcomes <- outcome{reply, err}:
 			case <-over:
 			}
 		}()
@@ -128,8 +155,11 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 		}
 		select {
 		case o := <-outcomes:
-			if calls--; o.err == nil || calls == 0 {
-				return o.receipt, o.err
+			if o.err == nil {
+				return o.reply, nil
+			}
+			if calls--; calls == 0 {
+				return nil, fmt.Errorf("%s, the leader of shard %d: %w", leaderName, l.shard, o.err)
 			}
 		case <-probe.C:
 			silence = leader.Silence()
@@ -139,7 +169,7 @@ func (l *shardQueue) hedge(ctx context.Context, batch []byte) (write.Receipt, er
 }
 
 // seekLeader asks the shard's replicas until they know of a leader other than except.
-func (l *shardQueue) seekLeader(ctx context.Context, except string) (string, error) {
+func (l link) seekLeader(ctx context.Context, except string) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers, found := l.router.peers, make(chan string)

@@ -39,7 +39,7 @@ func (c cluster) withRouter() *cluster {
 	c.pool = budget.NewPool("query-0", 64<<20)
 	c.router = New(Config{
 		Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool,
-		HA: HALabels{Replica: "__replica__", Cluster: "cluster"}, Logger: slog.New(slog.DiscardHandler),
+		HA: defaultHALabels, Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(func() {
 		c.Heal()

@@ -321,7 +321,7 @@ func TestAMessageThatCanNeverBeReadGets413FromAFullNode(t *testing.T) {
 func TestHASendersCountTowardsARequestsSize(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		pool := budget.NewPool("query-0", 64<<20)
-		router := New(Config{Shards: 3, Pool: pool, HA: HALabels{Replica: "r", Cluster: "c"}, Logger: slog.New(slog.DiscardHandler)})
+		router := New(Config{Shards: 3, Pool: pool, HA: HALabels{{"r", "c"}}, Logger: slog.New(slog.DiscardHandler)})
 		inTurn := func(senders int) []byte {
 			all := make([]prompb.TimeSeries, 100_000)
 			for i := range all {

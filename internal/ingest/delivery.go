@@ -1,11 +1,9 @@
 package ingest
 
 import (
-	"encoding/binary"
 	"math"
-	"slices"
 
-	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Delivery tells how far a sender's queue had got with one request that the shards have taken.
@@ -40,15 +38,17 @@ func (r *request) delivery() Delivery {
 	d := Delivery{Queue: math.MaxUint64, Oldest: math.MaxInt64, Newest: math.MinInt64}
 	for i := range r.samples {
 		s := &r.samples[i]
+		d.Oldest, d.Newest = min(d.Oldest, s.t), max(d.Newest, s.t)
+		if i > 0 && r.samples[i-1].series == s.series {
+			continue
+		}
 		series := &r.series[s.series]
-		hash := binary.LittleEndian.Uint64(series.digest[:])
+		hash := xxhash.Sum64(r.at(series.key))
 		if series.sender != 0 { // The members of an HA group have the same series.
 			hash ^= uint64(r.senders[series.sender-1].id)
 		}
-		d.Queue, d.Oldest, d.Newest = min(d.Queue, hash), min(d.Oldest, s.t), max(d.Newest, s.t)
+		d.Queue = min(d.Queue, hash)
 	}
-	for i := range r.parts {
-		d.PutOff = d.PutOff || slices.ContainsFunc(r.parts[i].receipt.Refusals, func(f write.Refusal) bool { return f.Reason == write.TakeoverWaits })
-	}
+	d.PutOff = r.resend == errTakeoverWaits
 	return d
 }

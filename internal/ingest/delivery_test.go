@@ -40,7 +40,7 @@ func TestADeliverySaysThatATakeoverWasPutOff(t *testing.T) {
 		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", point("i", began, 1))...))
 		requireStatus(t, http.StatusAccepted, c.write(from("east", "b", point("i", began+1, 2))...))
 		time.Sleep(20 * time.Second)
-		requireStatus(t, http.StatusServiceUnavailable, c.write(from("east", "b", point("i", began+5000, 2), point("i", began+20_000, 2))...))
+		requireStatus(t, http.StatusServiceUnavailable, c.write(from("east", "b", point("i", began+5000, 2), point("i", began+21_000, 2))...))
 		require.Equal(t, []bool{false, false, true}, putOff)
 	})
 }

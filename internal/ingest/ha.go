@@ -2,55 +2,111 @@ package ingest
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
-// HALabels name the labels by which the senders of an HA group are known. Every query node must have the same.
-// A series that lacks either label is in no group.
-type HALabels struct {
-	Replica string // names the sender, and is dropped; if it is empty, there are no HA groups
-	Cluster string // names the group
-}
-
 const (
 	// maxNameBytes limits the name of an HA group, and of each of its senders.
-	maxNameBytes = 200
+	maxNameBytes = 512
 	senderBytes  = 2*maxNameBytes + 256
+	// scrapeBytes is the most that a sample adds to its piece, with the slack of a growing slice.
+	scrapeBytes = 2 * int64(unsafe.Sizeof(scrape{}))
 )
 
 var errTakeoverWaits = errors.New("the elected sender of this HA group is silent, and may have been cut off as this one was: send these samples again")
-
-var errNoMemory = errors.New("a store has no memory for more series of HA groups, so send these samples again: if this lasts, raise its --memory-limit")
 
 // A sender is one member of an HA group, as far as one request tells of it.
 type sender struct {
 	group, name     string
 	id              write.Sender
-	groupID         uint64
-	stored, dropped int // samples, once the request is tallied
+	groupLabel      string
+	groupHash       topology.Hash // of that label; it picks the deciding shard
+	partial         [][]byte      // see ha.Report
+	stored, dropped int           // samples, once the request is tallied
 }
 
-// chargeSender returns the bytes to reserve for a series' sender. A request that only counts has no memory
-// for names, so senders are told apart by a small table of hashes. One that has lost its place is charged again.
-func (c *count) chargeSender(s *series) int64 {
-	if s.sender == "" || s.flaw != "" {
+// chargeHA returns the bytes to reserve for the sender and the piece of an HA series.
+func (c *count) chargeHA(s *series) (bytes int64) {
+	c.inGroup = s.sender != "" && s.flaw == ""
+	if !c.inGroup {
 		return 0
 	}
-	hash := xxhash.Sum64String(s.group) ^ bits.RotateLeft64(xxhash.Sum64String(s.sender), 1)
+	const pointerBytes, pieceBytes, labelBytes = 8, 320, 2 * int64(unsafe.Sizeof(pieceLabel{}))
+	if !c.recall(s.senderHash) {
+		bytes += senderBytes
+	}
+	if !c.recall(s.senderHash + s.family) {
+		bytes += pieceBytes + labelBytes*int64(s.count)
+	}
+	return bytes + pointerBytes
+}
+
+// recall reports whether a hash has been met before. A request that only counts has no memory
+// for names, so it has a small table of hashes. What has lost its place there is charged again.
+func (c *count) recall(hash uint64) bool {
 	const ways = 8
-	set := c.senders[hash%uint64(len(c.senders)/ways)*ways:][:ways]
+	set := c.charged[hash%uint64(len(c.charged)/ways)*ways:][:ways]
 	if slices.Contains(set, hash) {
-		return 0
+		return true
 	}
 	copy(set[1:], set)
 	set[0] = hash
-	return senderBytes
+	return false
+}
+
+// A seriesKind is what a series of an HA group says about its target.
+type seriesKind uint8
+
+const (
+	upSeries     seriesKind = iota
+	reportSeries            // scrape_duration_seconds and the like, which a scrape has even if it failed
+	scrapedSeries
+	ruleSeries // a rule's, or any without an instance
+)
+
+// joinGroup is the part of finish for a series with a replica label. It works out the series' HA group,
+// if it has one, and puts back into its key each replica label that lacks the label of its group.
+func (s *series) joinGroup(pairs pairSet) {
+	own, first := s.labels[:s.count], pairs&-pairs
+	var hashes [roles]uint64
+	keeps := false
+	for i := range own {
+		l := &own[i]
+		hashes[l.role] = uint64(l.hash)
+		switch {
+		case l.clusterOf&first != 0:
+			s.groupLabel, s.group, s.groupHash = l.name, l.value, l.hash
+		case l.replicaOf&first != 0:
+			s.sender, s.senderHash = l.value, uint64(l.hash)
+		}
+		keeps = keeps || l.replicaOf != 0 && l.replicaOf&pairs == 0
+	}
+	if keeps {
+		s.key, s.hash = s.key[:0], 0
+		for i := range own {
+			if l := &own[i]; l.replicaOf&pairs == 0 {
+				s.key, s.hash = append(s.key, l.key...), s.hash+l.hash
+			}
+		}
+	}
+	s.senderHash += uint64(s.groupHash)
+	s.kind, s.family = scrapedSeries, hashes[jobRole]+hashes[instanceRole]
+	switch {
+	case hashes[instanceRole] == 0 || ha.FromRule(s.metric):
+		s.kind, s.family = ruleSeries, hashes[jobRole]+xxhash.Sum64String(s.metric)
+	case s.metric == "up":
+		s.kind, s.family = upSeries, xxhash.Sum64(s.key)
+	case strings.HasPrefix(s.metric, "scrape_"):
+		s.kind = reportSeries
+	}
 }
 
 // senderOf returns 1 + the index of a series' sender, or 0 if it is in no HA group.
@@ -58,14 +114,20 @@ func (r *request) senderOf(s *series) int32 {
 	if s.sender == "" || s.flaw != "" {
 		return 0
 	}
-	if n, ok := r.senderNumbers[[2]string{s.group, s.sender}]; ok {
+	if n := len(r.senders); n > 0 && r.senders[n-1].name == s.sender && r.senders[n-1].groupHash == s.groupHash {
+		return int32(n)
+	}
+	if n, ok := r.senderNumbers[[3]string{s.groupLabel, s.group, s.sender}]; ok {
 		return n
 	}
 	if r.senderNumbers == nil {
-		r.senderNumbers = map[[2]string]int32{}
+		r.senderNumbers = map[[3]string]int32{}
 	}
-	group, name := strings.Clone(s.group), strings.Clone(s.sender)
-	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name), groupID: xxhash.Sum64String(group)})
-	r.senderNumbers[[2]string{group, name}] = int32(len(r.senders))
+	label, group, name := strings.Clone(s.groupLabel), strings.Clone(s.group), strings.Clone(s.sender)
+	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name), groupLabel: label, groupHash: s.groupHash})
+	r.senderNumbers[[3]string{label, group, name}] = int32(len(r.senders))
 	return int32(len(r.senders))
 }
+
+// HALabels returns the labels by which this node knows HA groups.
+func (r *Router) HALabels() HALabels { return r.ha }

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // from gives series the external labels of a sender of an HA group.
@@ -77,7 +79,7 @@ func TestBacklogFillsTheElectedSendersHole(t *testing.T) {
 		}
 		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", a...)...))
 		requireStatus(t, http.StatusAccepted, c.write(from("east", "b", b...)...))
-		c.requireStored(map[string][]float64{"i": slices.Concat([]float64{1, 1, 1}, slices.Repeat([]float64{2}, 13), []float64{1, 1, 1})})
+		c.requireStored(map[string][]float64{"i": slices.Concat([]float64{1, 1, 1}, slices.Repeat([]float64{2}, 12), []float64{1, 1, 1})})
 	})
 }
 
@@ -133,9 +135,9 @@ func TestOneRequestFromSeveralSenders(t *testing.T) {
 
 		reply := c.write(slices.Concat(
 			from("east", "a", point("east", now+day, 6), point("east", now+20_000, 7)),
-			from("east", strings.Repeat("x", 201), point("east", now, 8)))...)
+			from("east", strings.Repeat("x", 513), point("east", now, 8)))...)
 		requireStatus(t, http.StatusBadRequest, reply)
-		require.Regexp(t, `(?s)refused 2 .*at most 200 bytes.*too far in the future`, reply.Body.String())
+		require.Regexp(t, `(?s)refused 2 .*at most 512 bytes.*too far in the future`, reply.Body.String())
 
 		// The sample of tomorrow has not kept the standby out until then.
 		time.Sleep(time.Minute)
@@ -163,4 +165,9 @@ func TestAStandbyStartsNoSeriesOnAnyShard(t *testing.T) {
 		requireStatus(t, http.StatusAccepted, c.write(from("west", "c", fresh()...)...))
 		requireStatus(t, http.StatusNoContent, c.write(from("west", "b", fresh()...)...))
 	})
+}
+
+// decidingShard returns the shard of three that decides for a group.
+func decidingShard(group string) int {
+	return topology.ShardOf(labels.FromStrings("cluster", group), 3)
 }

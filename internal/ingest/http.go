@@ -115,7 +115,6 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	if r.full() { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
 	}
-	samples.split()
 	if err := deliver(samples); err != nil {
 		return http.StatusServiceUnavailable, err
 	}

@@ -62,7 +62,7 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		record := write.Record{T: s.t, F: s.f}
 		series := &r.series[s.series]
 		if series.sender != 0 {
-			record.Sender, record.Group = r.senders[series.sender-1].id, r.senders[series.sender-1].groupID
+			record.Sender = r.senders[series.sender-1].id
 		}
 		switch {
 		case s.series == named:

@@ -21,7 +21,6 @@ func (r *Router) Record(message []byte) (conflict bool, _ error) {
 	if err := samples.fill(func() error { return d.version1(message) }); err != nil {
 		return false, err
 	}
-	samples.split()
 	if err := r.write(samples); err != nil {
 		return false, failure.New(failure.Unavailable, "%w", err)
 	}

@@ -69,33 +69,40 @@ func (p *part) tally() (floats, histograms int) {
 		if len(rest) == 0 || rest[0].Record != n {
 			continue
 		}
-		reason := rest[0].Reason
+		if s.histogram == (span{}) {
+			floats--
+		} else {
+			histograms--
+		}
+		r.leaveOut(s, rest[0].Reason, p)
 		rest = rest[1:]
-		kept, standby := &floats, &r.standby.floats
-		if s.histogram != (span{}) {
-			kept, standby = &histograms, &r.standby.histograms
-		}
-		*kept--
-		if n := r.series[s.series].sender; n != 0 {
-			r.senders[n-1].stored--
-			if reason == write.Standby || reason == write.TakeoverWaits {
-				r.senders[n-1].dropped++
-			}
-		}
-		switch {
-		case reason == write.TakeoverWaits:
-			r.resend = errTakeoverWaits
-		case reason == write.Conflict && r.ruler:
-			r.conflict = true
-		case reason == write.NoMemory:
-			r.resend = errNoMemory
-		case reason == write.Standby && !r.backfill: // A backfill's success means that all of it is stored.
-			*standby++
-		default:
-			r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
-		}
 	}
 	return floats, histograms
+}
+
+// leaveOut notes a sample that is not stored. Its part is empty if it was never sent to a shard.
+func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
+	if n := r.series[s.series].sender; n != 0 {
+		if reason == write.Conflict && r.pieceOf[s.series].contested {
+			reason = write.Standby
+		}
+		r.senders[n-1].stored--
+		if reason == write.Standby || reason == write.TakeoverWaits {
+			r.senders[n-1].dropped++
+		}
+	}
+	switch {
+	case reason == write.TakeoverWaits:
+		r.resend = errTakeoverWaits
+	case reason == write.Conflict && r.ruler:
+		r.conflict = true
+	case reason != write.Standby || r.backfill: // A backfill's success means that all of it is stored.
+		r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
+	case s.histogram == span{}:
+		r.standby.floats++
+	default:
+		r.standby.histograms++
+	}
 }
 
 func (r *request) describe(s *sample, problem string) string {
@@ -113,9 +120,9 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 	case write.Conflict:
 		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels, or an HA pair with no replica label"
 	case write.Standby:
-		return "is from an HA group, and the series has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
+		return "is from an HA group, and its target has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.HALimit:
-		return fmt.Sprintf("would add a series to shard %d, where its job or its metric is at its limit for the series of HA groups: drop a label that has many values, raise the stores' --memory-limit, or add stores", p.shard)
+		return "is from a new sender of an HA group, and the shard that decides for that group has no memory for more senders: give each sender a replica label that does not change, or raise the stores' --memory-limit"
 	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:

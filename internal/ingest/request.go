@@ -49,8 +49,9 @@ type request struct {
 	bytes   []byte // keys and histograms
 
 	senders       []sender                         // of HA groups
-	senderNumbers map[[2]string]int32              // by group and name, 1 + the index in senders
-	standby       struct{ floats, histograms int } // dropped, since their series have another sender
+	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
+	pieceOf       []*piece                         // for each series, if any is of an HA group
+	standby       struct{ floats, histograms int } // dropped, since their targets have another sender
 	resend        error                            // why some samples must be sent again, if any must
 	conflict      bool                             // one of the ruler's samples met another value
 
@@ -65,7 +66,8 @@ type request struct {
 type count struct {
 	series, samples, bytes int         // the lengths that the request's lists need
 	spelled                int         // see spell
-	senders                [256]uint64 // see chargeSender
+	charged                [512]uint64 // see recall
+	inGroup                bool        // the last series is of an HA group
 }
 
 // A span is a stretch of request.bytes.
@@ -76,7 +78,9 @@ type requestSeries struct {
 	shard   int32
 	sender  int32          // see senderOf
 	digest  samples.Digest // set once it has a sample in a part
-	unknown bool           // to the shard, which must be sent the key
+	kind    seriesKind
+	unknown bool   // to the shard, which must be sent the key
+	family  uint64 // see series
 }
 
 type sample struct {
@@ -145,14 +149,14 @@ func (r *request) startSeries(s *series) error {
 	}
 	r.counted.series++
 	r.counted.bytes += len(s.key)
-	size := seriesBytes + int64(len(s.key)) + r.counted.chargeSender(s)
+	size := seriesBytes + int64(len(s.key)) + r.counted.chargeHA(s)
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open))), sender: r.senderOf(s)})
+	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open))), sender: r.senderOf(s), kind: s.kind, family: s.family})
 	return nil
 }
 
@@ -160,7 +164,11 @@ func (r *request) startSeries(s *series) error {
 func (r *request) add(record *write.Record) error {
 	r.counted.samples++
 	r.counted.bytes += len(record.Histogram)
-	if err := r.reserve(sampleBytes + int64(len(record.Histogram))); err != nil || r.phase == counting {
+	size := sampleBytes + int64(len(record.Histogram))
+	if r.counted.inGroup {
+		size += scrapeBytes
+	}
+	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
 	s := sample{t: record.T, f: record.F, series: int32(len(r.series) - 1)}
@@ -205,14 +213,18 @@ func (r *request) reserve(n int64) error {
 	return nil
 }
 
-// split deals the samples into parts.
+// split deals the samples into parts. Those of HA senders must have their verdicts.
 func (r *request) split() {
 	digested := int32(-1)
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]
 		if series.sender != 0 {
-			r.senders[series.sender-1].stored++ // until a receipt says otherwise
+			r.senders[series.sender-1].stored++ // until it is left out
+			if reason := r.ruledOut(s); reason != write.Accepted {
+				r.leaveOut(s, reason, &part{})
+				continue
+			}
 		}
 		if s.series != digested {
 			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series

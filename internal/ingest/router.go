@@ -5,8 +5,8 @@
 // share. Sending a share twice is harmless, because the shard's log knows a
 // duplicate, so any doubt is settled by sending it again.
 //
-// The samples of an HA group go on with their sender, whichever that is. Each series'
-// shard decides whose to keep, so query nodes need not agree on anything.
+// The samples of an HA group first need a verdict from the shard that decides for that group (package ha).
+// A query node remembers no verdicts, so query nodes need not agree on anything.
 package ingest
 
 import (
@@ -91,6 +91,7 @@ type Router struct {
 	ha        HALabels
 	metadata  *metadata.Table
 	roster    roster
+	deciders  deciders
 	watcher   atomic.Pointer[func(Delivery)]
 
 	writeQueues, backfillQueues []shardQueue // by shard
@@ -145,6 +146,9 @@ func (r *Router) crowded() bool { return r.waiting.Load() > r.pool.Size()/4 }
 func (r *Router) full() bool    { return r.waiting.Load() > r.pool.Size()/2 }
 
 func (r *Router) write(samples *request) error {
+	if err := r.prepare(samples); err != nil {
+		return err
+	}
 	return r.commit(samples, r.writeQueues, writeTimeout)
 }
 
@@ -179,6 +183,9 @@ func (r *Router) commit(samples *request, queues []shardQueue, timeout time.Dura
 // replicas are reachable, and ends only when all have the samples.
 func (r *Router) backfill(samples *request) error {
 	samples.backfill = true
+	if err := r.prepare(samples); err != nil {
+		return err
+	}
 	newest := map[int]uint64{} // by shard, the index of the last entry
 	for i := range samples.parts {
 		newest[samples.parts[i].shard] = 0

@@ -38,19 +38,26 @@ type series struct {
 	flaw   string // why the series is refused, if it is
 
 	// Set by finish.
-	metric        string
-	key           []byte
-	hash          topology.Hash
-	group, sender string // the values of the HA labels
+	metric string
+	key    []byte
+	hash   topology.Hash
+	sender string // its name in an HA group, or empty; the fields below are set only if there is one
+
+	groupLabel, group  string
+	groupHash          topology.Hash
+	senderHash, family uint64 // hashes that tell a request's pieces apart
+	kind               seriesKind
 }
 
 type label struct {
 	name, value string
 	field       string        // as version 1.0 encoded it, or empty
-	key         []byte        // its share of the series' key; empty if it is dropped
+	key         []byte        // its share of the series' key
 	hash        topology.Hash // its share of the series' hash
 	valid       bool
 	role        role
+
+	replicaOf, clusterOf pairSet
 }
 
 // A role is what a label means to the write path.
@@ -59,8 +66,8 @@ type role uint8
 const (
 	plainRole role = iota
 	metricRole
-	groupRole
-	senderRole
+	jobRole
+	instanceRole
 	roles
 )
 
@@ -83,9 +90,9 @@ func (s *series) add(name, value string) {
 	}
 	if l := &s.labels[s.count]; l.name != name {
 		s.sorted = min(s.sorted, s.count)
-		l.set(name, value, &s.ha)
+		l.set(name, value, s.ha)
 	} else if l.value != value {
-		l.set(name, value, &s.ha)
+		l.set(name, value, s.ha)
 	}
 	s.count, s.taken = s.count+1, s.size
 }
@@ -112,7 +119,7 @@ func (s *series) repeatFields(encoded string) (n int) {
 	return n
 }
 
-func (l *label) set(name, value string, ha *HALabels) {
+func (l *label) set(name, value string, ha HALabels) {
 	*l = label{name: name, value: value, key: l.key[:0], valid: true}
 	if value == "" {
 		return
@@ -121,12 +128,12 @@ func (l *label) set(name, value string, ha *HALabels) {
 	switch name {
 	case model.MetricNameLabel:
 		l.role = metricRole
-	case ha.Cluster:
-		l.role = groupRole
-	case ha.Replica:
-		l.role = senderRole
-		return
+	case model.JobLabel:
+		l.role = jobRole
+	case model.InstanceLabel:
+		l.role = instanceRole
 	}
+	l.replicaOf, l.clusterOf = ha.pairsOf(name)
 	l.key = samples.AppendLabel(l.key, name, value)
 	l.hash.Add(name, value)
 }
@@ -140,17 +147,21 @@ func (s *series) finish() {
 			s.flaw = "a label name is empty or occurs twice"
 		}
 	}
-	var values [roles]string
-	key, hash, valid := s.key[:0], topology.Hash(0), true
+	var replicaOf, clusterOf pairSet
+	key, hash, valid, metric := s.key[:0], topology.Hash(0), true, ""
 	for i := range own {
 		l := &own[i]
-		key, hash = append(key, l.key...), hash+l.hash
-		valid, values[l.role] = valid && l.valid, l.value
+		if l.replicaOf == 0 {
+			key, hash = append(key, l.key...), hash+l.hash
+		}
+		if l.role == metricRole {
+			metric = l.value
+		}
+		valid, replicaOf, clusterOf = valid && l.valid, replicaOf|l.replicaOf, clusterOf|l.clusterOf
 	}
-	s.metric = values[metricRole]
-	s.key, s.hash, s.group, s.sender = key, hash, values[groupRole], values[senderRole]
-	if s.sender != "" && s.group == "" {
-		s.keepReplicaLabel()
+	s.key, s.hash, s.metric, s.sender = key, hash, metric, ""
+	if replicaOf != 0 {
+		s.joinGroup(replicaOf & clusterOf)
 	}
 	switch {
 	case s.flaw != "":
@@ -161,22 +172,8 @@ func (s *series) finish() {
 	case s.metric == samples.RuleState && !s.ruler:
 		s.flaw = "its metric name is reserved for the state of the cluster's rules"
 	case s.sender != "" && max(len(s.sender), len(s.group)) > maxNameBytes:
-		s.flaw = fmt.Sprintf("the labels %s and %s of an HA group may have at most %d bytes each", s.ha.Replica, s.ha.Cluster, maxNameBytes)
+		s.flaw = fmt.Sprintf("the label %s and the replica label of an HA group may have at most %d bytes each", s.groupLabel, maxNameBytes)
 	}
-}
-
-// keepReplicaLabel puts that label back into a series that has turned out to be in no HA group.
-func (s *series) keepReplicaLabel() {
-	s.key = s.key[:0]
-	for i := range s.labels[:s.count] {
-		if l := &s.labels[i]; l.role == senderRole {
-			s.key = samples.AppendLabel(s.key, l.name, l.value)
-			s.hash.Add(l.name, l.value)
-		} else {
-			s.key = append(s.key, l.key...)
-		}
-	}
-	s.sender = ""
 }
 
 func (s *series) ascending() bool {

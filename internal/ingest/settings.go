@@ -117,7 +117,7 @@ func lastGapEnd(stores []feed.StoreStatus) (end int64) {
 
 // proposeSettings tries until a leader of the deciding shard has committed the proposal.
 func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (decided settings.Settings, err error) {
-	deciding := &shardQueue{router: r, shard: settings.DecidingShard}
+	deciding := link{r, settings.DecidingShard}
 	for {
 		var leader string
 		if leader, err = deciding.seekLeader(ctx, ""); err == nil {

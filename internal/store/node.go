@@ -63,7 +63,7 @@ type Node struct {
 	topology   atomic.Pointer[topology.Topology]
 	settings   settingsKeeper
 	selections *scan.Selections
-	elections  *budget.Share // the memory of those of HA series
+	ha         *budget.Share // the memory for the state of HA groups
 }
 
 // Open starts a store. It refuses the folder of another store or cluster.
@@ -81,7 +81,7 @@ func Open(config Config) (*Node, error) {
 	if err := endRestore(config.Dir); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), elections: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), ha: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.topology.Store(config.Topology)
 	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
@@ -139,7 +139,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		OnVersion: n.config.Peers.Version().Raise,
 		HeadBytes: n.headShare,
 		Memory:    n.heads,
-		Elections: n.elections,
+		HA:        n.ha,
 		Logger:    n.config.Logger.With("shard", id),
 		Metrics:   n.metrics,
 		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },

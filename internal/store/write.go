@@ -7,6 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -16,13 +17,16 @@ import (
 // trusts that replica's last report.
 const _ = uint64(replica.Lease - feed.Lease)
 
-// serveWrites answers the calls of package write.
+// serveWrites answers the calls of the packages write and ha.
 func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodCommit, n.handleWrite)
 	n.config.Server.Handle(write.MethodRelay, n.handleRelay)
 	n.config.Server.Handle(write.MethodLeader, n.handleLeader)
 	n.config.Server.Handle(write.MethodApplied, n.handleApplied)
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
+	n.config.Server.Handle(ha.MethodRule, n.handleRule)
+	n.config.Server.Handle(ha.MethodSweep, n.handleSweep)
+	n.config.Server.Share(ha.MethodRule, ha.MethodSweep)
 	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings)
 }
 
@@ -48,11 +52,14 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 
 func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
-	leader := d.String()
+	leader, method := d.String(), d.String()
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
-	return n.config.Peers.Get(leader).Call(ctx, write.MethodCommit, d.B)
+	if method != write.MethodCommit && method != ha.MethodRule && method != ha.MethodSweep { // Others may be for stores alone.
+		return nil, failure.New(failure.BadData, "the method %q cannot be relayed", method)
+	}
+	return n.config.Peers.Get(leader).Call(ctx, method, d.B)
 }
 
 func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {

@@ -14,10 +14,10 @@ const (
 	TooNew                      // over MaxAhead past the present
 	Conflict                    // the series has another value at that time
 	Expired                     // older than retention
-	Standby                     // another sender of its HA group has the series at that time
+	Standby                     // another sender of its HA group has its target at that time
 	TakeoverWaits               // it would depose a sender that may be about to return: send it again
-	NoMemory                    // the leader has none for another series of an HA group just now: send it again
-	HALimit                     // its job or its metric has its share of the leader's memory for the series of HA groups
+	NoMemory                    // only cluster version 1 gave this: it had none for another series of an HA group just then
+	HALimit                     // there is no memory for more of the state of HA groups
 	firstLimit                  // and those that follow: one series too many; see LimitReason
 
 	// Reasons is one more than the last.

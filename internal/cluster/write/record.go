@@ -17,7 +17,7 @@ type Record struct {
 	Digest *samples.Digest // only in a batch
 	ID     uint64          // 1 + a samples.ID, or 0; only in the log
 
-	Group  uint64 // a hash of the name of the sender's HA group
+	Group  uint64 // a hash of the name of the sender's HA group; only in entries of cluster version 1
 	Sender Sender
 
 	T         int64
@@ -30,7 +30,7 @@ type Sender uint64
 
 // SenderOf returns the rank of a member's name, above a hash of that name and its group's.
 //
-// Any fixed order would do. This one fits in a few bits, and is alphabetical for names that differ in
+// Only the elections of cluster version 1 go by that rank. It fits in a few bits, and is alphabetical for names that differ in
 // their first byte, or in only one: it goes by the first byte, and then by the sum of all.
 func SenderOf(group, name string) Sender {
 	var first, sum uint64
@@ -41,7 +41,7 @@ func SenderOf(group, name string) Sender {
 	return Sender(first<<56 | sum<<40 | binary.LittleEndian.Uint64(hash[:])>>24 | 1)
 }
 
-// Outranks reports whether every shard prefers s to another member of its group.
+// Outranks reports whether those elections prefer s to another member of its group.
 func (s Sender) Outranks(other Sender) bool { return s < other }
 
 // The low bits of a record's tag say how its value is written, and the others

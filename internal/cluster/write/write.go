@@ -70,19 +70,19 @@ func NewBatch(shard int, origin Origin, size int) *RecordWriter {
 	return &w
 }
 
-// Commit has a shard's leader commit a batch; a replica that does not lead refuses
-// it. If to is not that leader, it passes the batch on.
-func Commit(ctx context.Context, to *transport.Peer, leader string, batch []byte) (Receipt, error) {
-	method := MethodCommit
+// CallLeader makes a call that only a shard's leader answers. If to is not that leader, it passes the call on.
+func CallLeader(ctx context.Context, to *transport.Peer, leader, method string, request []byte) ([]byte, error) {
 	if to.Name() != leader {
 		var e wire.Encoder
 		e.String(leader)
-		method, batch = MethodRelay, append(e.B, batch...)
+		e.String(method)
+		method, request = MethodRelay, append(e.B, request...)
 	}
-	reply, err := to.Call(ctx, method, batch)
-	if err != nil {
-		return Receipt{}, err
-	}
+	return to.Call(ctx, method, request)
+}
+
+// ParseReceipt reads the reply to a call of MethodCommit.
+func ParseReceipt(reply []byte) (Receipt, error) {
 	d := wire.NewDecoder(reply)
 	receipt := decodeReceipt(d)
 	return receipt, d.Finish()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
@@ -45,6 +46,7 @@ type outcome struct {
 	stored, duplicates int
 	standby, waiting   int // among the receipt's refusals
 	takeovers          int
+	rulings            *ha.Reply
 	inForce            settings.Settings
 }
 
@@ -106,7 +108,7 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 		a.receipt.Again = true
 		return write.Accepted, nil
 	case r.Sender != 0:
-		return a.electing.Store(r)
+		return a.storeFromGroup(r)
 	}
 	return a.store(r)
 }

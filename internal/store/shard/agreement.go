@@ -49,6 +49,11 @@ func (a *entryWriter) checkAgreement() {
 			sum = combine(combine(sum, uint64(refusal.Record)), uint64(refusal.Reason))
 		}
 	}
+	for _, ruling := range a.rulings.GetRulings() {
+		for _, verdict := range ruling.Verdicts {
+			sum = combine(sum, uint64(verdict))
+		}
+	}
 	if a.receipt.Again {
 		sum = combine(sum, 1)
 	}

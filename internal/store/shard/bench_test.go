@@ -15,7 +15,7 @@ import (
 )
 
 // BenchmarkApply scrapes a shard of the real cluster's size, far from its limit
-// and near it, and from an HA pair. Only Apply is timed: the first scrape apart, since it starts every series.
+// and near it. Only Apply is timed: the first scrape apart, since it starts every series.
 func BenchmarkApply(b *testing.B) {
 	const series, batch = 330_000, 1000
 	keys := make([][]byte, series)
@@ -23,14 +23,10 @@ func BenchmarkApply(b *testing.B) {
 		keys[i] = samples.AppendKey(nil, labels.FromStrings("__name__", fmt.Sprint("metric_", i%400), "cluster", "east-1",
 			"instance", fmt.Sprint("host-", i/400), "job", fmt.Sprint("job-", i/800), "namespace", "shop", "region", "east"))
 	}
-	alone, pair := []write.Sender{0}, []write.Sender{write.SenderOf("east-1", "a"), write.SenderOf("east-1", "b")}
-	for _, c := range []struct {
-		limit   int64
-		senders []write.Sender
-	}{{2_000_000, alone}, {400_000, alone}, {2_000_000, pair}} {
-		b.Run(fmt.Sprint("max-series=", c.limit, ",senders=", len(c.senders)), func(b *testing.B) {
+	for _, limit := range []int64{2_000_000, 400_000} {
+		b.Run(fmt.Sprint("max-series=", limit), func(b *testing.B) {
 			s := settings.Defaults()
-			s.Version, s.MaxSeries = 1, c.limit
+			s.Version, s.MaxSeries = 1, limit
 			l := newLeader(b, s)
 			var longest time.Duration
 			apply := func(data []byte) time.Duration {
@@ -38,7 +34,7 @@ func BenchmarkApply(b *testing.B) {
 				result, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Data: data})
 				took := time.Since(start)
 				require.NoError(b, err)
-				require.Len(b, result.(outcome).receipt.Refusals, result.(outcome).standby)
+				require.Empty(b, result.(outcome).receipt.Refusals)
 				longest = max(longest, took)
 				return took
 			}
@@ -49,12 +45,10 @@ func BenchmarkApply(b *testing.B) {
 				}
 				for first := 0; first < series; first += batch {
 					records := make([]write.Record, batch)
-					for offset, sender := range c.senders {
-						for i := range records {
-							records[i] = write.Record{Labels: keys[first+i], Sender: sender, T: l.now + int64(offset), F: 1}
-						}
-						took += apply(l.entry(false, records...))
+					for i := range records {
+						records[i] = write.Record{Labels: keys[first+i], T: l.now, F: 1}
 					}
+					took += apply(l.entry(false, records...))
 				}
 				return took
 			}

@@ -14,12 +14,14 @@ type entryKind uint8
 
 const (
 	kindSamples entryKind = 0 // records to store; a tick has none. See admit.go
+	kindRulings entryKind = 2 // an ha.Request. See rulings.go
 )
 
 // commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
 // After an error, a command is called again with the same entry, and must end in the same state.
 var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 	kindSamples: (*entryWriter).run,
+	kindRulings: (*entryWriter).applyRulings,
 }
 
 // command returns an entry whose body is a protobuf message.

@@ -23,7 +23,7 @@ type header struct {
 	offered settings.Settings // the newest that the leader knew of
 	sealNews
 	proposer uint64    // see timeline
-	room               // the leader's, for elections
+	room               // the leader's, for the state of HA groups
 	ids      numbering // that the entry's ids are in
 	hash     applyHash // the leader's
 }

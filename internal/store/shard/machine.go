@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -101,7 +102,7 @@ type Config struct {
 	OnVersion  func(version.Cluster) error // the shard is about to go by this version, unless that fails
 	HeadBytes  func() int64                // see samples.Options
 	Memory     *budget.Share               // see samples.Options
-	Elections  *budget.Share               // the memory for those of HA series
+	HA         *budget.Share               // the memory for the state of HA groups
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
@@ -131,7 +132,9 @@ type Machine struct {
 	leads     leads
 	changes   changeLog
 	written   atomic.Uint64 // see Replica.Written
-	elections elections.State
+	book      ha.Book
+	docket    docket
+	elections elections.State // of cluster version 1
 	lineage   lineage
 	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length
 
@@ -143,7 +146,7 @@ type Machine struct {
 	news        heardNews                 // an input to the next entry, and no part of the state
 	room        atomic.Pointer[room]      // likewise
 	proposer    atomic.Uint64             // likewise; see timeline
-	reserved    int64                     // of config.Elections
+	reserved    int64                     // of config.HA
 
 	shownSettings atomic.Pointer[settings.Settings] // follows settings
 	shownVersion  atomic.Uint32                     // follows reached
@@ -324,14 +327,13 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
-		m.elections.EndPeriod(began, m.seal.through)
+		if a.version == version.V1 {
+			m.elections.EndPeriod(began, m.seal.through)
+		}
 		m.makeRoom(samples.ActiveSeries)
 	}
-	if m.elections.Resize(a.header.room.bytes) {
-		m.lapsed = m.limitedAt
-	}
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
-	err := a.openElections()
+	err := a.advanceHA()
 	if err == nil {
 		err = commands[a.kind](&a, d.B)
 	}
@@ -349,7 +351,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.lineage.commit()
 	m.showIDs()
 	a.checkAgreement()
-	m.reserveElections()
+	m.reserveHA()
 	// A query node may have read what a recovery has lost, without having heard of it yet.
 	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
 	m.leads.advance(e.Lead, e.Index)
@@ -578,7 +580,7 @@ func Delete(dir string) error { return errors.Join(os.RemoveAll(dir), os.RemoveA
 
 func (m *Machine) Close() error {
 	m.flusher.Wait()
-	m.config.Elections.Release(m.reserved)
+	m.config.HA.Release(m.reserved)
 	m.reserved = 0
 	return m.db.Close()
 }

@@ -348,7 +348,7 @@ func TestReplicasAgree(t *testing.T) {
 		}
 		result := l.commit(l.entry(random.IntN(5) == 0, batch...))
 		outcomes[result.receipt.Index] = result
-		l.send(fmt.Sprint(round%3), fmt.Sprint("paired", round%7), l.now-int64(round%4)*5*second)
+		l.claim(uint64(1+round%3), fmt.Sprint("paired", round%7), l.now-int64(round%4)*5*second)
 
 		follower = l.disturb(follower, random.IntN(20))
 		for _, e := range l.log[follower.applied-replica.FoundingIndex:] {

@@ -15,7 +15,7 @@ type Metrics struct {
 	samples                         *samples.Metrics
 	stored, duplicates, refused     prometheus.Counter
 	standby, takeovers, interleaved prometheus.Counter
-	disagreements                   prometheus.Counter
+	rulings, disagreements          prometheus.Counter
 	warnDisagreement                rate.Sometimes
 	warnInterleaved                 rate.Sometimes
 }
@@ -34,7 +34,11 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		standby:    applied.WithLabelValues("standby"),
 		takeovers: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_takeovers_total",
-			Help: "Times that a series of an HA group got another elected sender, in the log entries that this store's replicas have applied.",
+			Help: "Times that a target of an HA group changed hands, in the log entries that this store's replicas have applied.",
+		}),
+		rulings: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_shard_ha_ruling_waits_total",
+			Help: "Calls about HA groups that had to wait for a log entry of a shard that this store leads. A steady pair needs none.",
 		}),
 		interleaved: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_interleaved_series_total",

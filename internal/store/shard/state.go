@@ -37,6 +37,7 @@ func (m *Machine) encodeState() []byte {
 		Settings:    m.settings.Proto(),
 		Expiry:      m.expiry.proto(),
 		Changes:     m.changes.proto(),
+		Rulings:     m.book.State(),
 		ElectionsV1: elected.B,
 		Lineage:     m.lineage.proto(),
 		Hash:        m.shownHash.Load().proto(),
@@ -78,7 +79,7 @@ func (m *Machine) load() (err error) {
 	for p := range samples.Populations {
 		m.limiter.reset(p, m.settings)
 	}
-	m.reserveElections()
+	m.reserveHA()
 	m.config.OnSettings(m.settings)
 	return nil
 }
@@ -92,6 +93,7 @@ func (m *Machine) resetState() {
 	m.leads.reset(nil)
 	m.setHash(applyHash{})
 	m.changes.reset(nil, 0)
+	m.book.Load(nil)
 	m.elections = elections.New()
 	view := m.db.View()
 	defer view.Close()
@@ -114,6 +116,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.period = period{began: s.Period.GetBegan(), last: s.Period.GetLast(), elapsed: s.Period.GetElapsed()}
 	m.expiry = expiryOf(s.Expiry)
 	m.changes.set(s.Changes)
+	m.book.Load(s.Rulings)
 	d := wire.NewDecoder(s.ElectionsV1)
 	m.elections = elections.Decode(d)
 	var settingsErr, lineageErr error

@@ -31,6 +31,9 @@ func (m *Machine) reach(next version.Cluster) {
 	if m.reached != 0 && next > m.reached {
 		m.upgradedAt.Store(m.applied + 1)
 	}
+	if m.reached == version.V1 && next > version.V1 {
+		m.inheritElections()
+	}
 	m.reached = next
 	m.showVersion()
 }

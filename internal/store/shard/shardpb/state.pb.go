@@ -8,6 +8,7 @@ package shardpb
 
 import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
+	ha "github.com/fanoutdb/fanout/internal/cluster/ha"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -42,6 +43,7 @@ type State struct {
 	Expiry        *Expiry                `protobuf:"bytes,13,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	Changes       *ChangeLog             `protobuf:"bytes,14,opt,name=changes,proto3" json:"changes,omitempty"`
 	ElectionsV1   []byte                 `protobuf:"bytes,15,opt,name=elections_v1,json=electionsV1,proto3" json:"elections_v1,omitempty"`
+	Rulings       *ha.State              `protobuf:"bytes,20,opt,name=rulings,proto3" json:"rulings,omitempty"`
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"` // the cluster version that the shard has reached
@@ -187,6 +189,13 @@ func (x *State) GetChanges() *ChangeLog {
 func (x *State) GetElectionsV1() []byte {
 	if x != nil {
 		return x.ElectionsV1
+	}
+	return nil
+}
+
+func (x *State) GetRulings() *ha.State {
+	if x != nil {
+		return x.Rulings
 	}
 	return nil
 }
@@ -1008,7 +1017,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xca\x05\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xf6\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1027,7 +1036,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\bsettings\x18\f \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12,\n" +
 	"\x06expiry\x18\r \x01(\v2\x14.fanout.shard.ExpiryR\x06expiry\x121\n" +
 	"\achanges\x18\x0e \x01(\v2\x17.fanout.shard.ChangeLogR\achanges\x12!\n" +
-	"\felections_v1\x18\x0f \x01(\fR\velectionsV1\x12/\n" +
+	"\felections_v1\x18\x0f \x01(\fR\velectionsV1\x12*\n" +
+	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x12/\n" +
 	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\"/\n" +
@@ -1124,8 +1134,9 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Label)(nil),               // 11: fanout.shard.Label
 	(*Lineage)(nil),             // 12: fanout.shard.Lineage
 	(*settingspb.Settings)(nil), // 13: fanout.settings.Settings
-	(*ApplyHash)(nil),           // 14: fanout.shard.ApplyHash
-	(*Numbering)(nil),           // 15: fanout.shard.Numbering
+	(*ha.State)(nil),            // 14: fanout.ha.State
+	(*ApplyHash)(nil),           // 15: fanout.shard.ApplyHash
+	(*Numbering)(nil),           // 16: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	1,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -1136,19 +1147,20 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	13, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
 	7,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
 	9,  // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	12, // 8: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	14, // 9: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	5,  // 10: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	8,  // 11: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	10, // 12: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	11, // 13: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	15, // 14: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	15, // 15: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	12, // 9: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	15, // 10: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	5,  // 11: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	8,  // 12: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	10, // 13: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	11, // 14: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	16, // 15: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	16, // 16: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }

@@ -5,40 +5,35 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 )
 
-// A room is the memory that a replica has for its shard's elections. The leader's is in each entry, so that all decide alike.
-//
-// An election that a series needs comes before what only refines one, and an active series before an idle one.
-// A series is refused only when neither is left to give up, and only if its job or its metric has more than its share.
-type room struct {
-	bytes   int64 // what they may take in all, beside the node's other shards
-	cramped bool  // queries hold some of that for now
-}
-
-// reserveElections accounts for the memory that elections take. While it cannot, the entries that this replica
-// proposes start no more of them.
-func (m *Machine) reserveElections() {
-	share := m.config.Elections
-	decided, besides := m.elections.Memory()
-	more := decided + besides - m.reserved
-	if more < 0 {
-		share.Release(-more)
-	}
-	cramped := more > 0 && !share.Reserve(more)
-	if !cramped {
-		m.reserved += more
-	}
-	m.room.Store(&room{m.reserved + share.Left() - besides, cramped})
-}
+// inheritElections starts the rulings of cluster version 2 from the elections of version 1, which ends with the last entry.
+func (m *Machine) inheritElections() { m.book.Inherit(m.stamp, m.elections.Veterans()) }
 
 // openElections prepares the elections for the entry's records, and stores the stale markers that are due.
 func (a *entryWriter) openElections() error {
+	switch {
+	case a.version == version.V1:
+		if a.elections.Resize(a.header.room.bytes) {
+			a.lapsed = a.limitedAt
+		}
+	case !a.elections.Empty() && a.seal.through > a.book.Upgraded()+2*write.MaxAhead.Milliseconds():
+		a.elections = elections.New() // All that version 1 stored is sealed.
+	}
 	a.electing = elections.Entry{State: &a.elections, Shard: electorate{a}, Index: a.index, Stamp: a.stamp, Seal: a.seal.through, Backfill: a.Backfill, Cramped: a.header.cramped}
 	return a.electing.SettleEndings()
+}
+
+// storeFromGroup is store for a sample from an HA group. After version 1, a query node sends it only if a ruling has kept it.
+func (a *entryWriter) storeFromGroup(r *write.Record) (write.Reason, error) {
+	if a.version == version.V1 {
+		return a.electing.Store(r)
+	}
+	return a.electing.StoreUnlessCovered(r)
 }
 
 // An electorate is an entryWriter as an elections.Shard.

@@ -1,0 +1,263 @@
+// Package ha decides whose scrapes of each target are kept, among the senders of an HA group.
+//
+// One shard's log decides for a whole group. It divides each target's sample time into turns of one
+// sender each, and a verdict is final. So all parts of a scrape meet the same fate, on whichever
+// query node and however late they arrive. A turn reaches past its sender's next scrape, so the
+// leader answers for a steady pair from what is already committed, and logs what it heard afterwards.
+//
+// A sender that takes a target over sends no stale markers for series that it never saw. A sweep
+// writes those, after which the target reads as one scrape of one sender.
+//
+// The package has no clock and does no I/O, so replicas that apply one log have the same Book.
+package ha
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Durations are in milliseconds.
+const (
+	second = 1000
+	minute = 60 * second
+
+	// outageAfter is how long writes must have stopped for that to count as an outage, of the cluster or of one sender.
+	outageAfter = 7 * second
+	// comebackWait is how long senders get to return after an outage: twice Prometheus's longest pause between two tries.
+	comebackWait = 10 * second
+	// forgetAfter is how far behind the seal a silent target or sender is forgotten.
+	forgetAfter = 60 * minute
+)
+
+// A Book holds the rulings of one shard. It is safe for concurrent use.
+type Book struct {
+	mu    sync.RWMutex
+	state *State
+	now   Now
+	// These two follow from the state.
+	bytes int64
+	busy  map[uint64]*Family // those with a sweep or a doubt
+}
+
+// Now describes the log entry that is being applied.
+type Now struct {
+	Stamp    int64
+	Writable int64 // every shard took writes through this stamp; 0 if unknown
+	Oldest   int64 // earlier samples are outside retention
+	Seal     int64
+	Newest   int64 // later samples are refused as too new
+	Room     int64 // the bytes that the book may take
+}
+
+// Load replaces the book's contents by a state, which may be nil. The book takes that state over.
+func (b *Book) Load(s *State) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if s == nil {
+		s = &State{}
+	}
+	if s.Senders == nil {
+		s.Senders = map[uint64]*Sender{}
+	}
+	if s.Families == nil {
+		s.Families = map[uint64]*Family{}
+	}
+	b.state = s
+	b.recount()
+}
+
+// State returns a copy of the book's contents, for a checkpoint.
+func (b *Book) State() *State {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return proto.CloneOf(b.state)
+}
+
+// Bytes returns the memory that the book takes.
+func (b *Book) Bytes() int64 {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.bytes
+}
+
+// Advance moves to a log entry of any kind. Repeating it changes nothing.
+func (b *Book) Advance(now Now) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	last := b.state.Stamp
+	b.now, b.state.Stamp = now, now.Stamp
+	if last != 0 && last < now.Stamp-outageAfter || now.Writable != 0 && now.Writable < now.Stamp-outageAfter {
+		b.state.Outage = now.Stamp
+	}
+	if now.Stamp/second > last/second && !b.recovering() {
+		b.settleDoubts()
+	}
+	if now.Stamp/minute > last/minute {
+		b.forget()
+	}
+}
+
+// recovering reports whether senders may still be on their way back from an outage of the cluster.
+func (b *Book) recovering() bool { return b.state.Stamp < b.state.Outage+comebackWait }
+
+// Apply rules on a committed request, and returns how many targets changed hands by it.
+func (b *Book) Apply(request *Request) (reply *Reply, handovers int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	reply = &Reply{}
+	for _, order := range request.Swept {
+		b.finishSweep(order)
+	}
+	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
+		for _, report := range reports {
+			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill}
+			for _, claim := range report.Claims {
+				rulings = append(rulings, h.rule(claim))
+			}
+			handovers += h.handovers
+		}
+		return rulings
+	}
+	hear(request.News, false)
+	reply.Rulings = hear(request.Reports, request.Backfill)
+	reply.SweepsPending = len(b.busy) > 0
+	return reply, handovers
+}
+
+// Lookup answers a request by the rulings that have been made, or returns a nil reply if it needs new ones.
+// The news is what the log should soon be told of the request, so that the turns go on reaching ahead.
+func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if request.Backfill || len(request.Swept) > 0 {
+		return nil, nil
+	}
+	reply = &Reply{SweepsPending: len(b.busy) > 0}
+	for _, report := range request.Reports {
+		heard := &Report{Sender: report.Sender, Group: report.Group}
+		for _, claim := range report.Claims {
+			ruling, note := b.lookUp(report, claim)
+			if ruling == nil {
+				return nil, nil
+			}
+			reply.Rulings = append(reply.Rulings, ruling)
+			if note != nil {
+				heard.Claims = append(heard.Claims, note)
+			}
+		}
+		if len(heard.Claims) > 0 {
+			news = append(news, heard)
+		}
+	}
+	return reply, news
+}
+
+func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
+	hash := c.familyHash()
+	f := b.state.Families[hash]
+	if f == nil {
+		return nil, nil
+	}
+	tg, split, settled := b.find(f, report, c)
+	if split {
+		return &Ruling{Split: f.Apart}, nil
+	}
+	if !settled {
+		return nil, nil
+	}
+	m := tg.member(report.Sender)
+	if m == nil {
+		return nil, nil
+	}
+	ruling = b.newRuling(f, c)
+	isNews := c.Up || !tg.HasUp
+	for i, t := range c.Times {
+		verdict := tg.ruled(m, t, c.Healths[i])
+		if verdict == Verdict_UNDECIDED || verdict == Verdict_KEEP && tg.successorAt(m.Sender, t) > 0 {
+			return nil, nil
+		}
+		ruling.Verdicts[i] = verdict
+		isNews = isNews || t > m.run(c.Healths[i]).Through
+	}
+	if isNews {
+		note = &Claim{FamilyHash: hash, Target: tg.Id, Up: c.Up, Times: c.Times, Healths: c.Healths, Witnesses: c.Witnesses}
+		if !tg.HasUp {
+			note.Sketch = c.Sketch
+		}
+	}
+	return ruling, note
+}
+
+func (b *Book) newRuling(f *Family, c *Claim) *Ruling {
+	return &Ruling{Verdicts: make([]Verdict, len(c.Times)), Contested: b.state.Stamp < f.Contested}
+}
+
+// Valid reports whether Lookup and Apply can take a request.
+func (r *Request) Valid() bool {
+	for _, report := range r.Reports {
+		for _, c := range report.Claims {
+			if len(c.Times) == 0 || len(c.Healths) != len(c.Times) || len(c.Witnesses) != len(c.Times) {
+				return false
+			}
+		}
+	}
+	return !slices.ContainsFunc(r.Swept, func(o *Order) bool { return o.Sweep == nil })
+}
+
+// forget drops the targets and senders that have long been silent. Nothing that they ruled on can still be written.
+func (b *Book) forget() {
+	old := func(stamp int64) bool { return stamp+forgetAfter < b.now.Seal }
+	maps.DeleteFunc(b.state.Senders, func(_ uint64, s *Sender) bool { return old(s.Advanced) })
+	maps.DeleteFunc(b.state.Families, func(_ uint64, f *Family) bool {
+		before := len(f.Targets)
+		f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return old(tg.Written) })
+		if len(f.Targets) < before {
+			f.tellApart()
+		}
+		return len(f.Targets) == 0
+	})
+	b.recount()
+}
+
+func (b *Book) recount() {
+	b.bytes, b.busy = senderBytes*int64(len(b.state.Senders)), map[uint64]*Family{}
+	for hash, f := range b.state.Families {
+		b.account(hash, f, 0)
+	}
+}
+
+// account takes in the changes to a family that had so many bytes.
+func (b *Book) account(hash uint64, f *Family, had int64) {
+	b.bytes += f.bytes() - had
+	if slices.ContainsFunc(f.Targets, func(tg *Target) bool { return tg.Doubt != 0 || len(tg.Sweeps) > 0 }) {
+		b.busy[hash] = f
+	} else {
+		delete(b.busy, hash)
+	}
+}
+
+// What each part of a book takes in bytes, with its copies while a checkpoint is cut.
+const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 4096, 512, 768, 1024, 256, 4
+
+func (f *Family) bytes() int64 {
+	n := familyBytes + copies*len(f.Key)
+	for _, name := range f.Inner {
+		n += itemBytes/4 + copies*len(name)
+	}
+	for _, tg := range f.Targets {
+		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)+8*len(tg.Sketch)) + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
+		for _, m := range tg.Members {
+			n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred))
+		}
+	}
+	return int64(n)
+}
+
+// roomy reports whether targets may grow. The last eighth of the room is kept for senders, without which nothing can be ruled.
+func (b *Book) roomy() bool { return b.bytes < b.now.Room/8*7 }
+
+// newest returns a list without its first elements, if it has more than n.
+func newest[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }

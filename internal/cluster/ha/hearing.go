@@ -1,0 +1,317 @@
+package ha
+
+import (
+	"bytes"
+	"math"
+	"slices"
+)
+
+const (
+	// A sender's scrape is prompt if the holder is at most promptWithin ahead of it when it arrives.
+	// That is half of the least delay at which it would lose a target, so a late sender does not come and go.
+	promptWithin = (leastSlack + gap) / 2
+	// giveWayFor, and one interval, is how long a holder's scrapes are dropped to let its heir in.
+	// If the heir has died, the target is then back within the promised 30 s and two scrapes.
+	giveWayFor = 28 * second
+)
+
+// A hearing rules on the claims of one report.
+type hearing struct {
+	*Book
+	report    *Report
+	sender    *Sender // nil if there is no room for it
+	backfill  bool
+	handovers int
+}
+
+// A scrape is one timestamp of a claim.
+type scrape struct {
+	target *Target
+	member *Member
+	t      int64
+	health Health
+	cadence
+}
+
+func (h *hearing) rule(c *Claim) *Ruling {
+	if h.sender == nil {
+		return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_NO_ROOM}, len(c.Times))}
+	}
+	hash, had := c.familyHash(), int64(0)
+	f := h.state.Families[hash]
+	if f == nil {
+		f = &Family{Key: bytes.Clone(c.Family), Group: h.report.Group}
+	} else {
+		had = f.bytes()
+	}
+	tg, split, settled := h.find(f, h.report, c)
+	if split {
+		return &Ruling{Split: f.Apart}
+	}
+	if !settled && c.Target == 0 {
+		tg = h.identify(f, c)
+	}
+	if tg == nil {
+		return h.ruleByGroup(c)
+	}
+	h.state.Families[hash] = f
+	defer h.account(hash, f, had)
+
+	tg.Written = h.now.Stamp
+	tg.addToSketch(c)
+	m := tg.join(h.report.Sender)
+	ruling := h.newRuling(f, c)
+	for i := range c.Times {
+		if h.backfill {
+			ruling.Verdicts[i] = h.ruleBackfill(tg, c, i)
+		} else {
+			ruling.Verdicts[i] = h.ruleScrape(tg, m, c, i)
+		}
+	}
+	h.review(tg)
+	tg.Live, tg.Failed = newest(tg.Live, mostTurns), newest(tg.Failed, fewTurns)
+	if !h.roomy() {
+		tg.Live = newest(tg.Live, fewTurns)
+	}
+	return ruling
+}
+
+// ruleByGroup rules on a target that there is no room for. It keeps the preferred sender of those that were scraping anything then.
+func (h *hearing) ruleByGroup(c *Claim) *Ruling {
+	ruling := &Ruling{}
+	for _, t := range c.Times {
+		verdict := Verdict_KEEP
+		if h.isTimely(t) {
+			h.sender.hear(t, mostSlack, h.now.Stamp)
+			if h.expectsSenior(h.sender, t, math.MaxInt64) {
+				verdict = Verdict_DROP
+			}
+		}
+		ruling.Verdicts = append(ruling.Verdicts, verdict)
+	}
+	return ruling
+}
+
+// isTimely reports whether shards take a remote write at t.
+func (b *Book) isTimely(t int64) bool { return b.now.Seal < t && t <= b.now.Newest }
+
+// relate makes twins of the senders that have sent the same series of a target.
+func (h *hearing) relate(s scrape) {
+	tg, m := s.target, s.member
+	for _, other := range tg.Members {
+		if other == m || len(other.Witnesses) == 0 {
+			continue
+		}
+		until := int64(0) // One sample of some series does not show that the two have one configuration.
+		if tg.HasUp || m.Heard.Scrapes > 1 {
+			until = min(m.Heard.Through, other.Heard.Through) + twinsLast + s.interval
+		}
+		h.sender.addTwin(other.Sender, until)
+		h.state.Senders[other.Sender].addTwin(m.Sender, until)
+	}
+}
+
+// ruleBackfill goes by the turns alone, since history says nothing of who is scraping now.
+func (h *hearing) ruleBackfill(tg *Target, c *Claim, i int) Verdict {
+	t, sender := c.Times[i], h.report.Sender
+	if verdictOf(tg.Live, sender, t) == Verdict_DROP {
+		return Verdict_DROP
+	}
+	if h.now.Oldest <= t && t <= h.now.Newest && c.Healths[i] == Health_ALIVE {
+		var ahead int64
+		if i+1 < len(c.Times) && c.Times[i+1] <= t+Lookback {
+			ahead = c.Times[i+1] - t
+		}
+		tg.Live, _ = grant(tg.Live, sender, t, ahead)
+	}
+	return Verdict_KEEP
+}
+
+func (h *hearing) ruleScrape(tg *Target, m *Member, c *Claim, i int) Verdict {
+	s := scrape{target: tg, member: m, t: c.Times[i], health: c.Healths[i]}
+	if !h.isTimely(s.t) { // It wins nothing, and its shards say why they refuse it.
+		if s.t >= h.now.Oldest && tg.ruled(m, s.t, s.health) == Verdict_DROP {
+			return Verdict_DROP
+		}
+		return Verdict_KEEP
+	}
+	var step int64
+	if c.Up || !tg.HasUp {
+		step = m.witness(c.Witnesses[i], s.t, tg.cadence(s.t).patience())
+	}
+	if !tg.HasUp { // Any one of its series may skip scrapes.
+		step = s.t - m.Heard.Through
+	}
+	s.cadence = tg.cadence(s.t)
+	h.sender.hear(s.t, s.patience()-gap, h.now.Stamp)
+	m.Heard.add(s.t, s.cadence)
+	if s.health == Health_ALIVE {
+		m.Alive.add(s.t, s.cadence)
+	}
+	if c.Up || !tg.HasUp {
+		h.relate(s)
+	}
+
+	verdict := tg.ruled(m, s.t, s.health)
+	if verdict == Verdict_UNDECIDED {
+		verdict = h.decide(s)
+	}
+	switch verdict {
+	case Verdict_KEEP:
+		h.keep(s)
+		h.sweepAfterRestart(s, step)
+		h.sweepStrays(s)
+		h.sweepAfterUpgrade(s)
+	case Verdict_DROP:
+		h.contend(s, c.Up)
+	}
+	return verdict
+}
+
+// isLive reports whether a scrape belongs among the live turns. The stale markers of a scrape
+// that succeeded may come before the rest of it, so an unclear one goes by the scrape before.
+func (s scrape) isLive() bool {
+	return s.health == Health_ALIVE || s.health == Health_UNCLEAR && distance(s.t, s.member.Alive.Through) <= s.reach()
+}
+
+// decide rules on a scrape that no turn covers.
+func (h *hearing) decide(s scrape) Verdict {
+	sender, turns, run := s.member.Sender, s.target.Failed, s.member.Heard
+	if s.isLive() {
+		turns, run = s.target.Live, s.member.Alive
+	}
+	before, after := around(turns, s.t)
+	// A sender that has just had the target goes on with it. Any other starts a turn.
+	continues := before.GetSender() == sender && s.t <= before.Last+s.patience()
+	senior := !continues && h.expectsSenior(h.sender, s.t, s.t+s.patience()) && !s.isAlone()
+	deposes := before.rivals(sender) && after == nil && before.Heir != sender
+	young := run.isYoung(s.t, s.cadence)
+	// A standby that finds a target first waits for the preferred sender, unless the target's holder has simply stopped.
+	abandoned := s.isLive() && before.rivals(sender) && before.Ended <= before.Last && s.t < before.Last+Lookback
+	waits := senior && young && !abandoned
+	lastLive, _ := around(s.target.Live, s.t)
+	tooSoon := s.followsTooSoon(before, young) || s.followsTooSoon(lastLive, young)
+	needless := !continues && after.rivals(sender) && after.From-s.t < s.interval
+	switch {
+	case after == nil && s.givesWay(before), tooSoon, waits, needless:
+		s.member.Barred = cover(s.member.Barred, s.t, s.t, s.reach())
+		return Verdict_DROP
+	case (senior || deposes) && h.mustWait(s.t):
+		return Verdict_PUT_OFF
+	}
+	return Verdict_KEEP
+}
+
+// isAlone reports whether a scrape's sender has had the target for a while, and no other sender has.
+func (s scrape) isAlone() bool {
+	own := s.member.Heard
+	return !own.isYoung(s.t, s.cadence) && !slices.ContainsFunc(s.target.Members, func(m *Member) bool {
+		return m != s.member && m.Heard.Through >= s.t-Lookback-s.interval
+	})
+}
+
+// givesWay reports whether a holder's scrape is dropped, to make a gap before its heir's turn.
+// That starts only once the turn ends soon after its last scrape, or the gap would be a scrape longer.
+func (s scrape) givesWay(own *Turn) bool {
+	if own.GetSender() != s.member.Sender || own.Heir == 0 {
+		return false
+	}
+	return own.Through <= own.Last+mostSlack && s.t <= own.Last+s.interval+giveWayFor
+}
+
+// followsTooSoon reports whether another sender's next scrape is not yet overdue. That sender's turn does
+// not reach so far while the interval is in doubt. If the interval is unknown, the newcomer's own scrapes soon show it.
+func (s scrape) followsTooSoon(before *Turn, young bool) bool {
+	switch {
+	case !before.rivals(s.member.Sender) || before.Heir == s.member.Sender:
+		return false
+	case before.Heir != 0:
+		return s.t <= before.Last+s.interval+giveWayFor
+	case s.interval == 0:
+		return young && s.t < before.Last+Lookback
+	}
+	return s.t <= before.Last+s.reach()
+}
+
+// mustWait reports whether the sender's takeovers are put off. After an outage that stopped both senders,
+// targets would otherwise go to the one that happens to try again first. No scrape waits until it is sealed.
+func (h *hearing) mustWait(t int64) bool {
+	return (h.recovering() || h.now.Stamp < h.sender.Returned+comebackWait) && t > h.now.Seal+comebackWait
+}
+
+// keep gives a scrape its turn, and has that reach past the next one.
+func (h *hearing) keep(s scrape) {
+	tg, sender := s.target, s.member.Sender
+	if s.isLive() {
+		turns := len(tg.Live)
+		i := s.extend(&tg.Live, s.health == Health_ALIVE)
+		if i > 0 && tg.Live[i].From == s.t && tg.Live[i-1].rivals(sender) {
+			h.sweepHandover(s, i)
+			h.handovers += max(len(tg.Live)-turns, 0)
+		}
+	}
+	if next := tg.successorAt(sender, s.t); next > 0 {
+		h.sweepHandover(s, next)
+	}
+	if s.health == Health_ALIVE {
+		return
+	}
+	if own, _ := around(tg.Live, s.t); own.GetSender() == sender && s.t <= own.Through {
+		own.Ended = max(own.Ended, s.t)
+	}
+	// A target with an up has failed only if that says so.
+	if (!tg.HasUp || !s.isLive()) && verdictOf(tg.Failed, sender, s.t) != Verdict_DROP {
+		s.extend(&tg.Failed, true)
+	}
+}
+
+// extend puts a scrape into one of some turns, and returns that turn's index. Only a scrape that surely belongs there renews the turn.
+func (s scrape) extend(turns *[]*Turn, renews bool) (i int) {
+	sender := s.member.Sender
+	before, _ := around(*turns, s.t)
+	heir, ahead := s.heirOf(before), int64(0)
+	if renews && heir == 0 {
+		ahead = s.ahead()
+	}
+	*turns, i = grant(*turns, sender, s.t, ahead)
+	u := (*turns)[i]
+	u.Heir = heir
+	if renews {
+		u.Last = max(u.Last, s.t)
+	}
+	return i
+}
+
+// heirOf returns the heir of a turn of the scrape's sender, or 0 if there is none that is still expected.
+func (s scrape) heirOf(own *Turn) uint64 {
+	heir := s.target.member(own.GetHeir())
+	if heir == nil || own.Sender != s.member.Sender {
+		return 0
+	}
+	if s.t > min(heir.Heard.Through, own.Last)+s.interval+giveWayFor {
+		return 0
+	}
+	return own.Heir
+}
+
+// contend makes the sender of a dropped scrape the holder's heir, if it is preferred and has been prompt for three scrapes.
+// So after a fault all targets return to one sender.
+func (h *hearing) contend(s scrape, isUp bool) {
+	holder, run, sender := lastOf(s.target.Live), s.member.run(s.health), s.member.Sender
+	if s.health != Health_ALIVE {
+		holder = lastOf(s.target.Failed)
+	}
+	if !holder.rivals(sender) || !h.outranks(sender, holder.Sender) {
+		return
+	}
+	within := int64(promptWithin)
+	if !isUp { // A series may have a timestamp of its own, from some seconds before its scrape.
+		within *= 2
+	}
+	if s.t == run.Through && holder.Last > s.t+within {
+		run.PromptFrom = s.t
+	}
+	if s.t-run.PromptFrom >= max(s.interval*3/2, leastSlack) && s.t >= holder.From && h.outranks(sender, holder.Heir) {
+		holder.Heir = sender
+	}
+}

@@ -1,0 +1,205 @@
+package ha
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+const (
+	// sweepDelay is how long a sweep waits after a ruling. The ruling's write has ended by then,
+	// and a sender's other queues have sent their parts of the scrape.
+	sweepDelay = 10 * second
+	// mostSweeps bounds those that wait for one target. A backlog can bring many handovers at once.
+	mostSweeps = 64
+)
+
+// arm has a sweep carried out after sweepDelay and some more. If the target has one for that time, it is done again.
+func (b *Book) arm(tg *Target, s *Sweep, more int64) {
+	s.Armed, s.Due = b.now.Stamp, b.now.Stamp+sweepDelay+more
+	for _, old := range tg.Sweeps {
+		if old.At == s.At {
+			old.After, old.Armed = max(old.After, s.After), s.Armed
+			return
+		}
+	}
+	tg.Sweeps = newest(append(tg.Sweeps, s), mostSweeps)
+}
+
+// sweepBefore returns a sweep of the series that have no sample from after up to and in the scrape at t.
+// Its markers stand a millisecond before that scrape, so a part of it that comes late meets no conflict, and shows.
+func (c cadence) sweepBefore(t, after int64) *Sweep {
+	return &Sweep{After: after, At: t - 1, Until: t + c.interval*9/10}
+}
+
+// sweepHandover sweeps at the start of the live turn with that index.
+func (h *hearing) sweepHandover(s scrape, i int) {
+	live := s.target.Live
+	h.arm(s.target, s.sweepBefore(live[i].From, live[i-1].Through), 0)
+}
+
+// successorAt returns the index of another sender's turn in which a sender's samples at t would still show, or 0.
+// Such samples are late, and the sweep at the start of that turn must be repeated for them.
+func (tg *Target) successorAt(sender uint64, t int64) int {
+	for i := turnAfter(tg.Live, t); i < len(tg.Live) && tg.Live[i].From-Lookback <= t; i++ {
+		if tg.Live[i].rivals(sender) {
+			return i
+		}
+	}
+	return 0
+}
+
+// sweepAfterRestart sweeps if a holder has made a step that skips a scrape. A sender that has
+// restarted sends no markers for the series that ended meanwhile, and its standby's were dropped.
+func (h *hearing) sweepAfterRestart(s scrape, step int64) {
+	if s.confirmed && step > s.interval*3/2 && step < Lookback+s.interval && len(s.target.Members) > 1 {
+		h.arm(s.target, s.sweepBefore(s.t, s.t-step), 0)
+	}
+}
+
+// sweepStrays sweeps once each series that the holder has must have a sample later than the strays.
+func (h *hearing) sweepStrays(s scrape) {
+	if tg := s.target; tg.Strays != 0 && s.interval > 0 && s.t > tg.Strays+s.reach() {
+		h.arm(tg, s.sweepBefore(s.t, tg.Strays), 0)
+		tg.Strays = 0
+	}
+}
+
+// sweepAfterUpgrade sweeps a target at its first scrape beyond what cluster version 1 stored, unless that was all from the same sender.
+func (h *hearing) sweepAfterUpgrade(s scrape) {
+	end := h.state.Upgraded
+	if h.sender.Inherited != 0 {
+		end = min(end, h.sender.Inherited+s.reach())
+	}
+	if end == 0 || s.target.Migrated || s.t <= end+gap {
+		return
+	}
+	s.target.Migrated = true
+	if !h.sender.Incumbent && s.t <= end+Lookback {
+		h.arm(s.target, s.sweepBefore(s.t, end), 0)
+	}
+}
+
+// review starts or ends the doubt about a target. A standby says only once that a target has gone, and is dropped.
+// If the holder then stays silent, it has died as the target went, and no handover will sweep its series.
+func (h *hearing) review(tg *Target) {
+	held := lastOf(tg.Live)
+	if held == nil || held.Ended > held.Last {
+		tg.Doubt = 0
+		return
+	}
+	c := tg.cadence(held.Last)
+	saysGone := func(m *Member) bool { return m.Heard.Through > max(m.Alive.Through, held.Last-c.reach()) }
+	switch own := tg.member(h.report.Sender); {
+	case !slices.ContainsFunc(tg.Members, saysGone):
+		tg.Doubt = 0
+	case tg.Doubt == 0 || own.Alive.Through == own.Heard.Through:
+		tg.Doubt = h.now.Stamp + c.patience()
+	}
+}
+
+// settleDoubts sweeps the targets whose holders have stayed silent.
+func (b *Book) settleDoubts() {
+	for hash, f := range b.busy {
+		for _, tg := range f.Targets {
+			if tg.Doubt == 0 || tg.Doubt > b.now.Stamp {
+				continue
+			}
+			had, held := f.bytes(), lastOf(tg.Live)
+			tg.Doubt, held.Ended = 0, held.Last+1
+			b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1}, -sweepDelay)
+			b.account(hash, f, had)
+		}
+	}
+}
+
+// Orders returns up to most of the sweeps that are due. Each stays due until a Request names it as swept.
+func (b *Book) Orders(most int) (orders []*Order) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.recovering() {
+		return nil
+	}
+	for hash, f := range b.busy {
+		for _, tg := range f.Targets {
+			for _, s := range tg.Sweeps {
+				if s.Due > b.state.Stamp {
+					continue
+				}
+				order := &Order{FamilyHash: hash, Target: tg.Id, Sweep: proto.CloneOf(s), Issued: b.state.Stamp}
+				order.Labels, order.Absent = f.selector(tg)
+				if orders = append(orders, order); len(orders) == most {
+					return orders
+				}
+			}
+		}
+	}
+	return orders
+}
+
+// selector returns the labels that a target's series have, and the names that only its family's other targets have.
+func (f *Family) selector(tg *Target) (key []byte, absent [][]byte) {
+	own := func(tg *Target) []byte {
+		if tg.HasUp {
+			return tg.Mark
+		}
+		return tg.Labels
+	}
+	seen := map[string]bool{}
+	for _, other := range f.Targets {
+		for name := range samples.KeyPairs(own(other)) {
+			if other.HasUp == tg.HasUp && !seen[name] && samples.KeyValue(tg.Labels, name) == "" {
+				seen[name] = true
+				absent = append(absent, []byte(name))
+			}
+		}
+	}
+	return slices.Concat(f.Key, own(tg)), absent
+}
+
+// Matchers select the series that an order is for.
+func (o *Order) Matchers() (matchers []*labels.Matcher) {
+	add := func(kind labels.MatchType, name, value string) {
+		matchers = append(matchers, labels.MustNewMatcher(kind, name, value))
+	}
+	for name, value := range samples.KeyPairs(o.Labels) {
+		add(labels.MatchEqual, name, value)
+	}
+	for _, name := range o.Absent {
+		add(labels.MatchEqual, string(name), "")
+	}
+	if samples.KeyValue(o.Labels, model.JobLabel) == "" {
+		add(labels.MatchEqual, model.JobLabel, "")
+	}
+	switch metric := samples.KeyValue(o.Labels, model.MetricNameLabel); {
+	case metric == "":
+		matchers = append(matchers, notFromRule)
+	case !FromRule(metric):
+		add(labels.MatchEqual, model.InstanceLabel, "")
+	}
+	return matchers
+}
+
+var notFromRule = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, rulePattern)
+
+// finishSweep takes in an order that every shard has carried out. If samples may have been under way then, the sweep is due again.
+func (b *Book) finishSweep(o *Order) {
+	f := b.state.Families[o.FamilyHash]
+	if f == nil {
+		return
+	}
+	defer b.account(o.FamilyHash, f, f.bytes())
+	for _, tg := range f.targets(func(tg *Target) bool { return tg.Id == o.Target }) {
+		tg.Sweeps = slices.DeleteFunc(tg.Sweeps, func(s *Sweep) bool {
+			if s.At != o.Sweep.At {
+				return false
+			}
+			s.Due = s.Armed + sweepDelay
+			return o.Issued >= s.Due
+		})
+	}
+}

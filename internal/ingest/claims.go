@@ -1,0 +1,208 @@
+package ingest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// mostLabelNames bounds the names that a piece follows, since each of its series is compared with all of them.
+const mostLabelNames = 2 * maxLabels
+
+// A piece is the series of a request that have one HA sender and one family. An up series is a piece by itself.
+type piece struct {
+	sender  int32 // see senderOf
+	kind    seriesKind
+	series  int
+	labels  []pieceLabel // sorted
+	sketch  []uint64     // see ha.Claim
+	scrapes []scrape     // in order, once all samples are in
+	split   [][]byte     // names of labels by which the deciding shard wants it divided
+
+	contested bool // see ha.Ruling
+}
+
+// A pieceLabel is a label that some of a piece's series have.
+type pieceLabel struct {
+	name, value string
+	series      int
+	varies      bool // they have different values
+}
+
+// A scrape is a piece's samples of one timestamp.
+type scrape struct {
+	t       int64
+	witness uint64
+	health  ha.Health
+	verdict ha.Verdict
+}
+
+// cut puts the series of HA groups into pieces, and returns those. Called again, it divides the pieces that must be split.
+func (r *request) cut() (pieces []*piece) {
+	type key struct {
+		sender int32
+		family uint64
+	}
+	if r.pieceOf == nil {
+		r.pieceOf = make([]*piece, len(r.series))
+	}
+	byKey, current := map[key]*piece{}, int32(-1)
+	var p *piece
+	var hash uint64 // of the current series
+	for i := range r.samples {
+		s := &r.samples[i]
+		series := &r.series[s.series]
+		if s.series != current {
+			current, p = s.series, nil
+			whole := r.pieceOf[current]
+			if series.sender == 0 || whole != nil && whole.split == nil {
+				continue
+			}
+			k := key{series.sender, series.family + whole.partOf(r.at(series.key))}
+			if p = byKey[k]; p == nil {
+				p = &piece{sender: series.sender, kind: series.kind}
+				byKey[k], pieces = p, append(pieces, p)
+			}
+			r.pieceOf[current], hash = p, xxhash.Sum64(r.at(series.key))
+			p.addSeries(r.at(series.key), hash)
+		}
+		if p != nil {
+			p.addScrape(scrape{t: s.t, witness: hash, health: r.healthOf(s, series.kind)})
+		}
+	}
+	for _, p := range pieces {
+		all := p.scrapes
+		slices.SortFunc(all, func(a, b scrape) int { return cmp.Compare(a.t, b.t) })
+		p.scrapes = all[:0]
+		for _, s := range all {
+			p.addScrape(s)
+		}
+	}
+	// A target's up goes first, since it names the target and says whether the scrape succeeded.
+	slices.SortStableFunc(pieces, func(a, b *piece) int { return cmp.Or(cmp.Compare(a.sender, b.sender), cmp.Compare(a.kind, b.kind)) })
+	return pieces
+}
+
+// partOf returns a hash of a series' values of the labels by which p must be split. p may be nil.
+func (p *piece) partOf(key []byte) uint64 {
+	if p == nil {
+		return 0
+	}
+	var values []byte
+	for _, name := range p.split {
+		values = samples.AppendLabel(values, "", samples.KeyValue(key, string(name)))
+	}
+	return xxhash.Sum64(values)
+}
+
+func (p *piece) addSeries(key []byte, hash uint64) {
+	p.series++
+	if p.labels == nil {
+		p.labels = make([]pieceLabel, 0, 8)
+	}
+	at := 0
+	for name, value := range samples.KeyPairs(key) {
+		for at < len(p.labels) && p.labels[at].name != name && p.labels[at].name < name {
+			at++
+		}
+		switch {
+		case at < len(p.labels) && p.labels[at].name == name:
+			l := &p.labels[at]
+			l.series, l.varies = l.series+1, l.varies || l.value != value
+			at++
+		case len(p.labels) < mostLabelNames:
+			p.labels = slices.Insert(p.labels, at, pieceLabel{name: name, value: value, series: 1})
+			at++
+		}
+	}
+	if at, found := slices.BinarySearch(p.sketch, hash); !found && at < ha.SketchSize {
+		p.sketch = slices.Insert(p.sketch[:min(len(p.sketch), ha.SketchSize-1)], at, hash)
+	}
+}
+
+func (p *piece) addScrape(s scrape) {
+	if n := len(p.scrapes); n > 0 && p.scrapes[n-1].t == s.t {
+		last := &p.scrapes[n-1]
+		last.witness, last.health = min(last.witness, s.witness), max(last.health, s.health)
+		return
+	}
+	p.scrapes = append(p.scrapes, s)
+}
+
+func (p *piece) verdictAt(t int64) ha.Verdict {
+	i, _ := slices.BinarySearchFunc(p.scrapes, t, func(s scrape, t int64) int { return cmp.Compare(s.t, t) })
+	return p.scrapes[i].verdict
+}
+
+// staleSum is the field that makes an encoded native histogram a stale marker.
+var staleSum = binary.LittleEndian.AppendUint64([]byte{3<<3 | 1}, value.StaleNaN)
+
+// healthOf returns what a sample shows of its scrape.
+func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
+	isFloat := s.histogram == span{}
+	stale := value.IsStaleNaN(s.f) || !isFloat && bytes.Contains(r.at(s.histogram), staleSum)
+	switch {
+	case kind == upSeries && (stale || isFloat && s.f == 0):
+		return ha.Health_FAILED
+	case kind == reportSeries || stale:
+		return ha.Health_UNCLEAR
+	}
+	return ha.Health_ALIVE
+}
+
+// claim asks for verdicts on some of the piece's scrapes. groupLabel names the label of its sender's group.
+func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
+	c := &ha.Claim{Up: p.kind == upSeries, Sketch: p.sketch}
+	namedBy := model.InstanceLabel
+	if p.kind == ruleSeries {
+		namedBy = model.MetricNameLabel
+	}
+	for _, l := range p.labels {
+		switch {
+		case l.name == groupLabel || l.name == model.JobLabel || l.name == namedBy:
+			c.Family = samples.AppendLabel(c.Family, l.name, l.value)
+		case l.name == model.MetricNameLabel:
+		case l.varies || l.series < p.series:
+			c.Varying = append(c.Varying, []byte(l.name))
+		default:
+			c.Labels = samples.AppendLabel(c.Labels, l.name, l.value)
+		}
+	}
+	for _, s := range scrapes {
+		c.Times, c.Healths, c.Witnesses = append(c.Times, s.t), append(c.Healths, s.health), append(c.Witnesses, s.witness)
+	}
+	return c
+}
+
+// notePartial gives each sender the names of the labels that only some of its series have. The pieces are in the order of their senders.
+func (r *request) notePartial(pieces []*piece) {
+	having, all := map[string]int{}, 0
+	for i, p := range pieces {
+		all += p.series
+		for _, l := range p.labels {
+			if _, known := having[l.name]; known || len(having) < mostLabelNames {
+				having[l.name] += l.series
+			}
+		}
+		if i+1 < len(pieces) && pieces[i+1].sender == p.sender {
+			continue
+		}
+		s := &r.senders[p.sender-1]
+		for _, name := range slices.Sorted(maps.Keys(having)) {
+			if having[name] < all {
+				s.partial = append(s.partial, []byte(name))
+			}
+		}
+		clear(having)
+		all = 0
+	}
+}

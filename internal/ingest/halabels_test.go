@@ -1,0 +1,64 @@
+package ingest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+var defaultHALabels = HALabels{{"__replica__", "cluster"}, {"prometheus_replica", "prometheus"}}
+
+func TestHALabelsArePairedByPosition(t *testing.T) {
+	for flags, want := range map[[2]string]HALabels{
+		{DefaultReplicaLabels, DefaultClusterLabels}: defaultHALabels,
+		{"replica", DefaultClusterLabels}:            {{"replica", "cluster"}},
+		{DefaultReplicaLabels, "site"}:               {{"__replica__", "site"}},
+		{" a, b ", "c c"}:                            {{"a", "c"}, {"b", "c"}},
+		{"", DefaultClusterLabels}:                   nil,
+	} {
+		got, err := ParseHALabels(flags[0], flags[1])
+		require.NoError(t, err, flags)
+		require.Equal(t, want, got, flags)
+	}
+	for flags, want := range map[[2]string]string{{"a,b", "c"}: "needs a name for each", {"a", "a"}: "is in both"} {
+		_, err := ParseHALabels(flags[0], flags[1])
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestAReplicaLabelIsDroppedOnlyBesideItsGroupsLabel(t *testing.T) {
+	for _, c := range []struct {
+		sent, stored []string
+		group        string
+	}{
+		{[]string{"prometheus", "prometheus_replica"}, []string{"prometheus"}, "prometheus"},
+		{[]string{"cluster", "prometheus", "prometheus_replica"}, []string{"cluster", "prometheus"}, "prometheus"},
+		{[]string{"__replica__", "cluster", "prometheus", "prometheus_replica"}, []string{"cluster", "prometheus"}, "cluster"},
+		{[]string{"__replica__", "cluster", "prometheus_replica"}, []string{"cluster", "prometheus_replica"}, "cluster"},
+		{[]string{"__replica__", "prometheus"}, []string{"__replica__", "prometheus"}, ""},
+	} {
+		s, want := series{ha: defaultHALabels}, labels.NewBuilder(labels.FromStrings("__name__", "x"))
+		s.add("__name__", "x")
+		for _, name := range c.sent {
+			s.add(name, "v")
+		}
+		for _, name := range c.stored {
+			want.Set(name, "v")
+		}
+		s.finish()
+		require.Equal(t, want.Labels().String(), samples.KeyLabels(s.key).String())
+		require.Equal(t, topology.ShardOf(want.Labels(), 1000), s.hash.Shard(1000))
+		require.Equal(t, c.group, s.groupLabel)
+	}
+}
+
+func TestASelectorOfAReplicaAlsoFindsItsGroup(t *testing.T) {
+	selectors := func(m *labels.Matcher) string { return fmt.Sprint(defaultHALabels.Selectors([]*labels.Matcher{m})) }
+	require.Equal(t, `[[__replica__="a"] [cluster!="" __replica__=""]]`, selectors(labels.MustNewMatcher(labels.MatchEqual, "__replica__", "a")))
+	require.Equal(t, `[[__replica__!="a"]]`, selectors(labels.MustNewMatcher(labels.MatchNotEqual, "__replica__", "a")))
+}

@@ -1,0 +1,57 @@
+package ingest
+
+import (
+	"math"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/require"
+)
+
+// A realStage is three real stores behind two query nodes, which take requests in turn.
+type realStage struct {
+	*cluster
+	nodes    [2]*cluster
+	requests int
+}
+
+func newRealStage(t *testing.T) *realStage {
+	c := startCluster(t)
+	requireStatus(t, http.StatusNoContent, c.write(spread(time.Now().UnixMilli(), 1, nil)...)) // A shard has settings from its first entry on.
+	patient := c.leaderOf(0).Shard(0).Settings()
+	patient.Version, patient.LateWindow = patient.Version+2, 2*time.Hour
+	for id := range c.Layout.Shards {
+		_, err := c.leaderOf(id).Shard(id).ProposeSettings(t.Context(), patient)
+		require.NoError(t, err)
+	}
+	return &realStage{cluster: c, nodes: [2]*cluster{c.withRouter(), c.withRouter()}}
+}
+
+func (s *realStage) now() int64        { return time.Now().UnixMilli() }
+func (s *realStage) wait(millis int64) { time.Sleep(time.Duration(millis) * time.Millisecond) }
+
+func (s *realStage) send(series []prompb.TimeSeries) int {
+	s.requests++
+	return s.nodes[s.requests%len(s.nodes)].write(series...).Code
+}
+
+func (s *realStage) stored() map[string]history {
+	all := map[string]history{}
+	for id := range s.Layout.Shards {
+		querier, err := s.leaderOf(id).Shard(id).Samples().Querier(math.MinInt64, math.MaxInt64)
+		require.NoError(s.t, err)
+		for set := querier.Select(s.t.Context(), false, nil, labels.MustNewMatcher(labels.MatchNotEqual, "job", "")); set.Next(); {
+			name := nameOf(set.At().Labels())
+			for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
+				at, f := it.At()
+				all[name] = append(all[name], timedValue{at, f})
+			}
+		}
+		require.NoError(s.t, querier.Close())
+	}
+	return all
+}

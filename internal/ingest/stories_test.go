@@ -1,0 +1,230 @@
+package ingest
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+var haStories = flag.Uint64("ha.stories", 1, "how many stories of each kind HA groups are held to")
+
+// A quickStage has the real claims and the real book, but no stores. It also keeps a follower's book, which often restarts.
+type quickStage struct {
+	t              *testing.T
+	clock, room    int64
+	book, follower ha.Book
+	news           []*ha.Report
+	nameOf         func(labels.Labels) string
+	series         map[string]labels.Labels
+	samples        map[string]history
+	waits          []int64 // when requests had to wait for the log
+}
+
+func newQuickStage(t *testing.T) *quickStage {
+	s := &quickStage{t: t, clock: 1_700_000_000_000, room: 1 << 30, nameOf: nameOf, series: map[string]labels.Labels{}, samples: map[string]history{}}
+	s.book.Load(nil)
+	s.follower.Load(nil)
+	s.commit(&ha.Request{})
+	return s
+}
+
+func (s *quickStage) now() int64 { return s.clock }
+
+func (s *quickStage) commit(request *ha.Request) (reply *ha.Reply) {
+	request.News, s.news = s.news, nil
+	for _, b := range []*ha.Book{&s.follower, &s.book} {
+		b.Advance(ha.Now{Stamp: s.clock, Seal: s.clock - 120*minute, Newest: s.clock + 10*minute, Room: s.room})
+		reply, _ = b.Apply(request)
+	}
+	return reply
+}
+
+func (s *quickStage) wait(millis int64) {
+	for end := s.clock + millis; s.clock < end; {
+		s.clock = min(s.clock+second, end)
+		orders := s.book.Orders(math.MaxInt)
+		for _, order := range orders {
+			s.sweep(order)
+		}
+		s.commit(&ha.Request{Swept: orders})
+		if s.clock%(97*second) == 0 {
+			s.follower.Load(s.follower.State())
+		}
+	}
+}
+
+// sweep is a plain twin of what the shards do with an order.
+func (s *quickStage) sweep(order *ha.Order) {
+	matchers := order.Matchers()
+	for name, series := range s.series {
+		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(series.Get(m.Name)) }) {
+			continue
+		}
+		if p := s.samples[name].last(order.Sweep.Until); order.Sweep.After-ha.Lookback <= p.t && p.t <= order.Sweep.After && !math.IsNaN(p.f) {
+			s.store(name, timedValue{order.Sweep.At, math.Float64frombits(value.StaleNaN)})
+		}
+	}
+}
+
+// store reports whether the sample meets no conflict.
+func (s *quickStage) store(name string, p timedValue) bool {
+	h := s.samples[name]
+	at, found := slices.BinarySearchFunc(h, p, func(a, b timedValue) int { return cmp.Compare(a.t, b.t) })
+	if !found {
+		s.samples[name] = slices.Insert(h, at, p)
+	}
+	return !found || math.Float64bits(h[at].f) == math.Float64bits(p.f)
+}
+
+func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
+	message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+	require.NoError(s.t, err)
+	r := newRequest(1, budget.NewPool("query-0", 1<<30).Open())
+	defer r.release()
+	d := &decoder{out: r}
+	d.series.ha = defaultHALabels
+	require.NoError(s.t, r.fill(func() error { return d.version1(message) }))
+	pieces := r.cut()
+	for r.notePartial(pieces); len(pieces) > 0; pieces = r.cut() {
+		var call petition
+		for _, p := range pieces {
+			call.add(&r.senders[p.sender-1], p, p.scrapes)
+		}
+		require.NoError(s.t, call.take(s.rule(&ha.Request{Reports: call.reports}).Rulings))
+	}
+	for i := range r.samples {
+		sample := &r.samples[i]
+		reason := r.ruledOut(sample)
+		if reason == write.Accepted {
+			stored := samples.KeyLabels(r.at(r.series[sample.series].key))
+			s.series[s.nameOf(stored)] = stored
+			if !s.store(s.nameOf(stored), timedValue{sample.t, sample.f}) {
+				reason = write.Conflict
+			}
+		}
+		if reason != write.Accepted {
+			r.leaveOut(sample, reason, &part{})
+		}
+	}
+	switch {
+	case r.resend != nil:
+		return http.StatusServiceUnavailable
+	case r.refusals.err() != nil:
+		return http.StatusBadRequest
+	case r.standby.floats > 0:
+		return http.StatusAccepted
+	}
+	return http.StatusNoContent
+}
+
+func (s *quickStage) rule(request *ha.Request) *ha.Reply {
+	reply, news := s.book.Lookup(request)
+	if reply == nil {
+		s.waits = append(s.waits, s.clock)
+		return s.commit(request)
+	}
+	s.news = append(s.news, news...)
+	return reply
+}
+
+func (s *quickStage) stored() map[string]history {
+	require.True(s.t, proto.Equal(s.book.State(), s.follower.State()), "a replica that restarts has other rulings")
+	require.Equal(s.t, s.book.Bytes(), s.follower.Bytes())
+	require.Less(s.t, int64(len(wire.Marshal(s.book.State()))), s.book.Bytes())
+	return s.samples
+}
+
+func (s *story) requireNoFlaws(t *testing.T, to stage) {
+	for kind, flaws := range s.judge(s.tell(t, to)) {
+		t.Errorf("%s: %q; %s had the fault from %d to %d", kind, flaws[:min(len(flaws), 3)], s.victim, s.from, s.to)
+	}
+}
+
+// forStories runs a parallel test for each interval, fault and seed.
+func forStories(t *testing.T, intervals []int64, faults []string, test func(t *testing.T, seed uint64, interval int64, fault string)) {
+	t.Parallel()
+	for _, interval := range intervals {
+		for _, fault := range faults {
+			for seed := range *haStories {
+				t.Run(fmt.Sprintf("%ds,%s,seed=%d", interval/second, fault, seed), func(t *testing.T) {
+					t.Parallel()
+					test(t, seed, interval, fault)
+				})
+			}
+		}
+	}
+}
+
+func TestAPairReadsAsOneSender(t *testing.T) {
+	intervals := []int64{2 * second, 5 * second, 15 * second, 30 * second, minute, 4 * minute}
+	forStories(t, intervals, senderFaults, func(t *testing.T, seed uint64, interval int64, fault string) {
+		newStory(seed, interval, 2, fault).addFleet().requireNoFlaws(t, newQuickStage(t))
+	})
+}
+
+func TestALargeGroupReadsAsOneSender(t *testing.T) {
+	forStories(t, []int64{15 * second, minute}, []string{"none", "dies", "cut off"}, func(t *testing.T, seed uint64, interval int64, fault string) {
+		for _, senders := range []int{3, 10} {
+			newStory(seed, interval, senders, fault).addFleet().requireNoFlaws(t, newQuickStage(t))
+		}
+	})
+}
+
+// A troubledStage keeps losing its query nodes, and the store that leads the deciding shard.
+type troubledStage struct {
+	*realStage
+	random *rand.Rand
+	next   int64
+	down   int // 1 + the index of the store that is stopped, or 0
+}
+
+func (s *troubledStage) wait(millis int64) {
+	if s.realStage.wait(millis); s.now() < s.next {
+		return
+	}
+	if s.down != 0 {
+		if store := s.Stores[s.down-1]; !store.Deaf.Swap(false) {
+			s.Restart(s.t, s.down-1, store.Folder)
+		}
+		s.down, s.next = 0, s.now()+10*second+s.random.Int64N(30*second)
+		return
+	}
+	node := s.random.IntN(len(s.nodes))
+	s.nodes[node].router.Close()
+	s.nodes[node] = s.withRouter()
+	leader := s.leaderOf(decidingShard("c"))
+	if s.random.IntN(2) == 0 {
+		leader.Deaf.Store(true)
+	} else {
+		leader.Stop()
+	}
+	s.down, s.next = 1+slices.Index(s.Stores, leader), s.now()+s.random.Int64N(10*second)
+}
+
+func TestAPairReadsAsOneSenderWhileNodesFail(t *testing.T) {
+	forStories(t, []int64{15 * second}, []string{"none", "restart"}, func(t *testing.T, seed uint64, interval int64, fault string) {
+		bubble.Test(t, func(t *testing.T) {
+			s := newStory(seed, interval, 2, fault).addFleet()
+			s.requireNoFlaws(t, &troubledStage{realStage: newRealStage(t), random: s.random, next: time.Now().UnixMilli() + s.from - minute})
+		})
+	})
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/store/shard"
+)
+
+func (n *Node) handleRule(ctx context.Context, body []byte) ([]byte, error) {
+	var request ha.Request
+	return n.asLeader(body, &request, func(r *shard.Replica) (*ha.Reply, error) { return r.Rule(ctx, &request) })
+}
+
+func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {
+	var orders ha.Orders
+	return n.asLeader(body, &orders, func(r *shard.Replica) (*ha.Reply, error) {
+		return &ha.Reply{}, r.Sweep(ctx, orders.Orders, n.config.Pool)
+	})
+}
+
+// asLeader decodes a call of package ha into request, and has the shard's replica answer it if that leads.
+func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.Replica) (*ha.Reply, error)) ([]byte, error) {
+	d := wire.NewDecoder(body)
+	id := d.Int()
+	d.Message(request)
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	r, err := n.serving(id)
+	if err != nil {
+		return nil, err
+	}
+	if !r.Status().Leader {
+		return nil, failure.New(failure.Unavailable, "%s does not lead shard %d", n.config.Name, id)
+	}
+	reply, err := answer(&r)
+	if err != nil {
+		return nil, err
+	}
+	era := r.Reached()
+	reply.History, reply.Era, reply.InEra = r.Status().History, era.ID, era.Entries
+	return wire.Marshal(reply), nil
+}

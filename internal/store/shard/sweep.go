@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"context"
+	"math"
+	"runtime/debug"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+const (
+	// markersAtOnce is how many stale markers share a log entry.
+	markersAtOnce = 16 << 10
+	// pastSealMillis is how far after the seal a marker stands whose own time is sealed. The seal moves on while it is written.
+	pastSealMillis = 2000
+)
+
+// A marker is a stale marker that a sweep has found a series to need.
+type marker struct {
+	series samples.Digest
+	t      int64
+}
+
+// Sweep carries out sweeps on this shard's series. It writes their markers as any sender would, so repeating it is harmless.
+func (r *Replica) Sweep(ctx context.Context, orders []*ha.Order, pool *budget.Pool) error {
+	if _, err := r.ReadIndex(ctx); err != nil {
+		return err
+	}
+	return r.machine.sweep(ctx, orders, pool, func(batch []byte) (write.Receipt, error) {
+		return r.Write(ctx, batch, write.Origin{After: r.group.Now()})
+	})
+}
+
+func (m *Machine) sweep(ctx context.Context, orders []*ha.Order, pool *budget.Pool, commit func(batch []byte) (write.Receipt, error)) error {
+	earliest := int64(math.MinInt64)
+	for range 3 {
+		account := pool.Open().Until(ctx)
+		markers, err := m.findMarkers(orders, earliest, account)
+		done := true
+		for some := range slices.Chunk(markers, markersAtOnce) {
+			var receipt write.Receipt
+			if receipt, err = commit(encodeMarkers(some)); err != nil {
+				break
+			}
+			if slices.ContainsFunc(receipt.Refusals, func(f write.Refusal) bool { return f.Reason == write.Sealed }) {
+				earliest, done = receipt.Seal+pastSealMillis, false
+			}
+			done = done && !receipt.Again && len(receipt.Unknown) == 0
+		}
+		account.Close()
+		if done || err != nil {
+			return err
+		}
+	}
+	return failure.New(failure.Unavailable, "shard %d: the seal keeps overtaking the stale markers of a sweep", m.config.Shard)
+}
+
+func encodeMarkers(markers []marker) []byte {
+	var batch write.RecordWriter
+	for i := range markers {
+		batch.Write(&write.Record{Digest: &markers[i].series, T: markers[i].t, F: math.Float64frombits(value.StaleNaN)})
+	}
+	return batch.B
+}
+
+// findMarkers returns the markers that some sweeps need, with none before earliest.
+func (m *Machine) findMarkers(orders []*ha.Order, earliest int64, account *budget.Account) (markers []marker, err error) {
+	it := samples.NewIterator(account)
+	for _, order := range orders {
+		if markers, err = m.appendMarkers(markers, order, earliest, it, account); err != nil {
+			return nil, err
+		}
+	}
+	return markers, nil
+}
+
+func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int64, it chunkenc.Iterator, account *budget.Account) (_ []marker, err error) {
+	const markerBytes = 96 // with the slack of a growing slice, and its record
+	view := m.db.View()
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	sweep := order.GetSweep()
+	at := max(sweep.GetAt(), earliest)
+	from, until := sweep.GetAfter()-ha.Lookback, max(sweep.GetUntil(), at)
+	ids, err := view.SelectWithin(order.Matchers(), from, sweep.GetAfter(), account)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		it = view.Series(id, from, until).Iterator(it)
+		last, shows := lastSample(it)
+		if err := it.Err(); err != nil {
+			return nil, err
+		}
+		if !shows || last > sweep.GetAfter() {
+			continue
+		}
+		if err := account.Reserve(markerBytes); err != nil {
+			return nil, err
+		}
+		markers = append(markers, marker{samples.DigestOf(view.AppendKey(nil, id)), at})
+	}
+	return markers, view.Verify()
+}
+
+// lastSample returns the time of an iterator's last sample, and whether there is one that is no stale marker.
+func lastSample(it chunkenc.Iterator) (t int64, shows bool) {
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		var v float64
+		if kind == chunkenc.ValFloat {
+			_, v = it.At()
+		} else {
+			_, h := it.AtFloatHistogram(nil)
+			v = h.Sum
+		}
+		t, shows = it.AtT(), !value.IsStaleNaN(v)
+	}
+	return t, shows
+}
