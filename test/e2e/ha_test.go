@@ -152,6 +152,19 @@ us +a +refused +20.*
 $`, harness.MustRun(t, fanout("ha", "--url", c.URL)...))
 }
 
+// Prometheus adds its external labels to each remote read.
+func TestAnHASenderReadsItsOwnSamplesBack(t *testing.T) {
+	t.Parallel()
+	program, c, addr, at := harness.Need(t, "prometheus"), small(t), harness.FreeAddress(t), time.Now().Add(-10*time.Second)
+	c.Write(harness.Sample(at, 7, "load", "prometheus", "monitoring/k8s", "prometheus_replica", "prometheus-k8s-0")).OK()
+	settings := file(t, `
+global: {external_labels: {prometheus: monitoring/k8s, prometheus_replica: prometheus-k8s-0}}
+remote_read: [{url: %s/api/v1/read, read_recent: true}]
+`, c.URL)
+	harness.Start(t, program, "--config.file", settings, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr)
+	awaitValue(t, harness.NewClient(t, "http://"+addr), "load", 7)
+}
+
 func TestTwoSendersWithoutAReplicaLabelAreReported(t *testing.T) {
 	t.Parallel()
 	c, start := small(t), time.Now().Add(-5*time.Minute)

@@ -55,18 +55,26 @@ var staleCaches = map[string]struct {
 	"slow computations, late series read apart and early steps break no promise": {` *\d+ answers that read the straggling series apart(?s:.*)^ok: long-calm`, append([]edit{apart, ahead}, slowly...)},
 }
 
+// runFault checks that some edits fit the source. With -plant, it also runs the fault checker on the program that they make.
+func runFault(t *testing.T, edits []edit, flags ...string) (output string, err error) {
+	planted := overlayOf(t, edits)
+	if !*plant {
+		return "", nil
+	}
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "fanout")
+	harness.MustRun(t, "go", "build", "-overlay", planted, "-o", program, "../../cmd/fanout")
+	command := []string{harness.Program("fanout-lab"), "faults", "--program", program, "--dir", t.TempDir(), "--series=300", "--rate=40"}
+	return harness.Run(t, append(command, flags...)...)
+}
+
 func TestTheFaultCheckerCatchesStaleCaches(t *testing.T) {
 	for name, c := range staleCaches {
 		t.Run(name, func(t *testing.T) {
-			planted := overlayOf(t, append(c.edits, busy))
+			output, err := runFault(t, append(c.edits, busy), "--fault=long-calm", "--late-window=2h")
 			if !*plant {
 				return
 			}
-			t.Parallel()
-			program := filepath.Join(t.TempDir(), "fanout")
-			harness.MustRun(t, "go", "build", "-overlay", planted, "-o", program, "../../cmd/fanout")
-			output, err := harness.Run(t, harness.Program("fanout-lab"), "faults", "--program", program, "--dir", t.TempDir(),
-				"--fault=long-calm", "--late-window=2h", "--series=300", "--rate=40")
 			require.Regexp(t, "(?m)^"+c.verdict, output)
 			require.Equal(t, strings.HasPrefix(c.verdict, "VIOLATION"), err != nil, "a violation, and nothing else, fails the command: %v", err)
 			t.Log(regexp.MustCompile(`(?m)^(BROKEN|ok:) .*`).FindAllString(output, -1))

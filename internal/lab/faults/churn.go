@@ -31,8 +31,10 @@ const (
 // A podScraper is one sender of an HA pair whose targets are replaced all the time. As Prometheus does, it
 // ends a series with a stale marker, and sends one scrape in several requests that race.
 type podScraper struct {
-	index int
-	away  atomic.Bool // it scrapes nothing
+	index         int
+	group, metric string
+	targets       int         // how many targets with an up expose the pods; with 0, the series have no instance
+	away          atomic.Bool // it scrapes nothing
 }
 
 // podAt names the pod that has a place at a time.
@@ -41,22 +43,27 @@ func podAt(place int, t int64) string {
 }
 
 // add puts a pod's series into the batches. Every value, and a native histogram's sum, names the sender.
-func (s *podScraper) add(batches *[podBuckets]client.Batch, pod string, t int64, ended bool) {
+func (s *podScraper) add(batches *[podBuckets]client.Batch, place int, pod string, t int64, ended bool) {
 	v := float64(s.index)
 	if ended {
 		v = math.Float64frombits(value.StaleNaN)
 	}
-	series := func(metric, le string) []labels.Label {
-		pairs := []labels.Label{
-			{Name: "__name__", Value: metric}, {Name: "__replica__", Value: strconv.Itoa(s.index)},
-			{Name: "cluster", Value: "churn"}, {Name: "le", Value: le}, {Name: "pod", Value: pod},
-		}
-		return slices.DeleteFunc(pairs, func(l labels.Label) bool { return l.Value == "" })
-	}
 	for i := range batches {
-		batches[i].Add(series("pod_bucket", strconv.Itoa(i)), []int64{t}, []float64{v})
+		batches[i].Add(s.series(s.metric+"_bucket", place, strconv.Itoa(i), pod), []int64{t}, []float64{v})
 	}
-	batches[0].AddHistogram(series("pod_native", ""), t, &histogram.Histogram{Sum: v})
+	batches[0].AddHistogram(s.series(s.metric+"_native", place, "", pod), t, &histogram.Histogram{Sum: v})
+}
+
+func (s *podScraper) series(metric string, place int, le, pod string) []labels.Label {
+	var instance string
+	if s.targets > 0 {
+		instance = strconv.Itoa(place % s.targets)
+	}
+	pairs := []labels.Label{
+		{Name: "__name__", Value: metric}, {Name: "__replica__", Value: strconv.Itoa(s.index)}, {Name: "cluster", Value: s.group},
+		{Name: "instance", Value: instance}, {Name: "le", Value: le}, {Name: "pod", Value: pod},
+	}
+	return slices.DeleteFunc(pairs, func(l labels.Label) bool { return l.Value == "" })
 }
 
 func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *rand.Rand) error {
@@ -72,9 +79,12 @@ func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *ra
 		var batches [podBuckets]client.Batch
 		for place, old := range last {
 			if last[place] = podAt(place, t); old != "" && old != last[place] {
-				s.add(&batches, old, t, true)
+				s.add(&batches, place, old, t, true)
 			}
-			s.add(&batches, last[place], t, false)
+			s.add(&batches, place, last[place], t, false)
+		}
+		for target := range s.targets {
+			batches[target%podBuckets].Add(s.series("up", target, "", ""), []int64{t}, []float64{1})
 		}
 		var requests errgroup.Group
 		for i := range batches {
@@ -96,19 +106,27 @@ func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *ra
 	}
 }
 
-// haChurn judges a pair by what queries make of it. Whenever no sender has come or gone for a takeover's
-// time, each pod must count once, and all series of a pod must be one sender's.
-func (t *trial) haChurn(hold time.Duration) error {
-	c := client.New(t.urls()...)
+// startPodScrapers has some senders write through every query node, until they are stopped.
+func (t *trial) startPodScrapers(senders []*podScraper) (c *client.Client, stop func() error) {
+	c = client.New(t.urls()...)
 	t.undo = append(t.undo, func() error { c.Close(); return nil })
 	over, end := context.WithCancel(t.ctx)
-	defer end()
 	var running errgroup.Group
-	senders := []*podScraper{{index: 0}, {index: 1}}
 	for _, s := range senders {
 		random := rand.New(rand.NewPCG(t.Seed, uint64(s.index)))
 		running.Go(func() error { return s.run(t.ctx, over, c, random) })
 	}
+	return c, func() error {
+		end()
+		return running.Wait()
+	}
+}
+
+// haChurn judges a pair by what queries make of it. Whenever no sender has come or gone for a takeover's
+// time, each pod must count once, and all series of a pod must be one sender's.
+func (t *trial) haChurn(hold time.Duration) error {
+	senders := []*podScraper{{index: 0, group: "churn", metric: "pod"}, {index: 1, group: "churn", metric: "pod"}}
+	c, stop := t.startPodScrapers(senders)
 	var err error
 	leaver := senders[t.random.IntN(len(senders))]
 	for _, away := range []bool{false, true, false} {
@@ -124,17 +142,21 @@ func (t *trial) haChurn(hold time.Duration) error {
 			t.sleep(podGap * time.Millisecond)
 		}
 	}
-	end()
-	return errors.Join(err, running.Wait())
+	return errors.Join(err, stop())
 }
 
-func auditPods(ctx context.Context, c *client.Client, q client.Query) (failed error) {
+func auditPods(ctx context.Context, c *client.Client, q client.Query) error {
 	const senderOf = `(pod_bucket or histogram_sum(pod_native))`
-	for text, want := range map[string]float64{
+	return requireConstants(ctx, c, q, map[string]float64{
 		`count(pod_bucket)`: pods * podBuckets,
 		`count(pod_native)`: pods,
 		`sum(max by (pod) ` + senderOf + ` - min by (pod) ` + senderOf + `)`: 0,
-	} {
+	})
+}
+
+// requireConstants demands that each of some queries has one value at all the steps of q.
+func requireConstants(ctx context.Context, c *client.Client, q client.Query, wanted map[string]float64) (failed error) {
+	for text, want := range wanted {
 		q.Text = text
 		answer, err := c.Answer(ctx, q)
 		if err != nil {

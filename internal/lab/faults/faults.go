@@ -75,6 +75,7 @@ var Plain = []Fault{
 	{Name: "huge-samples", Help: "long labels, wide histograms and a sample every millisecond are written and read", once: true, memory: floodMemory, run: (*trial).hugeSamples},
 	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, run: (*trial).hoggedConnections},
 	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, run: (*trial).haPairs},
+	{Name: "ha-handover", Help: "an HA pair's targets change hands as the deciding leader and a query node are killed", once: true, run: (*trial).haHandover},
 	{Name: "rules", Help: "rules record and alert while their query node is killed, paused and cut off, each time together with stores", needs: filters, once: true, run: (*trial).rules},
 	{Name: "long-calm", Help: "no fault and no backfill, so that caches serve steps as long as they dare; then SIGSTOP of a zone", once: true, run: (*trial).longCalm},
 	{Name: "rules-behind", Help: "the fault rules, with the default query offset in place of none", needs: filters, once: true, run: (*trial).rulesBehind},
