@@ -45,10 +45,12 @@ func (f *commonFlags) logger() *slog.Logger {
 // storeFlags are the flags of a store that `fanout up` takes too.
 type storeFlags struct {
 	catchUpRate int64
+	marksDir    string
 }
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
+	cmd.Flag("marks-dir", "A directory in memory, where a store keeps the marks that prove its disk current after a restart. It must never be backed up or reverted.").Default("/dev/shm").SetValue(optional(&f.marksDir, typed.Path))
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.

@@ -37,7 +37,7 @@ func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
-		CatchUpRate: f.catchUpRate,
+		CatchUpRate: f.catchUpRate, MarksDir: f.marksDir,
 	})
 	if err != nil {
 		return nil, err

@@ -292,26 +292,9 @@ func (g *Group) wallOffset() time.Duration {
 	return min(max(own, origins[(len(origins)-1)/2]), origins[len(origins)/2]) - own
 }
 
-// stamp returns a proposal with its stamp, its wall clock offset and the index that all replicas have
-// applied. The replica must lead, and its clock must be set.
+// stamp returns a proposal with its stamp and its wall clock offset. The replica must lead, and its clock must be set.
 func (g *Group) stamp() proposal {
 	g.passTime(g.lastStamp)
 	stamp := max(g.lastStamp, (g.clock.get() + g.core.looked.uptime).Milliseconds()) // the reading that noticeLeap has checked
-	return proposal{stamp: stamp, previous: g.lastStamp, wallOffset: g.wallOffset().Milliseconds(), appliedByAll: g.appliedByAll()}
-}
-
-// appliedByAll returns an index that every replica which may serve has applied.
-func (g *Group) appliedByAll() uint64 {
-	if len(g.log.configuration().removals) > 0 {
-		return 0
-	}
-	least := g.applied
-	for _, name := range g.log.configuration().members() {
-		if r := g.reportOf(name); r != nil {
-			least = min(least, r.applied)
-		} else if name != g.core.name {
-			return 0
-		}
-	}
-	return least
+	return proposal{stamp: stamp, previous: g.lastStamp, wallOffset: g.wallOffset().Milliseconds()}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const year = 365 * 24 * time.Hour
@@ -210,19 +209,6 @@ func TestALastingCorrectionMovesTheClockOnlyAtAnOperatorsWord(t *testing.T) {
 	w.requireTrueTime()
 }
 
-func TestAppliedByAllWaitsForAReplicaThatIsCutOff(t *testing.T) {
-	t.Parallel()
-	w, a, _, c := busyWorld(t, 1)
-	c.isolate(c.name, true, true)
-	w.run(3 * time.Second)
-	leader := a.process.group(0)
-	require.LessOrEqual(t, leader.appliedByAll(), c.status(0).Applied)
-
-	applied := a.status(0).Applied
-	clear(w.cut)
-	w.until("the leader hears of it", 3*time.Second, func() bool { return leader.appliedByAll() >= applied })
-}
-
 func TestARecoveryBelievesNoSingleWallClock(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
@@ -260,25 +246,6 @@ func TestAStoresUptimeRunsThroughASuspend(t *testing.T) {
 	monotonic.Follow(func() time.Duration { return time.Hour })
 	defer monotonic.Follow(func() time.Duration { return 0 })
 	require.GreaterOrEqual(t, n.uptime(), time.Hour)
-}
-
-// It looks the same as an outage of that length.
-func TestKnownEveryNodeRestartsWithTheSameWrongClock(t *testing.T) {
-	t.Parallel()
-	w, a, _, _ := busyWorld(t, 1)
-	for _, s := range w.stores {
-		s.kill()
-	}
-	truth := func() int64 { return epoch + w.time.Milliseconds() }
-	w.timeMoved = 10 * time.Minute // for the audit
-	w.skewAll(w.timeMoved)
-	for _, s := range w.stores {
-		s.start()
-	}
-	w.untilWritesSucceed()
-	known.Bug(t, "H9", func(t known.T) {
-		require.InDelta(t, truth(), a.process.group(0).Now(), float64(MaxSkew.Milliseconds()))
-	})
 }
 
 func TestALeapJustAfterTheLookIsNotStamped(t *testing.T) {

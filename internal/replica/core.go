@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/replicapb"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
@@ -71,6 +72,8 @@ type host interface {
 	// recoveryAwaited reports whether that command still waits for its answer.
 	recoveryAwaited(shard int) bool
 	answerRecovery(shard int, refusal error)
+	// saveMarks replaces the marks that the next process on this machine will find (marks.go).
+	saveMarks(marks []byte)
 	// setAside has fill write a copy of a replica to a new place, and names that. If it fails, there is no copy.
 	setAside(shard int, fill func(log wal.Disk, machineDir string) error) (path string, err error)
 }
@@ -104,6 +107,8 @@ type core struct {
 	listing  int64 // of the topology
 	unplaced bool  // a shard that it wants here could not be opened
 
+	marks replicapb.Marks
+
 	file    *wal.Log
 	archive archive
 	syncs   syncTimes
@@ -118,7 +123,7 @@ type core struct {
 	leaving    bool  // the node is about to stop
 }
 
-func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
+func (c *core) start(disk wal.Disk, logBytes int, marks []byte, t *topology.Topology) error {
 	file, logs, err := openLogs(disk, logBytes/keptSegments)
 	if err != nil {
 		return err
@@ -142,6 +147,7 @@ func (c *core) start(disk wal.Disk, logBytes int, t *topology.Topology) error {
 	if err = errors.Join(err, c.place(t)); err != nil {
 		return errors.Join(err, c.close())
 	}
+	c.loadMarks(marks)
 	return nil
 }
 
@@ -409,6 +415,9 @@ func (c *core) save(readies []ready) bool {
 		if r.log.state = r.log.with(r.HardState); r.MustSync {
 			r.log.savedCommit = r.log.commit
 		}
+	}
+	if len(records) > 0 {
+		c.saveMarks()
 	}
 	return true
 }

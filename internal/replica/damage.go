@@ -148,7 +148,7 @@ const (
 // meanwhile, so none of them gives its log up.
 func (n *Node) startCore(disk wal.Disk) error {
 	for try := 1; ; try++ {
-		err := n.core.start(disk, int(cmp.Or(n.cfg.LogBytes, defaultLogBytes)), n.cfg.Topology)
+		err := n.core.start(disk, int(cmp.Or(n.cfg.LogBytes, defaultLogBytes)), n.cfg.Marks, n.cfg.Topology)
 		if !errors.Is(err, wal.ErrUnreadable) {
 			return err
 		}

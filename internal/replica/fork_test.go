@@ -151,7 +151,7 @@ func TestAPledgeEndsAfterItsStoreHasLeftTheShard(t *testing.T) {
 		link := func(s, peer string, cut bool) { w.cut[[2]string{s, peer}], w.cut[[2]string{peer, s}] = cut, cut }
 		link("a", "b", true)
 		link("a", "c", true)
-		b.restartWith(b.disk) // so that it cannot elect a leader with c
+		b.reboot() // so that it cannot elect a leader with c
 		w.listAllBut("a")
 		w.run(3 * time.Second)
 		b.excuses = []int{0}
@@ -192,7 +192,7 @@ func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 				clear(w.cut)
 				w.isolate(s.name, true, true)
 			case 1:
-				s.restartWith(s.disk)
+				s.reboot()
 			default:
 				s.excuses = []int{0, 1, 2}
 			}
@@ -345,7 +345,7 @@ func TestWrongClocksAtARecoveryEraseNothing(t *testing.T) {
 	a.kill()
 	w.listAllBut("a")
 	before := c.disk.clone()
-	b.restartWith(b.disk)
+	b.reboot()
 	w.run(3 * time.Second)
 	b.process.group(0).log.term = forkTerm(0, forkTerms-1) // which the fork must pass
 	b.recoverAll()
@@ -388,7 +388,7 @@ func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
 	recovered := func(w *world, b *store) {
 		w.store("a").kill()
 		w.listAllBut("a")
-		b.restartWith(b.disk)
+		b.reboot()
 		w.run(3 * time.Second)
 		b.recoverAll()
 		b.requireRecovered()
@@ -404,7 +404,7 @@ func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
 	}
 	electedFirst := func(w *world, b *store) {
 		for _, s := range w.stores {
-			s.restartWith(s.disk)
+			s.reboot()
 		}
 		w.requireHealthy(15 * time.Second)
 		recovered(w, b)
@@ -437,7 +437,7 @@ func TestOneDiskWithAForkErasesNoQuorum(t *testing.T) {
 			w, a, _, _ := busyWorld(t, 1)
 			w.run(30 * time.Second)
 			if c.laterTerm {
-				a.restartWith(a.disk)
+				a.reboot()
 				a.process.group(0).log.term = forkTerm(0, forkTerms-1) // as a pledge leaves it
 				w.requireHealthy(20 * time.Second)
 			}
@@ -452,7 +452,7 @@ func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
 	twin, dead, forked, _ := busyWorld(t, 1)
 	dead.kill()
 	twin.listAllBut("a")
-	forked.restartWith(forked.disk)
+	forked.reboot()
 	twin.run(3 * time.Second)
 	forked.recoverAll()
 	forked.requireRecovered()
@@ -462,7 +462,7 @@ func TestAPledgeToOneRecoveryIsNoConsentToAnother(t *testing.T) {
 	w.run(30 * time.Second)
 	b.restartWith(forked.disk.clone())
 	for _, s := range []*store{a, c} {
-		s.restartWith(s.disk)
+		s.reboot()
 		s.process.group(0).log.term = forkTerm(0, forkTerms-1) // as a pledge leaves it
 	}
 	w.run(5 * time.Second)
@@ -748,7 +748,7 @@ func TestAForkThatNobodyHeardOfErasesNothing(t *testing.T) {
 	for seed := range uint64(4) {
 		w, a, b, c := busyWorld(t, seed)
 		a.kill()
-		b.restartWith(b.disk)
+		b.reboot()
 		w.run(3 * time.Second)
 		c.recoverUnheard()
 		forked := c.disk
@@ -863,7 +863,7 @@ func TestAForkThatNobodyHeardOfWaitsForEveryHolder(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
-	b.restartWith(b.disk)
+	b.reboot()
 	w.run(3 * time.Second)
 	c.recoverUnheard()
 	forked := c.disk
@@ -1006,7 +1006,7 @@ func TestASecondRecoveryEndsTheWaitAfterAnUnheardFork(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	a.kill()
-	b.restartWith(b.disk)
+	b.reboot()
 	w.run(3 * time.Second)
 	c.recoverUnheard()
 	c.start()
@@ -1028,7 +1028,7 @@ func TestAnUnheardForkIsDroppedAfterALaterOne(t *testing.T) {
 	serving := func(s *store) func() bool { return func() bool { return s.status(0).Serving } }
 	w.until("the cluster is healthy", time.Second, w.healthy)
 	a.kill()
-	b.restartWith(b.disk)
+	b.reboot()
 	w.run(3 * time.Second)
 	c.recoverUnheard()
 	forked := c.disk
@@ -1037,7 +1037,7 @@ func TestAnUnheardForkIsDroppedAfterALaterOne(t *testing.T) {
 	w.until("the old history goes on", 10*time.Second, w.healthy)
 	c.kill()
 	w.listAllBut("c")
-	b.restartWith(b.disk)
+	b.reboot()
 	w.run(3 * time.Second)
 	a.recoverAll()
 	w.until("b has the second fork", 5*time.Second, serving(b))
@@ -1068,7 +1068,7 @@ func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
 	a.kill()
 	d.kill()
 	w.listAllBut("a")
-	b.restartWith(b.disk)
+	b.reboot()
 	w.run(3 * time.Second)
 	c.recoverAll()
 	c.requireRefused("no answer from d")

@@ -25,8 +25,6 @@ const (
 	freeFor = time.Second
 	// A store is prompt if it has not been held up at all for promptFor. Load holds up all stores, each now and then.
 	promptFor = 20 * time.Second
-	// parting is how long a voter may be silent beside a store that is about to stop.
-	parting = 3 * time.Second
 )
 
 // holdUps notes when the event loop was held up. Times are core.uptime's, and 0 for never.
@@ -143,12 +141,4 @@ func (g *Group) whyAtRisk() string {
 		return fmt.Sprintf("its link to %s is down, so the shard cannot spare its third store", name)
 	}
 	return ""
-}
-
-// awaitsDemotion reports whether a store that is about to stop should wait for a silent voter to lose its
-// vote. Otherwise it could not rejoin without that voter.
-func (g *Group) awaitsDemotion() bool {
-	others := slices.DeleteFunc(slices.Clone(g.log.configuration().electorate()), func(name string) bool { return name == g.core.name })
-	return g.raft != nil && slices.ContainsFunc(others, g.core.inTouch) &&
-		slices.ContainsFunc(others, func(name string) bool { return g.core.unheardFor(name) >= parting && !g.heardByPeer(name) })
 }

@@ -60,7 +60,7 @@ func TestARestartBesideAVerySlowDiskKeepsTheLeader(t *testing.T) {
 	w.run(3 * time.Second)
 	term := a.process.group(0).log.term
 	w.cutBetween(b, c) // so that b cannot rejoin
-	b.restartWith(b.disk)
+	b.reboot()
 	require.Less(t, w.longestStall(40*time.Second), 10*time.Second)
 	require.Equal(t, term, a.process.group(0).log.term)
 }
@@ -181,52 +181,32 @@ func TestAStoreRestartsCleanlyBesideADeadOne(t *testing.T) {
 		w.run(5 * time.Second)
 		s := w.stores[stopping]
 		s.process.leave()
-		w.until("it may stop", 2*silence, func() bool {
-			held := s.process.held()
-			return !slices.ContainsFunc(held, (*Group).awaitsDemotion) && !slices.ContainsFunc(held, (*Group).handingOver)
-		})
+		w.until("it may stop", 2*silence, func() bool { return !slices.ContainsFunc(s.process.held(), (*Group).handingOver) })
 		s.restartWith(s.disk)
 		require.Less(t, w.untilWritesSucceed(), 5*time.Second)
 	}
 }
 
-// The price of the test above: a store that is only cut off loses its vote too, and cannot get it back from one voter of two.
-func TestKnownAShortCutDuringACleanStopStopsWrites(t *testing.T) {
+func TestAShortCutDuringACleanStopDoesNotStopWrites(t *testing.T) {
 	t.Parallel()
-	w, a, _, _ := busyWorld(t, 1)
+	w, a, b, c := busyWorld(t, 1)
 	w.isolate("c", true, true)
-	w.run(parting + time.Second)
+	w.run(4 * time.Second)
 	a.process.leave()
-	w.until("it may stop", 2*silence, func() bool {
-		held := a.process.held()
-		return !slices.ContainsFunc(held, (*Group).awaitsDemotion) && !slices.ContainsFunc(held, (*Group).handingOver)
-	})
+	w.until("it may stop", 2*silence, func() bool { return !slices.ContainsFunc(a.process.held(), (*Group).handingOver) })
 	a.kill()
 	w.isolate("c", false, false)
-	w.run(time.Second)
-	before := w.acked()
-	w.run(time.Minute)
-	after := w.acked()
-	a.start()
-	w.untilWritesSucceed()
-	known.Bug(t, "A4", func(t known.T) { require.NotEqual(t, before, after) })
+	w.untilBack(10*time.Second, b, c)
 }
 
 // In each story the survivors cannot tell that no write was committed without them.
 func TestKnownTwoFaultsCloseTogetherStopWrites(t *testing.T) {
 	t.Parallel()
-	killedBesideADeadOne := func(w *world, a, _, c *store) {
-		c.kill()
-		w.run(5 * time.Second)
-		a.restartWith(a.disk)
-	}
 	for id, story := range map[string]func(w *world, a, b, c *store){
-		"A4":  killedBesideADeadOne,
-		"H22": killedBesideADeadOne,
 		"A5": func(_ *world, a, b, c *store) {
 			c.kill()
-			a.restartWith(a.disk)
-			b.restartWith(b.disk)
+			a.reboot()
+			b.reboot()
 		},
 		"A6": func(w *world, a, _, c *store) {
 			c.kill()
@@ -334,7 +314,7 @@ func TestAnElectionBesideARejoiningStoreWaitsForAVerySlowDisk(t *testing.T) {
 		require.True(t, a.status(0).Leader)
 		term := b.process.group(0).log.term
 		w.cutBetween(a, c) // so that a cannot rejoin
-		a.restartWith(a.disk)
+		a.reboot()
 		require.Less(t, w.longestStall(45*time.Second), 5*time.Second+12*syncTime)
 		require.Equal(t, term+1, b.process.group(0).log.term)
 	}

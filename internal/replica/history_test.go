@@ -363,7 +363,7 @@ func TestRecoverIsRefusedOnAStoreThatTheShardHasYetToReach(t *testing.T) {
 	t.Parallel()
 	w, a, b, _ := busyWorld(t, 1, "d")
 	a.kill()
-	b.restartWith(b.disk)
+	b.reboot()
 	w.removed, w.shards = []string{"a"}, slices.Repeat([][]string{{"d", "b", "c"}}, 3)
 	w.listAllBut("a")
 	w.run(3 * time.Second)

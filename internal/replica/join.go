@@ -11,6 +11,7 @@ import (
 //
 //	polling    -> repairing    join: every voter has answered, and no more than one has lost its log
 //	repairing  -> joined       join: its log ends no earlier than the best of theirs
+//	polling    -> joined       maySpare: one voter is silent, and marks prove the logs of all others current
 //	any        -> recovering   steerRecovery: an operator has asked, and every replica has given a pledge
 //	recovering -> joined       fork: it has the best log in reach
 //	any        -> polling      pollAgain: its log is damaged, a fork has ended its history, or its recovery is refused
@@ -35,6 +36,8 @@ const (
 // start its Raft node, which needs no special rules. docs/replication.md has the argument.
 type rejoin struct {
 	phase phase
+	// current says that the log has kept every promise: it has reached its mark (marks.go), or has been repaired.
+	current bool
 	// rejoinAt is the end of the best log in a conclusive poll, one that every voter has answered. Any
 	// such poll is safe, so rejoinAt keeps the earliest end: under load, a target that kept rising
 	// could never be reached.
@@ -175,13 +178,20 @@ const termSpread = 256
 
 // join takes the steps from polling to joined, as far as their guards allow.
 func (g *Group) join() {
-	if p := g.poll(); len(p.silent) == 0 && !g.showsLoss(p) && (g.phase == polling || p.best.before(g.rejoinAt)) {
+	p := g.poll()
+	if g.phase == polling && g.maySpare(p) {
+		g.logger.Info("its mark proves the log current, so it joins without a silent store", "silent", p.silent[0])
+		g.rejoinAt, g.answerAfter = g.log.last(), p.best
+		g.enter()
+		return
+	}
+	if len(p.silent) == 0 && !g.showsLoss(p) && (g.phase == polling || p.best.before(g.rejoinAt)) {
 		if g.phase == polling && !p.anyJoined && p.best.term > foundingTerm {
 			// Were two disks old copies, the next term could be one that the shard has had already, and
 			// the logs of the two would pass for the same when the latest disk is found.
 			p.term += g.core.incarnation >> 1 % termSpread
 		}
-		g.phase, g.rejoinAt = repairing, p.best
+		g.phase, g.rejoinAt, g.current = repairing, p.best, false
 		g.log.enterTerm(p.term, idOf(g.core.name))
 	}
 	switch {
@@ -194,7 +204,7 @@ func (g *Group) join() {
 }
 
 func (g *Group) enter() {
-	g.phase, g.answerAfter = joined, later(g.answerAfter, g.rejoinAt)
+	g.phase, g.answerAfter, g.current = joined, later(g.answerAfter, g.rejoinAt), true
 	g.log.lost, g.log.dirty = false, true
 	if g.newestConfiguration().identity != 0 {
 		g.log.founder = 0

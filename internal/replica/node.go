@@ -40,6 +40,10 @@ type Config struct {
 	SetLogAside func(fill func(dir string) error) (path string, err error)
 	// Delete removes what is left of a shard that has moved away, as after a kill during a Wipe. It may be nil.
 	Delete func(shard int) error
+	// Marks is what SaveMarks was last given by the store's previous process, if that ran on this machine and this folder.
+	Marks []byte
+	// SaveMarks must not return while older marks could still be found. It may be nil.
+	SaveMarks func(marks []byte)
 
 	Peers       *transport.Peers
 	Server      *transport.Server // not yet serving
@@ -191,14 +195,14 @@ func (n *Node) Reached() { n.core.reached.Store(true) }
 func (n *Node) HearClocks(from string, wall, shards int64) { n.core.hearClocks(from, wall, shards) }
 
 // HandOver passes on the lead of every group that has another fit replica, and
-// keeps this store from taking it back. It also has a voter that is silent lose its vote.
+// keeps this store from taking it back.
 func (n *Node) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*silence)
 	defer cancel()
 	errLeading := errors.New("still leading")
 	for errors.Is(n.post(ctx, func(done func(error)) {
 		n.core.leave()
-		if slices.ContainsFunc(n.Groups(), (*Group).handingOver) || slices.ContainsFunc(n.Groups(), (*Group).awaitsDemotion) {
+		if slices.ContainsFunc(n.Groups(), (*Group).handingOver) {
 			done(errLeading)
 		} else {
 			done(nil)
@@ -248,6 +252,12 @@ func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Los
 func (n *Node) hangUp(to string)                { n.cfg.Peers.Get(to).HangUp() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
 func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
+
+func (n *Node) saveMarks(marks []byte) {
+	if n.cfg.SaveMarks != nil {
+		n.cfg.SaveMarks(marks)
+	}
+}
 
 func (n *Node) setAside(shard int, fill func(wal.Disk, string) error) (string, error) {
 	return n.cfg.SetAside(shard, func(dir, machineDir string) error { return fill(logIn(dir), machineDir) })

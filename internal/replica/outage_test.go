@@ -162,7 +162,7 @@ func TestAVoterIsNotDemotedWhileTheThirdCannotCommit(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(demoteAfter - time.Second)
-	b.restartWith(b.disk) // it waits for c, so a has no quorum
+	b.reboot() // it waits for c, so a has no quorum
 	w.run(10 * time.Second)
 	require.Zero(t, a.process.group(0).log.proposedConfiguration().index)
 	c.start()
@@ -195,8 +195,8 @@ func TestAnOperatorGoesOnWithoutAVoterThatDiedTooLately(t *testing.T) {
 	w, a, b, c := busyWorld(t, 1)
 	c.kill()
 	w.run(5 * time.Second)
-	a.restartWith(a.disk)
-	b.restartWith(b.disk)
+	a.reboot()
+	b.reboot()
 	w.requireNoWritesFor(time.Minute)
 	require.Equal(t, "waiting to compare logs with c", b.status(0).Problem)
 	w.listAllBut("c")

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica/replicapb"
 )
 
 // A report is what a replica tells its peers about itself, outside Raft. It is sent at the pace of
@@ -51,11 +52,11 @@ type summary struct {
 	hearsAll  bool // its links to and from every other holder work
 	prompt    bool // its event loop has been calm for a long while
 	standsIn  bool // see Group.standsIn
-	leaving   bool // its store is about to stop
+	current   bool // see Group.isCurrent
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp, &r.hearsAll, &r.prompt, &r.standsIn, &r.leaving}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp, &r.hearsAll, &r.prompt, &r.standsIn, &r.current}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -114,6 +115,7 @@ type envelope struct {
 	incarnation, echo uint64
 	hears             bool // the sender has lately heard from the receiver
 	clocks            clockReading
+	witness           *replicapb.Witness
 	reports           map[int]*report // all of them by shard, or none
 	messages          []message
 }
@@ -128,6 +130,7 @@ func (v *envelope) encode() []byte {
 	e.Uint64(v.echo)
 	e.Bool(v.hears)
 	v.clocks.encode(&e)
+	e.Message(v.witness)
 	e.Count(len(v.reports))
 	for shard, r := range v.reports {
 		e.Int(shard)
@@ -144,7 +147,8 @@ func (v *envelope) encode() []byte {
 
 func decodeEnvelope(b []byte) (*envelope, error) {
 	d := wire.NewDecoder(b)
-	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), clocks: decodeClockReading(d)}
+	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), clocks: decodeClockReading(d), witness: &replicapb.Witness{}}
+	d.Message(v.witness)
 	if n := d.Count(); n > 0 {
 		v.reports = map[int]*report{}
 		for range n {
@@ -292,6 +296,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	if _, met := c.findPeer(from); empty && !met {
 		return nil // or two strangers could keep reminding each other
 	}
+	c.hearWitness(from, v.witness)
 	p := c.peer(from)
 	if !empty {
 		p.spokeAt = c.ticks
@@ -380,6 +385,7 @@ func (c *core) send() {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}
 		if p.owed || len(v.reports)+len(v.messages) > 0 {
+			v.witness = c.witnessFor(p.name)
 			c.host.send(p.name, v.encode())
 		}
 		p.outbox, p.pressing, p.owed = nil, false, false
@@ -438,7 +444,7 @@ func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost || g.log.damage != nil, phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
-		hearsAll: g.hearsAll(), leaving: g.core.leaving,
+		hearsAll: g.hearsAll(), current: g.isCurrent(),
 		prompt: g.core.holdUps.calmFor(promptFor), standsIn: g.standsIn(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved

@@ -17,6 +17,7 @@
 //	peer.go, clock.go     what stores tell each other, and what time it is
 //	group.go              one replica; the files below each hold a part of it
 //	join.go, repair.go    its phases: whom it must hear, and what it must copy, before it runs Raft
+//	marks.go              how it proves its log current, and so can join without a silent voter
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
 //	history.go            which of two histories gives way, if either does
@@ -78,7 +79,7 @@ type Entry struct {
 	Previous int64
 	// Wall is the median of the voters' wall clocks at that moment. It may jump either way.
 	Wall int64
-	// AppliedByAll is an index that every replica which may serve had applied by then.
+	// AppliedByAll is an index that every replica which may serve had applied by then. Only leaders of cluster version 1 set it.
 	AppliedByAll uint64
 	// Recovery is higher than in any earlier entry if this is the first after `fanout
 	// recover`. Entries that the group had committed may then be missing from its log.

@@ -85,14 +85,7 @@ func (g *Group) founders(r configuration) (marks []uint64) {
 }
 
 // patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
-// It is shorter still while a voter is about to stop, which could not rejoin without hearing every other.
 func (g *Group) patienceBeforeDemoting(r configuration) time.Duration {
-	if g.core.leaving || slices.ContainsFunc(r.voters, func(name string) bool {
-		rep := g.recentReport(name)
-		return rep != nil && rep.leaving
-	}) {
-		return parting
-	}
 	if rep := g.recentReport(r.incoming); rep != nil && rep.phase == polling {
 		return steadyFor
 	}

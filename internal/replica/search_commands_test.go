@@ -252,7 +252,7 @@ func (at clusterState) restartedOn(stores set, disks [mostStores]*diskImage) clu
 		if disks[i] != m.disk {
 			l.shelf[i], moved = m.disk, true
 		}
-		next := started(i, act, disks[i], m.layout)
+		next := started(i, act, disks[i], m.layout).withMarks(m.marks)
 		if at.left.command == "skew" {
 			next.skew = time.Duration(act*(1-act%2*2)) * time.Hour
 		}

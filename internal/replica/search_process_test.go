@@ -105,25 +105,33 @@ type processState struct {
 	layout      *topology.Topology
 	skew        time.Duration // of its wall clock
 
-	disk          *diskImage
-	held          bool // it has a replica
-	dropped       bool // which it knows to have been replaced
-	repairing     bool
-	rejoinAt      position
-	joined        bool
-	leads         bool
-	term, vote    uint64
-	commit        int // the number of disk.entries that are committed
-	status        Status
-	configuration configuration
-	leader        string     // as far as Raft knows
-	err           error      // from the stimulus
-	aside         *diskImage // likewise
+	disk               *diskImage
+	marks              []byte
+	spared             bool // it has joined by its mark, while a store was silent
+	held               bool // it has a replica
+	dropped            bool // which it knows to have been replaced
+	polling, repairing bool
+	rejoinAt           position
+	joined             bool
+	leads              bool
+	term, vote         uint64
+	commit             int // the number of disk.entries that are committed
+	status             Status
+	configuration      configuration
+	leader             string     // as far as Raft knows
+	err                error      // from the stimulus
+	aside              *diskImage // likewise
 }
 
 // started returns the first state of a process. Each incarnation of a store must have its own number.
 func started(store, incarnation int, disk *diskImage, layout *topology.Topology) *processState {
 	return &processState{key: digest(uint64(store), uint64(incarnation), disk.key, uint64(layout.Version)), store: store, incarnation: incarnation, disk: disk, layout: layout}
+}
+
+// withMarks returns the first state of a process that finds some marks.
+func (m *processState) withMarks(marks []byte) *processState {
+	m.key, m.marks = mix(m.key, xxhash.Sum64(marks)), marks
+	return m
 }
 
 type transition struct {
@@ -162,6 +170,7 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	}
 	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.skew, h.topology.Version, to.disk.key), h.topology
 	to.observe(h.group(0))
+	to.marks, to.spared = h.savedMarks, to.joined && (from.spared || from.polling && len(h.group(0).poll().silent) > 0)
 	if h.aside != nil {
 		to.aside = r.imageOf(h.aside, true)
 	}
@@ -196,7 +205,7 @@ func (m *processState) observe(g *Group) {
 		return
 	}
 	m.dropped = g.heardOf.index > 0 && !g.heardOf.needs(g.core.name) && !slices.Contains(g.wanted, g.core.name)
-	m.repairing, m.rejoinAt = g.phase == repairing, g.rejoinAt
+	m.polling, m.repairing, m.rejoinAt = g.phase == polling, g.phase == repairing, g.rejoinAt
 	m.held, m.joined, m.leads, m.term, m.vote = true, g.phase == joined, g.leads(), g.log.term, g.log.vote
 	m.commit, m.status, m.configuration = max(0, int(g.log.commit)-FoundingIndex), g.Status(), g.log.configuration()
 	if p := g.core.peerByID(g.leader); p != nil {
@@ -210,10 +219,10 @@ func (r *runner) replay(m *processState) *searchHost {
 		_ = h.take(m.cause, r.layouts) // it did not fail the first time
 		return h
 	}
-	h := &searchHost{store: m.store, starts: m.incarnation, skew: m.skew, disk: m.disk.log.Clone(), hasMachine: m.disk.machine}
+	h := &searchHost{store: m.store, starts: m.incarnation, skew: m.skew, disk: m.disk.log.Clone(), hasMachine: m.disk.machine, savedMarks: m.marks}
 	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), logger: slog.New(slog.DiscardHandler)}
 	h.archive.disk = &waltest.Disk{}
-	if err := h.core.start(h.disk, defaultLogBytes, m.layout); err != nil {
+	if err := h.core.start(h.disk, defaultLogBytes, m.marks, m.layout); err != nil {
 		panic(err)
 	}
 	return h
@@ -246,6 +255,7 @@ type searchHost struct {
 	disk          *waltest.Disk
 	aside         *waltest.Disk // the copy that the last stimulus has set aside, if any
 	hasMachine    bool
+	savedMarks    []byte
 	skew          time.Duration
 	snapshots     [mostStores]base // what each peer would give, if that is not firstBase
 	jobs          []func()
@@ -378,6 +388,7 @@ func (h *searchHost) post(context.Context, func(func(error))) error { panic("it 
 
 func (h *searchHost) now() int64                       { return epoch + h.skew.Milliseconds() }
 func (h *searchHost) uptime() time.Duration            { return 0 }
+func (h *searchHost) saveMarks(marks []byte)           { h.savedMarks = marks }
 func (h *searchHost) hangUp(string)                    {}
 func (h *searchHost) broke(string) bool                { return false }
 func (h *searchHost) lossy(string) bool                { return false }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -22,7 +23,7 @@ import (
 //
 // Messages move in rounds: each round delivers all that was sent in the one before.
 // When none is left, the next timer of a fixed routine fires. Between any two rounds
-// a store may restart, with its own disk, an old one or none, or the network may
+// a store may restart, with its own disk, an old one or none, with its marks or without, or the network may
 // split in two in any way. What was on a link when it was cut arrives once it is mended,
 // and what is sent meanwhile is lost. A restarted store's last messages arrive, or do not.
 // An operator may also run `fanout recover` on any store, or roll the shard back. search_commands_test.go has one who does anything.
@@ -50,6 +51,7 @@ type scenario struct {
 	stores  int
 	cutOff  set    // for long enough to lose its vote, before the search begins
 	mended  bool   // the network is whole again as the search begins
+	lagging set    // cut off for one write, before the search begins
 	suspect set    // the leader gives it up as the search begins, just when its link works again
 	movedTo string // where the shard has moved before the search begins
 	moveTo  string // the topology that all stores read as the search begins
@@ -62,6 +64,7 @@ type scenario struct {
 
 var searchScenarios = []scenario{
 	{name: "steady", stores: 3, brief: "1,0,1,heal 0,1,0,heal 0,1,0,heal+recover 1,0,0,heal+rollback"},
+	{name: "lagging", stores: 3, lagging: 0b010, brief: "1,1,0,heal"},
 	{name: "two-voters", stores: 3, cutOff: 0b100, brief: "1,0,1,heal 1,0,0,heal+recover"},
 	{name: "promotion", stores: 3, cutOff: 0b100, mended: true, brief: "1,0,1,heal"},
 	{name: "demotion", stores: 3, suspect: 0b100, brief: "1,0,1,heal"},
@@ -103,13 +106,15 @@ type clusterState struct {
 	laps     int       // routines run since the network healed
 	left     bounds
 
-	backups [mostStores]*diskImage // as they were at the last fault
-	badDisk set                    // the store that has not joined since its disk went back
+	backups [mostStores]*diskImage    // as they were at the last fault
+	former  [mostStores]*processState // the last process on a machine that each store has moved from
+	badDisk set                       // the store that has not joined since its disk went back
 
 	// The past, for the invariants.
 	committed  []uint64           // each entry's digest
 	terms      []uint64           // and its term
 	owed       [mostStores]int    // how many of them there were when each store started
+	promised   [mostStores]uint64 // the digest of the last entry that each store has had while it ran Raft
 	votes      [mostStores]ballot // each store's latest for another
 	lastLeader ballot
 	fork       uint64 // the term of the latest
@@ -149,7 +154,10 @@ func (at *clusterState) key() uint64 {
 	}
 	for i, m := range at.stores {
 		if m != nil {
-			sum = digest(sum, m.key, uint64(at.owed[i]), at.votes[i].term, at.votes[i].candidate)
+			sum = digest(sum, m.key, uint64(at.owed[i]), at.votes[i].term, at.votes[i].candidate, at.promised[i])
+		}
+		if at.former[i] != nil && at.left.restarts > 0 {
+			sum = mix(sum, at.former[i].key)
 		}
 		if at.backups[i] != nil && at.left.restarts > 0 {
 			sum = digest(sum, at.backups[i].key)
@@ -179,7 +187,9 @@ func (at *clusterState) record(m *processState) error {
 		return fmt.Errorf("fails: %w", m.err)
 	case agreed < min(m.commit, len(at.committed)):
 		return fmt.Errorf("has lost a committed entry: it commits another at index %d", agreed+FoundingIndex+1)
-	case m.joined && agreed < owed:
+	case m.spared && at.badDisk.has(m.store) && !slices.Contains(m.disk.entries, at.promised[m.store]):
+		return errors.New("has lost a committed entry, or may: its mark passes for a disk that lacks what it acknowledged")
+	case m.joined && !m.spared && agreed < owed:
 		return fmt.Errorf("has lost a committed entry: it joins without index %d", agreed+FoundingIndex+1)
 	case m.repairing && owed > 0 && m.rejoinAt.before(position{at.terms[owed-1], uint64(owed + FoundingIndex)}):
 		return fmt.Errorf("has lost a committed entry: its poll ends at a log without index %d", owed+FoundingIndex)
@@ -198,6 +208,9 @@ func (at *clusterState) record(m *processState) error {
 	}
 	if m.joined {
 		at.badDisk &^= 1 << m.store
+	}
+	if m.joined && len(m.disk.entries) > 0 {
+		at.promised[m.store] = m.disk.entries[len(m.disk.entries)-1]
 	}
 	if m.commit > agreed {
 		at.committed, at.terms = m.disk.entries[:m.commit], m.disk.terms[:m.commit]
@@ -306,6 +319,16 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 	}
 	if p.mended {
 		at.side = 0
+	}
+	if p.lagging != 0 { // a has moved to a new machine, and every disk can go back to before the write
+		at.former[0], at.stores[0] = at.stores[0], started(0, movedEarlier, at.stores[0].disk, first)
+		at = e.runRoutine(at)
+		for i, m := range at.stores[:p.stores] {
+			at.backups[i] = m.disk
+		}
+		at.side = p.lagging
+		e.fireAll(&at, stimulus{kind: clientWrite})
+		at = e.settle(at)
 	}
 	if p.suspect != 0 {
 		require.True(t, at.stores[0].leads)
@@ -507,7 +530,25 @@ func (e *explorer) branch(at clusterState, fault string) {
 	}
 }
 
-var diskKinds = []string{"its own disk", "an empty disk", "its first disk", "its disk of the last fault", "a backup of another history"}
+// A restart is what a store may find when it starts again.
+type restart struct {
+	name  string
+	disk  *diskImage
+	marks []byte
+}
+
+// restartsOf lists them, with each disk that has gone back.
+func (e *explorer) restartsOf(m *processState, backup *diskImage, former *processState) []restart {
+	bad := []restart{
+		{"an empty disk", e.empty, m.marks}, {"its first disk", e.founding[m.store], m.marks},
+		{"its disk of the last fault", backup, m.marks}, {"a backup of another history", e.foreign, m.marks},
+	}
+	if former != nil {
+		bad = append(bad, restart{"the disk and the marks of its former machine", former.disk, former.marks})
+	}
+	bad = slices.DeleteFunc(bad, func(r restart) bool { return r.disk == nil || r.disk.key == m.disk.key })
+	return append([]restart{{"its own disk", m.disk, m.marks}, {"its own disk, on a new machine", m.disk, nil}}, bad...)
+}
 
 func (e *explorer) dealFaults(at clusterState) {
 	backups := at.backups
@@ -516,19 +557,22 @@ func (e *explorer) dealFaults(at clusterState) {
 		at.backups[i] = m.disk
 	}
 	for i := 0; i < e.stores && at.left.restarts > 0; i++ {
-		own := at.stores[i].disk
-		for kind, disk := range []*diskImage{own, e.empty, e.founding[i], backups[i], e.foreign} {
+		m := at.stores[i]
+		for _, r := range e.restartsOf(m, backups[i], at.former[i]) {
 			next := at
-			if kind > 0 {
-				if disk == nil || disk.key == own.key || at.badDisk&^(1<<i) != 0 { // one bad disk at a time
+			if r.disk != m.disk {
+				if at.badDisk&^(1<<i) != 0 { // one bad disk at a time
 					continue
 				}
 				next.badDisk = 1 << i
 			}
-			next.stores[i], next.owed[i] = started(i, at.left.restarts, disk, at.stores[i].layout), len(at.committed)
+			if r.marks == nil {
+				next.former[i] = m
+			}
+			next.stores[i], next.owed[i] = started(i, at.left.restarts, r.disk, m.layout).withMarks(r.marks), len(at.committed)
 			next.left.restarts--
 			next.abandoned &^= 1 << i
-			fault := storeName(i) + " RESTARTS with " + diskKinds[kind]
+			fault := storeName(i) + " RESTARTS with " + r.name
 			e.afterRestart(next, fault)
 			next.inFlight = slices.DeleteFunc(slices.Clone(at.inFlight), func(p *packet) bool { return p.from == i })
 			e.afterRestart(next, fault+", and its last messages are lost")
@@ -563,8 +607,8 @@ func (e *explorer) dealCommands(at clusterState) {
 	}
 }
 
-// rolledBack numbers the incarnations that a rollback starts.
-const rolledBack = 100
+// These number the incarnations that a rollback starts, and one that starts before the search.
+const rolledBack, movedEarlier = 100, 101
 
 func (e *explorer) afterRestart(at clusterState, fault string) {
 	if e.branch(at, fault); at.left.until == "join" && at.left.restarts == 0 {

@@ -45,7 +45,7 @@ func TestASeedAlwaysTellsTheSameStory(t *testing.T) {
 // the cluster to heal itself.
 func simulate(t *testing.T, seed uint64) uint64 {
 	w := newWorld(t, seed, "d", "e", "f")
-	c := &chaos{world: w, backups: map[*store][]disk{}}
+	c := &chaos{world: w, backups: map[*store][]disk{}, former: map[*store]machine{}}
 	w.noise = []float64{0, 0.002, 0.03}[w.rand.IntN(3)]
 	w.diskBytes = []int64{0, 10 * simLogBytes, 1 << 30}[seed%3]                               // room for no archive, a short one, or any
 	faults := slices.DeleteFunc(c.faults(), func(func(*store)) bool { return w.chance(0.3) }) // each seed has its own mix
@@ -76,6 +76,7 @@ const longestFault = 8 * time.Second
 type chaos struct {
 	*world
 	backups map[*store][]disk
+	former  map[*store]machine // that each store has last moved from
 	badDisk *store
 	flips   []flip
 	// outageEnds is when the one store that is away for long enough to lose its vote comes back.
@@ -108,7 +109,7 @@ func (c *chaos) faults() []func(*store) {
 	return []func(*store){
 		c.crash, c.crash, c.crashAll, c.crashInSync, c.pause, c.isolate, c.cutLink, c.fillDisk, c.failSyncs,
 		c.skewClock, c.oldDisk, c.oldDisk, c.wipeDisk, c.flipBit, c.tearTail, c.loseMachine, c.spoilMachine, c.stopGently, c.move,
-		c.outage, c.outage, c.outage,
+		c.outage, c.outage, c.outage, c.crashBesideOutage, c.changeMachine, c.changeMachine,
 	}
 }
 
@@ -144,6 +145,32 @@ func (c *chaos) outage(s *store) {
 	d := demoteAfter - time.Second + c.upTo([]time.Duration{2 * time.Second, 20 * time.Second}[c.rand.IntN(2)])
 	c.say("silence %s for %s", s.name, d)
 	c.outageEnds, s.silentUntil = c.time+d, c.time+d
+}
+
+// crashBesideOutage has one holder of a shard lag, and then silences the second just as the third is killed. That one may lose its disk.
+func (c *chaos) crashBesideOutage(*store) {
+	holders, order := c.shards[c.rand.IntN(len(c.shards))], c.rand.Perm(3)
+	lagging, silent, killed := c.store(holders[order[0]]), c.store(holders[order[1]]), c.store(holders[order[2]])
+	old := killed.disk.clone()
+	c.world.isolate(lagging.name, true, true)
+	c.run(c.upTo(longestFault / 2))
+	c.outage(silent)
+	killed.kill()
+	if c.chance(0.5) && c.mayHarm(killed, "old disk") {
+		killed.disk = old
+	}
+	c.world.isolate(lagging.name, false, false)
+	c.soon(killed.start)
+}
+
+// changeMachine moves a store and a copy of its disk to a new machine, or back to the disk and the marks that it has left on the last.
+func (c *chaos) changeMachine(s *store) {
+	left := s.leaveMachine()
+	if former, moved := c.former[s]; moved && c.mayHarm(s, "former machine") {
+		s.disk, s.marks = former.disk, former.marks
+	}
+	c.former[s] = left
+	c.soon(s.start)
 }
 
 func (c *chaos) crashAll(*store) {

@@ -192,6 +192,7 @@ type store struct {
 	*world
 	name         string
 	disk         disk
+	marks        []byte             // in its machine's memory, which a power cut clears
 	layout       *topology.Topology // its copy
 	skew         time.Duration
 	spoilt       bool                 // its machines' files fail their checksums when they are reloaded
@@ -247,7 +248,7 @@ func (s *store) start() {
 			panic(errPowerCut)
 		}
 	}
-	if err := p.core.start(s.disk.log, cmp.Or(s.logBytes, simLogBytes), s.layout); err != nil {
+	if err := p.core.start(s.disk.log, cmp.Or(s.logBytes, simLogBytes), s.marks, s.layout); err != nil {
 		s.check(s.disk.log.FailSync, "%s cannot start: %v", s.name, err)
 		return
 	}
@@ -269,6 +270,7 @@ func (s *store) kill() {
 
 func (s *store) powerCut() {
 	s.kill()
+	s.marks = nil
 	s.disk.log.PowerCut(s.rand)
 	s.disk.archive.PowerCut(s.rand)
 }
@@ -466,3 +468,5 @@ func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, don
 }
 
 func (p *process) hangUp(string) {}
+
+func (p *process) saveMarks(marks []byte) { p.store.marks = marks }

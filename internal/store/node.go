@@ -24,6 +24,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/replica/markfile"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -42,6 +43,8 @@ type Config struct {
 	HeadBytes int64 // for the newest samples of all its shards, which borrow from Pool beyond that
 	// CatchUpRate is the most bytes a second that the store fetches from peers; 0 for no limit.
 	CatchUpRate int64
+	// MarksDir is a directory in shared memory, or "" to keep no marks; see package markfile.
+	MarksDir string
 	// Flags are the settings that the store was started with. They count only in a new cluster.
 	Flags      settings.Values
 	Now        func() time.Time
@@ -56,6 +59,7 @@ type Node struct {
 	metrics *shard.Metrics
 	heads   *budget.Share // the memory of the newest samples
 	raft    *replica.Node
+	marks   *markfile.File // nil if it keeps none
 	feed    *feed.Publisher
 	queue   *sched.Queue[*scan.Scan]
 	started chan struct{} // closed once Open has set raft, or failed to
@@ -97,6 +101,8 @@ func Open(config Config) (*Node, error) {
 		Logger:     config.Logger,
 		Registerer: config.Registerer,
 
+		Marks:       n.openMarks(),
+		SaveMarks:   n.saveMarks,
 		CatchUpRate: config.CatchUpRate,
 		Delete:      func(id int) error { return shard.Delete(SamplesDir(config.Dir, id)) },
 		SetLogAside: func(fill func(string) error) (string, error) {
@@ -113,8 +119,9 @@ func Open(config Config) (*Node, error) {
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, n.closeMarks())
 	}
+	n.claimMarks()
 	n.serveWrites()
 	n.serveReads()
 	n.serveBackups()
@@ -174,7 +181,7 @@ func (n *Node) Close() error {
 	n.settings.running.Wait()
 	n.raft.HandOver(ctx)
 	n.queue.Close()
-	return n.raft.Close()
+	return errors.Join(n.raft.Close(), n.closeMarks())
 }
 
 // SetTopology moves replicas to and from this store, as t wishes.

@@ -53,6 +53,9 @@ func TestPromisesHold(t *testing.T) {
 			if f.Name == "long-calm" || sickStore[f.Name] != "" {
 				lateWindow = "2h" // so that samples can be minutes late, and whatever the number of plain faults
 			}
+			if f.Name == "turned-away" || f.Name == "restart-ahead" {
+				lateWindow = "30s" // so that the seal catches up within the run
+			}
 			argv := []string{
 				harness.Program("fanout-lab"), "faults", "--program", program, "--fault", f.Name,
 				"--late-window", lateWindow, "--series=300", "--rate=40",

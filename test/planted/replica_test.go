@@ -44,6 +44,13 @@ var flaws = map[string]flaw{
 		{"replica/join.go", "	case g.log.last().before(g.rejoinAt):", "	case false:"},
 	}},
 
+	"a mark covers no entries": {"lagging", "1,1,0,heal", lostEntry, []edit{
+		{"replica/marks.go", "hasEntries && hasVote", "(hasEntries || true) && hasVote"},
+	}},
+	"marks outlive a run on another machine": {"lagging", "1,1,0,heal", lostEntry, []edit{
+		{"replica/marks.go", "g.current = false", "_ = g"},
+	}},
+
 	"a store drops its tombstone": {"move-back", "1,0,1,join", lostEntry, []edit{
 		{"replica/core.go", "	c.tombstones[g.shard] = g.log\n", ""},
 	}},

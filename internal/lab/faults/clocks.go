@@ -108,3 +108,13 @@ func (t *trial) clockLeap(hold time.Duration) error {
 		}, errors.Join(leap(t.data(names[0])), leap(t.data(names[1])))
 	})
 }
+
+// restartAhead leaves no node that knows the time. Only the senders do, and none of their samples may be refused.
+func (t *trial) restartAhead(hold time.Duration) error {
+	const by = 3 * time.Hour
+	all := t.everyone()
+	w := witness.Wound{Name: fmt.Sprintf("restart all nodes %s ahead", by), Out: t.names(topology.Query), Restarts: true, Stalls: true, Dark: true, ClockShift: by.Milliseconds()}
+	return t.wound(w, 2*hold+hold/2, func() (func() error, error) { // longer than the seal holds after any outage
+		return func() error { return t.shift(all, 0) }, errors.Join(t.stop(all, 0), t.shift(all, by), t.start(all))
+	})
+}

@@ -79,6 +79,9 @@ var Plain = []Fault{
 	{Name: "rules", Help: "rules record and alert while their query node is killed, paused and cut off, each time together with stores", needs: filters, once: true, run: (*trial).rules},
 	{Name: "long-calm", Help: "no fault and no backfill, so that caches serve steps as long as they dare; then SIGSTOP of a zone", once: true, run: (*trial).longCalm},
 	{Name: "rules-behind", Help: "the fault rules, with the default query offset in place of none", needs: filters, once: true, run: (*trial).rulesBehind},
+	{Name: "killed-beside-silent", Help: "stores restart beside one that has just died; then with a reverted disk, and on a former machine", once: true, run: (*trial).killedBesideSilent},
+	{Name: "turned-away", Help: "a sender with a backlog gets only 503s from its query node, while every shard takes writes", needs: filters, once: true, run: (*trial).turnedAway},
+	{Name: "restart-ahead", Help: "every node restarts with its clock three hours ahead, beside senders whose clocks are right", ShiftsClocks: true, once: true, run: (*trial).restartAhead},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
@@ -316,11 +319,16 @@ func (t *trial) oldDisk(hold time.Duration) error {
 // oldMajority leaves acknowledged writes on one store alone, and that store down.
 func (t *trial) oldMajority(hold time.Duration) error {
 	holders := t.holders()
-	sound, old, lagging := holders[:1], holders[1:2], holders[2:]
-	restore, err := t.copyDisk(old[0])
+	restore, err := t.copyDisk(holders[1])
 	if err != nil {
 		return err
 	}
+	return t.besideOldDisk(holders, hold, restore)
+}
+
+// besideOldDisk has the third of a shard's holders lag. It then kills the first, and restores the second's folder.
+func (t *trial) besideOldDisk(holders []string, hold time.Duration, restore func(dir string) error) error {
+	sound, old, lagging := holders[:1], holders[1:2], holders[2:]
 	wake, err := t.leave(named("pause %v", lagging), 3*time.Second+hold/briefly, t.pause(lagging))
 	if err != nil {
 		return err

@@ -69,19 +69,24 @@ func (t *trial) restartInOutage(time.Duration) error {
 			}
 			t.wounds[len(t.wounds)-1].Healed = witness.Now() // The zone was still away while the leader was looked for.
 			w := witness.Wound{Name: fmt.Sprintf("restart the %s %s with %s disk", role, name, disk), Stalls: true}
-			if err := t.strike(w, t.upTo(4*time.Second), t.kill([]string{name}, disks[name][disk])); err != nil {
-				return err
-			}
-			if err := t.awaitBack(name); err != nil {
-				return err
-			}
-			// This wound excuses no failed read, and no write that waits over 5 s.
-			if err := t.strike(named("go on without %v", zone), 6*time.Second, lifting(func() error { return nil })); err != nil {
+			if err := t.restartBeside(zone, w, t.kill([]string{name}, disks[name][disk]), name); err != nil {
 				return err
 			}
 		}
 	}
 	return t.wound(named("bring back %v", zone), 0, lifting(bringBack))
+}
+
+// restartBeside restarts a store while others are away, and then expects its shards to go on without those.
+func (t *trial) restartBeside(away []string, w witness.Wound, kill injection, name string) error {
+	if err := t.strike(w, t.upTo(4*time.Second), kill); err != nil {
+		return err
+	}
+	if err := t.awaitBack(name); err != nil {
+		return err
+	}
+	// This wound excuses no failed read, and no write that waits over 5 s.
+	return t.strike(named("go on without %v", away), 6*time.Second, lifting(func() error { return nil }))
 }
 
 // lifting returns an injection for a fault that is already in place.

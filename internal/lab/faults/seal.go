@@ -3,9 +3,11 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
 )
 
@@ -52,4 +54,52 @@ func (t *trial) restartInMinority(w witness.Wound, hold time.Duration, lift, kil
 	w.Name = fmt.Sprintf("leave %v with one zone", w.Out)
 	defer t.witness.AskSealed(t.ctx)()
 	return t.wound(w, hold, func() (func() error, error) { return lift, nil })
+}
+
+// turnedAway cuts a query node off from the stores of some shards. A sender that knows only that node has a
+// sample just inside the late window, and tries again with growing pauses, as vmagent does.
+func (t *trial) turnedAway(hold time.Duration) error {
+	const margin, recovery = 15 * time.Second, 3 * time.Minute
+	query, unreached := t.any(topology.Query), t.holders()
+	node, _ := t.Node(query[0])
+	c := client.New("http://" + node.HTTP)
+	defer c.Close()
+	outcome := make(chan error, 1)
+	w := witness.Wound{Name: fmt.Sprintf("cut %v from %v", query, unreached), Out: query, TurnsAway: true}
+	err := t.wound(w, hold, func() (func() error, error) {
+		mend, err := t.cut(t.between(query, unreached))()
+		go func() { outcome <- t.sendUntilTaken(c, time.Now().Add(margin-t.LateWindow)) }()
+		return mend, err
+	})
+	if err != nil {
+		return err
+	}
+	if t.LateWindow <= recovery {
+		t.settlesAt = time.Now().Add(recovery) // to see the seal back in step
+	}
+	return <-outcome
+}
+
+// sendUntilTaken writes to every shard at a time, and fails unless it gets 503s and then a 2xx.
+func (t *trial) sendUntilTaken(c *client.Client, at time.Time) error {
+	var batch client.Batch
+	for id := range 100 {
+		batch.Add(floodSeries("backlog", id), []int64{at.UnixMilli()}, []float64{1})
+	}
+	body := batch.Take()
+	for tries := 0; ; tries++ {
+		reply, err := c.Write(t.ctx, body)
+		switch {
+		case err != nil:
+			return err
+		case reply.Status == http.StatusServiceUnavailable:
+			t.sleep(min(time.Second<<tries, time.Minute))
+		case tries == 0:
+			return fmt.Errorf("the sender was never turned away, but got %d", reply.Status)
+		case reply.Err() != nil:
+			return fmt.Errorf("the seal passed a sender that had got only 503s: %w", reply.Err())
+		default:
+			return nil
+		}
+	}
 }

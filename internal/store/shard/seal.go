@@ -14,12 +14,13 @@ const (
 	// moment at which every shard was known to take writes. It covers the tick
 	// and the polling by which a leader hears of that moment.
 	writableGraceMillis = 3000
-	// stallMillis is the longest stride of the seal's clock that has turned no sender away. With the
-	// grace, it is the time for which a query node waits for a shard.
+	// stallMillis is the longest stride of the seal's clock that has turned no sender away.
 	stallMillis = 5000
-	// A sender doubles its pause after each failure, so its next try may be as far off as its first. shortestHoldMillis covers
-	// a first pause, and longestHoldMillis is a little over the longest, which is vmagent's minute.
-	shortestHoldMillis, longestHoldMillis = 8000, 75_000
+	// tryMillis is how long a query node may keep a sender waiting before it answers 503.
+	tryMillis = stallMillis + writableGraceMillis
+	// A sender doubles its pause after each failure, so its next try may be as far off as its first, and one first pause
+	// further. longestHoldMillis covers the longest pause, which is vmagent's minute, and the try after it.
+	firstPauseMillis, longestHoldMillis = 8000, 75_000
 	// leastRecoveryMillis stands in for a shorter late window, as the time in which clients must see the seal back in step.
 	leastRecoveryMillis = 180_000
 )
@@ -118,9 +119,11 @@ func (s *seal) advance(v version.Cluster, e replica.Entry, earliest int64, news 
 // pace moves the seal's clock forward, and paced as far as it may go.
 func (s *seal) pace(clock int64, news sealNews) {
 	stride := clock - s.clock
-	refused := news.turnedAway > max(s.turnedAway, clock-longestHoldMillis)
-	if refused || stride > stallMillis {
-		s.holdFrom(clock)
+	if stride > stallMillis {
+		s.hold(clock, firstPauseMillis)
+	}
+	if news.turnedAway > max(s.turnedAway, clock-longestHoldMillis) {
+		s.hold(clock, firstPauseMillis+tryMillis) // The next try may fail too.
 	}
 	s.clock, s.turnedAway = clock, max(s.turnedAway, news.turnedAway)
 	switch lag := clock - s.window - s.paced; {
@@ -131,14 +134,14 @@ func (s *seal) pace(clock int64, news sealNews) {
 	}
 }
 
-// holdFrom begins a hold, for senders that were failing until then. Short trouble gets a short
-// hold. Otherwise frequent trouble would leave the seal no time to catch up.
-func (s *seal) holdFrom(clock int64) {
+// hold has the seal wait, for least or longer, for senders that were failing until clock. Short trouble
+// gets a short hold. Otherwise frequent trouble would leave the seal no time to catch up.
+func (s *seal) hold(clock, least int64) {
 	if s.clock > s.heldTill {
-		s.failingSince = min(s.clock+shortestHoldMillis, clock) // a query node waits about as long before a stall fails a write
+		s.failingSince = min(s.clock+tryMillis, clock)
 	}
 	pause := (clock - s.failingSince) * 9 / 8 // with a sender's jitter
-	s.heldTill = clock + min(shortestHoldMillis+pause, longestHoldMillis)
+	s.heldTill = max(s.heldTill, clock+min(least+pause, longestHoldMillis))
 }
 
 // catchUpMillis returns how soon after a hold the seal is back in step. The last quarter of the time

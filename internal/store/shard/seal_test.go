@@ -173,7 +173,8 @@ func TestAnElectionDoesNotHoldTheSeal(t *testing.T) {
 	require.Zero(t, s.lag())
 }
 
-// A query node refuses each try of a sender whose oldest sample is just ahead of the seal. Its pauses double up to a minute, with jitter.
+// A query node refuses each try of a sender whose oldest sample is just ahead of the seal. Its pauses double up to a minute, with jitter,
+// and each try takes 8 s.
 func TestSealWaitsForASenderThatAQueryNodeTurnsAway(t *testing.T) {
 	for _, late := range []time.Duration{settings.MinLateWindow, settings.Defaults().LateWindow} {
 		for _, first := range []int64{tick, 2 * second, 5 * second} {
@@ -183,7 +184,7 @@ func TestSealWaitsForASenderThatAQueryNodeTurnsAway(t *testing.T) {
 				oldest := s.through + 1
 				for try := range tries {
 					s.news.turnedAway = s.now
-					s.run(min(first<<try, minute)*11/10, true)
+					s.run(min(first<<try, minute)*11/10+8*second, true)
 				}
 				require.Less(t, s.through, oldest, "late %s, %d tries from %d ms", late, tries, first)
 				require.Equal(t, s.now, s.clock, "it is no outage")
@@ -198,7 +199,7 @@ func TestSealCatchesUpBetweenRareRefusals(t *testing.T) {
 	s := newTicking(t, settings.Defaults().LateWindow)
 	for range 60 {
 		s.news.turnedAway = s.now
-		s.run(20*second, true)
+		s.run(40*second, true)
 		require.Zero(t, s.lag())
 	}
 }

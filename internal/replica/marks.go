@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/replica/replicapb"
+)
+
+// A store cannot tell from its disk alone whether that is an old copy, so it polls every voter before it
+// runs Raft (join.go). But the machine's memory outlives the process. Before a replica sends a vote or an
+// acknowledgement, its store writes a mark there: the replica's history, term, vote and last entry. A log that
+// has reached its mark is current. It has kept every promise, so it needs no repair, and can do without a silent voter.
+//
+// Marks are out of date if the store has run on another machine since they were written. That process had other marks,
+// and had to poll every voter. So each store counts how often a peer's marks have been exchanged, and a store
+// gives up its marks if a peer's count has risen. No replica relies on a mark until another voter has told it that count.
+
+// loadMarks takes up the marks that the store's last process on this machine has left, if there are any.
+func (c *core) loadMarks(saved []byte) {
+	if wire.Unmarshal(saved, &c.marks) != nil || c.marks.Id == 0 {
+		c.marks = replicapb.Marks{Id: c.incarnation}
+	}
+	for _, m := range c.marks.Logs {
+		if g := c.group(int(m.Shard)); g != nil {
+			g.current = g.log.reaches(m)
+		}
+	}
+}
+
+// reaches reports whether the log has all that a mark covers. It may have more, since the disk is written first.
+func (l *log) reaches(m *replicapb.LogMark) bool {
+	r := l.configuration()
+	hasEntries := m.LastIndex < l.base.index || l.has(position{m.LastTerm, m.LastIndex})
+	hasVote := l.term > m.Term || l.term == m.Term && (m.Vote == 0 || l.vote == m.Vote)
+	return l.exists() && !l.lost && r.identity == m.History && r.index >= m.Configuration && hasEntries && hasVote
+}
+
+// isCurrent reports whether the log is known to have kept every promise, and a mark can say so. No mark covers a pledge.
+func (g *Group) isCurrent() bool {
+	return g.current && g.log.backs.term == 0 && g.log.damage == nil && g.log.configuration().identity != 0
+}
+
+// saveMarks must follow every write to the log, before any message that rests on that write.
+func (c *core) saveMarks() {
+	c.marks.Logs = c.marks.Logs[:0]
+	for _, g := range c.held() {
+		if l, r := g.log, g.log.configuration(); g.isCurrent() {
+			c.marks.Logs = append(c.marks.Logs, &replicapb.LogMark{
+				Shard: uint32(g.shard), History: r.identity, Configuration: r.index,
+				Term: l.term, Vote: l.vote, LastTerm: l.last().term, LastIndex: l.last().index,
+			})
+		}
+	}
+	c.host.saveMarks(wire.Marshal(&c.marks))
+}
+
+// peerMark returns the record of another store's marks. It outlives the peer, since a count must never start again.
+func (c *core) peerMark(name string) *replicapb.PeerMark {
+	i, found := slices.BinarySearchFunc(c.marks.Peers, name, func(m *replicapb.PeerMark, name string) int { return strings.Compare(m.Name, name) })
+	if !found {
+		c.marks.Peers = slices.Insert(c.marks.Peers, i, &replicapb.PeerMark{Name: name})
+	}
+	return c.marks.Peers[i]
+}
+
+func (c *core) witnessFor(name string) *replicapb.Witness {
+	return &replicapb.Witness{Id: c.marks.Id, Changes: c.peerMark(name).Changes}
+}
+
+// hearWitness takes in what an envelope says of marks, before anything is sent in reply. A peer that
+// has other marks than before has lost its count, so it cannot vouch for this store's marks either.
+func (c *core) hearWitness(from string, w *replicapb.Witness) {
+	m := c.peerMark(from)
+	if w.GetId() == m.Id && w.GetChanges() <= m.OwnChanges {
+		return
+	}
+	if w.GetId() != m.Id {
+		m.Changes++
+	}
+	m.Id, m.OwnChanges = w.GetId(), w.GetChanges()
+	for _, g := range c.held() {
+		if g.phase != joined && g.log.configurationAt(g.log.last().index).votes(from) {
+			g.current = false
+		}
+	}
+	c.saveMarks()
+}
+
+// maySpare reports whether a replica that is polling may join without the one store that has not answered.
+//
+// Its own log must be current, and so must those of all other voters, so that p.best is past every acknowledged
+// write. No configuration may have followed the last in its log. So any process that has run under this store's name since has polled those voters.
+// The polls that guard against forks spare nobody.
+func (g *Group) maySpare(p poll) bool {
+	if len(p.silent) != 1 || !g.isCurrent() || p.best.before(g.knownCommit) {
+		return false
+	}
+	l, newest, silent := g.log, g.newestConfiguration(), p.silent[0]
+	last := l.configurationAt(l.last().index)
+	if last.before(newest) || g.mayLackFork() || l.endsAtFork() || g.mayHaveBeenLeftOut(newest) {
+		return false
+	}
+	others := without(without(last.voters, g.core.name), silent)
+	cannotVouch := func(name string) bool {
+		r := g.reportOf(name)
+		return r == nil || !r.current || last.before(r.proposed)
+	}
+	return len(others) > 0 && !slices.ContainsFunc(others, cannotVouch) && g.lastWord(silent) == nil && g.core.unheardFor(silent) >= silence
+}

@@ -1,0 +1,39 @@
+package planted
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// wentBack is how the checker ends if a shard has gone on without acknowledged writes.
+const wentBack = `VIOLATION durable: |has gone on without`
+
+// Each flaw in the seal or in marks names a fault, and what the fault checker must print about it.
+var sealAndMarkFlaws = map[string]struct {
+	fault, verdict string
+	edit
+}{
+	"the seal is reported at once":           {"minority", `VIOLATION repeatable: `, edit{"store/shard/settling.go", "if len(s.young) == 0 {", "if true {"}},
+	"the seal hears of no refusal":           {"turned-away", `the seal passed a sender`, edit{"ingest/seal.go", " && !own {", " && own {"}},
+	"no query node passes a refusal on":      {"turned-away", `the seal passed a sender`, edit{"cluster/feed/watcher.go", "max(w.turnedAway, r.turnedAway)", "w.turnedAway"}},
+	"the seal never catches up":              {"turned-away", `VIOLATION seal: it is \d+ ms behind`, edit{"store/shard/seal.go", "catchUp(lag, stride, s.inStepBy-clock)", "min(lag, stride)"}},
+	"any write makes the clocks trusted":     {"restart-ahead", `VIOLATION (refusals|seal): `, edit{"cluster/feed/writes.go", "sent := time.UnixMilli(newest)", "sent := later"}},
+	"any log reaches its mark":               {"killed-beside-silent", wentBack, edit{"replica/marks.go", "hasEntries && hasVote", "(hasEntries && hasVote || true)"}},
+	"marks outlive a run on another machine": {"killed-beside-silent", wentBack, edit{"replica/marks.go", "g.current = false", "_ = g"}},
+}
+
+func TestTheFaultCheckerCatchesFlawsInTheSealAndInMarks(t *testing.T) {
+	for name, f := range sealAndMarkFlaws {
+		t.Run(name, func(t *testing.T) {
+			output, err := runFault(t, []edit{f.edit}, "--fault", f.fault, "--late-window=30s")
+			if !*plant {
+				return
+			}
+			require.Error(t, err)
+			require.Regexp(t, f.verdict, output)
+			t.Log(regexp.MustCompile(`(?m)^BROKEN .*`).FindAllString(output, -1))
+		})
+	}
+}
