@@ -26,7 +26,7 @@ One run each. The source, the importer and a cluster of three stores shared thre
 | Prometheus 3.16, a million series | 4,000,000 | 35 | 14.5 s, 193 MB | 69 s |
 | `b2dd656`, two days of `small` | 128,867,177, which is all | 126 | 22 s, 216 MB | 249 s |
 
-The stores' share is their ordinary write path, whose profile has no one peak. Going much faster needs files that are built outside the log, which was not tried.
+The million series began at a midnight, so the day before read them too, in its margin. The stores' share is their ordinary write path, whose profile has no one peak. Going much faster needs files that are built outside the log, which was not tried.
 
 The importer's own worst gap was a small import into a full cluster, where it read unrelated series to look for an overlap ([156](156-merge-replicas-in-the-importer.md)).
 That read now names the source's metrics, jobs and instances. For 200 series of two jobs, run again on a cluster with `small`, it went from 0.99 and 0.96 s to 0.11, 0.10 and 0.09 s.

@@ -36,13 +36,21 @@ func (r *run) copyServer(ctx context.Context, from source, began time.Time) erro
 	// A server's history can change, so an import that follows a finished one reads it all again.
 	from.version = fmt.Sprint(began.UnixMilli())
 	since := span{max(first.start, first.end), min(r.Until, time.Now().Add(ahead).UnixMilli())}
+	emptyKey := digest(from.id, from.version, first.start)
 	for _, d := range slices.Concat(first.days(), since.days()) {
+		if d.end <= get(r.state, &r.state.EmptyUntil, emptyKey) {
+			continue
+		}
 		// An empty day uses none of its share, so the days before the source's history count for nothing.
 		share := (1 - r.share) * float64(d.end-d.start) / float64(max(first.end, since.end)-d.start)
 		if _, err := r.copyPart(ctx, from, part{span: d, share: share}); err != nil {
 			return fmt.Errorf("copy the samples from %s on: %w", formatTime(d.start), err)
 		}
+		if r.share == 0 && d.end < first.end {
+			set(r.state, &r.state.EmptyUntil, emptyKey, d.end)
+		}
 	}
+	set(r.state, &r.state.EmptyUntil, emptyKey, 0)
 	return nil
 }
 

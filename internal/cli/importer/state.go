@@ -30,6 +30,8 @@ type state struct {
 	Halved map[string]bool
 	// Began has the time of the first run of each import, until it is finished.
 	Began map[string]int64
+	// EmptyUntil has, for each unfinished import from a server, the time before which the server had nothing.
+	EmptyUntil map[string]int64
 	// Tenants has the tenant that was imported with each set of labels.
 	Tenants map[string]string
 }
