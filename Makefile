@@ -3,7 +3,7 @@
 STATICCHECK = honnef.co/go/tools/cmd/staticcheck@v0.8.2
 TESTFLAGS ?=
 
-.PHONY: build dist demo test tiny lint web
+.PHONY: build dist demo test tiny lint lint-scripts web
 
 build:
 	go build -o bin/ ./cmd/...
@@ -16,13 +16,9 @@ dist:
 demo: build
 	@exec scripts/demo.sh
 
-# Go's test cache cannot see that test/ depends on the programs that it builds.
-# Its packages run one at a time, since the fault checker holds clusters to deadlines.
-# On a small machine so do the faults, which in CI then take an hour.
+# Runs every test. TESTFLAGS='-run REGEXP' picks some, and -thorough adds the race detector and all the faults.
 test:
-	go test -timeout 30m $(TESTFLAGS) ./cmd/... ./internal/...
-	go test -timeout 80m $(TESTFLAGS) -count=1 -p 1 ./test/...
-	@scripts/skipped.sh
+	go run ./test/run $(TESTFLAGS)
 
 # Also builds, for the fault checker, bin/fanout-shifted, whose wall clock it can move, and
 # bin/fanout-tiny, whose low thresholds also let it reach more paths.
@@ -33,6 +29,10 @@ lint:
 	@unformatted=$$(gofmt -l cmd deploy internal test); test -z "$$unformatted" || { echo "gofmt would change:" $$unformatted; exit 1; }
 	go vet ./...
 	go run $(STATICCHECK) ./...
+
+# This alone needs shellcheck.
+lint-scripts:
+	shellcheck .ci/* scripts/*.sh
 
 # Rebuilds the page's bundle, which is committed. This alone needs npm.
 web:

@@ -42,7 +42,7 @@ func TestReadme(t *testing.T) {
 	})
 	for _, example := range examples[1:] {
 		if command := example[1]; command == "make test" { // It is running.
-			require.Contains(t, harness.MustRun(t, shell("make -n test")...), "go test")
+			require.Contains(t, harness.MustRun(t, shell("make -n test")...), "go run ./test/run")
 		} else {
 			require.NoError(t, resembles(harness.MustRun(t, shell(command)...), example[2]), command)
 		}

@@ -4,6 +4,7 @@ package faults
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
@@ -17,6 +18,8 @@ import (
 )
 
 var all = flag.Bool("all", os.Getenv("CI") != "", "deal every plain fault and those of a sick store, and hold each for its full time")
+
+var names = flag.Bool("names", false, "only print the names of the faults that would be dealt")
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
@@ -35,6 +38,10 @@ func TestPromisesHold(t *testing.T) {
 	require.Len(t, sick, len(sickStore))
 	for i, f := range slices.Concat(faults.Plain, sick) {
 		if !*all && !slices.Contains([]string{"kill-all", "pause-zone"}, f.Name) {
+			continue
+		}
+		if *names {
+			fmt.Println("fault", f.Name)
 			continue
 		}
 		t.Run(f.Name, func(t *testing.T) {

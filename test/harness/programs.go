@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -42,37 +41,34 @@ func Main(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	if binDir, err = os.MkdirTemp("", "fanout-bin"); err != nil {
-		panic(err)
+	if binDir = os.Getenv(overlay.SharedFolder); binDir == "" {
+		binDir = must(os.MkdirTemp("", "fanout-bin"))
+		defer os.RemoveAll(binDir)
 	}
-	defer os.RemoveAll(binDir)
 	m.Run()
 }
 
 // The nodes get the race detector if the tests have it. The lab's tools would only be slowed.
 var programs = map[string]func() string{
-	"fanout": sync.OnceValue(func() string {
+	"fanout": func() string {
 		return build("fanout", Race())
-	}),
-	"fanout-quick":   sync.OnceValue(func() string { return buildEdited("fanout-quick", nil, false) }),
-	"fanout-shifted": sync.OnceValue(func() string { return buildEdited("fanout-shifted", overlay.ShiftedClock, Race()) }),
-	"fanout-next":    sync.OnceValue(func() string { return buildEdited("fanout-next", overlay.Next, false) }),
-	"fanout-busy":    sync.OnceValue(func() string { return buildEdited("fanout-busy", overlay.Busy, Race()) }),
-	"fanout-tiny": sync.OnceValue(func() string {
+	},
+	"fanout-quick":   func() string { return buildEdited("fanout-quick", nil, false) },
+	"fanout-shifted": func() string { return buildEdited("fanout-shifted", overlay.ShiftedClock, Race()) },
+	"fanout-next":    func() string { return buildEdited("fanout-next", overlay.Next, false) },
+	"fanout-busy":    func() string { return buildEdited("fanout-busy", overlay.Busy, Race()) },
+	"fanout-tiny": func() string {
 		thresholds := must(os.ReadFile(filepath.Join(moduleRoot(), "test/tiny/thresholds.txt")))
 		return buildEdited("fanout-tiny", must(overlay.Tiny(string(thresholds))), false)
-	}),
-	"fanout-lab": sync.OnceValue(func() string { return build("fanout-lab", false) }),
+	},
+	"fanout-lab": func() string { return build("fanout-lab", false) },
 }
 
 // Program returns the path of one that it builds on first use: fanout, fanout-lab, fanout-busy (see overlay.Busy), fanout-shifted (see
 // overlay.ShiftedClock), or one of three that never have the race detector: fanout-quick, fanout-next (see overlay.Next), and fanout-tiny (see overlay.Tiny).
-func Program(name string) string { return programs[name]() }
+func Program(name string) string { return buildOnce(name, programs[name]) }
 
 func build(name string, race bool) string {
-	if binDir == "" {
-		panic("harness: TestMain must call harness.Main")
-	}
 	path := filepath.Join(binDir, name)
 	out, err := exec.Command("go", "build", fmt.Sprint("-race=", race), "-o", path, "github.com/fanoutdb/fanout/cmd/"+name).CombinedOutput()
 	if err != nil {

@@ -13,6 +13,9 @@ import (
 	"strings"
 )
 
+// SharedFolder is the environment variable that names a folder in which test processes share the programs that they build.
+const SharedFolder = "FANOUT_TEST_PROGRAMS"
+
 // An Edit replaces the only occurrence of Old in a file.
 type Edit struct{ File, Old, New string }
 

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const module = "github.com/fanoutdb/fanout/"
+
+// These match a test's file and name, such as "internal/replica/node_test.go TestAReplicaMoves".
+var (
+	// startsClusters has the tests that hold real processes to deadlines.
+	startsClusters = regexp.MustCompile(`^test/(e2e|faults|release|upgrade)/`)
+
+	// deterministic has the simulations and pure computations. The race detector would make them up to ten times as slow.
+	// The tests of real clusters run the same code under it.
+	deterministic = regexp.MustCompile(`^(test/(overload|planted|suite)|internal/(replica|promql/kernel|storage/chunk|lab/(dataset|workload)))/\w+\.go `)
+
+	// concurrent has the exceptions to deterministic.
+	concurrent = regexp.MustCompile(`^internal/replica/(node|request|archive)_test\.go `)
+
+	// alsoPlain has the tests that skip under the race detector, since they weigh memory or need a long queue.
+	// A thorough run repeats them without it, and then they may not skip.
+	alsoPlain = regexp.MustCompile(` (TestAGreedyClientHurtsOnlyItself|TestRequestsHold|TestTheScaleFinds|TestRequestsThatAreScaledTwoWays)`)
+)
+
+// faultsTest is the one test whose subtests are jobs.
+const faultsTest = "TestPromisesHold"
+
+// plan lists the jobs, with their expected costs.
+func plan(ctx context.Context, programs *builder) ([]*job, error) {
+	files, err := goCommand(ctx, "list", "-f", `{{range .TestGoFiles}}{{$.ImportPath}}/{{.}} {{end}}{{range .XTestGoFiles}}{{$.ImportPath}}/{{.}} {{end}}`, "./...")
+	if err != nil {
+		return nil, err
+	}
+	var jobs []*job
+	for file := range strings.FieldsSeq(strings.ReplaceAll(files, module, "")) {
+		syntax, err := parser.ParseFile(token.NewFileSet(), file, nil, parser.SkipObjectResolution)
+		if err != nil {
+			return nil, err
+		}
+		jobs = append(jobs, jobsIn(file, syntax, *thorough)...)
+	}
+	i := slices.IndexFunc(jobs, func(j *job) bool { return j.test == faultsTest })
+	faults, err := eachFault(ctx, programs, *jobs[i])
+	if err != nil {
+		return nil, err
+	}
+	jobs = slices.Replace(jobs, i, i+1, faults...)
+	return jobs, loadCosts(jobs)
+}
+
+var testName = regexp.MustCompile(`^(Test|Fuzz|Example)($|[^a-z])`)
+
+func jobsIn(file string, syntax *ast.File, thorough bool) (jobs []*job) {
+	for _, declaration := range syntax.Decls {
+		f, ok := declaration.(*ast.FuncDecl)
+		if !ok || f.Recv != nil || !testName.MatchString(f.Name.Name) || f.Name.Name == "TestMain" {
+			continue
+		}
+		id := file + " " + f.Name.Name
+		j := job{pkg: path.Dir(file), test: f.Name.Name, cluster: startsClusters.MatchString(id)}
+		j.alone = j.cluster && !isParallel(f)
+		if thorough && alsoPlain.MatchString(id) {
+			plain := j
+			plain.mustPass = true
+			jobs = append(jobs, &plain)
+		}
+		j.race = thorough && (!deterministic.MatchString(id) || concurrent.MatchString(id))
+		jobs = append(jobs, &j)
+	}
+	return jobs
+}
+
+func isParallel(f *ast.FuncDecl) bool {
+	return slices.ContainsFunc(f.Body.List, func(s ast.Stmt) bool {
+		call, ok := s.(*ast.ExprStmt)
+		return ok && types.ExprString(call.X) == "t.Parallel()"
+	})
+}
+
+func eachFault(ctx context.Context, programs *builder, all job) (jobs []*job, err error) {
+	all.alone, all.flags = false, []string{fmt.Sprint("-all=", *thorough)}
+	cmd, err := all.command(ctx, programs)
+	if err != nil {
+		return nil, err
+	}
+	cmd.Args = append(cmd.Args, "-names")
+	output, err := cmd.CombinedOutput()
+	for _, name := range regexp.MustCompile(`(?m)^fault (\S+)$`).FindAllSubmatch(output, -1) {
+		one := all
+		one.test += "/" + string(name[1])
+		jobs = append(jobs, &one)
+	}
+	if err != nil || len(jobs) == 0 {
+		return nil, fmt.Errorf("%s names no faults: %v\n%s", faultsTest, err, output)
+	}
+	return jobs, nil
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"go/parser"
+	"go/token"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+func TestEveryTestOfAFileBecomesAJob(t *testing.T) {
+	syntax, err := parser.ParseFile(token.NewFileSet(), "", `package p
+		func TestMain(m *testing.M) {}
+		func Testimony() {}
+		func (w world) TestHelper() {}
+		func TestHeavy(t *testing.T) { t.Run("", func(t *testing.T) { t.Parallel() }) }
+		func TestRequestsHold(t *testing.T) { t.Parallel() }
+		func FuzzInput(f *testing.F) {}`, 0)
+	require.NoError(t, err)
+	jobs := jobsIn("test/e2e/a_test.go", syntax, true)
+	require.Equal(t, "[test/e2e.TestHeavy(race) test/e2e.TestRequestsHold test/e2e.TestRequestsHold(race) test/e2e.FuzzInput(race)]", fmt.Sprint(jobs))
+	require.True(t, jobs[0].alone && !jobs[1].alone && jobs[1].mustPass)
+
+	for file, race := range map[string]bool{"search_test.go": false, "node_test.go": true, "wal/wal_test.go": true} {
+		require.Equal(t, race, jobsIn("internal/replica/"+file, syntax, true)[0].race, file)
+	}
+}
+
+func TestOnlyATestThatSaysSoHasPassed(t *testing.T) {
+	require.Equal(t, passed, (&job{test: "TestA", output: "--- PASS: TestA (0s)\n    --- SKIP: TestA/b (0s)"}).judge(nil))
+	require.Equal(t, skipped, (&job{test: "TestA", output: "--- SKIP: TestA (0s)"}).judge(nil))
+	require.Equal(t, failed, (&job{test: "TestA", output: "--- SKIP: TestA (0s)", mustPass: true}).judge(nil))
+	require.Equal(t, failed, (&job{test: "TestA/b", output: "--- PASS: TestA (0s)"}).judge(nil))
+	require.Equal(t, failed, (&job{test: "TestA", output: "--- PASS: TestA (0s)"}).judge(errors.New("exit status 66")))
+
+	var out strings.Builder
+	p := newProgress(&out)
+	p.ended(&job{test: "TestA", outcome: failed, output: "the cause"})
+	require.ErrorContains(t, p.finish(), "TestA")
+	require.Regexp(t, "(?s)the cause.*0 passed, 1 failed", out.String())
+}
+
+func TestNoClusterIsStarved(t *testing.T) {
+	for _, size := range []int{1, 2, 8, 32} {
+		bubble.Test(t, func(t *testing.T) {
+			var cores []int
+			for core := range size {
+				cores = append(cores, core)
+			}
+			var jobs []*job
+			for i := range 60 {
+				jobs = append(jobs, &job{cluster: true, alone: i%9 == 0, expected: cost{float64(1 + i%7), float64(i % 4)}})
+			}
+			var mu sync.Mutex
+			running, most := map[*job][]int{}, 0
+			schedule(t.Context(), cores, jobs, func(j *job, own []int) {
+				mu.Lock()
+				taken := j.share()
+				for other, theirs := range running {
+					if slices.ContainsFunc(own, func(core int) bool { return slices.Contains(theirs, core) }) {
+						taken += other.share()
+						assert.False(t, j.alone || other.alone)
+						assert.LessOrEqual(t, taken, float64(len(own)))
+					}
+				}
+				running[j], most = own, max(most, len(running)+1)
+				mu.Unlock()
+				time.Sleep(time.Duration(j.expected.seconds) * time.Second)
+				mu.Lock()
+				defer mu.Unlock()
+				delete(running, j)
+				j.output += "ran"
+			})
+			for _, j := range jobs {
+				require.Equal(t, "ran", j.output)
+			}
+			require.GreaterOrEqual(t, most, size/4)
+		})
+	}
+}
