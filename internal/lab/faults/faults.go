@@ -75,13 +75,13 @@ var Plain = []Fault{
 	{Name: "huge-samples", Help: "long labels, wide histograms and a sample every millisecond are written and read", once: true, memory: floodMemory, run: (*trial).hugeSamples},
 	{Name: "hogged-connections", Help: "clients send huge headers and forms, never finish, and never read", once: true, memory: floodMemory, run: (*trial).hoggedConnections},
 	{Name: "ha-pairs", Help: "HA pairs write through restarts, and then each sender is cut off in turn while a leader changes", once: true, run: (*trial).haPairs},
-	{Name: "ha-handover", Help: "an HA pair's targets change hands as the deciding leader and a query node are killed", once: true, run: (*trial).haHandover},
 	{Name: "rules", Help: "rules record and alert while their query node is killed, paused and cut off, each time together with stores", needs: filters, once: true, run: (*trial).rules},
 	{Name: "long-calm", Help: "no fault and no backfill, so that caches serve steps as long as they dare; then SIGSTOP of a zone", once: true, run: (*trial).longCalm},
 	{Name: "rules-behind", Help: "the fault rules, with the default query offset in place of none", needs: filters, once: true, run: (*trial).rulesBehind},
 	{Name: "killed-beside-silent", Help: "stores restart beside one that has just died; then with a reverted disk, and on a former machine", once: true, run: (*trial).killedBesideSilent},
 	{Name: "turned-away", Help: "a sender with a backlog gets only 503s from its query node, while every shard takes writes", needs: filters, once: true, run: (*trial).turnedAway},
 	{Name: "restart-ahead", Help: "every node restarts with its clock three hours ahead, beside senders whose clocks are right", ShiftsClocks: true, once: true, run: (*trial).restartAhead},
+	{Name: "ha-handover", Help: "an HA pair's targets change hands as the deciding leader and a query node are killed", once: true, run: (*trial).haHandover},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
