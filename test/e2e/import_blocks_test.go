@@ -127,6 +127,14 @@ func TestImportOfThanosBlocks(t *testing.T) {
 		harness.MustRun(t, importInto(t, c, "--label", "cluster=eu,__replica__=b", dir)...)
 		require.Equal(t, map[string]float64{`{cluster="eu"}`: 79}, answer(t, c, "count_over_time(live[1h])", 1200))
 	})
+	t.Run("an operator's replicas are imported in turn", func(t *testing.T) {
+		for i := range 2 {
+			dir := t.TempDir()
+			uploaded(t, dir, nil, counter(7*i, 1200, 1, "operated")).with(t, "thanos", "source", "")
+			harness.MustRun(t, importInto(t, c, "--label", fmt.Sprint("prometheus=monitoring/k8s,prometheus_replica=k8s-", i), dir)...)
+		}
+		require.Equal(t, map[string]float64{`{prometheus="monitoring/k8s"}`: 80}, answer(t, c, "count_over_time(operated[1h])", 1200))
+	})
 	t.Run("receivers copy the series of both senders", func(t *testing.T) {
 		dir := t.TempDir()
 		for receiver, end := range []int{300, 1200} {
