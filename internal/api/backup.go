@@ -33,7 +33,7 @@ func (s *server) beginBackup(c *call) error {
 			return query.Stats{}, err
 		}
 		for shard := range s.Topology().Shards {
-			p := ShardPoint{Index: read.ReadIndexes[shard], Root: read.View.Roots[shard]}
+			p := ShardPoint{Index: read.Pin.Shards[shard].Index, Root: read.View.Roots[shard]}
 			for _, holder := range read.View.Shards[shard] {
 				if holder.Fit {
 					p.Stores = append(p.Stores, holder.Store)

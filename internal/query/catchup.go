@@ -1,15 +1,12 @@
 package query
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // A client's read first catches up with the stores (feed.Watcher.CatchUp), and takes no cached step that lacks
@@ -69,25 +66,6 @@ func (t *tally) addRound(price time.Duration) bool {
 // affordsCatchUp counts one more read.
 func (n *Node) affordsCatchUp() bool {
 	return n.spent.addRound(max(pollPrice*time.Duration(len(n.topology.Load().Shards)), leastPrice)) && !n.pressed()
-}
-
-// Stores keep no versions, so a write that lands during a query can be in one side of a ratio and not in the other.
-// A query for which that may be so is evaluated again, up to mostTries times in all, if it has taken less than retryWithin.
-// Only the last try counts. It may wait as long as any query, and fail like one: the answer before it is in doubt.
-const mostTries, retryWithin = 4, 250 * time.Millisecond
-
-// overtaken reports whether a write into its window may have come between two reads of a query that has just ended,
-// and the node can afford to evaluate it again. So must its account, on which all tries draw: others who wait for a try get its error too.
-func (n *Node) overtaken(ctx context.Context, p *plan.Plan, read *dispatch.Read) bool {
-	mint, maxt := p.Window()
-	if read.Mark.Watermark == 0 || !p.ReadsTwice() || !read.Account.HasUsedLittle() || !n.affordsCatchUp() {
-		return false
-	}
-	if n.CatchUp(ctx).Watermark <= read.Mark.Watermark || !n.View().WrittenSince(read.View, mint, maxt) {
-		return false
-	}
-	// A read that is cached has been counted. For another, the work that is thrown away counts now.
-	return read.Cached || n.spent.add(time.Duration(read.Stats().CPUSeconds*float64(time.Second)))
 }
 
 func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }

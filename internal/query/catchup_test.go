@@ -1,18 +1,15 @@
 package query
 
 import (
-	"context"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
-	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
@@ -23,6 +20,11 @@ import (
 // startBusy is start for a node that is too busy to catch up.
 func startBusy(t *testing.T) (*storetest.Cluster, *Node) {
 	c, n := start(t)
+	keepBusy(t, n)
+	return c, n
+}
+
+func keepBusy(t *testing.T, n *Node) {
 	var busy sync.WaitGroup
 	t.Cleanup(busy.Wait)
 	n.spent.add(time.Hour)
@@ -32,7 +34,6 @@ func startBusy(t *testing.T) (*storetest.Cluster, *Node) {
 			n.spent.add(time.Hour)
 		}
 	})
-	return c, n
 }
 
 func statsAt(t *testing.T, n *Node, at time.Time, o Options) Stats {
@@ -167,124 +168,11 @@ func TestAReadThatHasCaughtUpGoesToAReplicaThatHasToo(t *testing.T) {
 		require.NoError(t, lookUp(t, read))
 		require.True(t, read.Stats().CaughtUp)
 
-		read.Mark.Indexes = map[int]uint64{1: 1 << 40}
+		read.Pin = &feed.Pin{Shards: []feed.ShardPin{1: {Least: 1 << 40, Index: 1 << 40}, 2: {}}}
 		began := time.Now()
 		require.NoError(t, lookUp(t, read), "if none has, any will do")
 		require.False(t, read.Stats().CaughtUp)
 		require.Less(t, time.Since(began), 100*time.Millisecond)
-	})
-}
-
-// The count is a build side, so it is read first.
-func TestARatioThatAWriteOvertakesIsEvaluatedAgain(t *testing.T) {
-	for name, o := range map[string]Options{"cached": {}, "uncached": {NoStore: true}, "strong": {Strong: true}} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				c, n := start(t)
-				time.Sleep(5 * time.Second)
-				at := time.Now().Add(-10 * time.Minute)
-				writeOne(t, c, 0, at, write.Origin{})
-				o.Linger = 10 * time.Millisecond // before each of the two reads
-				var writer sync.WaitGroup
-				defer writer.Wait()
-				writer.Go(func() {
-					time.Sleep(15 * time.Millisecond)
-					writeOne(t, c, 1, at, write.Origin{})
-				})
-				require.Equal(t, 1.0, valueAt(t, n, "sum(m / on() group_left count(m))", at, o))
-			})
-		})
-	}
-}
-
-// overtake has a write land after some time, and returns the options of a query that waits 10 ms before each read.
-func overtake(t *testing.T, after time.Duration, write func()) Options {
-	var writer sync.WaitGroup
-	t.Cleanup(writer.Wait)
-	writer.Go(func() {
-		time.Sleep(after)
-		write()
-	})
-	return Options{Linger: 10 * time.Millisecond}
-}
-
-func TestSoIsOneThatIsLeftToTheEngine(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
-		time.Sleep(5 * time.Second)
-		at := time.Now().Add(-10 * time.Minute)
-		writeOne(t, c, 0, at, write.Origin{})
-		o := overtake(t, 15*time.Millisecond, func() { writeOne(t, c, 1, at, write.Origin{}) })
-		require.Equal(t, 1.0, valueAt(t, n, "sum(m) / count(m offset -0.0005)", at, o))
-	})
-}
-
-func TestSoIsOneThatABackfillOvertakesBehindTheSeal(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
-		time.Sleep(5 * time.Second)
-		at := time.UnixMilli(n.View().Seal).Add(-time.Hour)
-		writeOne(t, c, 0, at, write.Origin{Backfill: true})
-		o := overtake(t, 15*time.Millisecond, func() { writeOne(t, c, 1, at, write.Origin{Backfill: true}) })
-		require.Equal(t, 1.0, valueAt(t, n, "sum(m / on() group_left count(m))", at, o))
-	})
-}
-
-// The count is the same at both steps, with the write or without.
-func TestSoIsASubqueryOfWhichSomeStepsWereCached(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
-		time.Sleep(5 * time.Second)
-		at := time.Now().Add(-10 * time.Minute).Truncate(time.Minute)
-		writeOne(t, c, 0, at.Add(-3*time.Minute), write.Origin{})
-		time.Sleep(5 * time.Second)
-		const text = "changes(count(m)[2m:1m])"
-		require.Zero(t, valueAt(t, n, text, at.Add(-time.Minute), Options{}))
-		o := overtake(t, 5*time.Millisecond, func() { writeOne(t, c, 1, at.Add(-3*time.Minute), write.Origin{}) })
-		require.Zero(t, valueAt(t, n, text, at, o))
-	})
-}
-
-// The stores fall silent during the second try. The first has found a ratio of 2.
-func TestAnAnswerThatWasOvertakenIsNotGivenIfTheNextTryFails(t *testing.T) {
-	for kind, timeout := range map[failure.Kind]time.Duration{failure.Unavailable: time.Minute, failure.Timeout: 100 * time.Millisecond} {
-		bubble.Test(t, func(t *testing.T) {
-			c, n := start(t)
-			time.Sleep(5 * time.Second)
-			at := time.Now().Add(-10 * time.Minute)
-			writeOne(t, c, 0, at, write.Origin{})
-			o := overtake(t, 15*time.Millisecond, func() {
-				writeOne(t, c, 1, at, write.Origin{})
-				time.Sleep(10 * time.Millisecond)
-				for _, s := range c.Stores {
-					s.Deaf.Store(true)
-				}
-			})
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			began := time.Now()
-			_, err := n.Query(ctx, Request{Text: "sum(m / on() group_left count(m))", Start: at.UnixMilli(), End: at.UnixMilli(), Options: o}, nil)
-			require.Error(t, err)
-			require.Equal(t, kind, failure.KindOf(err))
-			require.Less(t, time.Since(began), min(timeout+time.Second, 2*time.Second))
-		})
-	}
-}
-
-func TestEvaluatingAgainMakesANodeBusyEvenWithoutTheCache(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
-		time.Sleep(5 * time.Second)
-		at := time.Now()
-		p, err := n.Plan(Request{Text: "sum(m) / count(m)", Start: at.UnixMilli(), End: at.UnixMilli()})
-		require.NoError(t, err)
-		read, err := n.Begin(t.Context(), 0, at.UnixMilli(), Options{NoStore: true}, nil)
-		require.NoError(t, err)
-		require.False(t, n.overtaken(t.Context(), p, read))
-		writeOne(t, c, 1, at, write.Origin{})
-		require.True(t, n.overtaken(t.Context(), p, read))
-		read.Record(dispatch.Stage{Work: dispatch.Work{CPUSeconds: 2}})
-		require.False(t, n.overtaken(t.Context(), p, read))
 	})
 }
 
@@ -349,35 +237,5 @@ func TestOnlyClientsOfANodeWithRoomToSpareCatchUp(t *testing.T) {
 		require.False(t, statsAt(t, n, at, Options{}).CaughtUp)
 		time.Sleep(10 * time.Second)
 		require.True(t, statsAt(t, n, at, Options{}).CaughtUp)
-	})
-}
-
-// QU1: those who wait for another's computation get its error too.
-func TestNoClientFailsOfWhatAnotherHasSpentOnEarlierTries(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, n := start(t)
-		time.Sleep(5 * time.Second)
-		at, pool := time.Now().Add(-10*time.Minute), budget.NewPool("query-0", 1<<30)
-		ask := func(at time.Time) (*Result, error) {
-			account := pool.Open()
-			defer account.Close()
-			return n.Query(t.Context(), Request{Text: "sum(m / on() group_left count(m))", Start: at.UnixMilli(), End: at.UnixMilli(), Options: Options{Linger: 10 * time.Millisecond}}, account)
-		}
-		writeOne(t, c, 0, at, write.Origin{})
-		once, err := ask(at.Add(time.Second))
-		require.NoError(t, err)
-		pool.Limits.Transfer = once.Stats.NetworkBytes * 7 / 4
-
-		var first sync.WaitGroup
-		defer first.Wait()
-		first.Go(func() {
-			_, err := ask(at)
-			assert.NoError(t, err)
-		})
-		time.Sleep(15 * time.Millisecond) // between its two reads
-		writeOne(t, c, 1, at, write.Origin{})
-		time.Sleep(10 * time.Millisecond) // It has ended once.
-		_, err = ask(at)
-		require.NoError(t, err)
 	})
 }

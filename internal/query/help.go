@@ -7,7 +7,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
@@ -20,8 +19,8 @@ import (
 // methodTask asks another query node to run a task of a large stage.
 const methodTask = "task"
 
-// helpers returns the other query nodes. They ask the same of a replica as this query
-// does, so a task is as fresh wherever it runs.
+// helpers returns the other query nodes. They read at this query's pin,
+// so a task gives the same result wherever it runs.
 func (q *prepared) helpers() []shuffle.Helper {
 	var helpers []shuffle.Helper
 	for _, peer := range q.node.others() {
@@ -36,8 +35,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	var e wire.Encoder
 	q.request.encode(&e)
 	q.read.Demand.Encode(&e)
-	indexes, watermark := q.read.Indexes()
-	indexes.Encode(&e)
+	q.read.Pin.Encode(&e)
 	task.Encode(&e)
 	e.Uint64(q.read.View.Histories)
 
@@ -70,14 +68,15 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 		Fragment: "a task, on another query node", Steps: task.Grid.Len, Seconds: time.Since(started).Seconds(),
 		Work: dispatch.Work{NetworkBytes: int64(len(e.B) + len(reply))},
 	})
-	return dispatch.Result{Partial: out, Version: version.With(watermark)}, nil
+	return dispatch.Result{Partial: out, Version: version.At(q.read.Pin)}, nil
 }
 
 // serveTask is the other end of askHelp.
 func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	request, demand, readIndexes, task := decodeRequest(d), feed.DecodeDemand(d), scatter.DecodeReadIndexes(d), shuffle.DecodeTask(d)
-	histories, view := d.Uint64(), n.View()
+	view := n.View()
+	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), feed.DecodePin(d, len(view.Shards)), shuffle.DecodeTask(d)
+	histories := d.Uint64()
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -93,7 +92,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, ReadIndexes: readIndexes, Request: request.admission(ctx), Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Pin: pin, Request: request.admission(ctx), Account: account}
 	result, err := root.Help(ctx, p, task, read, account)
 	if err == nil {
 		err = n.config.Pool.Hold(ctx, result.Size())
@@ -102,7 +101,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	var e wire.Encoder
-	result.Version.Encode(&e)
+	result.Version.Encode(&e, view)
 	read.Stats().Encode(&e)
 	view.Frontier.Ends().Encode(&e)
 	return result.Encode(e.B), nil

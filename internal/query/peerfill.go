@@ -147,7 +147,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if p.Root.Key == nil || g.Len == 0 || p.Grid.Slice(0, p.Grid.Len+1).Within(g) != g { // a cache may compute one step ahead
 		return nil, wire.ErrMalformed
 	}
-	q, err := n.prepare(ctx, request, p, account)
+	q, err := n.prepare(ctx, request, p, pinning{}, account)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +171,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	stats.CachedSteps = part.CachedSteps
 	stats.Encode(&e)
 	q.read.View.Frontier.Ends().Encode(&e)
-	part.Version.Encode(&e)
+	part.Version.Encode(&e, n.View())
 	part.Table.Encode(&e)
 	return e.B, nil
 }

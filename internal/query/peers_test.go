@@ -25,8 +25,13 @@ import (
 var stores = []string{"store-0", "store-1", "store-2"}
 
 // startPair starts stores with some series, and two query nodes. slow has the nodes whose links to each of those are throttled.
-func startPair(t *testing.T, throttle *transporttest.Throttle, slow map[string][]string) (nodes []*Node) {
-	c := storetest.Start(t)
+func startPair(t *testing.T, throttle *transporttest.Throttle, slow map[string][]string) []*Node {
+	_, nodes := startPairOn(t, throttle, slow)
+	return nodes
+}
+
+func startPairOn(t *testing.T, throttle *transporttest.Throttle, slow map[string][]string) (c *storetest.Cluster, nodes []*Node) {
+	c = storetest.Start(t)
 	layout := *c.Layout
 	layout.Nodes = slices.Clone(layout.Nodes[:len(c.Stores)])
 	for i, name := range []string{"query-0", "query-1"} {
@@ -45,7 +50,7 @@ func startPair(t *testing.T, throttle *transporttest.Throttle, slow map[string][
 	for n := range 50 {
 		writeOne(t, c, n, time.Now().Add(-time.Minute), write.Origin{})
 	}
-	return nodes
+	return c, nodes
 }
 
 // askPanels asks for so many subjects that either node owns some, and returns the longest wait.

@@ -2,7 +2,8 @@
 //
 // A read begins only if every shard has a live replica that can vouch for its
 // window. Whatever it then takes from the stores or the cache is held to the same
-// requirement, so the seal that it reports holds for all of its answer.
+// requirement, so the seal that it reports holds for all of its answer. Each step of the
+// answer comes from one state of each shard (pin.go).
 //
 // Start at [Node.Query]. From there a query goes down these packages in turn:
 //
@@ -27,6 +28,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -72,9 +74,10 @@ type Node struct {
 	cache      *cache.Cache
 	fuser      *root.Fuser
 	spent      tally
+	repinned   prometheus.Counter
 	topology   atomic.Pointer[topology.Topology]
 
-	indexRounds indexRounds
+	promptRounds, lingeringRounds indexRounds
 
 	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
 
@@ -96,6 +99,10 @@ func New(config Config) *Node {
 		fuser:   root.NewFuser(config.Pool, config.Registerer),
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
+	n.repinned = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "fanout_query_restarts_total",
+		Help: "Queries that began again because no replica in reach could serve the state of a shard that they had pinned.",
+	})
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View,
@@ -219,21 +226,18 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	if err != nil {
 		return nil, err
 	}
-	began := monotonic.Now()
-	result, read, err := n.evaluate(ctx, r, p, account)
-	for tries := 1; err == nil && tries < mostTries && monotonic.Since(began) < retryWithin && n.overtaken(ctx, p, read); tries++ {
-		result, read, err = n.evaluate(ctx, r, p, account)
-	}
+	result, err := n.evaluate(ctx, r, p, account)
 	if failure.KindOf(err) == failure.Declined {
 		return n.evaluateAlone(ctx, r, p, account, err)
 	}
 	return result, err
 }
 
-func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Result, *dispatch.Read, error) {
-	q, err := n.prepare(ctx, r, p, account)
+// evaluateOnce evaluates a plan at one pin.
+func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pinning, account *budget.Account) (*Result, error) {
+	q, err := n.prepare(ctx, r, p, how, account)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if q.read.Request.Asks != nil && !r.Rule {
 		var stop func()
@@ -245,7 +249,7 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 	if !r.Strong { // Another node would not go by its read indexes.
 		from.Owner = q.askOwner
 	}
-	if r.Linger > 0 && !q.read.IndexedAt.IsZero() { // The indexes of the latest round serve all that are fused.
+	if r.Linger > 0 && r.Rule && r.Strong {
 		from.Fuser = n.fuser
 	}
 	result, err := root.Query(ctx, p, from, account)
@@ -257,11 +261,11 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 		err = cmp.Or(q.lostShards(), err)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	stats := q.read.Stats()
 	stats.CachedSteps, stats.Engine = result.CachedSteps, p.LeftToEngine()
-	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, q.read, nil
+	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
 }
 
 // withPatience ends a request that has waited too long in an overload, however many computations on however many
@@ -302,12 +306,12 @@ type prepared struct {
 	read    *dispatch.Read
 }
 
-func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*prepared, error) {
+func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, how pinning, account *budget.Account) (*prepared, error) {
 	if r.Lookback = p.Lookback; p.Instant {
 		r.End = r.Start
 	}
 	mint, maxt := p.Window()
-	read, err := n.begin(ctx, mint, maxt, r.End, r.Options, account)
+	read, err := n.begin(ctx, mint, maxt, r.End, r.Options, how, account)
 	if err != nil {
 		return nil, err
 	}
@@ -344,7 +348,7 @@ func (q *prepared) lostShards() error {
 
 func (q *prepared) sources() root.Sources {
 	from := q.node.Sources(q.read)
-	from.IndexedAt, from.Reader.Demand = q.read.IndexedAt, q.read.Demand
+	from.Pin, from.Reader.Demand = q.read.Pin, q.read.Demand
 	from.Helpers, from.Reader.Query, from.Reader.Range = q.helpers, q.request.Text, q.request.End-q.request.Start
 	return from
 }
@@ -356,7 +360,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
 		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
-		Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
+		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}
 }
 
@@ -369,19 +373,23 @@ func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Lo
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a
 // look-up of series or labels, or a remote read.
 func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*dispatch.Read, error) {
-	return n.begin(ctx, mint, maxt, maxt, o, account)
+	read, err := n.begin(ctx, mint, maxt, maxt, o, pinning{}, account)
+	if err == nil {
+		read.Unrelated = true
+	}
+	return read, err
 }
 
-func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, account *budget.Account) (*dispatch.Read, error) {
+func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how pinning, account *budget.Account) (*dispatch.Read, error) {
 	var mark feed.Mark
-	if !o.Rule && n.affordsCatchUp() {
+	if !o.Strong && (how.pollsFirst() || how.tried == 0 && !o.Rule && n.affordsCatchUp()) {
 		mark = n.CatchUp(ctx)
 	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Mark: mark, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
 	if read.Cached && !o.Rule {
 		read.Spend = func(price time.Duration) { n.spent.add(price) }
 	}
@@ -390,9 +398,17 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, acco
 		err = n.shareReadIndexes(ctx, read)
 	case o.Strong:
 		err = read.GetReadIndexes(ctx)
+	case how.lowest:
+		read.Pin = view.LowestPin(demand)
+	default:
+		read.Pin = view.Pin(demand)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if read.Pin.Watermark >= mark.Watermark {
+		read.Mark = mark
+	}
+	n.Hold(read.Pin, account.Closed)
 	return read, nil
 }

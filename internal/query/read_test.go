@@ -8,7 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
@@ -62,19 +62,21 @@ func TestAStrongReadNeedsAQuorumOnlyForItsReadIndexes(t *testing.T) {
 func TestAStrongReadTakesNoReplicaThatIsShortOfItsReadIndex(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, _, read := beginStrong(t)
-		applied := scatter.ReadIndexes{}
+		applied := make([]feed.ShardPin, len(c.Stores))
 		for _, s := range c.Stores {
 			for _, r := range s.Shards() {
-				applied[r.ID] = max(applied[r.ID], r.Status().Applied)
+				index := max(applied[r.ID].Index, r.Status().Applied)
+				applied[r.ID] = feed.ShardPin{Least: index, Index: index}
 			}
 		}
-		require.Equal(t, applied, read.ReadIndexes)
+		require.Equal(t, applied, read.Pin.Shards)
 
-		read.ReadIndexes[1]++
+		pin := &read.Pin.Shards[1]
+		pin.Least, pin.Index = pin.Least+1, pin.Index+1
 		require.NoError(t, lookUp(t, read), "it waits for an idle leader's next tick")
-		require.GreaterOrEqual(t, leaderOf(t, c, 1).Status().Applied, read.ReadIndexes[1])
+		require.GreaterOrEqual(t, leaderOf(t, c, 1).Status().Applied, pin.Index)
 
-		read.ReadIndexes[1] += 100
+		pin.Least, pin.Index = pin.Least+100, pin.Index+100
 		require.ErrorContains(t, lookUp(t, read), "shard 1")
 	})
 }

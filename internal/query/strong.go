@@ -6,16 +6,21 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // Every query of a rule is a strong read, and hundreds are due together. So they share the rounds in which
 // the shards' leaders are asked for their read indexes. One round runs at a time, and a read
 // takes the result of the first round that begins after the read has arrived.
-
-// longestIndexRound bounds a round, since the next one waits for it.
-const longestIndexRound = 10 * time.Second
+//
+// Only the reads of one round have one pin, and so can be fused. Those that linger therefore have rounds of their
+// own, which begin once no read has joined for that long.
+const (
+	// longestGathering bounds the wait for more reads.
+	longestGathering = 500 * time.Millisecond
+	// longestIndexRound bounds a round, since the next one waits for it.
+	longestIndexRound = 10 * time.Second
+)
 
 type indexRounds struct {
 	running sync.Mutex // held by the round that is under way
@@ -25,7 +30,10 @@ type indexRounds struct {
 }
 
 type indexRound struct {
-	done chan struct{} // closed once read has its indexes, or err is set
+	start   *time.Timer
+	startBy time.Time
+
+	done chan struct{} // closed once read has its pin, or err is set
 	read *dispatch.Read
 	err  error
 }
@@ -35,8 +43,10 @@ func (rounds *indexRounds) join(read *dispatch.Read, ask func(*dispatch.Read) er
 	rounds.mu.Lock()
 	defer rounds.mu.Unlock()
 	if rounds.next == nil {
-		rounds.next = &indexRound{done: make(chan struct{})}
-		go rounds.runNext(ask)
+		rounds.next = &indexRound{done: make(chan struct{}), startBy: time.Now().Add(longestGathering)}
+		rounds.next.start = time.AfterFunc(read.Linger, func() { rounds.runNext(ask) })
+	} else if rounds.next.start.Stop() {
+		rounds.next.start.Reset(min(read.Linger, time.Until(rounds.next.startBy)))
 	}
 	rounds.next.read = &dispatch.Read{Dispatcher: read.Dispatcher, View: read.View, Demand: read.Demand}
 	return rounds.next
@@ -49,7 +59,6 @@ func (rounds *indexRounds) runNext(ask func(*dispatch.Read) error) {
 	round := rounds.next
 	rounds.next = nil
 	rounds.mu.Unlock()
-	round.read.IndexedAt = monotonic.Now()
 	round.err = ask(round.read)
 	close(round.done)
 }
@@ -68,7 +77,11 @@ func (n *Node) askForIndexes(read *dispatch.Read) error {
 
 // shareReadIndexes makes a read a strong one, by a round that it shares with others.
 func (n *Node) shareReadIndexes(ctx context.Context, read *dispatch.Read) error {
-	round := n.indexRounds.join(read, n.askForIndexes)
+	rounds := &n.promptRounds
+	if read.Linger > 0 {
+		rounds = &n.lingeringRounds
+	}
+	round := rounds.join(read, n.askForIndexes)
 	select {
 	case <-round.done:
 	case <-ctx.Done():
@@ -77,20 +90,24 @@ func (n *Node) shareReadIndexes(ctx context.Context, read *dispatch.Read) error 
 	if round.read.View.Generation != read.View.Generation {
 		return failure.New(failure.Unavailable, "the log of a shard was replaced as the read began")
 	}
-	read.ReadIndexes, read.IndexedAt = round.read.ReadIndexes, round.read.IndexedAt
+	read.Pin, read.Strong = round.read.Pin, true
 	return round.err
 }
 
-// allowCache lets a strong read use cached steps, if the feed has heard of every write that the read must see.
-// The read then takes no step that lacks one of those writes.
+// allowCache lets a strong read use cached steps, if the feed has a pin with every write that the read must see.
+// The read then goes by that pin, and takes no step that lacks one of its writes.
 func (n *Node) allowCache(ctx context.Context, read *dispatch.Read) {
 	mark := n.CatchUp(ctx)
-	for shard, index := range read.ReadIndexes {
-		if !mark.Whole && mark.Indexes[shard] < index {
+	view := n.View()
+	pin := view.Pin(read.Demand)
+	if view.Generation != read.View.Generation || pin.Watermark == 0 {
+		return
+	}
+	for shard, strong := range read.Pin.Shards {
+		if !mark.Whole && pin.Shards[shard].Index < strong.Index {
 			return
 		}
 	}
-	if view := n.View(); view.Generation == read.View.Generation {
-		read.View, read.Mark, read.Cached = view, mark, true
-	}
+	read.View, read.Pin, read.Cached = view, pin, true
+	read.Mark.Watermark = pin.Watermark
 }

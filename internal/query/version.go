@@ -72,7 +72,7 @@ func (n *Node) evaluateAlone(ctx context.Context, r Request, p *plan.Plan, accou
 		return nil, err
 	}
 	r.NoStore = true // The engine rounds sums otherwise, so its values must not outlast the upgrade.
-	result, _, err := n.evaluate(ctx, r, whole, account)
+	result, err := n.evaluate(ctx, r, whole, account)
 	if failure.KindOf(err) == failure.Execution && !upstream.IsPromQLError(err) {
 		err = failure.New(failure.Unavailable, "%w; without the stores' help, it fails: %w", declined, err)
 	}

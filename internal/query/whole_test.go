@@ -33,13 +33,18 @@ func leaderOf(t *testing.T, c *storetest.Cluster, id int) (leader *shard.Replica
 	return leader
 }
 
+func numbered(n int) labels.Labels { return labels.FromStrings("__name__", "m", "n", fmt.Sprint(n)) }
+
+func shardOf(c *storetest.Cluster, n int) int {
+	return topology.ShardOf(numbered(n), len(c.Layout.Shards))
+}
+
 // writeOne gives the series m{n} the value 1 at a time.
 func writeOne(t *testing.T, c *storetest.Cluster, n int, at time.Time, origin write.Origin) {
-	series := labels.FromStrings("__name__", "m", "n", fmt.Sprint(n))
 	origin.After = time.Now().UnixMilli()
 	var batch write.RecordWriter
-	batch.Write(&write.Record{Labels: samples.AppendKey(nil, series), T: at.UnixMilli(), F: 1})
-	receipt, err := leaderOf(t, c, topology.ShardOf(series, len(c.Layout.Shards))).Write(t.Context(), batch.B, origin)
+	batch.Write(&write.Record{Labels: samples.AppendKey(nil, numbered(n)), T: at.UnixMilli(), F: 1})
+	receipt, err := leaderOf(t, c, shardOf(c, n)).Write(t.Context(), batch.B, origin)
 	require.NoError(t, err)
 	require.Empty(t, receipt.Refusals)
 	require.False(t, receipt.Again)
@@ -181,7 +186,9 @@ func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
 		}
 		writeOne(t, c, 2, at, write.Origin{})
 		time.Sleep(200 * time.Millisecond)
-		require.Equal(t, 2.0, valueAt(t, n, "count(m)", at, Options{}))
+		require.Equal(t, 2.0, valueAt(t, n, "count(m)", at, Options{Strong: true}))
+		generation := n.View().Generation
+		valueAt(t, n, "count(m)", at, Options{})
 		for _, s := range c.Stores {
 			s.Stop()
 		}
@@ -189,6 +196,7 @@ func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
 			c.Restart(t, i, dir)
 		}
 		time.Sleep(20 * time.Second)
+		require.Greater(t, n.View().Generation, generation)
 		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{NoStore: true}))
 		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{}))
 	})

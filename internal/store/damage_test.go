@@ -70,7 +70,7 @@ func (c *loaded) read(s *storetest.Store, strong bool) error {
 	var e wire.Encoder
 	now := time.Now().UnixMilli()
 	plan.NewLookup(plan.SendSamples, plan.Lookup{Matchers: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, "i", "")}}, MinT: now - 3_600_000, MaxT: now}).Encode(&e)
-	result, err := s.Scan(c.t.Context(), scatter.Job{Fragment: e.B, GetReadIndexes: strong, Demand: feed.Demand{MaxT: math.MaxInt64}, Ticket: scatter.Ticket{Class: scatter.Heavy}}, 0)
+	result, err := s.Scan(c.t.Context(), scatter.Job{Fragment: e.B, GetReadIndexes: strong, Demand: feed.Demand{MaxT: math.MaxInt64}, Ticket: scatter.Ticket{Class: scatter.Heavy}}, scatter.Shard{})
 	if err != nil || result.Partial == nil {
 		return fmt.Errorf("%s%w", result.Problem, err)
 	}

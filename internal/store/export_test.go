@@ -20,7 +20,7 @@ import (
 
 func (n *Node) Dir() string { return n.config.Dir }
 
-func (n *Node) Scan(ctx context.Context, job scatter.Job, shards ...int) (scatter.Scan, error) {
+func (n *Node) Scan(ctx context.Context, job scatter.Job, shards ...scatter.Shard) (scatter.Scan, error) {
 	return n.scan(ctx, job, shards, n.config.Pool.Open())
 }
 

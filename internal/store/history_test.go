@@ -389,9 +389,9 @@ func TestTwoFoldersOfAnUndoneRollbackAreRefused(t *testing.T) {
 func TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
-		demand := c.feed.View().Demand(0, 0)
+		view := c.feed.View()
 		c.replaceAll(c.restorer(c.Stores[0].BackUp(t)))
-		result, err := c.Stores[0].Scan(t.Context(), scatter.Job{Demand: demand}, 0)
+		result, err := c.Stores[0].Scan(t.Context(), scatter.Job{Demand: view.Demand(0, 0)}, scatter.Shard{History: uint32(view.History(0))})
 		require.NoError(t, err)
 		require.Contains(t, result.Problem, "another history")
 	})

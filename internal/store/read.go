@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -34,6 +36,11 @@ func (n *Node) serveReads() {
 	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.feed.SetAside = func() []string { return copiesSetAside(n.config.Dir) }
+	n.feed.KeepPins = func(age time.Duration) {
+		for _, r := range n.Shards() {
+			r.Samples().KeepPins(age)
+		}
+	}
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
 	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)
@@ -45,26 +52,33 @@ func (n *Node) serveReads() {
 var errHoldsUpWrites = failure.New(failure.Busy, "the query took so long that it kept memory from new samples: try again, select less, or raise the stores' --memory-limit")
 
 // scan runs a fragment on those of the shards that this store can vouch for.
-func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *budget.Account) (scatter.Scan, error) {
+func (n *Node) scan(ctx context.Context, job scatter.Job, asked []scatter.Shard, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
 	var noQuorum map[int]error
 	if job.GetReadIndexes {
-		result.ReadIndexes, noQuorum = n.readIndexes(ctx, ids)
+		result.ReadIndexes, noQuorum = n.readIndexes(ctx, asked)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	yield := func() { stop(errHoldsUpWrites) }
-	shards := make([]scan.Shard, 0, len(ids))
-	vouched := make([]*samples.Contents, 0, len(ids)) // beside shards
-	for _, id := range ids {
-		db, contents, safeTime, err := n.vouch(id, job)
-		if err = cmp.Or(noQuorum[id], err); err != nil {
+	shards := make([]scan.Shard, 0, len(asked))
+	vouched := make([]*samples.Contents, 0, len(asked)) // beside shards
+	for _, s := range asked {
+		db, contents, status, err := n.vouch(s, job.Demand)
+		if err = cmp.Or(noQuorum[s.ID], err); err != nil {
 			result.Problem = err.Error()
 			continue
 		}
-		shards = append(shards, scan.Shard{ID: id, Samples: db, Selections: n.selections, HiddenBefore: &job.Demand.HiddenBefore, Yield: yield})
+		if !job.Reaches(s.Pin, status.Applied, status.SafeTime) {
+			result.Problem, result.Miss = fmt.Sprintf("%s: %s", n.config.Name, n.progress(status).Shortfall()), scatter.NotReached
+			continue
+		}
+		shards = append(shards, scan.Shard{
+			ID: s.ID, Samples: db, Selections: n.selections, Yield: yield,
+			HiddenBefore: &job.Demand.HiddenBefore, Pin: cmp.Or(s.Pin.Index, status.Applied),
+		})
 		vouched = append(vouched, contents)
-		result.AsOf = min(result.AsOf, safeTime)
+		result.AsOf = min(result.AsOf, status.SafeTime)
 	}
 	if len(shards) == 0 {
 		return result, nil
@@ -95,16 +109,21 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, ids []int, account *bu
 			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, s.ID)
 		}
 	}
+	if errors.Is(err, samples.ErrPinLost) {
+		problem := fmt.Sprintf("%s: %v: select less, or raise the stores' --memory-limit", n.config.Name, err)
+		return scatter.Scan{Problem: problem, Miss: scatter.Forgotten, Size: result.Size, Worked: result.Worked}, nil
+	}
 	return result, err
 }
 
 // readIndexes returns the read index of each shard, or why it has none. All wait at
 // once, since each that has no leader takes seconds to give up.
-func (n *Node) readIndexes(ctx context.Context, ids []int) (scatter.ReadIndexes, map[int]error) {
+func (n *Node) readIndexes(ctx context.Context, asked []scatter.Shard) (scatter.ReadIndexes, map[int]error) {
 	indexes, failed := scatter.ReadIndexes{}, map[int]error{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for _, id := range ids {
+	for _, s := range asked {
+		id := s.ID
 		all.Go(func() {
 			var index uint64
 			r, err := n.serving(id)
@@ -122,25 +141,25 @@ func (n *Node) readIndexes(ctx context.Context, ids []int) (scatter.ReadIndexes,
 	return indexes, failed
 }
 
-// vouch returns the samples of a shard's replica, and its safe time, if it has what the job demands.
+// vouch returns the samples of a shard's replica, and its status, if it meets a demand.
 // That holds for as long as they have those contents: a repair installs older ones, and then replays the log.
-func (n *Node) vouch(id int, job scatter.Job) (*samples.DB, *samples.Contents, int64, error) {
-	r, err := n.serving(id)
+func (n *Node) vouch(s scatter.Shard, demand feed.Demand) (*samples.DB, *samples.Contents, shard.Status, error) {
+	r, err := n.serving(s.ID)
 	if err != nil {
-		return nil, nil, 0, err
+		return nil, nil, shard.Status{}, err
 	}
 	contents := r.Samples().Contents() // first: a replica stops serving before they are replaced
 	status := r.Status()
-	if p := n.progress(status); !job.Demand.MetBy(p) || status.Applied < job.ReadIndexes[id] {
-		return nil, nil, 0, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
+	if p := n.progress(status); !demand.MetBy(p) {
+		return nil, nil, status, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
 	}
-	if !job.Demand.Allows(id, status.History) {
-		return nil, nil, 0, fmt.Errorf("%s has another history of shard %d than the query node has heard of", n.config.Name, id)
+	if !s.Allows(status.History) {
+		return nil, nil, status, fmt.Errorf("%s has another history of shard %d than the query node has heard of", n.config.Name, s.ID)
 	}
-	if status.DeletedBefore > job.Demand.HiddenBefore {
-		return nil, nil, 0, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
+	if status.DeletedBefore > demand.HiddenBefore {
+		return nil, nil, status, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
 	}
-	return r.Samples(), contents, status.SafeTime, nil
+	return r.Samples(), contents, status, nil
 }
 
 func (n *Node) progress(s shard.Status) feed.Progress {

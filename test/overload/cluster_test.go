@@ -153,7 +153,7 @@ func (s *store) run(from, to int, scans ...*scan) {
 }
 
 // answer gives each shard one series, which is 1 at every step.
-func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *budget.Account) (result scatter.Scan, _ error) {
+func (s *store) answer(ctx context.Context, job scatter.Job, shards []scatter.Shard, _ *budget.Account) (result scatter.Scan, _ error) {
 	time.Sleep(roundTrip)
 	f, err := plan.DecodeFragment(job.Fragment)
 	if err != nil {
@@ -179,7 +179,7 @@ func (s *store) answer(ctx context.Context, job scatter.Job, shards []int, _ *bu
 	}
 	result.Partial, result.Price.CPU = partial.New(partial.Spec{Op: partial.Sum, Grid: f.Grid}, nil), work.Cost.Seconds()
 	for _, shard := range shards {
-		result.Partial.Shards.Add(shard)
+		result.Partial.Shards.Add(shard.ID)
 	}
 	group, err := result.Partial.Group(labels.EmptyLabels())
 	if err != nil {

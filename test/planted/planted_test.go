@@ -50,7 +50,7 @@ var bugs = map[string][]edit{
 	"a rare error has the wrong text":            {{"promql/operator/match.go", `"grouping labels must ensure unique matches"`, `"no"`}},
 	"two metrics of one unit never meet":         {{"promql/plan/unit.go", "return combines || mixed", "return combines"}},
 	"a class lacks a label that is read":         {{"promql/plan/unit.go", "(i == 1 || i == 3 || ", "(i == 1 || "}},
-	"the cache misses a late write":              {{"query/cache/extent.go", "r.View.Changes.Since(s.asOf)", "r.View.Changes.Since(s.asOf + 1)"}},
+	"the cache misses a late write":              {{"query/cache/extent.go", "view.Changes.Since(since)", "view.Changes.Since(since + 1)"}},
 	"a cached value forgets its inputs' version": {{"query/root/root.go", "	r.read.Add(result.Version)\n", ""}},
 	"stored histograms are all gauges":           {{"storage/native/layout.go", "return h.CounterResetHint == histogram.GaugeType }", "return true }"}},
 	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},

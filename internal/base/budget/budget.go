@@ -330,6 +330,9 @@ func (a *Account) Retain() {
 	}
 }
 
+// Closed reports whether the request, and all work that has retained its account, have ended. A nil account counts as closed.
+func (a *Account) Closed() bool { return a == nil || a.holds.Load() < 0 }
+
 // Close gives back everything. Nothing may use the account afterwards.
 func (a *Account) Close() {
 	if a != nil && a.holds.Add(-1) < 0 {

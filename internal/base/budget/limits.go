@@ -94,13 +94,12 @@ func (a *Account) Spend(w Work) error {
 	return nil
 }
 
-// HasUsedLittle reports whether the account has used at most an eighth of each limit that adds up: memory, CPU and transfer.
-func (a *Account) HasUsedLittle() bool {
-	if a == nil {
-		return true
+// ForgetWork takes back all calls of Spend, for a request that begins again.
+func (a *Account) ForgetWork() {
+	if a != nil {
+		a.spent.cpuMicros.Store(0)
+		a.spent.transfer.Store(0)
 	}
-	l := a.Limits()
-	return a.Held() <= a.limit/8 && a.spent.cpuMicros.Load() <= l.CPU.Microseconds()/8 && a.spent.transfer.Load() <= l.Transfer/8
 }
 
 // CheckResult refuses a result of so many bytes or more, if that is over the limit.

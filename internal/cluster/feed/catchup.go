@@ -13,7 +13,7 @@ import (
 // Between two polls a store can apply a write, and show it in another query's reply. So can one replica before
 // its peers. A read that must lack nothing which any reply has had first catches up: it polls every store at
 // once, and again until a quorum of each shard has the last write that any of them had begun to apply.
-// It then reads only replicas that have that write, and can spare any one store.
+// Its pin then has that write, and it can spare any one store.
 //
 // No read fails for that. A replica that is away or slow is left out. Without a quorum, reads go by the last reports.
 const (
@@ -26,20 +26,13 @@ const (
 	RoundGap, roundBurst = 8 * time.Millisecond, 2000
 )
 
-// A Watermark names all writes up to some moment. Of two from one Watcher, the greater has all
-// of the other's. 0 is none.
-type Watermark uint64
-
-// A Mark is how far a round has caught up. The zero Mark is that of none. Every later View has the changes of its writes.
+// A Mark is how far a round has caught up. The zero Mark is that of none.
 type Mark struct {
+	// Watermark is that of the pin after the round.
 	Watermark Watermark
-	// Indexes has, by shard, what a replica must have applied to have the watermark's writes. Read only.
-	Indexes map[int]uint64
-	// Whole says that those are all that were acknowledged, or could be seen on any store, before the round. If not, they lack
+	// Whole says that the pin has all writes that were acknowledged, or could be seen on any store, before the round. If not, it lacks
 	// only what no store in reach had begun to apply, or what a leader that is away has not yet told a quorum of.
 	Whole bool
-
-	generation uint64
 }
 
 // A round catches up for all who came before it began.
@@ -67,13 +60,7 @@ func (w *Watcher) CatchUp(ctx context.Context) Mark {
 	return Mark{}
 }
 
-// WrittenSince reports whether the view may have heard of a write into [mint, maxt] that an earlier one had not.
-func (v *View) WrittenSince(earlier *View, mint, maxt int64) bool {
-	return v.Changes.newest(mint, maxt) >= earlier.Heard
-}
-
 func (w *Watcher) runRounds() {
-	var last Mark
 	var due time.Time
 	for {
 		select {
@@ -87,9 +74,7 @@ func (w *Watcher) runRounds() {
 			w.mu.Lock()
 			w.nextRound = nil
 			w.mu.Unlock()
-			if r.mark = w.catchUp(last); r.mark.Watermark != 0 {
-				last = r.mark
-			}
+			r.mark = w.catchUp()
 			close(r.done)
 		case <-w.ctx.Done():
 			return
@@ -104,16 +89,16 @@ func (v *View) whole() bool {
 	})
 }
 
-// catchUp is one round. No index of its mark is below that of the last.
-func (w *Watcher) catchUp(last Mark) Mark {
+// catchUp is one round.
+func (w *Watcher) catchUp() Mark {
 	ctx, cancel := context.WithTimeout(w.ctx, catchUpWithin)
 	defer cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	mark := Mark{Indexes: map[int]uint64{}, generation: w.generation}
+	generation := w.generation
 	heard := w.pollAll(ctx)
 	w.view = w.build(monotonic.Now())
-	mark.Whole = w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
+	whole := w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
 	furthest := ofEachShard(w.shards, func(r *shardRecord) Progress { return r.best })
 	applied, led := w.appliedBy(heard)
 	holders := w.view.Shards
@@ -139,19 +124,17 @@ func (w *Watcher) catchUp(last Mark) Mark {
 		applied, led = w.appliedBy(heard)
 		w.view = nil
 	}
-	if w.generation != mark.generation {
+	if w.view == nil {
+		w.view = w.build(monotonic.Now())
+	}
+	pin := w.view.pin
+	if w.generation != generation || pin.Watermark == 0 || slices.Contains(applied, 0) {
 		return Mark{}
 	}
-	mark.Watermark = Watermark(mark.generation<<48 + 1) // since indexes go back with a new generation
 	for shard, best := range furthest {
-		index := min(best.Written, applied[shard])
-		if applied[shard] == 0 || last.generation == mark.generation && index < last.Indexes[shard] {
-			return Mark{}
-		}
-		mark.Indexes[shard], mark.Whole = index, mark.Whole && index == best.Written
-		mark.Watermark += Watermark(index)
+		whole = whole && pin.Shards[shard].Index >= best.Written
 	}
-	return mark
+	return Mark{pin.Watermark, whole}
 }
 
 // appliedBy returns, for each shard, the index that a quorum on these stores has applied, or 0, and whether its leader is among them.

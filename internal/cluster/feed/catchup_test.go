@@ -35,7 +35,7 @@ func TestCatchingUpWaitsUntilAQuorumHasWhatOneCouldShow(t *testing.T) {
 		after := w.CatchUp(t.Context())
 		require.Greater(t, after.Watermark, before.Watermark)
 		require.True(t, after.Whole)
-		require.EqualValues(t, 7, after.Indexes[0], "which keeps reads from the third")
+		require.EqualValues(t, 7, w.View().pin.Shards[0].Least, "which keeps reads from the third")
 		require.GreaterOrEqual(t, time.Since(began), 60*time.Millisecond)
 		require.Len(t, w.View().Changes, 1)
 		time.Sleep(30 * time.Millisecond)
@@ -76,15 +76,16 @@ func TestWithoutALeaderARoundTakesWhatAQuorumHas(t *testing.T) {
 		w, stores := watch(t, time.Now, at(7), at(6), at(5))
 		began := time.Now()
 		mark := w.CatchUp(t.Context())
-		require.Equal(t, uint64(6), mark.Indexes[0])
+		require.Equal(t, uint64(6), w.View().pin.Shards[0].Least)
 		require.False(t, mark.Whole)
 		require.Zero(t, time.Since(began))
 
 		stores[1].server.Close()
-		require.Zero(t, w.CatchUp(t.Context()), "a lesser mark would not have all of the last")
+		require.Equal(t, mark, w.CatchUp(t.Context()), "a lesser mark would not have all of the last")
 		stores[2].change(func() { stores[2].progress = at(7) })
 		time.Sleep(time.Second)
-		require.EqualValues(t, 7, w.CatchUp(t.Context()).Indexes[0])
+		require.Greater(t, w.CatchUp(t.Context()).Watermark, mark.Watermark)
+		require.EqualValues(t, 7, w.View().pin.Shards[0].Least)
 	})
 }
 

@@ -88,9 +88,9 @@ func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 		heard := 0
 		for shard, holders := range v.Shards {
 			switch {
-			case slices.ContainsFunc(holders, func(h Holder) bool { return h.Serving && now.Before(h.leased) && !h.leased.Add(-Lease).Before(since) }):
+			case slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) && !h.leased.Add(-Lease).Before(since) }):
 				heard++
-			case !w.awaited(holders, since, now) && !slices.ContainsFunc(holders, func(h Holder) bool { return h.Serving && now.Before(h.leased) }):
+			case !w.awaited(holders, since, now) && !slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) }):
 				lost = append(lost, shard)
 			}
 		}
@@ -136,7 +136,7 @@ func (v *View) uncovered(d Demand, now time.Time) (missing []int) {
 shards:
 	for shard, holders := range v.Shards {
 		for i := range holders {
-			if h := &holders[i]; d.MetBy(h.Progress) && now.Before(h.leased) {
+			if holders[i].meets(d, now) {
 				continue shards
 			}
 		}
@@ -162,7 +162,7 @@ func (w *Watcher) awaited(holders []Holder, began, now time.Time) (late bool) {
 func electing(holders []Holder, d Demand, now time.Time) bool {
 	fresh := 0
 	for _, h := range holders {
-		if now.Before(h.leased) && d.MetBy(h.Progress) {
+		if h.meets(d, now) {
 			fresh++
 		}
 	}

@@ -28,8 +28,6 @@ type Demand struct {
 	// HiddenBefore is where retention begins for this query. Shards expire samples each in their own
 	// time, so all of them read by this one bound instead. They can, since they delete only a day later.
 	HiddenBefore int64
-	// Histories names the history of each shard that the query node goes by; see Allows.
-	Histories string
 }
 
 // MetBy reports whether a replica can vouch for the query.
@@ -52,10 +50,9 @@ func (d Demand) Encode(e *wire.Encoder) {
 	e.Varint(d.MaxT)
 	e.Varint(d.End)
 	e.Varint(d.HiddenBefore)
-	e.String(d.Histories)
 }
 
 // DecodeDemand reads what Encode wrote.
 func DecodeDemand(d *wire.Decoder) Demand {
-	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), End: d.Varint(), HiddenBefore: d.Varint(), Histories: d.String()}
+	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), End: d.Varint(), HiddenBefore: d.Varint()}
 }

@@ -8,7 +8,8 @@
 // store again. In return, the store acknowledges a backfill only once the query node has heard of it,
 // or the lease has run out.
 //
-// A read may have all stores polled at once, so as to miss no write (catchup.go).
+// Each read is pinned at an index of each shard that the reports name (pin.go). It may first
+// have all stores polled at once, so as to miss no write (catchup.go).
 //
 // The seal that clients are told covers only writes that every replica which answers must have (seal.go).
 package feed

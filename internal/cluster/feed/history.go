@@ -2,7 +2,6 @@ package feed
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -90,25 +89,4 @@ func (w *Watcher) awaitsOwnStores(shard int) bool {
 	return w.shards[shard].history == 0 && slices.ContainsFunc(w.shards[shard].placed, func(s *store) bool {
 		return w.awaits(s) || s.problem == nil && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.unproven })
 	})
-}
-
-// historyBytes is how much of a history's random identity a Demand carries.
-const historyBytes = 4
-
-// packHistories returns Demand.Histories.
-func packHistories(histories []uint64) string {
-	packed := make([]byte, 0, historyBytes*len(histories))
-	for _, h := range histories {
-		packed = binary.LittleEndian.AppendUint32(packed, uint32(h))
-	}
-	return string(packed)
-}
-
-// Allows reports whether a replica of that history may answer. Its store may have changed to it since its last report.
-func (d Demand) Allows(shard int, history uint64) bool {
-	if len(d.Histories) < historyBytes*(shard+1) {
-		return true
-	}
-	wanted := binary.LittleEndian.Uint32([]byte(d.Histories[historyBytes*shard:][:historyBytes]))
-	return wanted == 0 || wanted == uint32(history)
 }

@@ -16,12 +16,13 @@ type poll struct {
 	clocks   Clocks
 	settings settings.Settings // the newest that the query node knows of
 	since    map[int]int64     // for each shard, the stamp from which changes are wanted
+	pinAge   time.Duration     // of the oldest pin that the query node reads at
 }
 
 func (p poll) encode() []byte {
 	m := &feedpb.Poll{
 		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway,
-		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Proto(),
+		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Proto(), PinAgeMillis: p.pinAge.Milliseconds(),
 	}
 	for shard, stamp := range p.since {
 		m.Shards = append(m.Shards, &feedpb.ShardPoll{Shard: uint32(shard), Since: stamp, TrustedClock: p.TrustedClocks[shard]})
@@ -38,6 +39,7 @@ func decodePoll(b []byte) (p poll, err error) {
 	for _, s := range m.Shards {
 		p.since[int(s.Shard)], p.TrustedClocks[int(s.Shard)] = s.Since, s.TrustedClock
 	}
+	p.pinAge = time.Duration(m.PinAgeMillis) * time.Millisecond
 	p.settings, err = settings.FromProto(m.Settings)
 	return p, err
 }

@@ -29,6 +29,8 @@ type Source interface {
 type Publisher struct {
 	// SetAside returns the paths of the copies that the store keeps for an operator. Set it before the first poll.
 	SetAside func() []string
+	// KeepPins is told at each poll the age of the oldest pin that any query node reads at. Set it before the first poll.
+	KeepPins func(age time.Duration)
 
 	source Source
 	now    func() time.Time
@@ -45,13 +47,14 @@ type Publisher struct {
 type leaseholder struct {
 	epoch                uint64 // of its last poll
 	writable, turnedAway int64  // of that poll's Writes
+	pinAge               time.Duration
 	until                time.Time
 }
 
 // NewPublisher reports on source. The caller registers Serve under Method.
 func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
-		source: source, now: now, SetAside: func() []string { return nil },
+		source: source, now: now, SetAside: func() []string { return nil }, KeepPins: func(time.Duration) {},
 		epoch: rand.Uint64(), polled: make(chan struct{}),
 		// The store does not know who held a lease before it started, so it assumes that some query
 		// node did.
@@ -70,17 +73,20 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
 	r := report{epoch: p.epoch, pollers: map[string]int64{}}
+	var pinAge time.Duration
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {
 			r.pollers[name] = l.writable
+			pinAge = max(pinAge, l.pinAge)
 			r.turnedAway = max(r.turnedAway, l.turnedAway) // the asker may reach leaders that this one does not
 		}
 	}
 	p.mu.Unlock()
+	p.KeepPins(pinAge)
 
 	r.clock, r.replicas, r.setAside = p.now().UnixMilli(), p.source.Report(poll.since), p.SetAside()
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones

@@ -6,9 +6,10 @@ import "math"
 type shardRecord struct {
 	placed []*store // the stores that the topology gives it to
 
-	best  Progress // the furthest that any replica has been heard to get
-	seal  int64    // the highest seal that its replicas have had in common
-	clock clockCopy
+	best   Progress // the furthest that any replica has been heard to get
+	seal   int64    // the highest seal that its replicas have had in common
+	clock  clockCopy
+	pinned position // the furthest that a view has pinned
 
 	// These name the log that the node goes by, and that best and seal are about.
 	timeline      Timeline
@@ -32,6 +33,7 @@ func newShardRecords(n int) []shardRecord {
 }
 
 func (r *shardRecord) forgetProgress() {
+	r.pinned = position{}
 	r.best, r.seal = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64, Settled: math.MinInt64}, math.MinInt64
 }
 

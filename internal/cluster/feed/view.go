@@ -9,6 +9,8 @@ type View struct {
 	// with an earlier stamp.
 	Heard   int64
 	Changes Changes
+	// Latest is the greatest safe time of any shard. No pin that has come from a view has a later write.
+	Latest int64
 	// Seal is one that every shard's fit replicas have reached: they refuse remote writes at or before it.
 	// SealedThrough is what clients are told. It is Seal, but stops short of any write that is younger
 	// than SettleTime. Neither moves back.
@@ -31,13 +33,15 @@ type View struct {
 	// Shards lists the holders of each shard, the best to ask first.
 	Shards [][]Holder
 
-	packedHistories string
-	built           time.Time
-	clock           time.Time     // the median of the shards' clocks when it was built, or zero if none is known
-	skew            time.Duration // how far this node's clock is ahead of the stores'
-	compared        bool          // with some store's
-	skewUnknown     bool          // that clock has jumped since some store was heard
-	wall            time.Time     // its reading when the view was built
+	historyOf   []uint64 // by shard
+	pin         *Pin
+	pinnedBy    []*Holder // by shard: a replica that is no further than pin, or nil if none serves
+	built       time.Time
+	clock       time.Time     // the median of the shards' clocks when it was built, or zero if none is known
+	skew        time.Duration // how far this node's clock is ahead of the stores'
+	compared    bool          // with some store's
+	skewUnknown bool          // that clock has jumped since some store was heard
+	wall        time.Time     // its reading when the view was built
 }
 
 // A Holder is a store that has a replica, or should have.
@@ -67,8 +71,15 @@ func (v *View) Demand(maxt, end int64) Demand {
 		MaxT:         maxt,
 		End:          end,
 		HiddenBefore: v.HiddenBefore,
-		Histories:    v.packedHistories,
 	}
+}
+
+// History returns the history of a shard that this node goes by, or 0 if it knows of none.
+func (v *View) History(shard int) uint64 {
+	if v.historyOf == nil {
+		return 0
+	}
+	return v.historyOf[shard]
 }
 
 // ClockIsOff reports whether this node's clock is too far from the stores' to answer any read.

@@ -52,6 +52,8 @@ type Watcher struct {
 	rounds       chan *round    // has nextRound, until that begins
 	consulted    chan time.Time // has the time at which consult last asked, unless it is asking
 
+	held heldPins
+
 	mu          sync.Mutex
 	zone        string
 	stores      []*store      // in the topology's order
@@ -89,6 +91,7 @@ type store struct {
 	skew     time.Duration
 	wall     time.Time // this node's, at heardAt
 	problem  error
+	epoch    uint64 // of its last report
 
 	tardyUntil time.Time // see pollAll
 
@@ -128,6 +131,7 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.polls.Go(func() {
 		for sleep(w.ctx, idleViewLife) {
 			w.View()
+			w.held.review()
 		}
 	})
 	return w
@@ -251,7 +255,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	s.askedAt = monotonic.Now()
 	p := poll{
 		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
-		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{},
+		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, pinAge: w.held.age(),
 	}
 	ask := func(shard int) {
 		record := &w.shards[shard]
@@ -276,6 +280,9 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	if s.problem = err; err != nil {
 		s.leased = time.Time{}
 		return
+	}
+	if r.epoch != s.epoch { // The next poll acknowledges a backfill, so no later pin may go by the last report.
+		s.epoch, w.view = r.epoch, nil
 	}
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
@@ -436,7 +443,7 @@ func (w *Watcher) build(now time.Time) *View {
 	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now, wall: w.Wall()}
 	histories := ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.history })
 	v.Timelines, v.Histories, v.Generation = w.timelines(), digestOf(histories), w.generation
-	v.packedHistories, v.Frontier = packHistories(histories), w.frontier
+	v.historyOf, v.Frontier = histories, w.frontier
 	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
 	v.Seal, v.SealedThrough, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MinInt64
 	room := make([]Holder, len(w.shards)*topology.Replicas)
@@ -483,8 +490,10 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Seal = min(v.Seal, w.shards[shard].seal)
 		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
+		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
 	}
+	w.pinView(v, now)
 	if slices.Sort(skews); len(skews) > 0 {
 		v.compared = true
 		if v.skew = skews[len(skews)/2]; skews[(len(skews)-1)/2].Abs() > v.skew.Abs() { // half of the stores are not enough to vouch

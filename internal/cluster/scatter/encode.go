@@ -15,16 +15,19 @@ const mostHolders = 32
 
 // encodeRequest returns the call for an attempt.
 func encodeRequest(job Job, a *attempt) (method string, request []byte) {
-	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+80)}
+	e := wire.Encoder{B: make([]byte, 0, len(job.Fragment)+64+16*len(a.shards))}
 	job.Demand.Encode(&e)
-	job.ReadIndexes.of(a.shards).Encode(&e)
+	e.Varint(job.QuietSince)
 	e.Bool(job.GetReadIndexes)
 	e.Bytes(job.Fragment)
 	e.Byte(byte(job.Ticket.Class))
 	e.Varint(job.Ticket.Admitted)
 	e.Count(len(a.shards))
 	for _, t := range a.shards {
-		e.Int(t.shard)
+		e.Int(t.ID)
+		e.Uvarint(uint64(t.History))
+		e.Uvarint(t.Pin.Index)
+		e.Uvarint(t.Pin.Index - t.Pin.Least)
 		if !a.merge {
 			e.Count(0)
 			continue
@@ -42,7 +45,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 
 func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
-	job := Job{Demand: feed.DecodeDemand(d), ReadIndexes: DecodeReadIndexes(d), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
+	job := Job{Demand: feed.DecodeDemand(d), QuietSince: d.Varint(), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
 	job.Ticket = Ticket{decodeClass(d), d.Varint()}
 	routes := make([]route, d.CountUpTo(topology.MaxShards))
 	var seen topology.ShardSet
@@ -52,7 +55,8 @@ func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 			return Job{}, nil, wire.ErrMalformed
 		}
 		seen.Add(shard)
-		routes[i].shard = shard
+		history, index := d.Uvarint(), d.Uvarint()
+		routes[i].Shard = Shard{shard, uint32(history), feed.ShardPin{Least: index - d.Uvarint(), Index: index}}
 		for range d.CountUpTo(mostHolders) {
 			routes[i].stores = append(routes[i].stores, peers.Get(d.String()))
 		}
@@ -76,6 +80,7 @@ type reply struct {
 	readIndexes ReadIndexes
 	cost        Cost
 	problem     string
+	miss        Miss
 	shards      topology.ShardSet
 	price       cardinality.Price
 	count       *cardinality.Count
@@ -96,6 +101,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Varint(cost.NetworkBytes)
 	e.String(s.Problem)
 	s.Shards().Encode(&e)
+	e.Byte(byte(s.Miss))
 	e.Byte(byte(s.Size))
 	e.Varint(int64(s.Worked))
 	s.Price.Encode(&e)
@@ -115,6 +121,9 @@ func decodeReply(b []byte) (reply, error) {
 		return reply{size: decodeClass(d)}, d.Err()
 	}
 	r := reply{asOf: d.Varint(), ends: feed.DecodeEnds(d), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
+	if r.miss = Miss(d.Byte()); r.miss >= misses {
+		d.Fail(wire.ErrMalformed)
+	}
 	r.size, r.worked, r.price = decodeClass(d), time.Duration(d.Varint()), cardinality.DecodePrice(d)
 	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)

@@ -56,9 +56,11 @@ type attempt struct {
 	call     transport.Call
 	hedged   reason // why others were asked in its place, if they were
 	recalled bool   // its hedges have been cancelled once
+	silent   bool   // at the last check
 	givenUp  bool   // it has been silent past all patience
 	over     bool
 	err      error // why it did not cover all its shards
+	miss     Miss
 }
 
 type target struct {
@@ -74,6 +76,9 @@ func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, acco
 	g.shards = make([]*shardJob, len(routes))
 	for i, r := range routes {
 		shards[i].route, shards[i].attempts = r, shards[i].room[:0]
+		if job.Pins != nil {
+			shards[i].Pin = job.Pins[r.ID]
+		}
 		g.shards[i] = &shards[i]
 	}
 	return g
@@ -85,7 +90,7 @@ func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, acco
 // machines in turn, and every twelfth may then be on the same one.
 func (g *gather) appointMergers() {
 	for run := range slices.Chunk(g.shards, mergeShards) {
-		merger := g.choose(run[run[0].shard/mergeShards*topology.Replicas%len(run)]).store
+		merger := g.choose(run[run[0].ID/mergeShards*topology.Replicas%len(run)]).store
 		for _, t := range run {
 			t.merger = merger
 		}
@@ -228,8 +233,11 @@ func (t *shardJob) wanting() bool {
 
 // lost reports whether every store has refused the shard or stays silent. ask
 // leaves no such shard with a store untried.
+//
+// A silent store is not waited for if another replica lacks only the pin, since the query can take a new one.
 func (t *shardJob) lost() bool {
-	return !t.done && !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.over && !a.givenUp })
+	awaited := func(a *attempt) bool { return !a.over && !a.givenUp && !(a.silent && t.miss() != NoMiss) }
+	return !t.done && !slices.ContainsFunc(t.attempts, awaited)
 }
 
 func (g *gather) start(calls *transport.Batch, a *attempt) {
@@ -293,7 +301,7 @@ func (g *gather) settle(o outcome) error {
 func (g *gather) merge(a *attempt, r reply) (err error) {
 	g.result.Cost.Add(r.cost)
 	if r.problem != "" {
-		a.err = failure.New(failure.Unavailable, "%s", r.problem)
+		a.err, a.miss = failure.New(failure.Unavailable, "%s", r.problem), r.miss
 	}
 	if r.shards.Len() == 0 {
 		return nil
@@ -319,7 +327,7 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 	}
 	var rivals []*attempt
 	for _, t := range a.shards {
-		if r.shards.Has(t.shard) {
+		if r.shards.Has(t.ID) {
 			t.done = true
 			g.done++
 			if len(t.attempts) > 1 {
@@ -364,8 +372,9 @@ func (g *gather) shortfall() error {
 	var all, lost topology.ShardSet
 	var reasons []string
 	var busy, panicked, declined error
+	var miss Miss
 	for _, t := range g.shards {
-		if all.Add(t.shard); !t.lost() {
+		if all.Add(t.ID); !t.lost() {
 			continue
 		}
 		if i := slices.IndexFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Busy }); i >= 0 {
@@ -374,18 +383,21 @@ func (g *gather) shortfall() error {
 		}
 		if slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.merge && failure.KindOf(a.err) == failure.Declined }) {
 			declined = failure.New(failure.Declined, "no reachable replica of shard %d evaluates this query as this node does (%s): give all nodes the same build",
-				t.shard, strings.Join(t.problems(), "; "))
+				t.ID, strings.Join(t.problems(), "; "))
 			continue
 		}
 		if err := t.panicked(); err != nil {
 			panicked = err
 			continue
 		}
-		if lost.Add(t.shard); reasons == nil {
+		miss = max(miss, t.miss())
+		if lost.Add(t.ID); reasons == nil {
 			reasons = t.problems()
 		}
 	}
 	switch {
+	case miss != NoMiss:
+		return PinMissed{feed.Lost(lost, reasons), miss}
 	case lost.Len() > 0:
 		return feed.Lost(lost, reasons)
 	case panicked != nil:

@@ -98,8 +98,8 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			continue
 		}
 		health := a.store.Probe()
-		a.givenUp = health >= giveUp
-		if health >= transport.Silent {
+		a.silent, a.givenUp = health >= transport.Silent, health >= giveUp
+		if a.silent {
 			again = checkEvery
 		}
 		if a.store.Stuck() {

@@ -16,7 +16,7 @@ import (
 
 // taking returns a store that answers pings, and works for so long. It counts its calls.
 func taking(d time.Duration, calls *atomic.Int32) Scanner {
-	return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+	return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 		calls.Add(1)
 		select {
 		case <-time.After(d):
@@ -82,7 +82,7 @@ func TestStoresThatHaveRefusedAreAskedAgainBesideOneThatIsStuck(t *testing.T) {
 					if store == 0 {
 						return taking(time.Minute, &calls)
 					}
-					return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+					return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 						if time.Since(began) < behindFor {
 							refusals.Add(1)
 							return Scan{Problem: "behind"}, nil
@@ -146,7 +146,7 @@ func TestJobsThatTimeOutUseUpTheHedgesOfTheirClass(t *testing.T) {
 func TestAStoreThatHangsDoesNotUseUpTheHedges(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, 3, func(store int) Scanner {
-			return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+			return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 				scan, err := taking([]time.Duration{time.Minute, 3 * time.Second, 3 * time.Second}[store], new(atomic.Int32))(ctx, job, shards, a)
 				scan.Price.CPU = 3
 				return scan, err

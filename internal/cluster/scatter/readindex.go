@@ -27,16 +27,6 @@ func DecodeReadIndexes(d *wire.Decoder) (m ReadIndexes) {
 	return m
 }
 
-// of returns only the indexes of some shards.
-func (m ReadIndexes) of(shards []*shardJob) (some ReadIndexes) {
-	for _, t := range shards {
-		if index, ok := m[t.shard]; ok {
-			some.set(t.shard, index)
-		}
-	}
-	return some
-}
-
 // set leaves the reads that are not strong without a map.
 func (m *ReadIndexes) set(shard int, index uint64) {
 	if *m == nil {

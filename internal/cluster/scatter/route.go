@@ -8,7 +8,7 @@ import (
 
 // A route is the stores that may have a shard, the best first.
 type route struct {
-	shard  int
+	Shard
 	stores []*transport.Peer
 	fit    int // the first so many are equally good
 }
@@ -37,7 +37,7 @@ func (s *Scatterer) routes(view *feed.View) []route {
 				fit++
 			}
 		}
-		all[shard] = route{shard, stores[from:], fit}
+		all[shard] = route{Shard{ID: shard, History: uint32(view.History(shard))}, stores[from:], fit}
 	}
 	s.routing.Store(&routing{view, all})
 	return all

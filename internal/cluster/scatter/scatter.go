@@ -12,6 +12,7 @@
 //	batch.go      when small fragments leave, so that they share messages
 //	gather.go     one job's calls, and their merge; inbox.go holds the replies
 //	hedge.go      when to ask another replica
+//	pin.go        which state of each shard is read, and which replicas can serve it
 //	readindex.go  how far each log must be applied for a strong read
 //	serve.go      the store's end; encode.go has the bytes between the two
 package scatter
@@ -42,11 +43,15 @@ const (
 
 // A Job is a fragment, and what a replica must have to run it.
 type Job struct {
-	Fragment       []byte // encoded
-	Demand         feed.Demand
-	ReadIndexes    ReadIndexes // what a replica must have applied, besides
-	GetReadIndexes bool        // each replica first waits for a read index of its own, and returns it
+	Fragment []byte // encoded
+	Demand   feed.Demand
+	// QuietSince, unless it is 0, is a stamp from which on nothing up to the pins was written into the window of the fragment.
+	QuietSince     int64
+	GetReadIndexes bool // each replica first waits for a read index of its own, and returns it
 	Ticket         Ticket
+
+	// Pins is by shard, and each call carries only those of its own shards. Without them, each replica reads its latest state.
+	Pins []feed.ShardPin
 
 	// These are not sent.
 	SizeOnly bool          // it reads only indexes, so the metrics leave it out

@@ -33,20 +33,20 @@ type behaviour func(store int) Scanner
 var paused Scanner
 
 // working answers 1 at the step of each shard, so the sum shows how often each counted.
-func working(_ context.Context, job Job, shards []int, _ *budget.Account) (Scan, error) {
+func working(_ context.Context, job Job, shards []Shard, _ *budget.Account) (Scan, error) {
 	p := partial.New(partial.Spec{Op: partial.Sum, Grid: steps.Grid{Step: 1, Len: int(job.Fragment[0])}}, nil)
 	group, err := p.Group(labels.EmptyLabels())
 	for _, shard := range shards {
-		p.Shards.Add(shard)
+		p.Shards.Add(shard.ID)
 		if err == nil {
-			err = p.AddFloats(group, shard, []float64{1})
+			err = p.AddFloats(group, shard.ID, []float64{1})
 		}
 	}
 	return Scan{Answer: cardinality.Answer{Partial: p, Price: cardinality.Price{Series: float64(len(shards))}}}, err
 }
 
 func failing(kind failure.Kind) Scanner {
-	return func(context.Context, Job, []int, *budget.Account) (Scan, error) {
+	return func(context.Context, Job, []Shard, *budget.Account) (Scan, error) {
 		return Scan{}, failure.New(kind, "no")
 	}
 }
@@ -135,33 +135,37 @@ func unless(bad Scanner, pick func(store int) bool) behaviour {
 	}
 }
 
-func TestMarksReachTheirShardsThroughMergers(t *testing.T) {
-	echo := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+func TestPinsReachTheirShardsThroughMergers(t *testing.T) {
+	echo := func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 		scan, err := working(ctx, job, shards, a)
-		if scan.ReadIndexes = job.ReadIndexes; len(job.ReadIndexes) != len(shards) {
-			return Scan{}, failure.New(failure.BadData, "marks %v for shards %v", job.ReadIndexes, shards)
+		for _, s := range shards {
+			if job.Pins != nil || s.Pin.Least != uint64(s.ID) {
+				return Scan{}, failure.New(failure.BadData, "pins %v for shards %v", job.Pins, shards)
+			}
+			scan.ReadIndexes.set(s.ID, s.Pin.Index)
 		}
 		return scan, err
 	}
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, directShards+3, func(int) Scanner { return echo })
 		job := c.job(true)
-		job.ReadIndexes = ReadIndexes{}
+		indexes := ReadIndexes{}
 		for shard := range c.view.Shards {
-			job.ReadIndexes[shard] = uint64(1000 + shard)
+			indexes[shard] = uint64(1000 + shard)
+			job.Pins = append(job.Pins, feed.ShardPin{Least: uint64(shard), Index: indexes[shard]})
 		}
 		result, err := c.root.Run(t.Context(), job, c.view, nil)
 		require.NoError(t, err)
-		require.Equal(t, job.ReadIndexes, result.ReadIndexes)
+		require.Equal(t, indexes, result.ReadIndexes)
 	})
 }
 
 func TestEachShardCountsOnceWhateverTwoZonesDo(t *testing.T) {
-	stuck := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+	stuck := func(ctx context.Context, _ Job, _ []Shard, _ *budget.Account) (Scan, error) {
 		<-ctx.Done()
 		return Scan{}, ctx.Err()
 	}
-	partly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+	partly := func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 		scan, err := working(ctx, job, shards[:len(shards)/2], a)
 		scan.Problem = "behind"
 		return scan, err
@@ -243,7 +247,7 @@ func TestAQueryThatIsGivenUpStopsOnEveryStore(t *testing.T) {
 		var started atomic.Int32
 		stopped := make(chan struct{}, 3*triples)
 		c := start(t, 3*triples, func(int) Scanner {
-			return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+			return func(ctx context.Context, _ Job, _ []Shard, _ *budget.Account) (Scan, error) {
 				if started.Add(1) == triples {
 					giveUp()
 				}
@@ -275,7 +279,7 @@ func TestAJobThatIsTooHeavyIsAskedOnceAndStopsEverywhere(t *testing.T) {
 			const triples = (directShards + 3) / 3
 			var asked, stopped atomic.Int32
 			c := start(t, 3*triples, func(store int) Scanner {
-				return func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+				return func(ctx context.Context, _ Job, _ []Shard, _ *budget.Account) (Scan, error) {
 					if asked.Add(1); store == 6 {
 						time.Sleep(time.Millisecond)
 						return Scan{Size: Heavier}, nil
@@ -304,7 +308,7 @@ func TestHedgesOfSlowStoresAddLittleWorkWhateverItsPrice(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			var hung atomic.Bool
 			c := start(t, 6, func(store int) Scanner {
-				return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+				return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 					if store < 3 && !hung.Swap(true) {
 						time.Sleep(time.Minute)
 					}
@@ -327,7 +331,7 @@ func TestHedgesOfSlowStoresAddLittleWorkWhateverItsPrice(t *testing.T) {
 
 func TestARefusedHedgeDoesNotFailTheJob(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		slowly := func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+		slowly := func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 			time.Sleep(time.Second)
 			return working(ctx, job, shards, a)
 		}
@@ -341,7 +345,7 @@ func TestARefusedHedgeDoesNotFailTheJob(t *testing.T) {
 func TestTheDelayIsTheLongestWaitBeyondAStoresWork(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, directShards+3, func(store int) Scanner {
-			return func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+			return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 				if store == 6 {
 					time.Sleep(70 * time.Millisecond)
 				}
@@ -358,10 +362,10 @@ func TestTheDelayIsTheLongestWaitBeyondAStoresWork(t *testing.T) {
 }
 
 func TestOneStoreThatFindsAJobTooLargeSpeaksForAll(t *testing.T) {
-	counting := func(_ context.Context, _ Job, shards []int, _ *budget.Account) (Scan, error) {
+	counting := func(_ context.Context, _ Job, shards []Shard, _ *budget.Account) (Scan, error) {
 		count := &cardinality.Count{Series: 100}
 		for _, shard := range shards {
-			count.Shards.Add(shard)
+			count.Shards.Add(shard.ID)
 		}
 		return Scan{Answer: cardinality.Answer{Count: count, Price: cardinality.Price{Series: 100}}}, nil
 	}
@@ -383,7 +387,7 @@ func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		hedged, recalled := make(chan struct{}), make(chan struct{})
 		begin, end := sync.OnceFunc(func() { close(hedged) }), sync.OnceFunc(func() { close(recalled) })
-		hedge := func(ctx context.Context, _ Job, _ []int, _ *budget.Account) (Scan, error) {
+		hedge := func(ctx context.Context, _ Job, _ []Shard, _ *budget.Account) (Scan, error) {
 			begin()
 			<-ctx.Done()
 			end()
@@ -392,7 +396,7 @@ func TestTheHedgeOfAStoreThatSpeaksAgainIsRecalled(t *testing.T) {
 		c := start(t, 3, func(store int) Scanner { return []Scanner{paused, hedge, hedge}[store] })
 		go func() {
 			<-hedged
-			c.resume(0, func(ctx context.Context, job Job, shards []int, a *budget.Account) (Scan, error) {
+			c.resume(0, func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
 				select {
 				case <-recalled:
 				case <-time.After(20 * time.Second):
@@ -491,11 +495,11 @@ func TestNoRouteLeadsToAReplicaOfAnotherLog(t *testing.T) {
 
 // Each shard's part of the answer is 1. One store of three says 2, in a message without a flaw.
 func TestKnownAStoreThatLiesIsNotBelieved(t *testing.T) {
-	lying := func(ctx context.Context, job Job, shards []int, account *budget.Account) (Scan, error) {
+	lying := func(ctx context.Context, job Job, shards []Shard, account *budget.Account) (Scan, error) {
 		scan, err := working(ctx, job, shards, account)
 		for _, shard := range shards {
 			if err == nil {
-				err = scan.Partial.AddFloats(0, shard, []float64{1})
+				err = scan.Partial.AddFloats(0, shard.ID, []float64{1})
 			}
 		}
 		return scan, err

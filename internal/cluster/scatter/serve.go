@@ -25,13 +25,14 @@ type Scan struct {
 	Ends               feed.Ends   // how far their logs had got afterwards
 	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
 	Problem            string      // why the other shards were left out
+	Miss               Miss        // if any of them lacked only its pin
 	// Size is the job's, by its price. If its class does not take that, the store has not run it.
 	Size   Class
 	Worked time.Duration // how long the job took, its time in the queue aside
 }
 
 // A Scanner runs a job on some shards of one store.
-type Scanner func(ctx context.Context, job Job, shards []int, account *budget.Account) (Scan, error)
+type Scanner func(ctx context.Context, job Job, shards []Shard, account *budget.Account) (Scan, error)
 
 // Serve makes a store answer both calls. Memory comes from pool.
 func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
@@ -63,9 +64,9 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		})
 	}
 	serve(methodScan, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
-		shards := make([]int, len(routes))
+		shards := make([]Shard, len(routes))
 		for i, r := range routes {
-			shards[i] = r.shard
+			shards[i] = r.Shard
 		}
 		result, err := scan(ctx, job, shards, account)
 		if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {

@@ -126,26 +126,6 @@ func (p *Plan) RoleOf(n *Node) (role Role) {
 	return role
 }
 
-// ReadsTwice reports whether one step of p's answer may be made of several reads: of nodes that stand Beside another, of
-// the selectors of a Raw node, or of the steps of a subquery, some of which the cache may have.
-func (p *Plan) ReadsTwice() bool { return p.Root.readsTwice() }
-
-func (n *Node) readsTwice() bool {
-	if n.Kind == Raw {
-		return len(parser.ExtractSelectors(n.Expr)) > 1 || contains(n.Expr, func(node parser.Node) bool {
-			call, ok := node.(*parser.Call)
-			return ok && classes[call.Func.Name] == enriches
-		})
-	}
-	reading := 0
-	for _, in := range n.Inputs {
-		if in.reads {
-			reading++
-		}
-	}
-	return reading > 1 || n.Calls("info") || n.reads && n.Subquery() != nil && n.Place == Root || slices.ContainsFunc(n.Inputs, (*Node).readsTwice)
-}
-
 // Ignores reports whether the subexpression surely reads no series that has all of these labels.
 func (k Key) Ignores(shared labels.Labels) bool {
 	rejects := func(m *labels.Matcher) bool {

@@ -14,7 +14,6 @@ package cache
 import (
 	"cmp"
 	"context"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,18 +49,38 @@ type Reader struct {
 	Pressed bool
 	// Refreshing says that it reads for another entry, which has no use for steps that are about to be too stale.
 	Refreshing bool
-	// Role is that of the expression in its query. What goes into one step of an answer must be of one age. So only an
-	// expression that stands alone may be stale. Beside another, its unsealed steps must have been read since the
-	// query arrived: the other's read may find a write that the feed has yet to report.
+	// Role is that of the expression in its query. What goes into one step of an answer must come from one state of
+	// each shard. So only an expression that stands alone may be stale. Any other must be just what Pin would give.
 	Role plan.Role
+	Pin  feed.Pin // at which it computes
+	// Newest, unless it is nil, returns the node's newest view. That has the changes of every pin that the node has read at.
+	Newest func() *feed.View
+
+	newest *feed.View // see judging
 }
 
-// usable returns the steps of g that the reader may have from a read that began at some time.
-func (r Reader) usable(key plan.Key, g steps.Grid, began time.Time) steps.Grid {
-	if r.Role != plan.Beside || !began.Before(r.Arrived) {
-		return g
+// judging returns the reader as it judges the entries that it has found so far. Later readers may have computed those.
+func (r Reader) judging() Reader {
+	if r.Role != plan.Alone && r.Newest != nil {
+		r.newest = r.Newest()
 	}
-	return g.Slice(0, sort.Search(g.Len, func(i int) bool { return g.At(i)+key.Ahead > r.View.Seal }))
+	return r
+}
+
+// hasPin reports whether a watermark is known to be that of the reader's pin.
+func (r Reader) hasPin(w feed.Watermark) bool { return w != 0 && w == r.Pin.Watermark }
+
+// usable returns how many steps of g the reader may have from a read at some pin.
+func (r Reader) usable(key plan.Key, g steps.Grid, pin feed.Pin) (n int) {
+	if r.Role == plan.Alone || r.hasPin(pin.Watermark) || g.Len == 0 {
+		return g.Len
+	}
+	for part, state := range (extent{g, Version{asOf: pin.AsOf}}).split(r, key) {
+		if state == clean {
+			n += part.grid.Len
+		}
+	}
+	return n
 }
 
 // A Value is an expression's table, with the version of the data that it was computed from.
@@ -133,8 +152,8 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 		if n.old == nil && n.isPanel() && !r.Rule && c.awaitFiles(ctx) {
 			continue
 		}
-		n.old = cmp.Or(handed, n.old)
-		if version, ok := n.old.answers(r, key, g); ok {
+		n.old, n.reader = cmp.Or(handed, n.old), r.judging()
+		if version, ok := n.old.answers(n.reader, key, g); ok {
 			c.steps.WithLabelValues("reused").Add(float64(g.Len))
 			if n.popular && g.Aligned() && !r.Refreshing {
 				c.refreshAhead(ctx, n, version, compute)

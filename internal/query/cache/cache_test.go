@@ -77,13 +77,13 @@ func (w *world) view() *feed.View {
 	frontier := feed.NewFrontier([]feed.Timeline{w.timeline})
 	frontier.Add(w.read)
 	return &feed.View{
-		Frontier: frontier, Heard: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
+		Frontier: frontier, Heard: w.stamp, Latest: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
 		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation,
 	}
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: w.view(), Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
+	return Reader{Arrived: time.Now(), View: w.view(), Pin: feed.Pin{AsOf: w.stamp}, Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
@@ -97,7 +97,7 @@ func (w *world) ask(t *testing.T, g steps.Grid) *steps.Table {
 		asked := time.Now()
 		value, _, err := w.owner.Reuse(ctx, w.reader(), count, g, w.compute)
 		var e wire.Encoder
-		value.Version.Encode(&e)
+		value.Version.Encode(&e, w.view())
 		return Value{value.Table, DecodeVersion(wire.NewDecoder(e.B), asked)}, err
 	})
 	require.NoError(t, err)
@@ -424,7 +424,7 @@ func TestANewStepTakesTheStaleOnesBesideItAlong(t *testing.T) {
 }
 
 func TestWhatAStepMayBeDependsOnItsRole(t *testing.T) {
-	for role, computed := range map[plan.Role]int{plan.Alone: 0, plan.InSubquery: 3, plan.Beside: 21} {
+	for role, computed := range map[plan.Role]int{plan.Alone: 0, plan.InSubquery: 3, plan.Beside: 3} {
 		bubble.Test(t, func(t *testing.T) {
 			w, g := newWorld(), steps.Range(0, 1000, 10)
 			w.latency, w.present, w.seal = time.Second, 1, 800
@@ -448,6 +448,7 @@ func TestAPartOfARatioLeavesThePanelOfThatPartWhole(t *testing.T) {
 		w, g := newWorld(), steps.Range(0, 1000, 10)
 		w.latency = time.Second
 		w.ask(t, g)
+		w.write(1005, false)
 		r := w.reader()
 		r.Role, r.View.Seal = plan.Beside, w.seal
 		_, _, err := w.Reuse(t.Context(), r, count, g.Slice(100, 101), w.compute)

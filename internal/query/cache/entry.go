@@ -55,7 +55,7 @@ type basis struct {
 
 func (r Reader) basis() basis { return basis{r.View.Generation, r.Demand.HiddenBefore} }
 
-// within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis or role rules out.
+// within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis rules out.
 func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 	return func(yield func(extent) bool) {
 		if t == nil || t.basis.generation != r.View.Generation {
@@ -67,7 +67,10 @@ func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 			g = g.Slice(sort.Search(g.Len, func(i int) bool { return g.At(i)-key.Back >= shown }), g.Len)
 		}
 		for _, s := range t.extents {
-			if s.grid = r.usable(key, s.grid.Within(g), s.began); s.grid.Len > 0 && !yield(s) {
+			if r.hasPin(s.pin) { // To read it again now would give the same.
+				s.asOf, s.since = max(s.asOf, r.Pin.AsOf), r.Arrived
+			}
+			if s.grid = s.grid.Within(g); s.grid.Len > 0 && !yield(s) {
 				return
 			}
 		}
@@ -201,7 +204,7 @@ func (t *entry) servable(r Reader, key plan.Key, g steps.Grid) (kept []extent) {
 	for s := range t.within(r, key, g) {
 		for part, state := range s.split(r, key) {
 			switch {
-			case state == clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start:
+			case state == clean && open != nil && open.grid.At(open.grid.Len) == part.grid.Start && open.unheard == part.unheard:
 				open.grid.Len, open.Version = open.grid.Len+part.grid.Len, open.and(part.Version)
 			case state == clean:
 				kept = append(kept, part)

@@ -1,7 +1,9 @@
 package cache
 
 import (
+	"cmp"
 	"iter"
+	"math"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -14,12 +16,28 @@ type extent struct {
 	Version
 }
 
-// touched yields each change that the extent may lack, with its steps, from
+// everything stands for changes that are not known.
+var everything = feed.Changes{{MinT: math.MinInt64, MaxT: math.MaxInt64, Backfill: true}}
+
+// changes returns those that a value may lack. If it must be just what the reader's pin would
+// give, they also include those that the value may have and the pin may lack.
+func (v Version) changes(r Reader) feed.Changes {
+	view, since := r.View, v.asOf
+	if r.Role != plan.Alone && !r.hasPin(v.pin) {
+		view, since = cmp.Or(r.newest, view), min(since, r.Pin.AsOf)
+		if view.Generation != r.View.Generation || !v.heardIn(view) {
+			return everything
+		}
+	}
+	return view.Changes.Since(since)
+}
+
+// touched yields each change in which the extent may differ from what the reader needs, with its steps, from
 // up to but not including to, that can read the change's samples.
 func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 	return func(yield func(feed.Change, [2]int) bool) {
 		g := s.grid
-		for _, c := range r.View.Changes.Since(s.asOf) {
+		for _, c := range s.changes(r) {
 			// Clamped first, since a change may span all of time.
 			first := min(max(c.MinT, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
 			last := min(max(c.MaxT, g.Start-key.Back-1), g.End()+key.Ahead+1) + key.Back
@@ -35,7 +53,7 @@ type freshness uint8
 
 const (
 	clean   freshness = iota // none touches it
-	stale                    // it is still being written into, and lacks no write that the reader must see yet
+	stale                    // it is of the reader's own pin, or is still being written into and lacks no write that the reader must see yet
 	expired                  // it must be computed again
 )
 
@@ -55,6 +73,12 @@ func (s extent) serves(r Reader, key plan.Key) (Version, bool) {
 // confirmed is the version of steps that no change in the reader's view touches.
 func (v Version) confirmed(r Reader) Version {
 	v.asOf, v.since = max(v.asOf, r.View.Heard), r.Arrived
+	if v.heardIn(r.View) {
+		v.unheard = 0
+	}
+	if r.Role != plan.Alone {
+		v.pin = r.Pin.Watermark
+	}
 	return v.With(r.Watermark)
 }
 
@@ -65,7 +89,7 @@ func (s extent) split(r Reader, key plan.Key) iter.Seq2[extent, freshness] {
 		for c, span := range s.touched(r, key) {
 			state := s.without(c, r)
 			for i := span[0]; i < span[1]; i++ {
-				if states[i] == clean && !s.inFlux(c, r) { // the newest change to a step comes first
+				if states[i] == clean && !r.hasPin(s.pin) && !s.inFlux(c, r) { // the newest change to a step comes first
 					states[i] = expired
 				}
 				states[i] = max(states[i], state)

@@ -52,7 +52,7 @@ func (f *flight) serves(other *flight) bool {
 	shared := 0
 	for _, gap := range f.gaps {
 		for _, wanted := range other.gaps {
-			shared += other.reader.usable(other.key, gap.Within(wanted), f.began).Len
+			shared += other.reader.usable(other.key, gap.Within(wanted), f.reader.Pin)
 		}
 	}
 	return 2*shared > other.missing && f.missing <= mostTimes*other.missing

@@ -30,12 +30,12 @@ type Search = func(ctx context.Context, mint, maxt int64) (Value, error)
 // A window that slides with the clock never comes twice, but its answer lies between those for the window
 // rounded inward and rounded outward, which do. Where these two agree, as they mostly do, that is the exact answer.
 func (c *Cache) LookUp(ctx context.Context, r Reader, text string, mint, maxt int64, search Search) (*steps.Table, error) {
-	over := func(mint, maxt int64) (*steps.Table, error) {
+	over := func(mint, maxt int64) (Value, error) {
 		key := plan.Key{Text: fmt.Sprint("#", maxt-mint, " ", text), Back: maxt - mint}
 		value, _, err := c.Reuse(ctx, r, key, steps.Range(maxt, maxt, 0), func(ctx context.Context, _ steps.Grid) (Value, error) {
 			return search(ctx, mint, maxt)
 		})
-		return value.Table, err
+		return value, err
 	}
 	down := func(t int64) int64 { return t - (t%roundTo+roundTo)%roundTo }
 	up := func(t int64) int64 { return -down(-t) }
@@ -45,15 +45,18 @@ func (c *Cache) LookUp(ctx context.Context, r Reader, text string, mint, maxt in
 		if err != nil {
 			return nil, err
 		}
+		r.Watermark = max(r.Watermark, min(inner.Version.pin, r.Pin.Watermark))
 		outer, err := over(down(mint), up(maxt))
 		switch {
 		case err != nil && failure.KindOf(err) != failure.Execution: // it may be over a budget that the window itself is not
 			return nil, err
+		case outer.Version.watermark < inner.Version.pin: // An older state of the longer window is no bound.
 		case err == nil && slices.EqualFunc(inner.Rows, outer.Rows, func(a, b steps.Row) bool { return labels.Equal(a.Labels, b.Labels) }):
-			return inner, nil
+			return inner.Table, nil
 		}
 	}
-	return over(mint, maxt)
+	value, err := over(mint, maxt)
+	return value.Table, err
 }
 
 // A sighting is when a look-up first came with its latest end.

@@ -39,10 +39,7 @@ func onTimeKey(key plan.Key, g steps.Grid) entryKey {
 // FindOnTime returns an OnTime that has the steps of g. If none is kept, it proposes one where the aggregation
 // reads many series, and lately only a late sender has touched g. separates says which labels can divide its series.
 func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(label string) bool) (OnTime, bool) {
-	if r.Role == plan.Beside { // which may not reuse steps that can still be written into
-		return OnTime{}, false
-	}
-	r.Role = plan.InSubquery // A stale partial could lack samples that the steps which it replaces had.
+	r.Role = plan.Beside // The late series will be read at the reader's pin.
 	c.mu.Lock()
 	whole, kept := c.entries[entryKeyOf(key.Text, g)], c.entries[onTimeKey(key, g)]
 	if kept != nil {
@@ -51,7 +48,7 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 	c.mu.Unlock()
 	if kept != nil {
 		o, ok := kept.onTime, false
-		if o.Version, ok = kept.answers(r, key.Narrow(o.Matcher(labels.MatchNotEqual)), g); ok {
+		if o.Version, ok = kept.answers(r.judging(), key.Narrow(o.Matcher(labels.MatchNotEqual)), g); ok {
 			return o, true
 		}
 	}

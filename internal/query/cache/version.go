@@ -40,6 +40,11 @@ type Version struct {
 	asOf int64
 	// watermark names more writes that went into it, since asOf waits for the slowest shard. It means something only on this node.
 	watermark feed.Watermark
+	// pin is the watermark of a pin that gives exactly this value, or 0 if none is known to.
+	pin feed.Watermark
+	// unheard, unless it is 0, says that the value came from another query node, and may have
+	// writes up to this commit timestamp that this node had not heard of.
+	unheard int64
 	// since is when the value was last known to be right, by this node's clock.
 	since time.Time
 	// began is when its first read did, or zero if that was not on this node.
@@ -58,6 +63,16 @@ func VersionOfRead(safeTime int64, started time.Time, price time.Duration, serie
 	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*monotonic.Since(started), maxStaleness), cost: price, series: series}
 }
 
+// At returns the version of a value that was read at one of this node's pins.
+func (v Version) At(pin *feed.Pin) Version {
+	v.asOf, v.since = pin.AsOf, pin.At
+	v.watermark, v.pin, v.unheard = pin.Watermark, pin.Watermark, 0
+	return v
+}
+
+// heardIn reports whether a view has the changes of all writes in the value, provided that it is as new as the value.
+func (v Version) heardIn(view *feed.View) bool { return v.unheard == 0 || v.unheard < view.Heard }
+
 // With returns the version of a value that is known to have the writes of a watermark.
 func (v Version) With(watermark feed.Watermark) Version {
 	v.watermark = max(v.watermark, watermark)
@@ -73,6 +88,8 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	// All that the value lacks was written at asOf or later.
 	late := v.asOf > math.MinInt64+lateAge.Milliseconds() && c.MaxT < v.asOf-lateAge.Milliseconds()
 	switch {
+	case r.hasPin(v.pin):
+		return stale
 	case c.Backfill || c.MinT <= r.View.Seal: // these show at once
 		return expired
 	case r.Role != plan.Alone || v.watermark < r.Watermark:
@@ -95,21 +112,25 @@ func (v Version) inFlux(newest feed.Change, r Reader) bool {
 	return newest.Stamp > r.View.Present-quiet.Milliseconds() || r.Arrived.Sub(v.began) < quiet
 }
 
-// Encode is for another query node, on which commit timestamps mean the same.
-func (v Version) Encode(e *wire.Encoder) {
+// Encode is for another query node, on which commit timestamps mean the same. newest is this node's view.
+func (v Version) Encode(e *wire.Encoder, newest *feed.View) {
 	e.Varint(v.asOf)
+	e.Varint(max(v.unheard, newest.Latest))
 	e.Varint(int64(monotonic.Since(v.since)))
 	e.Varint(int64(v.staleness))
 }
 
 // DecodeVersion reads what Encode wrote at some time after asked.
 func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
-	return Version{asOf: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
+	return Version{asOf: d.Varint(), unheard: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
 }
+
+// anyPin is the pin of a value that has read nothing.
+const anyPin = math.MaxUint64
 
 // constant returns the version of a value that has read nothing.
 func constant(now time.Time) Version {
-	return Version{asOf: math.MaxInt64, watermark: math.MaxUint64, since: now, began: now}
+	return Version{asOf: math.MaxInt64, watermark: math.MaxUint64, pin: anyPin, since: now, began: now}
 }
 
 func (v Version) and(other Version) Version {
@@ -120,7 +141,12 @@ func (v Version) and(other Version) Version {
 		v.began = other.began
 	}
 	v.asOf, v.staleness = min(v.asOf, other.asOf), max(v.staleness, other.staleness)
-	v.watermark = min(v.watermark, other.watermark)
+	v.watermark, v.unheard = min(v.watermark, other.watermark), max(v.unheard, other.unheard)
+	if v.pin == anyPin {
+		v.pin = other.pin
+	} else if other.pin != anyPin && other.pin != v.pin {
+		v.pin = 0
+	}
 	v.cost, v.series = max(v.cost, other.cost), max(v.series, other.series)
 	return v
 }

@@ -1,7 +1,7 @@
 // Package dispatch sends the fragments of one request to the stores.
 //
-// A Read fixes what a replica must have to answer the request, and every fragment
-// is held to that, so the seal that the client is told of holds for all of the answer.
+// A Read fixes what a replica must have to answer the request, and which state of each shard it reads.
+// Every fragment is held to both, so the parts of the answer agree with each other and with its seal.
 //
 // This is the last step on a query node. A fragment waits here until package admit lets it go, and
 // package scatter then chooses the replicas.
@@ -157,10 +157,13 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 			return result, err
 		}
 		failedAt = cmp.Or(failedAt, time.Now())
+		missed, _ := errors.AsType[scatter.PinMissed](err)
 		switch {
+		case missed.Miss == scatter.Forgotten, missed.Miss == scatter.NotReached && !r.Strong:
+			return result, err // Another pin is the quicker way.
 		case time.Since(began) >= longRound && rounds < mostRounds:
 			rounds++
-		case r.ReadIndexes != nil && time.Since(failedAt) < electionTime:
+		case r.Strong && time.Since(failedAt) < electionTime:
 			if !pause(ctx, longRound/2) {
 				return result, err
 			}

@@ -39,13 +39,13 @@ func TestAJobGoesOutAgainIfEveryStoreLeftItInTurn(t *testing.T) {
 			t.Cleanup(peers.Close)
 			for _, node := range c.Layout.Nodes[:3] {
 				server := transport.NewServer(c.Identity(node.Name))
-				scatter.New(peers, nil).Serve(server, nil, func(_ context.Context, _ scatter.Job, shards []int, _ *budget.Account) (scatter.Scan, error) {
+				scatter.New(peers, nil).Serve(server, nil, func(_ context.Context, _ scatter.Job, shards []scatter.Shard, _ *budget.Account) (scatter.Scan, error) {
 					if time.Sleep(500 * time.Millisecond); calls.Add(1) <= failures {
 						return scatter.Scan{}, failure.New(failure.Unavailable, "it stopped serving")
 					}
 					p := partial.New(partial.Spec{Op: partial.Sum, Grid: steps.Grid{Step: 1, Len: 1}}, nil)
 					for _, shard := range shards {
-						p.Shards.Add(shard)
+						p.Shards.Add(shard.ID)
 					}
 					return scatter.Scan{Answer: cardinality.Answer{Partial: p}}, nil
 				})

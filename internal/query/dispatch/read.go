@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -24,17 +25,20 @@ import (
 // not change them once a fragment is sent. It is safe for concurrent use.
 type Read struct {
 	*Dispatcher
-	View        *feed.View // when the request began
-	Demand      feed.Demand
-	ReadIndexes scatter.ReadIndexes // of a strong read
-	IndexedAt   time.Time           // when a round that it shares with other reads asked for those, or zero
-	Mark        feed.Mark           // of the writes that it has caught up with, if any
-	Cached      bool                // whether it may use and fill caches
-	Request     *admit.Request
-	Steps       int           // of the whole query
-	Linger      time.Duration // see scatter.Job
-	Account     *budget.Account
-	Spend       func(time.Duration) // unless it is nil, is told the stores' price of each stage
+	View   *feed.View // when the request began
+	Demand feed.Demand
+	// Pin is the state of each shard that all its fragments read.
+	Pin    *feed.Pin
+	Strong bool // the pin has every write that was acknowledged before the request began
+	// Unrelated says that each of its fragments is an answer by itself, so one that finds no replica at the pin may read another state.
+	Unrelated bool
+	Mark      feed.Mark // of the writes that it has caught up with, if any
+	Cached    bool      // whether it may use and fill caches
+	Request   *admit.Request
+	Steps     int           // of the whole query
+	Linger    time.Duration // see scatter.Job
+	Account   *budget.Account
+	Spend     func(time.Duration) // unless it is nil, is told the stores' price of each stage
 
 	mu     sync.Mutex
 	stats  Stats
@@ -59,29 +63,29 @@ func (r *Read) SealedThrough() int64 { return r.View.SealedThrough }
 // Shards returns how many shards the cluster has.
 func (r *Read) Shards() int { return len(r.View.Shards) }
 
-// GetReadIndexes makes the read a strong one: it asks each shard's leader for the log index that a
-// replica must have applied. Only this step needs a quorum, and may wait seconds for one,
+// GetReadIndexes makes the read a strong one: it asks each shard's leader for a read index, and
+// pins that. Only this step needs a quorum, and may wait seconds for one,
 // so it comes before the read holds memory that others are waiting for.
 func (r *Read) GetReadIndexes(ctx context.Context) error {
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
+	pin := &feed.Pin{Shards: make([]feed.ShardPin, r.Shards()), AsOf: r.View.Heard, At: monotonic.Now()}
 	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true}, r.View, r.Account)
-	if r.ReadIndexes = result.ReadIndexes; result.Partial != nil {
+	if err != nil {
+		return err
+	}
+	if result.Partial != nil {
 		result.Partial.Release()
 	}
-	return err
+	for shard := range pin.Shards {
+		pin.Shards[shard] = feed.ShardPin{Least: result.ReadIndexes[shard], Index: result.ReadIndexes[shard]}
+	}
+	r.Pin, r.Strong = pin, true
+	return nil
 }
 
 // No series has a label without a name.
 var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", "any")}}
-
-// Indexes returns what a replica must have applied, and the watermark of what is then read from it.
-func (r *Read) Indexes() (scatter.ReadIndexes, feed.Watermark) {
-	if r.ReadIndexes != nil {
-		return r.ReadIndexes, 0
-	}
-	return r.Mark.Indexes, r.Mark.Watermark
-}
 
 // Scatter runs f once on every shard.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
@@ -97,14 +101,17 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	started := time.Now()
 	var e wire.Encoder
 	f.Encode(&e)
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Linger: r.Linger, SizeOnly: f.SizeOnly}
-	var watermark feed.Watermark
-	job.ReadIndexes, watermark = r.Indexes()
+	pin := r.Pin
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Linger: r.Linger, SizeOnly: f.SizeOnly}
+	if pin.Heard {
+		job.QuietSince = r.View.QuietSince(f.Window())
+	}
 	result, sent, err := r.run(ctx, f, job)
-	if watermark != 0 && failure.KindOf(err) == failure.Unavailable && r.config.View().Covers(r.Demand) {
-		r.FellBehind() // No read fails for having caught up.
-		job.ReadIndexes, watermark = nil, 0
+	if _, missed := errors.AsType[scatter.PinMissed](err); missed && r.Unrelated && !r.Strong {
+		r.FellBehind()
+		job.Pins = nil
 		result, sent, err = r.run(ctx, f, job)
+		pin = &feed.Pin{AsOf: result.AsOf, At: sent}
 	}
 	switch {
 	case err != nil, result.Count != nil:
@@ -125,5 +132,6 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
-	return Result{result.Partial, result.Count, result.Price, cache.VersionOfRead(result.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).With(watermark), result.NetworkBytes}, nil
+	version := cache.VersionOfRead(pin.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), stage.Series).At(pin)
+	return Result{result.Partial, result.Count, result.Price, version, result.NetworkBytes}, nil
 }

@@ -46,7 +46,7 @@ func (r *Read) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	stats := r.stats
-	stats.Shards, stats.CaughtUp = r.Shards(), r.Mark.Whole && !r.behind || r.ReadIndexes != nil
+	stats.Shards, stats.CaughtUp = r.Shards(), r.Mark.Whole && !r.behind || r.Strong
 	return stats
 }
 

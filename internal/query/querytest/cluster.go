@@ -196,6 +196,7 @@ func (c *Cluster) ask(q suite.Query, seed func() uint64, fuser *root.Fuser) (sui
 		from.Cache, from.Reader = c.cache, cache.Reader{
 			Arrived: time.UnixMilli(p.Grid.End()), // so that no step is computed ahead
 			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: math.MinInt64, Present: math.MaxInt64 / 2},
+			Pin:     feed.Pin{AsOf: c.stamp},
 			Demand:  feed.Demand{SafeTime: c.stamp, MaxT: maxt}, // so that no stale step is served
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 	"github.com/fanoutdb/fanout/internal/query/cache"
@@ -26,7 +27,8 @@ import (
 
 const (
 	// Aggregations are gathered until none has come for fuseQuiet, and for fuseWait at most.
-	fuseQuiet, fuseWait = 50 * time.Millisecond, 500 * time.Millisecond
+	// Their queries have got their pin at the same moment, so they come close together.
+	fuseQuiet, fuseWait = 20 * time.Millisecond, 500 * time.Millisecond
 	// mostFused is how many values one fused fragment selects.
 	mostFused = 64
 	// fusedPrice is the most that it may cost each shard, in seconds. It then stays a light read, which
@@ -36,7 +38,7 @@ const (
 	apartFor, apartKept = time.Hour, 20_000
 )
 
-// A Fuser computes as one the aggregations of concurrent instant queries that are for the same time, and differ
+// A Fuser computes as one the aggregations of concurrent instant queries that are for the same time and pin, and differ
 // only in the value of one matcher. Stores then pay a fragment's fixed cost once for all of them.
 //
 // Each gets the rows that it would have got alone, but no annotations. If the fused fragment is
@@ -47,15 +49,21 @@ type Fuser struct {
 	tooLarge *lru.Cache[uint64, time.Time] // by a batch's hash: when it was found to be
 
 	mu        sync.Mutex
-	gathering map[int64]*gathering // by evaluation time
+	gathering map[occasion]*gathering
 }
 
 // NewFuser returns a Fuser whose fragments take their memory from pool.
 func NewFuser(pool *budget.Pool, registerer prometheus.Registerer) *Fuser {
-	return &Fuser{pool: pool, tooLarge: lru.New[uint64, time.Time](apartKept), gathering: map[int64]*gathering{}, outcomes: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+	return &Fuser{pool: pool, tooLarge: lru.New[uint64, time.Time](apartKept), gathering: map[occasion]*gathering{}, outcomes: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "fanout_rule_fusions_total",
 		Help: "Aggregations of rules, by whether they were fused with others, found none alike, or were apart again because the whole was too large or failed.",
 	}, []string{"outcome"})}
+}
+
+// An occasion is an evaluation time, and the state of the shards that is read for it.
+type occasion struct {
+	time int64
+	pin  *feed.Pin
 }
 
 type gathering struct {
@@ -89,7 +97,7 @@ func (r *root) fused(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Ta
 	if len(m.variants) == 0 {
 		return nil, nil
 	}
-	r.from.Fuser.join(g.Start, m)
+	r.from.Fuser.join(occasion{g.Start, r.from.Pin}, m)
 	<-m.done // even if ctx ends, since its read may be the one that serves all
 	if m.value.Table != nil {
 		r.read.Add(m.value.Version)
@@ -97,7 +105,7 @@ func (r *root) fused(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Ta
 	return m.value.Table, m.err
 }
 
-func (f *Fuser) join(at int64, m *member) {
+func (f *Fuser) join(at occasion, m *member) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	g := f.gathering[at]
@@ -111,7 +119,7 @@ func (f *Fuser) join(at int64, m *member) {
 }
 
 // close sorts a gathering by template. A member that fits several takes the one that has the most values.
-func (f *Fuser) close(at int64) {
+func (f *Fuser) close(at occasion) {
 	f.mu.Lock()
 	members := f.gathering[at].members
 	delete(f.gathering, at)
@@ -164,8 +172,7 @@ func (f *Fuser) run(values []string, batch []*member) {
 	}
 	account := f.pool.Open()
 	defer account.Close()
-	// The read with the latest indexes asks the most of a replica.
-	last := slices.MaxFunc(batch, func(a, b *member) int { return a.from.IndexedAt.Compare(b.from.IndexedAt) })
+	last := batch[len(batch)-1]
 	whole, err := last.computeFor(values, account)
 	if errors.Is(err, errNotSmall) {
 		f.tooLarge.Put(hash, time.Now(), 1)

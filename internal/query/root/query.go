@@ -31,7 +31,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -39,6 +38,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -58,8 +58,8 @@ type Sources struct {
 
 	// Fuser, if not nil, computes the aggregations of an instant query together with those of others.
 	Fuser *Fuser
-	// IndexedAt is when the read indexes of Stores were asked for. Queries that are fused go by the latest.
-	IndexedAt time.Time
+	// Pin is that of Stores. Only queries that share one are fused.
+	Pin *feed.Pin
 
 	// IgnoresWarnings says that nobody reads the annotations, so nothing is evaluated for their sake.
 	IgnoresWarnings bool

@@ -311,6 +311,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if err := m.prepareFor(m.versionAfter(a.header)); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
+	m.db.BeginEntry(e.Index)
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.reach(m.versionAfter(a.header))
 	m.adopt(a.offered)

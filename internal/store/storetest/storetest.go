@@ -3,6 +3,7 @@
 package storetest
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"sync"
@@ -23,6 +24,8 @@ type Cluster struct {
 	Network transporttest.Network
 	Layout  *topology.Topology
 	Stores  []*Store
+	// Unreplicated, unless it is nil, names a store to which the other stores can send nothing. Query nodes still reach it.
+	Unreplicated atomic.Pointer[string]
 }
 
 // A Store is a running store.
@@ -86,6 +89,13 @@ func (c *Cluster) SetTopology(t *testing.T, next *topology.Topology) {
 
 func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *Store {
 	server, peers := transport.NewServer(c.Identity(name)), c.Peers(name)
+	peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := c.Network.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return peerConn{conn, address, &c.Unreplicated}, nil
+	}
 	s := &Store{Folder: dir, peers: peers}
 	now := func() time.Time {
 		for s.Hung.Load() {
@@ -124,10 +134,25 @@ func (c *Cluster) Peers(name string) *transport.Peers {
 
 // Heal has every store hear and run again.
 func (c *Cluster) Heal() {
+	c.Unreplicated.Store(nil)
 	for _, s := range c.Stores {
 		s.Deaf.Store(false)
 		s.Hung.Store(false)
 	}
+}
+
+// A peerConn is one that a store has dialled.
+type peerConn struct {
+	net.Conn
+	to           string
+	unreplicated *atomic.Pointer[string]
+}
+
+func (c peerConn) Write(b []byte) (int, error) {
+	if name := c.unreplicated.Load(); name != nil && *name == c.to {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(b)
 }
 
 type deafListener struct {

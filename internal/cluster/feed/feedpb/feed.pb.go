@@ -32,6 +32,7 @@ type Poll struct {
 	ShardsClock   int64                  `protobuf:"varint,5,opt,name=shards_clock,json=shardsClock,proto3" json:"shards_clock,omitempty"`
 	Settings      *settingspb.Settings   `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Shards        []*ShardPoll           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
+	PinAgeMillis  int64                  `protobuf:"varint,8,opt,name=pin_age_millis,json=pinAgeMillis,proto3" json:"pin_age_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +114,13 @@ func (x *Poll) GetShards() []*ShardPoll {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Poll) GetPinAgeMillis() int64 {
+	if x != nil {
+		return x.PinAgeMillis
+	}
+	return 0
 }
 
 type ShardPoll struct {
@@ -724,11 +732,72 @@ func (x *Change) GetShared() []byte {
 	return nil
 }
 
+// A Pin goes from one query node to another, with a task of a query.
+type Pin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AsOf          int64                  `protobuf:"varint,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Least         []uint64               `protobuf:"varint,2,rep,packed,name=least,proto3" json:"least,omitempty"` // by shard
+	Index         []uint64               `protobuf:"varint,3,rep,packed,name=index,proto3" json:"index,omitempty"` // by shard
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Pin) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+func (x *Pin) GetLeast() []uint64 {
+	if x != nil {
+		return x.Least
+	}
+	return nil
+}
+
+func (x *Pin) GetIndex() []uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
 var File_internal_cluster_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\x82\x02\n" +
+	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xa8\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\bwritable\x18\x02 \x01(\x03R\bwritable\x12\x1f\n" +
@@ -738,7 +807,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"wall_clock\x18\x04 \x01(\x03R\twallClock\x12!\n" +
 	"\fshards_clock\x18\x05 \x01(\x03R\vshardsClock\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12.\n" +
-	"\x06shards\x18\a \x03(\v2\x16.fanout.feed.ShardPollR\x06shards\"\\\n" +
+	"\x06shards\x18\a \x03(\v2\x16.fanout.feed.ShardPollR\x06shards\x12$\n" +
+	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillis\"\\\n" +
 	"\tShardPoll\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12#\n" +
@@ -800,7 +870,11 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x1a\n" +
 	"\bbackfill\x18\x04 \x01(\bR\bbackfill\x12\x1a\n" +
 	"\blateness\x18\x05 \x01(\rR\blateness\x12\x16\n" +
-	"\x06shared\x18\x06 \x01(\fR\x06sharedB9Z7github.com/fanoutdb/fanout/internal/cluster/feed/feedpbb\x06proto3"
+	"\x06shared\x18\x06 \x01(\fR\x06shared\"F\n" +
+	"\x03Pin\x12\x13\n" +
+	"\x05as_of\x18\x01 \x01(\x03R\x04asOf\x12\x14\n" +
+	"\x05least\x18\x02 \x03(\x04R\x05least\x12\x14\n" +
+	"\x05index\x18\x03 \x03(\x04R\x05indexB9Z7github.com/fanoutdb/fanout/internal/cluster/feed/feedpbb\x06proto3"
 
 var (
 	file_internal_cluster_feed_feedpb_feed_proto_rawDescOnce sync.Once
@@ -814,7 +888,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_feed_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Poll)(nil),                // 0: fanout.feed.Poll
 	(*ShardPoll)(nil),           // 1: fanout.feed.ShardPoll
@@ -823,15 +897,16 @@ var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Progress)(nil),            // 4: fanout.feed.Progress
 	(*Uptime)(nil),              // 5: fanout.feed.Uptime
 	(*Change)(nil),              // 6: fanout.feed.Change
-	nil,                         // 7: fanout.feed.Report.PollersEntry
-	(*settingspb.Settings)(nil), // 8: fanout.settings.Settings
+	(*Pin)(nil),                 // 7: fanout.feed.Pin
+	nil,                         // 8: fanout.feed.Report.PollersEntry
+	(*settingspb.Settings)(nil), // 9: fanout.settings.Settings
 }
 var file_internal_cluster_feed_feedpb_feed_proto_depIdxs = []int32{
-	8, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
+	9, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
 	1, // 1: fanout.feed.Poll.shards:type_name -> fanout.feed.ShardPoll
-	7, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
+	8, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
 	3, // 3: fanout.feed.Report.replicas:type_name -> fanout.feed.Replica
-	8, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
+	9, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
 	4, // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
 	5, // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
 	6, // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
@@ -853,7 +928,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_feed_feedpb_feed_proto_rawDesc), len(file_internal_cluster_feed_feedpb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,40 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+)
+
+// A query reads one pin from start to end. If no replica in reach can serve that, the query begins again at another.
+// That takes the loss of two replicas of a shard, or more writes into the query's window than the stores can keep track of.
+
+// mostPins bounds the pins that one query tries.
+const mostPins = 4
+
+// A pinning says how a read chooses its pin. The zero value is for a first try.
+type pinning struct {
+	tried  int  // how many pins have failed it
+	lowest bool // some replica had not reached the last one
+}
+
+// pollsFirst reports whether the stores' last reports have proved to be no guide.
+func (p pinning) pollsFirst() bool { return p.tried > 1 || p.tried == 1 && !p.lowest }
+
+// evaluate evaluates a plan, and begins again for as long as another pin might mend its error.
+func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Result, error) {
+	var how pinning
+	for {
+		result, err := n.evaluateOnce(ctx, r, p, how, account)
+		missed, ok := errors.AsType[scatter.PinMissed](err)
+		how = pinning{how.tried + 1, missed.Miss == scatter.NotReached}
+		if !ok || how.tried == mostPins || r.Strong && how.lowest { // A strong read cannot take a lower pin.
+			return result, err
+		}
+		n.repinned.Inc()
+		account.ForgetWork()
+	}
+}
