@@ -82,6 +82,7 @@ var Plain = []Fault{
 	{Name: "turned-away", Help: "a sender with a backlog gets only 503s from its query node, while every shard takes writes", needs: filters, once: true, run: (*trial).turnedAway},
 	{Name: "restart-ahead", Help: "every node restarts with its clock three hours ahead, beside senders whose clocks are right", ShiftsClocks: true, once: true, run: (*trial).restartAhead},
 	{Name: "ha-handover", Help: "an HA pair's targets change hands as the deciding leader and a query node are killed", once: true, run: (*trial).haHandover},
+	{Name: "pins", Help: "SIGSTOP of a changing store for moments, so that one query reads several replicas; then a store is repaired from nothing", once: true, run: (*trial).pins},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
@@ -217,6 +218,20 @@ func (t *trial) stragglers(hold time.Duration) error {
 		}
 	}
 	return t.heal()
+}
+
+// pins is for the tiny build, whose query nodes count as busy and whose stores flush every few seconds.
+func (t *trial) pins(hold time.Duration) error {
+	for end := time.Now().Add(hold); time.Now().Before(end) && t.ctx.Err() == nil; t.sleep(t.upTo(300 * time.Millisecond)) {
+		names := t.storeOrZone()
+		if err := t.strike(named("pause %v", names), t.upTo(600*time.Millisecond), t.pause(names)); err != nil {
+			return err
+		}
+	}
+	if err := t.heal(); err != nil {
+		return err
+	}
+	return t.emptyDisk(hold)
 }
 
 func (t *trial) cutZone(hold time.Duration) error {

@@ -82,10 +82,11 @@ func (j *judge) checkAnswer(r *Read) {
 		j.Seen[seenCaughtUp]++
 	}
 	var marks map[Cell]uint8
-	if r.Form != computed {
+	decodes := r.Form == raw || r.Form == decodable
+	if decodes {
 		marks, j.gaps[r] = j.decodeSums(r), nil
 	}
-	if r.Kind == native && r.Form != computed {
+	if r.Kind == native && decodes {
 		j.checkBuckets(r, marks)
 	}
 	seal := j.sealFor(r)
@@ -107,9 +108,9 @@ func (j *judge) checkAnswer(r *Read) {
 		if marks[f.Cell] == f.Mark && f.offered <= r.Done {
 			delete(marks, f.Cell)
 			f.noteShown(r)
-		} else if r.Form != computed && rule == "" && f.offered <= r.Done {
+		} else if decodes && rule == "" && f.offered <= r.Done {
 			j.gaps[r] = append(j.gaps[r], f)
-		} else if r.Form != computed && rule != "" && marks[f.Cell] == 0 && !blamed {
+		} else if decodes && rule != "" && marks[f.Cell] == 0 && !blamed {
 			j.Violate(rule, "%s, sent at %s and acknowledged at %s, is missing from %s", f.Cell, clock(f.offered), clock(f.acked), r)
 			blamed = true
 		}
@@ -123,6 +124,9 @@ func (j *judge) checkAnswer(r *Read) {
 	}
 	if r.Form == computed {
 		j.compute(r, due, doubts)
+	}
+	if r.Form == ratio {
+		j.checkRatio(r, doubts)
 	}
 	if len(doubts) == 0 {
 		j.compareBytes(r, len(due))

@@ -28,9 +28,10 @@ const (
 	decodable             // each step sees one sample of each series, so a sum can be decoded into its samples
 	computed              // against Prometheus's engine, at steps whose samples are not in doubt
 	listed                // series, or their labels' names or values
+	ratio                 // of two equal sides, so it is 1
 )
 
-// In these, X stands for a selector and W for a window.
+// In these, X stands for a selector, W for a window and S for a slot.
 var (
 	decodableTexts = []string{
 		`sum by (group) (sum_over_time(X[W]))`,
@@ -79,7 +80,7 @@ func (q Question) saying(text string) Question {
 	if !strings.Contains(text, "W") {
 		q.Reach = lookback
 	}
-	q.Text = strings.NewReplacer("X", q.selector(), "W", fmt.Sprint(q.Reach, "ms")).Replace(text)
+	q.Text = strings.NewReplacer("X", q.selector(), "W", fmt.Sprint(q.Reach, "ms"), "S", fmt.Sprint(slot, "ms")).Replace(text)
 	return q
 }
 

@@ -27,6 +27,7 @@ const (
 	Exercised  Rule = "exercised too little" // the run proves nothing
 
 	Restorable      Rule = "restorable"       // a backup has every write that was acknowledged before it began
+	OneState        Rule = "one state"        // each step of an answer comes from one state of each shard
 	CaughtUp        Rule = "caught up"        // a read that says it has caught up sees every acknowledged write
 	Unseen          Rule = "unseen"           // what one reply had, each later reply to that question has
 	UnseenElsewhere Rule = "unseen elsewhere" // and each later reply to any other question that selects it
@@ -45,6 +46,7 @@ const (
 	seenWounded    = "replies under a fault"
 	seenSteps      = "points compared with Prometheus"
 	seenParts      = "parts of histograms compared with Prometheus"
+	seenRatios     = "steps of ratios whose samples were still arriving"
 	seenListed     = "series and labels that were due in a list"
 	seenApart      = "answers that read the straggling series apart"
 	seenPeerFilled = "answers from another query node's cache"
@@ -159,7 +161,7 @@ func (j *judge) checkExercise() {
 		seenAnswers: 200, seenCached: 10, seenWounded: 20, seenSteps: 1000, seenTwins: 10,
 		seenDue(Fresh): 100, seenDue(Strong): 100, seenDue(Backfill): 100, seenDue(Repeatable): 10,
 	}
-	least[seenParts], least[seenListed] = 1000, 100
+	least[seenParts], least[seenListed], least[seenRatios] = 1000, 100, 20
 	if slices.ContainsFunc(j.Reads, func(r *Read) bool { return r.Node != j.Reads[0].Node }) {
 		least[seenPeerFilled] = 10
 	}

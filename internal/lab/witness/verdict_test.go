@@ -388,6 +388,14 @@ func TestTheJudgeCatches(t *testing.T) {
 			s.sum(end+second, end, s.stored)
 			s.sum(end+second+1, end, s.without(at(end)))
 		}},
+		{"nothing in ratios over any samples", "", func(s *story) {
+			for _, sides := range equalSides {
+				s.ask(end+second, end+10*second, ratio, ratioOf(sides), s.without(at(end)))
+			}
+		}},
+		{"a ratio whose sides are of different ages, though no sample of the step is due", OneState, func(s *story) {
+			s.ask(end+second, end, ratio, fmt.Sprintf("vector(1 + (time() == bool %v) / 1e6)", float64(end)/1000), nil)
+		}},
 		{"a backup that lacks a write from before it", Restorable, func(s *story) { s.backUp(after, s.without(at(end))) }},
 		{"nothing in one that lacks a later write", "", func(s *story) { s.backUp(end, s.without(at(end))) }},
 		{"nothing in a write that a rollback has undone", "", func(s *story) {

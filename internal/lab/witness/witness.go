@@ -71,6 +71,7 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	}
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 0), config.Rate, w.question) })
 	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 2), config.Rate/4, w.rareQuestion) })
+	w.running.Go(func() { w.readAll(ctx, stream(floatKinds, 5), config.Rate/8, w.ratioQuestion) })
 	w.running.Go(func() { w.refreshDashboards(ctx) })
 	if config.Herd > 0 {
 		w.running.Go(func() { w.readAll(ctx, stream(herd, 2), config.Rate/8, panel) })
