@@ -7,13 +7,14 @@
 package tamper
 
 import (
-	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -160,6 +161,10 @@ func (c *Cluster) recovered() error {
 	}
 }
 
+// threeShards matches the hex of a call for three shards, and finds its head and its first two shards.
+// Each has its number, three varints for its history and its pin, and an empty list of stores.
+var threeShards = regexp.MustCompile(strings.ReplaceAll(`^(.*)03(00V)00(01V)0002V00$`, "V", `(?:(?:[89a-f].)*[0-7].){3}`))
+
 // Record runs the workload, and returns the first few requests and replies of each method in each of its steps.
 func (c *Cluster) Record() []Message {
 	var seen []Message // A message under way may add to it after the return.
@@ -192,9 +197,11 @@ func (c *Cluster) Record() []Message {
 	defer mu.Unlock()
 	// So few stores never merge for each other, but the two calls have one format.
 	m := seen[slices.IndexFunc(seen, func(m Message) bool { return m.Method == "scan" })]
-	head, found := bytes.CutSuffix(m.Body, []byte{3, 0, 0, 1, 0, 2, 0}) // three shards, each without a list of stores
-	require.True(c.t, found)
-	m.Method, m.Body = "merge", slices.Concat(head, []byte("\x02\x00\x01\x07store-1\x01\x02\x07store-2\x07store-0"))
+	parts := threeShards.FindStringSubmatch(hex.EncodeToString(m.Body))
+	require.NotNil(c.t, parts)
+	body, err := hex.DecodeString(fmt.Sprintf("%s02%s%x%s%x", parts[1], parts[2], "\x01\x07store-1", parts[3], "\x02\x07store-2\x07store-0"))
+	require.NoError(c.t, err)
+	m.Method, m.Body = "merge", body
 	return append(slices.Clone(seen), m)
 }
 
