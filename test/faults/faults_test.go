@@ -52,12 +52,15 @@ func TestPromisesHold(t *testing.T) {
 			if f.Name == "long-calm" { // which is about how stale a step may be
 				program = harness.Program("fanout-busy")
 			}
+			if f.Name == "pins" { // which needs busy query nodes, and flushes
+				program = harness.Program("fanout-tiny")
+			}
 			if err := f.Unavailable(t.TempDir(), program); err != nil {
 				require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
 				t.Skip(err)
 			}
 			lateWindow := []string{"30s", "2h"}[i%2]
-			if f.Name == "long-calm" || sickStore[f.Name] != "" {
+			if f.Name == "long-calm" || f.Name == "pins" || sickStore[f.Name] != "" {
 				lateWindow = "2h" // so that samples can be minutes late, and whatever the number of plain faults
 			}
 			if f.Name == "turned-away" || f.Name == "restart-ahead" {
