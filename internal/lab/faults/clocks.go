@@ -113,7 +113,7 @@ func (t *trial) clockLeap(hold time.Duration) error {
 func (t *trial) restartAhead(hold time.Duration) error {
 	const by = 3 * time.Hour
 	all := t.everyone()
-	w := witness.Wound{Name: fmt.Sprintf("restart all nodes %s ahead", by), Out: t.names(topology.Query), Restarts: true, Stalls: true, Dark: true, ClockShift: by.Milliseconds()}
+	w := witness.Wound{Name: fmt.Sprintf("restart all nodes %s ahead", by), Out: t.names(topology.Query), Restarts: true, Stalls: true, Dark: true, ClockShift: by.Milliseconds(), ShiftStays: true}
 	return t.wound(w, 2*hold+hold/2, func() (func() error, error) { // longer than the seal holds after any outage
 		return func() error { return t.shift(all, 0) }, errors.Join(t.stop(all, 0), t.shift(all, by), t.start(all))
 	})

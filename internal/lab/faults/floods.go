@@ -82,7 +82,7 @@ func (t *trial) flood(meanwhile func() error, attacks ...attack) error {
 
 // floodFor runs attacks that excuse no failure: the witness must get its answers throughout.
 func (t *trial) floodFor(name string, hold time.Duration, attacks ...attack) error {
-	return t.during(witness.Wound{Name: name, TurnsAway: true}, func() error {
+	return t.during(named("%s", name), func() error {
 		return t.flood(func() error { t.sleep(hold); return nil }, attacks...)
 	})
 }
@@ -92,11 +92,11 @@ func (t *trial) during(w witness.Wound, work func() error) error {
 	return t.wound(w, 0, func() (func() error, error) { return work, nil })
 }
 
-func writing(name string, clients int, fill func(b *client.Batch, n int)) attack {
+func (t *trial) writing(name string, clients int, fill func(b *client.Batch, n int)) attack {
 	return attack{name, clients, func(ctx context.Context, c *client.Client, n int) (*client.Reply, error) {
 		var b client.Batch
 		fill(&b, n)
-		return c.Write(ctx, b.Take())
+		return t.witness.WriteBeside(ctx, c, b.Take())
 	}}
 }
 
@@ -125,14 +125,14 @@ func floodSeries(metric string, id int, more ...labels.Label) []labels.Label {
 func (t *trial) seriesBurst(hold time.Duration) error {
 	const perRequest = 2000
 	began := time.Now()
-	burst := writing(fmt.Sprintf("%d new series", perRequest), 8, func(b *client.Batch, n int) {
+	burst := t.writing(fmt.Sprintf("%d new series", perRequest), 8, func(b *client.Batch, n int) {
 		for id := n * perRequest; id < (n+1)*perRequest; id++ {
 			request := labels.Label{Name: "request", Value: fmt.Sprintf("%032x", uint64(id)*0x9e3779b97f4a7c15)}
 			b.Add(floodSeries("burst", id, request), []int64{time.Now().UnixMilli()}, []float64{1})
 		}
 	})
 	victim := t.any(topology.Store)
-	err := t.during(witness.Wound{Name: fmt.Sprintf("a burst of new series, during which %v restarts", victim), TurnsAway: true}, func() error {
+	err := t.during(named("a burst of new series, during which %v restarts", victim), func() error {
 		return t.flood(func() error {
 			t.sleep(hold * 3 / 4)
 			err := errors.Join(t.stop(victim, 0), t.start(victim))
@@ -169,12 +169,12 @@ func (t *trial) hugeSamples(hold time.Duration) error {
 		}}
 	}
 	err := t.floodFor("huge writes", hold,
-		writing("labels of 60 KB", 2, func(b *client.Batch, n int) {
+		t.writing("labels of 60 KB", 2, func(b *client.Batch, n int) {
 			for id := n * 16; id < (n+1)*16; id++ {
 				b.Add(floodSeries("long", id, labels.Label{Name: "text", Value: fmt.Sprintf("%060000d", id)}), []int64{time.Now().UnixMilli()}, []float64{1})
 			}
 		}),
-		writing("histograms of 100,000 buckets", 1, func(b *client.Batch, n int) {
+		t.writing("histograms of 100,000 buckets", 1, func(b *client.Batch, n int) {
 			b.AddHistogram(floodSeries("wide", 0), time.Now().UnixMilli(), wide)
 		}),
 		backfilling("a sample every millisecond", func(b *client.Batch, n int) {

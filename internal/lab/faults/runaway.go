@@ -168,7 +168,7 @@ func (f *flood) deliver(sender string, at int64, sources []source, first, n int)
 	}
 	stored, body := batch.Samples(), batch.Take()
 	err = await(f.ctx, func(ctx context.Context) error {
-		reply, err := f.client.Write(ctx, body)
+		reply, err := f.witness.WriteBeside(ctx, f.client, body)
 		if err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ func (t *trial) turnedAway(hold time.Duration) error {
 	c := client.New("http://" + node.HTTP)
 	defer c.Close()
 	outcome := make(chan error, 1)
-	w := witness.Wound{Name: fmt.Sprintf("cut %v from %v", query, unreached), Out: query, TurnsAway: true}
+	w := witness.Wound{Name: fmt.Sprintf("cut %v from %v", query, unreached), Out: query}
 	err := t.wound(w, hold, func() (func() error, error) {
 		mend, err := t.cut(t.between(query, unreached))()
 		go func() { outcome <- t.sendUntilTaken(c, time.Now().Add(margin-t.LateWindow)) }()
@@ -88,7 +88,7 @@ func (t *trial) sendUntilTaken(c *client.Client, at time.Time) error {
 	}
 	body := batch.Take()
 	for tries := 0; ; tries++ {
-		reply, err := c.Write(t.ctx, body)
+		reply, err := t.witness.WriteBeside(t.ctx, c, body)
 		switch {
 		case err != nil:
 			return err

@@ -20,6 +20,8 @@ import (
 
 // A Record is all that happened in one run. Its times are Unix milliseconds.
 type Record struct {
+	TurnedAway []Span // the writes of other senders than the witness that got a 503
+
 	Began, Ended int64
 	LateWindow   int64
 	Calm         Span // see Witness.Calm
@@ -83,13 +85,12 @@ type Wound struct {
 	// again at Healed.
 	Began, Struck, Lifted, Healed int64
 
-	Out       []string // query nodes that need not answer, though what they do answer must be right
-	Restarts  bool     // the nodes in Out start again, so their seals may move back
-	Crowded   bool     // the nodes in Out are flooded with requests, so they may say 429
-	Stalls    bool     // some shard has no quorum: writes and strong reads may fail
-	Dark      bool     // some shard may have no replica that can vouch for anything
-	TurnsAway bool     // other senders than the witness get 503s, for which the seal waits
-	Lost      []int    // shards that no query node reaches: every query must fail
+	Out      []string // query nodes that need not answer, though what they do answer must be right
+	Restarts bool     // the nodes in Out start again, so their seals may move back
+	Crowded  bool     // the nodes in Out are flooded with requests, so they may say 429
+	Stalls   bool     // some shard has no quorum: writes and strong reads may fail
+	Dark     bool     // some shard may have no replica that can vouch for anything
+	Lost     []int    // shards that no query node reaches: every query must fail
 
 	// Seamless says that not even a write or a strong read may fail, at a node that is not in Out.
 	Seamless bool
@@ -98,6 +99,8 @@ type Wound struct {
 	// ClockShift is how far the wall clocks of two or all of the zones are ahead. While they
 	// are behind the seal may wait, and while they are ahead a sample may be that much newer.
 	ClockShift int64
+	// ShiftStays says that the shards' clocks are set from those wall clocks. They never go back, so a sample may be that much newer for good.
+	ShiftStays bool
 	// Undoes, if set, is the time whose writes `fanout restore` or `recover` may have given up.
 	Undoes Span
 }

@@ -47,6 +47,18 @@ func (w *Witness) write(node string, samples []Sample, backfill bool, patience t
 	return attempt
 }
 
+// WriteBeside sends a write that is no part of the witness's own traffic. It records only a 503, for which the seal may wait.
+func (w *Witness) WriteBeside(ctx context.Context, c *client.Client, body []byte) (*client.Reply, error) {
+	sent := Now()
+	reply, err := c.Write(ctx, body)
+	if err == nil && reply.Status == http.StatusServiceUnavailable {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.record.TurnedAway = append(w.record.TurnedAway, Span{sent, Now()})
+	}
+	return reply, err
+}
+
 // backfill is for a cluster that is whole, or about to be.
 func (w *Witness) backfill(ctx context.Context, samples []Sample) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)

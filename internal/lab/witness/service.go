@@ -217,9 +217,9 @@ func (j *judge) checkSeals() {
 // sealWaits returns the spans in which the seal need not be in step. Each begins when the
 // cluster turns writes away, and ends a late window after the last of that, or leastRecovery after.
 func (j *judge) sealWaits() (waits []Span) {
-	var refusals []Span
+	refusals := slices.Clone(j.TurnedAway)
 	for _, w := range j.Wounds {
-		if w.Stalls || w.TurnsAway {
+		if w.Stalls {
 			refusals = append(refusals, Span{w.Began, w.Healed})
 		}
 	}

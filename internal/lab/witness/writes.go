@@ -91,6 +91,7 @@ func (j *judge) checkWrites() {
 			j.Violate(Repeatable, "%s is stored, though it was first sent at %s, behind the seal %d", f.Cell, clock(f.offered), j.told.before(f.offered))
 		case j.wounded(f.offered, f.acked, func(w *Wound) bool { return w.ClockShift > 0 && f.T <= w.Healed+w.ClockShift+mostAhead }):
 			// It was not too new by the wall clocks, and the cluster cannot know that they were wrong.
+		case j.wounded(j.Began, f.offered, func(w *Wound) bool { return w.ShiftStays && f.T <= f.offered+w.ClockShift+mostAhead }):
 		case f.T > j.Ended+mostAhead || f.acked != never && f.T > f.acked+mostAhead+clockSlack:
 			j.Violate(Refusals, "%s is stored, though it was over 10 minutes ahead", f.Cell)
 		}
