@@ -81,6 +81,8 @@ type ClusterStatus struct {
 	SilentQueryNodes []string `json:"silentQueryNodes,omitempty"`
 	// SealAheadSeconds is how far the highest seal of any shard is past that node's clock, if it is.
 	SealAheadSeconds float64 `json:"sealAheadSeconds,omitempty"`
+	// AlertProblems says, by query node, why alerts reach no Alertmanager.
+	AlertProblems map[string][]string `json:"alertProblems,omitempty"`
 }
 
 // StoreStatus is what was last heard from a store.
@@ -175,6 +177,7 @@ func (s *server) cluster() ClusterStatus {
 	t := s.Topology()
 	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards), Settings: s.settings()}
 	status.SilentQueryNodes = s.Query.SilentQueryNodes()
+	status.AlertProblems = s.Rules.DeliveryProblems()
 	if err := s.Query.Readiness(); err != nil {
 		status.NodeProblem = err.Error()
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 const (
@@ -49,7 +51,7 @@ func (a *alert) postpone(d time.Duration) {
 // can neither be given a state nor undo an evaluation, and forgets all alerts when there are too many.
 func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector) (alerts, error) {
 	x := e.expander(r)
-	defer x.close()
+	defer x.Close()
 	forLabels, cancel := context.WithTimeout(ctx, e.group.ruler.config.Timeout)
 	defer cancel()
 	before, next, seen := r.alerts(), alerts{}, make([]*alert, len(result))
@@ -121,8 +123,8 @@ func (all alerts) samples(own labels.Labels, at time.Time) (vector promql.Vector
 			b.Reset(own)
 			a.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
 			vector = append(vector,
-				promql.Sample{Metric: b.Set(model.MetricNameLabel, activeAtMetric).Labels(), T: at.UnixMilli(), F: float64(a.ActiveAt.Unix())},
-				promql.Sample{Metric: b.Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State.String()).Labels(), T: at.UnixMilli(), F: 1})
+				promql.Sample{Metric: b.Set(model.MetricNameLabel, rulefile.ActiveAtMetric).Labels(), T: at.UnixMilli(), F: float64(a.ActiveAt.Unix())},
+				promql.Sample{Metric: b.Set(model.MetricNameLabel, rulefile.AlertsMetric).Set(rulefile.StateLabel, a.State.String()).Labels(), T: at.UnixMilli(), F: 1})
 		}
 	}
 	return vector

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/rules/rulespb"
 )
 
 const (
@@ -26,7 +27,6 @@ const (
 var (
 	errStalled = errors.New("the rule waits, since some shard takes no writes and samples may be missing: `fanout status` names it")
 	errBacklog = errors.New("the rule waits for the samples that senders held back during an outage, and will then catch up")
-	errSources = errors.New("the rule waits for other groups, whose results it reads, to catch up after an outage")
 )
 
 // A backlog is what senders hold back while the cluster cannot take writes. Rules must not read its
@@ -39,9 +39,9 @@ type backlog struct {
 	deadline int64 // when that wait ends in any case; afterwards, when it did
 	// began and ended are those of the last outage that was seen.
 	began, ended int64
-	senders      senders          // as this node has seen them since then; nil unless a backlog is awaited
-	expected     int64            // until then, some node expects more of it, whatever it sees meanwhile
-	watches      map[uint64]watch // by a random number for each node's run, what it last made of its senders
+	senders      senders                   // as this node has seen them since then; nil unless a backlog is awaited
+	expected     int64                     // until then, some node expects more of it, whatever it sees meanwhile
+	watches      map[uint64]*rulespb.Watch // by a random number for each node's run, what it last made of its senders
 	watchedAt    int64
 	self         uint64
 	catchingUp   int64 // when some node's group was last seen to be catching up
@@ -50,11 +50,8 @@ type backlog struct {
 	movedAt  time.Time // when that last changed
 }
 
-// A watch says until when a node expects more from the senders that it follows. Its next may say less.
-type watch struct{ Version, Until int64 }
-
 func (b *backlog) setWatch(until int64) {
-	b.watches[b.self] = watch{b.watches[b.self].Version + 1, until}
+	b.watches[b.self] = &rulespb.Watch{Version: b.watches[b.self].GetVersion() + 1, Until: until}
 }
 
 // horizon is Ruler.horizon. During an outage it is the zero time, since no result could be stored. The offset does not
@@ -96,6 +93,16 @@ func (b *backlog) recovering(v *feed.View) bool {
 	return b.ended != 0 && v.Uptime.Through < max(b.deadline, b.catchingUp)+catchUpTime.Milliseconds()
 }
 
+// inFor returns for how long the backlog of the last outage has been in. That is 0 while it is awaited, and if there has been no outage.
+func (b *backlog) inFor(v *feed.View) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.awaited(v) != 0 || b.ended == 0 {
+		return 0
+	}
+	return time.Duration(v.Uptime.Through-b.deadline) * time.Millisecond
+}
+
 // prolong notes that a group is still catching up, so that those which read it go on waiting for it.
 func (b *backlog) prolong(v *feed.View) {
 	b.mu.Lock()
@@ -121,7 +128,7 @@ func (b *backlog) awaited(v *feed.View) int64 {
 		for _, w := range b.watches {
 			b.expected = max(b.expected, w.Until)
 		}
-		b.self, b.watches = rand.Uint64(), map[uint64]watch{}
+		b.self, b.watches = rand.Uint64(), map[uint64]*rulespb.Watch{}
 		// A node that has just started must watch the senders for a while, unless another tells it the outcome.
 		b.began, b.ended, b.senders, b.expected = u.Began, u.Ended, senders{}, max(b.expected, now+patience.Milliseconds())
 	}
@@ -172,42 +179,35 @@ func (b *backlog) note(d ingest.Delivery, now int64) {
 	if wait := b.retryWait(b.ended); now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
 		firstBy = now + wait*3/4
 	}
-	b.setWatch(max(b.watches[b.self].Until, b.senders.note(d, now, firstBy)))
+	b.setWatch(max(b.watches[b.self].GetUntil(), b.senders.note(d, now, firstBy)))
 }
 
-// backlogNews is what one node tells another of the backlog.
-type backlogNews struct {
-	Expected   int64            `json:",omitempty"` // while it waits: see backlog.expected
-	Watches    map[uint64]watch `json:",omitempty"` // likewise
-	Drained    int64            `json:",omitempty"` // afterwards: the end of the outage
-	CatchingUp int64            `json:",omitempty"` // likewise: see backlog.catchingUp
-}
-
-func (b *backlog) news() backlogNews {
+// news returns what the node tells the others.
+func (b *backlog) news() *rulespb.Backlog {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.from != 0 {
-		return backlogNews{Expected: b.expected, Watches: maps.Clone(b.watches)}
+		return &rulespb.Backlog{Expected: b.expected, Watches: maps.Clone(b.watches)}
 	}
-	return backlogNews{Drained: b.ended, CatchingUp: b.catchingUp}
+	return &rulespb.Backlog{OutageEnded: b.ended, WaitEnded: b.deadline, CatchingUp: b.catchingUp}
 }
 
 // follow takes in another node's news, since each sees only the senders that write through it.
-func (b *backlog) follow(v *feed.View, news backlogNews) {
+func (b *backlog) follow(v *feed.View, news *rulespb.Backlog) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	most := v.Uptime.Through + (mostRetryWait + 2*patience).Milliseconds()
-	b.expected = max(b.expected, min(news.Expected, most))
-	b.catchingUp = min(max(b.catchingUp, news.CatchingUp), v.Uptime.Through)
+	b.expected = max(b.expected, min(news.GetExpected(), most))
+	b.catchingUp = min(max(b.catchingUp, news.GetCatchingUp()), v.Uptime.Through)
 	if b.awaited(v) == 0 {
 		return
 	}
-	for id, w := range news.Watches {
-		if id != b.self && w.Version > b.watches[id].Version {
-			b.watches[id] = watch{w.Version, min(w.Until, most)}
+	for id, w := range news.GetWatches() {
+		if id != b.self && w.Version > b.watches[id].GetVersion() {
+			b.watches[id] = &rulespb.Watch{Version: w.Version, Until: min(w.Until, most)}
 		}
 	}
-	if news.Drained > v.Uptime.Began {
-		b.end(v.Uptime.Through)
+	if news.GetOutageEnded() > v.Uptime.Began {
+		b.end(min(v.Uptime.Through, news.GetWaitEnded()))
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/rules/notify"
 )
 
 // A cluster is all that a ruler sees of the world.
@@ -48,7 +49,7 @@ type cluster interface {
 type node struct {
 	*query.Node
 	config        Config
-	alertmanagers notifier
+	alertmanagers notify.Notifier
 }
 
 func (n node) query(ctx context.Context, request query.Request, account *budget.Account) (promql.Vector, float64, error) {
@@ -116,7 +117,7 @@ func (n node) record(samples promql.Vector) (conflict bool, _ error) {
 }
 
 func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration) {
-	n.alertmanagers.send(alerts, n.config.ExternalURL.String()+strutil.TableLinkForExpression(expr), validity)
+	n.alertmanagers.Send(alerts, n.config.ExternalURL.String()+strutil.TableLinkForExpression(expr), validity)
 }
 
 func (n node) others() (names []string) {

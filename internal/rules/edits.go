@@ -2,14 +2,11 @@ package rules
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
@@ -20,30 +17,19 @@ import (
 // *definition* for a time before that was *in force*: before this node loaded it, unless the stores show that it held by then.
 // For such times a rule's alerts stay as they are, as they would in a Prometheus that was stopped.
 
-// An edition is a rule as it stands between two edits.
-type edition struct {
-	identity   string
-	definition uint64
-}
-
-// definitionOf returns a hash of what decides when a rule's alerts fire. A float holds it exactly.
-func definitionOf(r rulefmt.Rule) uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d", r.Alert, r.Expr, r.For, r.KeepFiringFor)) >> 11
-}
-
 // inForceAt reports whether a rule may be evaluated for the time that is due. A recording rule always may.
 func (g *group) inForceAt(r *rule, at time.Time) bool {
 	if r.alerting == nil || r.inForce {
 		return true
 	}
 	now, _ := g.ruler.cluster.Clocks()
-	loaded, has := g.ruler.ruleSet().arrivals[r.edition]
+	loaded, has := g.ruler.ruleSet().Arrival(r.text.Edition)
 	return has && now.Sub(at) <= time.Since(loaded) // Ages outlast a jump of the clock.
 }
 
 // definitionSample says that an alerting rule was in force at an evaluation. It is written with the group's mark.
 func (g *group) definitionSample(r *rule, at time.Time) promql.Sample {
-	return promql.Sample{Metric: g.stateSeries(r.key, definitionPart), T: at.UnixMilli(), F: float64(r.definition)}
+	return promql.Sample{Metric: g.stateSeries(r.key, definitionPart), T: at.UnixMilli(), F: float64(r.text.Definition)}
 }
 
 // readDefinitions finds the rules that were in force just before the evaluation that is due, though this node had yet to load them.
@@ -71,12 +57,12 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 			definition := uint64(s.Floats[len(s.Floats)-1].F)
 			if r := byKey[s.Metric.Get(ruleLabel)]; r == nil {
 				ofGone[definition] = true
-			} else if r.definition == definition {
+			} else if r.text.Definition == definition {
 				r.inForce = true
 			}
 		})
 		for _, r := range g.rules {
-			r.inForce = r.inForce || ofGone[r.definition]
+			r.inForce = r.inForce || ofGone[r.text.Definition]
 		}
 		return err
 	}

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,11 +14,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // RS1. The old group makes up for the stop, at times for which the new group has no results.
@@ -113,7 +115,7 @@ func TestNoEditHoldsForTheTimeBeforeIt(t *testing.T) {
 // RN1. The rule is as it was, and its condition begins during the stop. Afterwards some read of its group's state fails.
 func TestAnUneditedAlertMakesUpForAStopThoughAReadFails(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: Other, expr: vector(1)}, {alert: A, expr: vector(time() %% 3600) >= 120, for: 5m}]}]`
-	other := fmt.Sprintf("%x-0", xxhash.Sum64String(identity(rulefmt.Rule{Alert: "Other"}, labels.EmptyLabels())))
+	other := fmt.Sprintf("%x-0", xxhash.Sum64String("Other/{}"))
 	for name, c := range map[string]struct {
 		part, rule string
 		times      int64
@@ -212,15 +214,18 @@ func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.start("a")
 			r := w.ruler("a")
-			var writers []writer
-			for n := range rules {
-				writers = append(writers, writer{1, labels.FromStrings(labels.AlertName, fmt.Sprint("B", n))})
-			}
-			r.ruleSet().writers[alertsMetric] = append(writers, writer{1, labels.FromStrings(labels.AlertName, "A", "of", "other")})
+			w.kill("a") // so that it evaluates none of these
+			w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: up, labels: {of: own}}]}, {name: others, rules: [%s{alert: A, expr: up, labels: {of: other}}]}]`,
+				numbered(rules, "{alert: B%d, expr: up}, "))
+			r.files = rulefile.NewLoader(rulefile.Config{Patterns: r.config.Files, Pool: budget.NewPool("a", 4<<30), Parser: r.config.Parser, Logger: r.config.Logger})
+			r.reload()
 			for n := range alerts {
-				w.put(time.Now().Add(-time.Minute), 1, alertsMetric, labels.AlertName, "A", "of", "other", "n", fmt.Sprint(n))
+				for _, of := range []string{"own", "other"} {
+					w.put(time.Now().Add(-time.Minute), 1, rulefile.AlertsMetric, labels.AlertName, "A", "of", of, "n", fmt.Sprint(n))
+				}
 			}
-			g := newGroup(r, &spec{RuleGroup: rulefmt.RuleGroup{Rules: []rulefmt.Rule{{Alert: "A", Expr: "up", Labels: map[string]string{"of": "own"}}}}}, time.Time{})
+			groups := slices.Collect(maps.Values(r.ruleSet().Groups))
+			g := newGroup(r, groups[slices.IndexFunc(groups, func(s *rulefile.Group) bool { return s.Name == "g" })], time.Time{})
 			defer g.memory.account.Close()
 			began := used()
 			_, err := g.readALERTS(w.Context(), g.rules[0], time.Now().Add(-time.Hour), time.Now(), true)

@@ -10,18 +10,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
 
 // linger is how long a rule waits for the others that are due in the same tick, to share messages with them.
@@ -30,17 +31,14 @@ const linger = 50 * time.Millisecond
 // A rule is one of Prometheus's, with what its group knows of it.
 type rule struct {
 	prom.Rule
-	alerting *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
-	text     rulefmt.Rule
-	edition
-	key       string // names it in the stored state
-	selectors selectors
-	listing   bool     // its stored state has members
-	listingIn *ruleSet // by which that was decided
-	derived   bool     // see readsResults
-	derivedIn *ruleSet // likewise
+	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
+	text       *rulefile.Rule
+	key        string                     // names it in the stored state
+	readsAhead bool                       // it may read what it or a later rule of its group wrote at the evaluation before
+	listing    bool                       // its stored state has members
+	listingIn  weak.Pointer[rulefile.Set] // by which that was decided
 
-	labelTemplates, annotationTemplates []template
+	labelTemplates, annotationTemplates []templates.Template
 
 	inForce bool                   // its definition is known to hold from the evaluation that is due
 	resumed bool                   // its state is from a strong read, or its own evaluations
@@ -61,27 +59,23 @@ type rule struct {
 	bytes     int64 // all that it keeps
 }
 
-// parseRule is newRule for one rule at a time, since parsing may take far more than is kept.
-func (r *Ruler) parseRule(s *spec, text rulefmt.Rule) *rule {
+// compileRule is newRule for one rule at a time, since parsing a template may take far more than is kept.
+func (r *Ruler) compileRule(text *rulefile.Rule) *rule {
 	r.parsing.Lock()
 	defer r.parsing.Unlock()
-	return newRule(&r.config, s, text)
+	return newRule(&r.config, text)
 }
 
-func newRule(config *Config, s *spec, text rulefmt.Rule) *rule {
-	expr, err := config.Parser.ParseExpr(text.Expr)
-	if err != nil {
-		panic(err) // It was parsed when its file was loaded.
-	}
-	own := prom.FromMaps(s.Labels, text.Labels)
-	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, selectors: parser.ExtractSelectors(expr), series: seriesSet{}}
+func newRule(config *Config, text *rulefile.Rule) *rule {
+	expr, own := text.Parsed, text.AllLabels
+	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, series: seriesSet{}}
 	if text.Alert != "" {
 		r.alerting = prom.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), own,
 			labels.FromMap(text.Annotations), labels.EmptyLabels(), config.ExternalURL.String(), true, config.Logger)
-		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templatesOf(own), templatesOf(r.alerting.Annotations())
+		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templates.Of(own), templates.Of(r.alerting.Annotations())
 	}
 	r.shown.Store(&alerts{})
-	r.edition, r.footprint = edition{identity(text, own), definitionOf(text)}, footprintOf(r.Rule)
+	r.footprint = footprintOf(r.Rule)
 	return r
 }
 
@@ -96,7 +90,7 @@ func (r *rule) common() labels.Labels {
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
 	r.offset = old.offset
-	r.inForce = old.inForce && r.definition == old.definition
+	r.inForce = old.inForce && r.text.Definition == old.text.Definition
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
 }
@@ -247,8 +241,8 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	if r.alerting != nil {
 		err = store(ctx, g.ruler, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
 	} else {
-		if set := g.ruler.ruleSet(); set != r.listingIn {
-			r.listing, r.listingIn = len(set.namesakes(g.spec.id, r)) > 0, set
+		if set := g.ruler.ruleSet(); weak.Make(set) != r.listingIn {
+			r.listing, r.listingIn = set.SharesSeries(g.spec.ID, r.text), weak.Make(set)
 		}
 		var members promql.Vector
 		if r.listing {
@@ -399,7 +393,7 @@ func (g *group) judge(r *rule, err error) {
 	health := prom.HealthGood
 	if err != nil {
 		health = prom.HealthBad
-		g.ruler.metrics.failures.WithLabelValues(g.spec.file, g.spec.Name).Inc()
+		g.ruler.metrics.failures.WithLabelValues(g.spec.File, g.spec.Name).Inc()
 		waits := func(err error) bool {
 			return slices.Contains([]error{errStalled, errBacklog, errSources}, err)
 		}

@@ -73,7 +73,7 @@ func (g *group) bequeath(ctx context.Context, r *rule) {
 		}
 	}
 	list, _ := json.Marshal(firing) // Strings and integers always marshal.
-	own := alertsCopy{g.spec.id, r.key, r.at, g.validity(), list}
+	own := alertsCopy{g.spec.ID, r.key, r.at, g.validity(), list}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the heir or the stores.
@@ -91,8 +91,8 @@ func (g *group) bequeath(ctx context.Context, r *rule) {
 
 // inherit gives the rules that have yet to be resumed the latest copy that any node has, if that is news.
 func (g *group) inherit(ctx context.Context) {
-	request, _ := json.Marshal(alertsCopy{Group: g.spec.id})
-	found := g.ruler.copies.of(g.spec.id)
+	request, _ := json.Marshal(alertsCopy{Group: g.spec.ID})
+	found := g.ruler.copies.of(g.spec.ID)
 	g.ruler.mu.Lock()
 	live := g.ruler.live()
 	g.ruler.mu.Unlock()

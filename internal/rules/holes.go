@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // A group that cannot catch up skips to the present, so that its alerts are current. That leaves a *hole* in its results.
@@ -31,7 +32,7 @@ const (
 type hole struct {
 	From, To int64
 	Recipe   uint64 // the group's, when it left the hole. The results of other rules would not join up with those on either side.
-	Bridged  bool   `json:",omitempty"` // it is short, so readers do not leave it out
+	Bridged  bool   // it is short, so readers do not leave it out
 }
 
 func (h hole) open() bool { return h.To != 0 && h.From <= h.To }
@@ -52,21 +53,22 @@ func (r *Ruler) holeOf(id uint64) hole {
 func (g *group) setHole(h hole) {
 	g.ruler.mu.Lock()
 	defer g.ruler.mu.Unlock()
-	g.ruler.noteHole(g.spec.id, h)
+	g.ruler.noteHole(g.spec.ID, h)
 }
 
 // skipTo leaves out the evaluations before next, and tells of the hole. A group has one, so that may span evaluations which it has made.
-func (g *group) skipTo(next time.Time, bridged bool) {
-	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe(), bridged}, g.ruler.holeOf(g.spec.id)
+func (g *group) skipTo(next time.Time, bridged bool, why string) {
+	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe(), bridged}, g.ruler.holeOf(g.spec.ID)
 	// A group that is merely slow misses some evaluations for good, as in Prometheus. It is taken to be so if it misses more after a hole.
-	if !bridged || old.To == h.From || !old.open() && g.ruler.backlog.recovering(g.ruler.cluster.View()) {
+	fromOutage := g.outOfTime() || !old.open() && g.ruler.backlog.recovering(g.ruler.cluster.View())
+	if !bridged || old.To == h.From || fromOutage {
 		if old.open() {
 			h.From, h.Recipe = min(h.From, old.From), old.Recipe
 			h.Bridged = bridged && old.Bridged && g.bridges(next.Sub(timeOf(h.From)))
 		}
 		g.setHole(h)
 	}
-	g.ruler.metrics.missed.Add(float64(next.Sub(g.due)/g.interval) * float64(len(g.rules)))
+	g.noteSkip(next, why)
 	g.due, g.failedFills = next, 0
 }
 
@@ -84,7 +86,7 @@ func (g *group) findHole(marks []promql.FPoint) {
 			h = hole{From: cmp.Or(h.From, owed.UnixMilli()), To: marks[i].T}
 		}
 	}
-	if h.open() && g.ruler.holeOf(g.spec.id).To == 0 {
+	if h.open() && g.ruler.holeOf(g.spec.ID).To == 0 {
 		g.setHole(h)
 	}
 }
@@ -129,29 +131,30 @@ type beginning struct{ first, since time.Time }
 // But if it has been evaluated since the renaming, it is late for another cause, and reads what it would have read on time.
 func (g *group) noteNewSources() {
 	r := g.ruler
-	sources := r.ruleSet().sourcesOf(g.spec.id)
+	sources := r.ruleSet().SourcesOf(g.spec.ID)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, s := range sources {
-		first, last := r.began[s.id].first, g.due.Add(-g.interval-g.offset-s.interval(&r.config)-r.offsetOf(s.spec))
-		lacks := first.Sub(last) > leastHole && !g.stored.After(r.began[s.id].since)
+	for s := range sources {
+		first, last := r.began[s.ID].first, g.due.Add(-g.interval-g.offset-r.intervalOf(s.Group)-r.offsetOf(s.Group))
+		lacks := first.Sub(last) > leastHole && !g.stored.After(r.began[s.ID].since)
 		// If the hole is known, the source may have moved before its first evaluation, and begin later now.
-		if g.due.Before(first) && (lacks || r.holes[s.id].open()) {
-			r.noteHole(s.id, hole{To: first.UnixMilli()})
+		if g.due.Before(first) && (lacks || r.holes[s.ID].open()) {
+			r.noteHole(s.ID, hole{To: first.UnixMilli()})
 		}
 	}
 }
 
 // recipe is a hash of what decides the samples that the group records. That includes which groups it reads, since only their holes hold it back.
 func (g *group) recipe() uint64 {
-	var sources uint64 // in any order
-	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
-		sources ^= s.id
+	var sources []uint64
+	for s := range g.ruler.ruleSet().SourcesOf(g.spec.ID) {
+		sources = append(sources, s.ID)
 	}
-	text := fmt.Append(nil, g.interval, g.offset, sources)
+	slices.Sort(sources)
+	text := fmt.Append(nil, g.interval, g.offset, slices.Compact(sources))
 	for _, r := range g.rules {
 		if r.alerting == nil {
-			text = fmt.Appendf(text, "%q%q", r.identity, r.text.Expr)
+			text = fmt.Appendf(text, "%q%q", r.text.Identity, r.text.Expr)
 		}
 	}
 	return xxhash.Sum64(text)
@@ -159,7 +162,12 @@ func (g *group) recipe() uint64 {
 
 // mutual reports whether some group that it reads also reads it.
 func (g *group) mutual() bool {
-	return slices.ContainsFunc(g.ruler.ruleSet().sourcesOf(g.spec.id), func(s source) bool { return s.mutual })
+	for s := range g.ruler.ruleSet().SourcesOf(g.spec.ID) {
+		if s.Mutual {
+			return true
+		}
+	}
+	return false
 }
 
 // repeatable reports whether the group records, and its results for a time are the same whenever they are computed. They are not if a rule
@@ -168,8 +176,8 @@ func (g *group) repeatable() (records bool) {
 	if g.mutual() {
 		return false
 	}
-	for i, r := range g.rules {
-		if r.alerting == nil && (r.readsAlerts() || slices.ContainsFunc(g.rules[i:], r.selectors.mayReadFrom)) {
+	for _, r := range g.rules {
+		if r.alerting == nil && (r.text.ReadsAlerts() || r.readsAhead) {
 			return false
 		}
 		records = records || r.alerting == nil
@@ -179,17 +187,17 @@ func (g *group) repeatable() (records bool) {
 
 // awaitedHole returns a source's hole, and whether readers wait for the result that ends it. Their alerts must not wait for
 // one that may be an hour off, and of groups that read each other one must go first.
-func (r *Ruler) awaitedHole(s source, now time.Time) (h hole, awaited bool) {
-	h = r.holeOf(s.id)
-	return h, !h.Bridged && !s.mutual && s.interval(&r.config) < leastHole && now.Sub(timeOf(h.To)).Abs() < leastHole
+func (r *Ruler) awaitedHole(s rulefile.Source, now time.Time) (h hole, awaited bool) {
+	h = r.holeOf(s.ID)
+	return h, !h.Bridged && !s.Mutual && r.intervalOf(s.Group) < leastHole && now.Sub(timeOf(h.To)).Abs() < leastHole
 }
 
 // pastSourcesHoles returns at, unless an evaluation then would read a hole of another group. Then it returns when that ends.
 func (g *group) pastSourcesHoles(at, now time.Time) time.Time {
 	past := at
-	for _, s := range g.ruler.ruleSet().sourcesOf(g.spec.id) {
+	for s := range g.ruler.ruleSet().SourcesOf(g.spec.ID) {
 		h, awaited := g.ruler.awaitedHole(s, now)
-		shift := g.offset - g.ruler.offsetOf(s.spec)
+		shift := g.offset - g.ruler.offsetOf(s.Group)
 		switch {
 		case !h.open() || h.Bridged || at.Before(timeOf(h.From).Add(shift)):
 		case timeOf(h.To).After(now) && !awaited:
@@ -203,7 +211,7 @@ func (g *group) pastSourcesHoles(at, now time.Time) time.Time {
 
 // fill records the results of the first evaluation in the group's hole, and reports whether it has.
 func (g *group) fill(ctx context.Context, now time.Time) bool {
-	h := g.ruler.holeOf(g.spec.id)
+	h := g.ruler.holeOf(g.spec.ID)
 	if !h.open() || g.outdated || g.failedFills > maxRepeats {
 		return false
 	}
@@ -286,8 +294,4 @@ func endings(result, later promql.Vector, at time.Time) promql.Vector {
 		delete(ended, string(s.Metric.Bytes(nil)))
 	}
 	return ended.staleMarkers(at)
-}
-
-func (r *rule) readsAlerts() bool {
-	return r.selectors.mayRead(alertsMetric, labels.EmptyLabels()) || r.selectors.mayRead(activeAtMetric, labels.EmptyLabels())
 }

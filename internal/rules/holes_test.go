@@ -501,7 +501,7 @@ func TestAnErrorLeavesNothingOutOfAHole(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var queries atomic.Int64
 		w.fails = func(r query.Request) error {
-			if strings.Contains(r.Text, "floor") && time.Since(timeOf(r.End)) > 3*time.Minute && w.ruler("a").holeOf(w.ruler("a").ruleSet().ids[0]).open() && queries.Add(1)%7 == 0 {
+			if strings.Contains(r.Text, "floor") && time.Since(timeOf(r.End)) > 3*time.Minute && w.ruler("a").holeOf(w.ruler("a").ruleSet().IDs[0]).open() && queries.Add(1)%7 == 0 {
 				return failure.New(failure.Timeout, "planted")
 			}
 			return nil

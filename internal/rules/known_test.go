@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -70,27 +68,6 @@ func TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards(t *testing.T) 
 	known.Bug(t, "RX5", func(t known.T) { require.True(t, fires) })
 }
 
-// It needs each to wait for the other. That depends on when in the minute they are due, and so on the name of the test.
-func TestKnownSlowGroupsThatReadEachOtherCatchUp(t *testing.T) {
-	var behind time.Duration
-	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: x, expr: vector(1)}, {alert: A, expr: y > 1}]},
-			{name: other, interval: 1m, rules: [{record: y, expr: x}]}]`)
-		w.before = func(_ string, samples promql.Vector) error {
-			if samples[0].Metric.Get("__name__") == "x" {
-				time.Sleep(50 * time.Second)
-			}
-			return nil
-		}
-		w.start("a")
-		time.Sleep(3 * time.Minute)
-		w.loseQuorum(15 * time.Minute)
-		time.Sleep(25 * time.Minute)
-		behind = w.behind("x")
-	})
-	known.Bug(t, "RW5", func(t known.T) { require.Less(t, behind, 3*time.Minute) })
-}
-
 // Both leave out the hole of a third group. Whichever goes on first finds no result of the other.
 func TestKnownGroupsThatReadEachOtherGoOnAfterAHole(t *testing.T) {
 	var points []promql.FPoint
@@ -138,37 +115,6 @@ func TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
 				late = w.lastHeard("A").FiredAt.Sub(owed)
 			})
 			known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
-		})
-	}
-}
-
-// Reads of a second each keep the pool full. In the second case other work holds some of it too, for as long as reads give way.
-func TestKnownALargeRuleFileIsLoadedAtOnceBesideReads(t *testing.T) {
-	for name, crowdedFor := range map[string]int{"at once": 0, "after a minute": mostClaims + 5} {
-		t.Run(name, func(t *testing.T) {
-			var set *ruleSet
-			bubble.Test(t, func(t *testing.T) {
-				f := newFolder(t, 4<<20)
-				require.Empty(t, f.load(ordinary(5)).refused)
-				other := f.pool.Open()
-				if crowdedFor > 0 {
-					require.NoError(t, other.Reserve(f.pool.Size()/4))
-				}
-				end := f.crowd()
-				set = f.load(ordinary(5) + "# edited")
-				for second := range 2 * crowdedFor {
-					time.Sleep(helloPeriod)
-					end()
-					if second == crowdedFor {
-						other.Close()
-					}
-					end = f.crowd()
-					set = cmp.Or(f.load(), set)
-				}
-				end()
-				require.Empty(t, cmp.Or(f.load(), set).refused, "once the reads have ended")
-			})
-			known.Bug(t, "BS3", func(t known.T) { require.Empty(t, set.refused) })
 		})
 	}
 }

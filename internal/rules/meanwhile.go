@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/rules/rulespb"
 )
 
 // After the wall clock has been set back, a group waits for it to pass the last evaluation, since results are stored for the times
@@ -32,15 +33,17 @@ const (
 	aheadCountsFor = 30 * time.Second
 )
 
+// A jump is what a group knows of the wall clock's step back.
+type jump struct {
+	foundAt   time.Time // when the group found the clock set far back, or zero
+	to        time.Time // the wall clock at its last step
+	doubtedAt time.Time // when the senders were last not known to follow the clock
+}
+
 // sightings are when senders were last seen to write at the time of some query node's wall clock, and ahead of it.
 type sightings struct {
 	mu             sync.Mutex
 	present, ahead time.Time
-}
-
-// sightingsNews has their ages. Zero is none.
-type sightingsNews struct {
-	PresentAge, AheadAge time.Duration `json:",omitempty"`
 }
 
 func (s *sightings) note(d ingest.Delivery, now time.Time) {
@@ -53,52 +56,52 @@ func (s *sightings) note(d ingest.Delivery, now time.Time) {
 	}
 }
 
-func (s *sightings) news() sightingsNews {
+func (s *sightings) news() *rulespb.Sightings {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	age := func(t time.Time) time.Duration {
+	age := func(t time.Time) int64 {
 		if t.IsZero() {
 			return 0
 		}
-		return max(time.Since(t), 1)
+		return max(time.Since(t).Nanoseconds(), 1)
 	}
-	return sightingsNews{age(s.present), age(s.ahead)}
+	return &rulespb.Sightings{PresentAge: age(s.present), AheadAge: age(s.ahead)}
 }
 
 // sendersFollow reports whether some sender has written at the wall clock's time since a moment, through any node, and none is ahead.
 func (r *Ruler) sendersFollow(since time.Time) bool {
 	var present, ahead bool
-	consider := func(news sightingsNews, heard time.Time) {
-		present = present || news.PresentAge != 0 && heard.Add(-news.PresentAge).Sub(since) > helloPeriod
-		ahead = ahead || news.AheadAge != 0 && time.Since(heard)+news.AheadAge < aheadCountsFor
+	consider := func(news *rulespb.Sightings, heard time.Time) {
+		presentAge, aheadAge := time.Duration(news.GetPresentAge()), time.Duration(news.GetAheadAge())
+		present = present || presentAge != 0 && heard.Add(-presentAge).Sub(since) > helloPeriod
+		ahead = ahead || aheadAge != 0 && time.Since(heard)+aheadAge < aheadCountsFor
 	}
 	consider(r.sightings.news(), time.Now())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range r.members {
-		consider(m.sightingsNews, m.heard)
+		consider(m.GetSightings(), m.heard)
 	}
 	return present && !ahead
 }
 
 // waitForClock is the step of a group whose last evaluation lies ahead of the wall clock.
 func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why error) {
-	if g.backTo.Sub(now) > clockTolerance { // What the senders have shown of one jump says nothing of the next.
-		g.backSince = time.Time{}
+	if g.jump.to.Sub(now) > clockTolerance { // What the senders have shown of one jump says nothing of the next.
+		g.jump.foundAt = time.Time{}
 	}
-	g.backTo = now
-	if g.backSince.IsZero() && g.due.Sub(now) > g.interval+leastCorrection {
-		g.backSince = time.Now()
+	g.jump.to = now
+	if g.jump.foundAt.IsZero() && g.due.Sub(now) > g.interval+leastCorrection {
+		g.jump.foundAt = time.Now()
 	}
-	g.outdated = g.outdated || g.standby.Load()
-	if g.backSince.IsZero() || !g.ruler.sendersFollow(g.backSince) {
-		g.doubtedAt = time.Now()
+	if g.jump.foundAt.IsZero() || !g.ruler.sendersFollow(g.jump.foundAt) {
+		g.jump.doubtedAt = time.Now()
 	}
 	at := g.dueAfter(now.Add(-g.interval))
 	var rules []*rule
-	if !g.standby.Load() && !at.After(horizon) && time.Since(g.doubtedAt) > patience+g.offset+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
+	if !g.standby.Load() && !at.After(horizon) && time.Since(g.jump.doubtedAt) > patience+g.offset+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
 		// What is recorded for these times is not what the rules would give now.
-		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || r.readsResults(g.ruler.ruleSet()) })
+		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || g.ruler.ruleSet().ReadsResults(r.text) })
 		rules = g.withNothingAhead(ctx, rules, now)
 	}
 	g.holdBut(ctx, why, rules)
@@ -126,7 +129,7 @@ func (g *group) withNothingAhead(ctx context.Context, rules []*rule, now time.Ti
 	look := func(r *rule) error {
 		e := &evaluation{group: g}
 		var found bool
-		for _, selector := range r.selectors {
+		for _, selector := range r.text.Selectors {
 			vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, 0)
 			if outOfReach(err) {
 				return err
@@ -138,7 +141,7 @@ func (g *group) withNothingAhead(ctx context.Context, rules []*rule, now time.Ti
 		r.lookedAt, r.samplesAhead = time.Now(), found
 		return nil
 	}
-	looked := func(r *rule) bool { return r.lookedAt.After(g.backSince) }
+	looked := func(r *rule) bool { return r.lookedAt.After(g.jump.foundAt) }
 	if others := slices.DeleteFunc(slices.Clone(rules), looked); len(others) > 0 {
 		_ = g.ruler.catchingUp.do(ctx, func() error { return errors.Join(g.each(others, look)...) }) // They look again at the next step.
 	}

@@ -6,12 +6,16 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/internal/rules/rulespb"
 )
 
 // Each query node asks the others whether they are ready, which groups they have, and how far they have got
@@ -24,37 +28,17 @@ const (
 	deadAfter = 5 * time.Second
 )
 
-// A hello is both the request, which has only the version that the caller knows, and the reply.
-type hello struct {
-	Version  uint64
-	Ready    bool                `json:",omitempty"`
-	IDs      []uint64            `json:",omitempty"` // left out if the caller knows this version
-	Progress map[uint64]progress `json:",omitempty"`
-	Holes    map[uint64]hole     `json:",omitempty"`
-	backlogNews
-	sightingsNews
-}
-
-// progress is how far a node has got with a group.
-type progress struct {
-	Due     int64 // its next evaluation, in Unix milliseconds
-	Resumed bool  // it has the group's state
-	Guess   bool  `json:",omitempty"` // it has yet to read how far the group had got
-	First   int64 `json:",omitempty"` // its first evaluation, if it has lately taken over from another group
-	Since   int64 `json:",omitempty"` // with First, when the node was given it
-}
-
 // A member is another query node, as it was last heard.
 type member struct {
-	hello
-	heard time.Time
+	*rulespb.Hello // nil until it has been heard
+	heard          time.Time
 }
 
 func (m member) alive() bool { return time.Since(m.heard) < deadAfter }
 
 // takes reports whether it could evaluate a group.
 func (m member) takes(id uint64) bool {
-	_, has := slices.BinarySearch(m.IDs, id)
+	_, has := slices.BinarySearch(m.GetIds(), id)
 	return has && m.Ready
 }
 
@@ -62,32 +46,44 @@ func (m member) takes(id uint64) bool {
 type assignment struct {
 	group   *group
 	stop    context.CancelFunc
-	spec    *spec     // the last that the group was given
-	dropped time.Time // when it left this node's files
+	spec    *rulefile.Group // the last that the group was given
+	dropped time.Time       // when it left this node's files
 }
 
 func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
-	var known hello
-	if err := decodeRequest(request, &known); err != nil {
-		return nil, err
+	var known rulespb.Hello
+	if len(request) > longestRequest || wire.Unmarshal(request, &known) != nil {
+		return nil, errMalformed
 	}
-	reply := hello{Ready: r.cluster.Readiness() == nil, Progress: map[uint64]progress{}, backlogNews: r.backlog.news(), sightingsNews: r.sightings.news()}
+	reply := &rulespb.Hello{
+		Ready: r.cluster.Readiness() == nil, Backlog: r.backlog.news(), Sightings: r.sightings.news(),
+		Progress: map[uint64]*rulespb.Progress{}, Holes: map[uint64]*rulespb.Hole{},
+	}
+	for _, problem := range r.ownProblems() {
+		reply.Problems = append(reply.Problems, strings.ToValidUTF8(problem, "\uFFFD"))
+	}
 	r.mu.Lock()
-	reply.Version, reply.Holes = r.loaded.version, maps.Clone(r.holes)
+	reply.Version = r.loaded.Version
+	for id, h := range r.holes {
+		reply.Holes[id] = &rulespb.Hole{From: h.From, To: h.To, Recipe: h.Recipe, Bridged: h.Bridged}
+	}
 	if known.Version != reply.Version {
-		reply.IDs = r.loaded.ids
+		reply.Ids = r.loaded.IDs
 	}
 	for id, a := range r.groups {
 		reply.Progress[id] = a.group.shown.Load().progress
 	}
 	r.mu.Unlock()
-	return json.Marshal(reply)
+	return wire.Marshal(reply), nil
 }
 
+const longestRequest = 64 << 10
+
+var errMalformed = failure.New(failure.BadData, "a request about rules is malformed, or over %d bytes", longestRequest)
+
 func decodeRequest(request []byte, into any) error {
-	const longest = 64 << 10
-	if len(request) > longest || json.Unmarshal(request, into) != nil {
-		return failure.New(failure.BadData, "a request about rules is malformed, or over %d bytes", longest)
+	if len(request) > longestRequest || json.Unmarshal(request, into) != nil {
+		return errMalformed
 	}
 	return nil
 }
@@ -103,16 +99,15 @@ func (r *Ruler) greet(ctx context.Context) {
 		m := &heard[i]
 		*m = r.members[name] // Only this goroutine changes the map.
 		calls.Go(func() {
-			request, _ := json.Marshal(hello{Version: m.Version}) // Numbers always marshal.
-			var reply hello
-			if b, err := r.cluster.call(ctx, name, methodHello, request); err != nil || json.Unmarshal(b, &reply) != nil {
+			request, reply := wire.Marshal(&rulespb.Hello{Version: m.GetVersion()}), new(rulespb.Hello)
+			if b, err := r.cluster.call(ctx, name, methodHello, request); err != nil || wire.Unmarshal(b, reply) != nil {
 				return
 			}
-			if reply.Version == m.Version {
-				reply.IDs = m.IDs
+			if reply.Version == m.GetVersion() {
+				reply.Ids = m.GetIds()
 			}
 			*m = member{reply, time.Now()}
-			r.backlog.follow(r.cluster.View(), reply.backlogNews)
+			r.backlog.follow(r.cluster.View(), reply.Backlog)
 		})
 	}
 	calls.Wait()
@@ -140,7 +135,7 @@ func (r *Ruler) assign(ctx context.Context) {
 	live, oldest := r.live(), now
 	r.noteProgress(live)
 	for id, a := range r.groups {
-		s := r.loaded.specs[id]
+		s := r.loaded.Groups[id]
 		if s != nil {
 			a.dropped = time.Time{}
 			a.give(s)
@@ -151,7 +146,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		oldest = earliest(oldest, timeOf(own.Due))
 		owner := r.owner(id, live, ready && s != nil)
 		r.compare(a.group, id, live)
-		relieved := live[owner].Progress[id].Resumed // That may never be.
+		relieved := live[owner].GetProgress()[id].GetResumed() // That may never be.
 		switch {
 		case s == nil && owner == "":
 			a.give(nil)
@@ -169,19 +164,19 @@ func (r *Ruler) assign(ctx context.Context) {
 	}
 	// A node that starts while a shard is lost does not get ready. If no other is, it must still keep the alerts firing that it knew of.
 	stranded := !r.startedAt.IsZero() && time.Since(r.startedAt) > deadAfter
-	for id, s := range r.loaded.specs {
+	for id, s := range r.loaded.Groups {
 		if r.groups[id] != nil {
 			continue
 		}
 		owner := r.owner(id, live, ready)
 		if owner == "" && stranded {
 			for _, c := range r.copies.of(id) {
-				owner, r.reached[id] = r.config.Name, latest(r.reached[id], c.At)
+				owner, r.reached[id] = r.config.Name, standing{due: latest(r.reached[id].due, c.At)}
 			}
 		}
 		if owner == r.config.Name {
 			r.groups[id] = r.startGroup(ctx, s, live)
-		} else if p := live[owner].Progress[id]; p.Resumed && r.isThird(id, live) {
+		} else if p := live[owner].GetProgress()[id]; p.GetResumed() && r.isThird(id, live) {
 			r.copies.outdate(id, p.Due)
 		}
 	}
@@ -195,7 +190,7 @@ func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
 	resumed := g.shown.Load().progress.Resumed
 	var standby bool
 	for name, m := range live {
-		standby = standby || m.Progress[id].Resumed && (rank(id, name) < rank(id, r.config.Name) || !resumed)
+		standby = standby || m.GetProgress()[id].GetResumed() && (rank(id, name) < rank(id, r.config.Name) || !resumed)
 	}
 	g.standby.Store(standby)
 	g.heir.Store(new(r.owner(id, live, false)))
@@ -211,10 +206,10 @@ func rank(id uint64, name string) uint64 {
 
 // noteProgress brings reached, began and holes up to date. What a node said outlasts it, for whoever takes its place.
 func (r *Ruler) noteProgress(live map[string]member) {
-	heard, began := map[uint64]time.Time{}, map[uint64]beginning{}
-	note := func(id uint64, p progress) {
+	heard, began := map[uint64]standing{}, map[uint64]beginning{}
+	note := func(id uint64, p *rulespb.Progress) {
 		if !p.Guess {
-			heard[id] = latest(heard[id], timeOf(p.Due))
+			heard[id] = heard[id].with(p)
 		}
 		if !p.Guess && p.First > 0 {
 			b := began[id]
@@ -229,7 +224,7 @@ func (r *Ruler) noteProgress(live map[string]member) {
 			note(id, p)
 		}
 		for id, h := range m.Holes {
-			r.noteHole(id, h)
+			r.noteHole(id, hole{h.From, h.To, h.Recipe, h.Bridged})
 		}
 	}
 	seal := r.cluster.View().Seal
@@ -240,15 +235,8 @@ func (r *Ruler) noteProgress(live map[string]member) {
 			r.began[id] = b
 		}
 	}
-	maps.DeleteFunc(r.reached, func(id uint64, _ time.Time) bool { return r.loaded.specs[id] == nil })
-	maps.DeleteFunc(r.began, func(id uint64, _ beginning) bool { return r.loaded.specs[id] == nil })
-}
-
-// reachedBy returns a group's next evaluation on the node that has got furthest with it, or zero if that is not known.
-func (r *Ruler) reachedBy(id uint64) time.Time {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.reached[id]
+	maps.DeleteFunc(r.reached, func(id uint64, _ standing) bool { return r.loaded.Groups[id] == nil })
+	maps.DeleteFunc(r.began, func(id uint64, _ beginning) bool { return r.loaded.Groups[id] == nil })
 }
 
 // owner returns the node that should evaluate a group, or "" if none can. It counts this node if self is set.
@@ -281,9 +269,9 @@ func (r *Ruler) isThird(id uint64, live map[string]member) bool {
 }
 
 // startGroup begins to evaluate a group. The caller holds mu.
-func (r *Ruler) startGroup(ctx context.Context, s *spec, live map[string]member) *assignment {
-	g := newGroup(r, s, r.reached[s.id])
-	r.compare(g, s.id, live)
+func (r *Ruler) startGroup(ctx context.Context, s *rulefile.Group, live map[string]member) *assignment {
+	g := newGroup(r, s, r.reached[s.ID].due)
+	r.compare(g, s.ID, live)
 	owned, stop := context.WithCancel(ctx)
 	r.running.Go(func() {
 		defer stop()
@@ -293,7 +281,7 @@ func (r *Ruler) startGroup(ctx context.Context, s *spec, live map[string]member)
 }
 
 // give hands the group a new spec. nil says that the group no longer exists on any node.
-func (a *assignment) give(s *spec) {
+func (a *assignment) give(s *rulefile.Group) {
 	if s == a.spec {
 		return
 	}

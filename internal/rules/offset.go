@@ -6,6 +6,8 @@ import (
 	"time"
 
 	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // An evaluation reads and records at its own time less the group's query offset: its *sample time*. The offset changes when a
@@ -15,20 +17,20 @@ import (
 // timeToRecord is how much of the late window the default offset leaves for an evaluation. It allows for a group that moves meanwhile.
 const timeToRecord = 4 * deadAfter
 
-// DefaultOffset returns the query offset of a group that gives none. It is what the operator asked for, unless
+// defaultOffset returns the query offset of a group that gives none. It is what the operator asked for, unless
 // the late window is so short that the stores would refuse the results.
-func DefaultOffset(asked, lateWindow time.Duration) time.Duration {
+func defaultOffset(asked, lateWindow time.Duration) time.Duration {
 	if lateWindow == 0 { // The node has yet to hear from a store.
 		return asked
 	}
 	return min(asked, lateWindow-timeToRecord)
 }
 
-func (r *Ruler) offsetOf(s *spec) time.Duration {
+func (r *Ruler) offsetOf(s *rulefile.Group) time.Duration {
 	if s.QueryOffset != nil {
-		return time.Duration(*s.QueryOffset)
+		return *s.QueryOffset
 	}
-	return DefaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow)
+	return defaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow)
 }
 
 // wouldReadAgain reports whether the evaluation that is due has a sample time that the group has already passed under a smaller offset.

@@ -175,7 +175,7 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 		return err
 	}
 	x := (&evaluation{group: g}).expander(r)
-	defer x.close()
+	defer x.Close()
 	forAnnotations, cancel := g.forAnnotations(ctx)
 	defer cancel()
 	known := r.alerts()

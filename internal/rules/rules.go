@@ -12,21 +12,23 @@
 // reached its time, since a result from the future would be stored for good. An alert is valid from the
 // later, so that Alertmanager does not find it expired.
 //
-// Prometheus's libraries parse the files and expand templates.
+// Packages rulefile, templates and notify read the files, expand templates and reach Alertmanager.
 //
-//	files.go     which groups there are
-//	filesize.go  which files are too large
-//	members.go   which node evaluates each, and how far it has got
-//	backlog.go   how far rules may read, during and after an outage
+//	members.go   which node evaluates each group, and how far it has got
+//	backlog.go   how far rules may go, during and after an outage
 //	senders.go   which senders are catching up
-//	group.go     when a group is evaluated
+//	group.go     a group on its node, and when it is due
+//	phase.go     what a group does next, as a pure function
+//	step.go      the work of each phase
+//	offset.go    how far behind the clock a group reads
+//	sources.go   waiting for the groups that it reads
+//	catchup.go   how late it may be, and when it skips
 //	evaluate.go  one evaluation
 //	edits.go     alerting rules that are added or edited while their group is late
 //	holes.go     evaluations that a group has left out
 //	meanwhile.go alerts while the wall clock is behind the last evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears
-//	notifier.go  the queue for each Alertmanager
-//	templates.go labels and annotations, within bounds
+//	expand.go    its labels and annotations
 //	batches.go   which rules read which, and so may run at once
 //	state.go     how a group's state is stored
 //	resume.go    taking over from another node
@@ -39,6 +41,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,6 +60,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules/notify"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // Options are the operator's choices.
@@ -75,8 +80,7 @@ func (o Options) Check() error {
 			return fmt.Errorf("--rule-files %s: %w", pattern, err)
 		}
 	}
-	_, err := parseURLs(o.Alertmanagers)
-	return err
+	return nil
 }
 
 // Config is what Start needs.
@@ -95,7 +99,7 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
-	root string // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
+	root string // see rulefile.Config
 }
 
 const (
@@ -105,13 +109,15 @@ const (
 	maxCatchingUp = 32
 	// clockTolerance is how far apart two clocks may be before that counts as a jump.
 	clockTolerance = 5 * time.Second
+	// flushTime ends before another node takes the groups over, so nothing older follows what that one tells Alertmanager.
+	flushTime = deadAfter / 2
 )
 
 // A Ruler evaluates one query node's share of the groups.
 type Ruler struct {
 	config              Config
 	cluster             cluster
-	notifier            notifier
+	notifier            notify.Notifier
 	metrics             metrics
 	queries, catchingUp semaphore
 	filling             semaphore
@@ -120,18 +126,18 @@ type Ruler struct {
 	sightings           sightings
 	copies              *copies
 	seenAt, wokeAt      atomic.Pointer[time.Time] // see awake
-	files               files                     // only run uses it
-	startedAt           time.Time                 // likewise; zero once the node has been ready
+	files               *rulefile.Loader          // only reload uses it
+	startedAt           time.Time                 // only run uses it; zero once the node has been ready
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	parsing sync.Mutex
 
 	mu      sync.Mutex
-	loaded  *ruleSet
+	loaded  *rulefile.Set
 	members map[string]member // the other query nodes
 	groups  map[uint64]*assignment
-	reached map[uint64]time.Time // by group, its next evaluation as last heard from any node that had it
+	reached map[uint64]standing  // by group, as last heard from any node that had it
 	began   map[uint64]beginning // likewise, if it has taken over from another
 	holes   map[uint64]hole      // by group, until the seal has passed them
 }
@@ -184,6 +190,10 @@ func Start(config Config) (*Ruler, error) {
 	return r, nil
 }
 
+func newNotifier(config Config) (notify.Notifier, error) {
+	return notify.New(notify.Config{URLs: config.Alertmanagers, QueueBytes: config.Pool.Size() / keptShare, Logger: config.Logger, Registerer: config.Registerer})
+}
+
 func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, error) {
 	return map[string]func(context.Context, []byte) ([]byte, error){
 		methodHello: r.serveHello, methodStatus: r.serveStatus, methodKeepCopy: r.copies.serveKeep, methodCopies: r.copies.serve,
@@ -196,8 +206,8 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), startedAt: time.Now(),
-		files:  files{patterns: config.Files, root: config.root, pool: config.Pool, kept: config.Pool.Lasting().Scope(), parser: config.Parser, logger: config.Logger},
-		groups: map[uint64]*assignment{}, reached: map[uint64]time.Time{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
+		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
+		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
 	r.reload()
@@ -206,6 +216,7 @@ func start(config Config, c cluster) *Ruler {
 	r.seenAt.Store(new(time.Now()))
 	r.wokeAt.Store(new(time.Time))
 	r.running.Go(func() { r.run(ctx) })
+	r.running.Go(func() { r.follow(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
 	r.running.Go(func() { r.copies.save(ctx) })
 	return r
@@ -215,12 +226,11 @@ func start(config Config, c cluster) *Ruler {
 func (r *Ruler) Close() {
 	r.stop()
 	r.running.Wait()
-	r.notifier.flush()
+	r.notifier.Flush(flushTime)
 }
 
 func (r *Ruler) run(ctx context.Context) {
 	for tick := time.Tick(helloPeriod); ctx.Err() == nil; {
-		r.reload()
 		r.greet(ctx)
 		r.assign(ctx)
 		r.copies.expire()
@@ -249,16 +259,30 @@ func (r *Ruler) awake() bool {
 	return time.Since(*r.seenAt.Load()) <= deadAfter && time.Since(*r.wokeAt.Load()) > deadAfter
 }
 
+// follow reads the files between two rounds of run. A large file takes seconds to parse, and groups must go on moving meanwhile.
+func (r *Ruler) follow(ctx context.Context) {
+	for wait := helloPeriod * 9 / 10; sleep(ctx, wait); wait = helloPeriod {
+		r.reload()
+	}
+}
+
 func (r *Ruler) reload() {
-	if set := r.files.loadIfChanged(); set != nil {
-		r.metrics.filesRefused.Set(float64(len(set.refused)))
+	if set := r.files.LoadIfChanged(); set != nil {
+		r.metrics.filesRefused.Set(float64(len(set.Refused)))
+		if r.lacksAlertmanager(set) {
+			r.config.Logger.Warn(noAlertmanager)
+		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.loaded = set
 	}
 }
 
-func (r *Ruler) ruleSet() *ruleSet {
+func (r *Ruler) intervalOf(s *rulefile.Group) time.Duration {
+	return cmp.Or(s.Interval, r.config.Interval)
+}
+
+func (r *Ruler) ruleSet() *rulefile.Set {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.loaded

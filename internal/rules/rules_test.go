@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // watchful reads only the last seconds of a sender, so any evaluation that runs before its samples are in shows.
@@ -304,10 +306,10 @@ func TestNoRoomForAlertsStopsNoOtherRule(t *testing.T) {
 	inWorld(t, func(w *world) {
 		began := time.Now()
 		for i := range 500 {
-			for _, name := range []string{alertsMetric, activeAtMetric} {
+			for _, name := range []string{rulefile.AlertsMetric, rulefile.ActiveAtMetric} {
 				series := labels.NewBuilder(labels.FromStrings("__name__", name, "alertname", "Many", "i", fmt.Sprint(i)))
-				if name == alertsMetric {
-					series.Set(stateLabel, "firing")
+				if name == rulefile.AlertsMetric {
+					series.Set(rulefile.StateLabel, "firing")
 				}
 				w.set(func() {
 					require.NoError(t, w.store(promql.Sample{Metric: series.Labels(), T: began.Add(-20 * time.Second).UnixMilli(), F: 1}))

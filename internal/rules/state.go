@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -71,14 +72,14 @@ func decodeLabels(text string) (set map[string]string) {
 }
 
 func (g *group) stateSeries(rule, part string, others ...string) labels.Labels {
-	return labels.FromStrings(append(others, model.MetricNameLabel, samples.RuleState, groupLabel, strconv.FormatUint(g.spec.id, 16), ruleLabel, rule, partLabel, part)...)
+	return labels.FromStrings(append(others, model.MetricNameLabel, samples.RuleState, groupLabel, strconv.FormatUint(g.spec.ID, 16), ruleLabel, rule, partLabel, part)...)
 }
 
 // stateSelector selects some parts of some rules. No rules means all.
 func (g *group) stateSelector(parts string, rules ...string) []*labels.Matcher {
 	selector := []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
-		labels.MustNewMatcher(labels.MatchEqual, groupLabel, strconv.FormatUint(g.spec.id, 16)),
+		labels.MustNewMatcher(labels.MatchEqual, groupLabel, strconv.FormatUint(g.spec.ID, 16)),
 		labels.MustNewMatcher(labels.MatchRegexp, partLabel, parts),
 	}
 	if len(rules) > 0 {
@@ -154,7 +155,7 @@ func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 		return true
 	}
 	// With other labels an alerting rule has another key. Then only its alerts show that it ran.
-	return len(keys) > 0 && (stored(samples.RuleState, marks, anyOf(ruleLabel, keys...)) || stored(alertsMetric, anyOf(labels.AlertName, names...)))
+	return len(keys) > 0 && (stored(samples.RuleState, marks, anyOf(ruleLabel, keys...)) || stored(rulefile.AlertsMetric, anyOf(labels.AlertName, names...)))
 }
 
 // times returns those of an alert's times that are stored.
@@ -232,10 +233,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 	s := state{mark: m, alerts: alerts{}, series: seriesSet{}}
 	from, selector := m.at, g.stateSelector(memberPart, key)
 	if !m.listing {
-		from, selector = m.at.Add(-m.offset), nil
-		m.common.Range(func(l labels.Label) {
-			selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-		})
+		from, selector = m.at.Add(-m.offset), rulefile.SelectorOf(m.common)
 	}
 	s.count = 0
 	next := g.dueAfter(m.at).Sub(m.at)
@@ -270,13 +268,12 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 // renamed. As Prometheus does after a restart, it goes by the public series, but only by those that no other rule may have written.
 func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, strong bool) (state, error) {
 	s := state{mark: mark{offset: g.offset}, alerts: alerts{}, series: seriesSet{}}
-	namesakes, firing := g.ruler.ruleSet().namesakes(g.spec.id, r), map[uint64]bool{}
+	set, firing := g.ruler.ruleSet(), map[uint64]bool{}
 	err := g.ruler.read(ctx, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
-		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, alertsMetric+"|"+activeAtMetric),
+		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, rulefile.AlertsMetric+"|"+rulefile.ActiveAtMetric),
 		labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, r.Name()),
 	}, func(stored promql.Series) {
-		fits := func(w writer) bool { return agree(w.labels, stored.Metric, true) }
-		if len(stored.Floats) == 0 || !fits(writer{labels: knownLabels(r.text, r.Labels())}) || slices.ContainsFunc(namesakes, fits) {
+		if len(stored.Floats) == 0 || !r.text.Fits(stored.Metric) || set.FitsAnother(g.spec.ID, r.text, stored.Metric) {
 			return
 		}
 		last := stored.Floats[len(stored.Floats)-1]
@@ -288,19 +285,19 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 		s.series.note(stored.Metric, timeOf(last.T))
 		b := labels.NewBuilder(stored.Metric).Del(model.MetricNameLabel)
 		for _, t := range r.labelTemplates {
-			if !t.plain && b.Get(t.name) == r.Labels().Get(t.name) {
-				b.Del(t.name)
+			if !t.Plain && b.Get(t.Name) == r.Labels().Get(t.Name) {
+				b.Del(t.Name)
 			}
 		}
 		// An alert on ALERTS has a label alertstate of its own. ALERTS overwrites it, so only the other series has it.
-		if own := b.Labels(); stored.Metric.Get(model.MetricNameLabel) == activeAtMetric {
+		if own := b.Labels(); stored.Metric.Get(model.MetricNameLabel) == rulefile.ActiveAtMetric {
 			s.alerts[own.Hash()] = &alert{Alert: prom.Alert{State: prom.StatePending, Labels: own, ActiveAt: time.Unix(int64(last.F), 0).UTC()}, source: own, seenAt: at}
-		} else if own.Get(stateLabel) == prom.StateFiring.String() {
-			firing[b.Del(stateLabel).Labels().Hash()] = true
+		} else if own.Get(rulefile.StateLabel) == prom.StateFiring.String() {
+			firing[b.Del(rulefile.StateLabel).Labels().Hash()] = true
 		}
 	})
 	for a := range maps.Values(s.alerts) {
-		if firing[labels.NewBuilder(a.Labels).Del(stateLabel).Labels().Hash()] {
+		if firing[labels.NewBuilder(a.Labels).Del(rulefile.StateLabel).Labels().Hash()] {
 			a.ActiveAt = earliest(a.ActiveAt, a.seenAt.Add(-r.alerting.HoldDuration()))
 			a.State, a.FiredAt = prom.StateFiring, a.ActiveAt.Add(r.alerting.HoldDuration())
 		} else { // The time in which nobody evaluated it does not count toward its `for`.

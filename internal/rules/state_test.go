@@ -275,27 +275,28 @@ func TestAnOffsetLetsNoGroupOvertakeItsSource(t *testing.T) {
 	})
 }
 
-// R19. The group makes three evaluations in an interval.
+// The group makes three evaluations in an interval, and needs longer than catchUpTime. Neither series could be filled in afterwards.
 func TestAGroupThatGainsGoesOnCatchingUp(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [
-			{name: g, interval: 10s, rules: [{record: seen, expr: time()}, {alert: Up, expr: seen}]},
-			{name: reader, interval: 30s, rules: [{record: age, expr: time() - seen}]}]`)
-		w.slowDown("seen", 3*time.Second)
-		w.start("a")
-		time.Sleep(time.Minute)
-		began := time.Now()
-		w.loseQuorum(34 * time.Minute)
-		time.Sleep(22 * time.Minute)
-		require.GreaterOrEqual(t, len(w.points(`ALERTS{alertname="Up"}`, began)), 56*6-2)
-		for _, p := range w.points("age", began) {
-			most := 10.0
-			if p.T > began.Add(48*time.Minute).UnixMilli() { // It has all but caught up.
-				most += deadAfter.Seconds() // A source that is no later than this counts as on time, and is not awaited.
+	for series, c := range map[string]struct {
+		rule   string
+		outage time.Duration
+	}{"ALERTS": {"{alert: Up, expr: seen}", 690 * time.Second}, "n": {"{record: n, expr: (n or on() vector(0)) + 1}", 34 * time.Minute}} {
+		inWorld(t, func(w *world) {
+			w.save("rules", `groups: [
+			{name: g, interval: 10s, rules: [{record: seen, expr: time()}, %s]},
+			{name: reader, interval: 30s, rules: [{record: age, expr: time() - seen}]}]`, c.rule)
+			w.slowDown("seen", 3*time.Second)
+			w.start("a")
+			time.Sleep(time.Minute)
+			began := time.Now()
+			w.loseQuorum(c.outage)
+			time.Sleep(22 * time.Minute)
+			require.GreaterOrEqual(t, len(w.points(series, began)), int(time.Since(began)/(10*time.Second))-2)
+			for _, p := range w.points("age", began) {
+				require.Less(t, p.F, 10.0)
 			}
-			require.LessOrEqual(t, p.F, most)
-		}
-	})
+		})
+	}
 }
 
 // R21.

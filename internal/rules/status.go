@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strconv"
 	"sync"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/internal/rules/rulespb"
 )
 
 const methodStatus = "rules/status"
@@ -29,7 +32,7 @@ type Filter struct {
 	OnlyActive           bool // leave out the rules that have no alert
 }
 
-// A GroupStatus is a group in the JSON of Prometheus's API, with its node and its cost.
+// A GroupStatus is a group in the JSON of Prometheus's API, with its node, its phase and its cost.
 type GroupStatus struct {
 	Name           string       `json:"name"`
 	File           string       `json:"file"`
@@ -40,6 +43,7 @@ type GroupStatus struct {
 	LastEvaluation time.Time    `json:"lastEvaluation"`
 
 	Node       string  `json:"node"`
+	Phase      string  `json:"phase"`
 	CPUSeconds float64 `json:"cpuSeconds"` // the stores' price for its last evaluation
 }
 
@@ -77,19 +81,20 @@ type Alert struct {
 
 // A snapshot is what other goroutines see of a group.
 type snapshot struct {
-	spec     *spec
+	spec     *rulefile.Group
 	interval time.Duration
 	rules    []*rule // of which only the definition, the health and the alerts may be read
-	progress progress
+	phase    phase
+	progress *rulespb.Progress
 	cost
 }
 
 func (g *group) show() {
-	p := progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed()}
+	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack}
 	if !g.first.IsZero() {
 		p.First, p.Since = g.first.UnixMilli(), g.assignedAt.UnixMilli()
 	}
-	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, progress: p, cost: g.last})
+	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, phase: g.phase, progress: p, cost: g.last})
 }
 
 // A report is one node's groups.
@@ -166,7 +171,7 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	}
 	r.mu.Lock()
 	groups := slices.Collect(maps.Values(r.groups))
-	for _, err := range r.loaded.refused {
+	for _, err := range r.loaded.Refused {
 		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused a rule file, and goes on with any rules that it had from it: %v", r.config.Name, err))
 	}
 	r.mu.Unlock()
@@ -177,12 +182,12 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	among := func(wanted []string, name string) bool { return len(wanted) == 0 || slices.Contains(wanted, name) }
 	for _, a := range groups {
 		s := a.group.shown.Load()
-		if !among(f.Files, s.spec.file) || !among(f.Groups, s.spec.Name) {
+		if !among(f.Files, s.spec.File) || !among(f.Groups, s.spec.Name) {
 			continue
 		}
 		status := GroupStatus{
-			Name: s.spec.Name, File: s.spec.file, Interval: s.interval.Seconds(), Limit: s.spec.Limit,
-			EvaluationTime: s.took.Seconds(), LastEvaluation: s.began, Node: r.config.Name, CPUSeconds: s.cpuSeconds,
+			Name: s.spec.Name, File: s.spec.File, Interval: s.interval.Seconds(), Limit: s.spec.Limit,
+			EvaluationTime: s.took.Seconds(), LastEvaluation: s.began, Node: r.config.Name, Phase: string(s.phase), CPUSeconds: s.cpuSeconds,
 		}
 		for _, rule := range s.rules {
 			if !among(f.Names, rule.Name()) || !matches(selectors, rule.Labels()) {
@@ -256,3 +261,32 @@ func (s RuleStatus) size() int64 {
 	}
 	return copies * int64(size)
 }
+
+const noAlertmanager = "alerts go nowhere, since there are alerting rules but no Alertmanager: set --alertmanager-url"
+
+func (r *Ruler) lacksAlertmanager(set *rulefile.Set) bool {
+	return set.HasAlerts() && len(r.config.Alertmanagers) == 0
+}
+
+// ownProblems says why alerts of this node reach nobody.
+func (r *Ruler) ownProblems() []string {
+	if r.lacksAlertmanager(r.ruleSet()) {
+		return []string{noAlertmanager}
+	}
+	return r.notifier.Problems()
+}
+
+// DeliveryProblems says, by query node, why alerts reach nobody. For other nodes it goes by their last hello.
+func (r *Ruler) DeliveryProblems() map[string][]string {
+	problems := map[string][]string{r.config.Name: r.ownProblems()}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for name, m := range r.live() {
+		problems[name] = m.Problems
+	}
+	maps.DeleteFunc(problems, func(_ string, some []string) bool { return len(some) == 0 })
+	return problems
+}
+
+// ActiveAlertmanagers returns where this node sends alerts.
+func (r *Ruler) ActiveAlertmanagers() []*url.URL { return r.notifier.URLs() }

@@ -21,14 +21,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
 
 // startUntilDue starts a node with one group, and returns when that is next due.
 func (w *world) startUntilDue() {
 	w.start("a")
 	r := w.ruler("a")
-	s := r.ruleSet().specs[r.ruleSet().ids[0]]
-	time.Sleep(time.Until((&group{spec: s, interval: s.interval(&r.config)}).dueAfter(time.Now().Add(-time.Millisecond))))
+	s := r.ruleSet().Groups[r.ruleSet().IDs[0]]
+	time.Sleep(time.Until((&group{spec: s, interval: r.intervalOf(s)}).dueAfter(time.Now().Add(-time.Millisecond))))
 }
 
 // annotated runs one alerting rule with an annotation over some targets that are down, and returns how many alerts have fired
@@ -98,7 +99,7 @@ func expanded(ctx context.Context, t *testing.T, text string) (string, error) {
 	g := &group{ruler: &Ruler{config: config}, logger: slog.New(slog.DiscardHandler)}
 	defer func() { require.Zero(t, config.Pool.Used()) }()
 	x := (&evaluation{group: g}).expander(&rule{Rule: prom.NewRecordingRule("r", nil, labels.EmptyLabels())})
-	return x.expand(ctx, templatesOf(labels.FromStrings("a", text))[0], promql.Sample{}, time.Now())
+	return x.Expand(ctx, templates.Of(labels.FromStrings("a", text))[0], promql.Sample{}, time.Now())
 }
 
 // BV6. Each would take minutes.

@@ -49,7 +49,9 @@ type world struct {
 	*testing.T
 	dir    string
 	engine *promql.Engine
-	memory int64 // of each node's pool
+	memory int64         // of each node's pool
+	offset time.Duration // the default query offset of the nodes that start
+	log    journal       // of all nodes
 	// These make queries cost what they do in a cluster.
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
@@ -86,6 +88,25 @@ type world struct {
 	senders     []*sender
 	validUntil  map[string]time.Time // of the alerts that fire, by name
 	fired       map[string]int       // how often each began to fire
+}
+
+// A journal is a log that many may write to.
+type journal struct {
+	mu   sync.Mutex
+	text []byte
+}
+
+func (j *journal) Write(line []byte) (int, error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.text = append(j.text, line...)
+	return len(line), nil
+}
+
+func (j *journal) String() string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return string(j.text)
 }
 
 // A sender scrapes each second, and delivers the samples in order, through any query node.
@@ -268,8 +289,8 @@ func (w *world) save(name, format string, args ...any) {
 func (w *world) start(names ...string) {
 	for _, name := range names {
 		r := start(Config{
-			Options: Options{Files: []string{filepath.Join(w.dir, "*")}, Interval: time.Second, ExternalURL: new(url.URL)},
-			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler),
+			Options: Options{Files: []string{filepath.Join(w.dir, "*")}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
+			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
 			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(w.dir),
 		}, fakeNode{w, name})
 		w.set(func() { w.rulers[name] = r })

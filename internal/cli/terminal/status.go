@@ -3,7 +3,9 @@ package terminal
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -25,6 +27,7 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	}
 	fmt.Fprintln(table)
 	printProblems(table, c.Stores)
+	printAlertProblems(table, c.AlertProblems)
 	printGap(table, c.Settings)
 	report := func(shards []int, what string) {
 		if len(shards) > 0 {
@@ -65,6 +68,14 @@ func printProblems(w io.Writer, stores []api.StoreStatus) {
 			if r.Problem != "" {
 				fmt.Fprintf(w, "Shard %d on %s: %s\n", r.Shard, s.Name, oneLine(r.Problem))
 			}
+		}
+	}
+}
+
+func printAlertProblems(w io.Writer, byNode map[string][]string) {
+	for _, node := range slices.Sorted(maps.Keys(byNode)) {
+		for _, problem := range byNode[node] {
+			fmt.Fprintf(w, "On %s, %s\n", node, oneLine(problem))
 		}
 	}
 }

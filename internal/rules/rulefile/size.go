@@ -1,4 +1,4 @@
-package rules
+package rulefile
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
 
 // Parts of a node's pool, in sixteenths. The rules that are loaded have one beside the pool, and
@@ -54,10 +55,10 @@ func (busyError) Error() string {
 	return "requests or alerts hold the memory that loading it takes, so it will be tried again: if this lasts, split it or raise --memory-limit"
 }
 
-func (f *files) part(sixteenths int64) int64 { return f.pool.Size() / 16 * sixteenths }
+func (f *Loader) part(sixteenths int64) int64 { return f.Pool.Size() / 16 * sixteenths }
 
 // keep has the pool hold what the loaded rules take beyond their own part.
-func (f *files) keep(total int64) error {
+func (f *Loader) keep(total int64) error {
 	more := max(total-f.part(ownPart), 0) - f.kept.Held()
 	if more <= 0 {
 		f.kept.Release(-more)
@@ -77,13 +78,14 @@ type loading struct {
 	room      int64 // for what is kept of the file
 	loadedMax int64 // the same for all files
 	kept      int64
-	longName  int64 // the longest name of an alert, if it is long
-	refusal   error // of an expression, which the library would only report as one problem of many
+	longName  int64                  // the longest name of an alert, if it is long
+	parsed    map[string]parser.Expr // by their text
+	refusal   error                  // of an expression, which the library would only report as one problem of many
 }
 
-func (f *files) newLoading(room int64) *loading {
-	share := f.pool.Share(f.part(ownPart))
-	return &loading{Parser: f.parser, share: share, own: f.part(ownPart), most: share.Left(), template: f.pool.Size() / templateCopies, room: room, loadedMax: f.part(loadedPart)}
+func (f *Loader) newLoading(room int64) *loading {
+	share := f.Pool.Share(f.part(ownPart))
+	return &loading{Parser: f.Parser, parsed: map[string]parser.Expr{}, share: share, own: f.part(ownPart), most: share.Left(), template: f.Pool.Size() / templateCopies, room: room, loadedMax: f.part(loadedPart)}
 }
 
 func (l *loading) fits(size int64) error {
@@ -237,6 +239,7 @@ func (l *loading) ParseExpr(text string) (expr parser.Expr, err error) {
 		return nil, l.refusal
 	}
 	if expr, err = l.Parser.ParseExpr(text); err == nil {
+		l.parsed[text] = expr
 		stack := plan.TextBytes(0, depth)
 		l.refusal = l.count(int64(len(text)) + stack + reachable(reflect.ValueOf(expr), map[uintptr]bool{}))
 	}
@@ -283,10 +286,8 @@ func bytesOf(r rulefmt.Rule, own labels.Labels) int64 {
 	annotations := labels.FromMap(r.Annotations) // It panics if one is too long, and had better do so here.
 	size := ruleBytes + pairBytes*(own.Len()+annotations.Len()) + labelCopies*(len(r.Alert)+len(r.Record)+int(own.ByteSize())) + 2*int(annotations.ByteSize())
 	if r.Alert != "" {
-		for _, t := range append(templatesOf(own), templatesOf(annotations)...) {
-			if !t.plain {
-				size += len(t.text) + stackPerLevel*max(t.nesting-plan.Shallow, 0)
-			}
+		for _, t := range append(templates.Of(own), templates.Of(annotations)...) {
+			size += t.Bytes()
 		}
 	}
 	return int64(size)

@@ -1,10 +1,11 @@
-package rules
+package notify
 
 import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
-	"github.com/fanoutdb/fanout/internal/base/budget"
 )
 
 // A slowManager is an Alertmanager that may hang.
@@ -50,9 +50,9 @@ func (m *slowManager) all() []string {
 }
 
 // withManagers runs a test with an Alertmanager that hangs, and one that does not.
-func withManagers(t *testing.T, pool int64, test func(t *testing.T, n notifier, hanging, sound *slowManager)) {
+func withManagers(t *testing.T, queueBytes int64, test func(t *testing.T, n Notifier, hanging, sound *slowManager)) {
 	bubble.Test(t, func(t *testing.T) {
-		n, err := newNotifier(Config{Options: Options{Alertmanagers: []string{"http://a", "http://b"}}, Pool: budget.NewPool("a", pool), Logger: slog.New(slog.DiscardHandler)})
+		n, err := New(Config{URLs: []string{"http://a", "http://b"}, QueueBytes: queueBytes, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
 		var hanging, sound slowManager
 		hanging.hangs.Store(true)
@@ -78,11 +78,11 @@ func (o *outbox) waiting() (alerts int, bytes int64) {
 
 // RX4.
 func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
-	withManagers(t, 1<<30, func(t *testing.T, n notifier, hanging, sound *slowManager) {
+	withManagers(t, 1<<30, func(t *testing.T, n Notifier, hanging, sound *slowManager) {
 		const count = 2000
 		for minute := range 3 {
 			time.Sleep(time.Minute + time.Second)
-			n.send(named(count, "a", fmt.Sprint(minute)), "", time.Hour)
+			n.Send(named(count, "a", fmt.Sprint(minute)), "", time.Hour)
 			waiting, _ := n[0].waiting()
 			require.LessOrEqual(t, waiting, count)
 		}
@@ -93,7 +93,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 		for i, resolved := range []time.Time{{}, time.Now(), time.Now(), {}} {
 			a := named(1, "flaps", fmt.Sprint(i))
 			a[0].ResolvedAt = resolved
-			n.send(a, "", time.Hour)
+			n.Send(a, "", time.Hour)
 		}
 		hanging.hangs.Store(false)
 		time.Sleep(postTime)
@@ -107,9 +107,9 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 }
 
 func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
-	withManagers(t, keptShare<<20, func(t *testing.T, n notifier, _, _ *slowManager) {
+	withManagers(t, 1<<20, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		for round := range 3 {
-			n[:1].send(named(2000, fmt.Sprint(round), ""), "", 2*postTime)
+			n[:1].Send(named(2000, fmt.Sprint(round), ""), "", 2*postTime)
 			_, bytes := n[0].waiting()
 			require.LessOrEqual(t, bytes, int64(1<<20))
 		}
@@ -122,15 +122,15 @@ func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
 
 // VX1.
 func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
-	withManagers(t, 1<<30, func(t *testing.T, n notifier, _, sound *slowManager) {
+	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, sound *slowManager) {
 		sound.takes = 100 * time.Millisecond
 		for _, c := range []struct {
-			notifier
+			Notifier
 			within time.Duration
-		}{{n[1:], time.Second}, {n, deadAfter}} {
+		}{{n[1:], time.Second}, {n, 5 * time.Second}} {
 			heard, began := len(sound.all()), time.Now()
-			c.send(named(1000, "a", ""), "", time.Hour)
-			(&Ruler{notifier: c.notifier, stop: func() {}}).Close()
+			c.Send(named(1000, "a", ""), "", time.Hour)
+			c.Flush(2500 * time.Millisecond)
 			require.Equal(t, heard+1000, len(sound.all()))
 			require.Less(t, time.Since(began), c.within)
 		}
@@ -139,11 +139,36 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 
 // VX2.
 func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
-	withManagers(t, 1<<30, func(t *testing.T, n notifier, _, _ *slowManager) {
+	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		n[0].sending = true // so that the test takes the batch
-		n[:1].send(named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour)
+		n[:1].Send(named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour)
 		body, err := json.Marshal(n[0].next())
 		require.NoError(t, err)
 		require.Less(t, len(body), 2*bytesInAPost)
 	})
+}
+
+func TestAFailedDeliveryShowsUntilOneSucceeds(t *testing.T) {
+	var status atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/login" {
+			w.Header().Set("Location", "/login")
+			http.Error(w, "the reason", int(status.Load()))
+		}
+	}))
+	defer server.Close()
+	n, err := New(Config{URLs: []string{strings.Replace(server.URL, "//", "//user:secret@", 1)}, QueueBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	problemsAfter := func(code int64) string {
+		status.Store(code)
+		n.Send(named(1, "a", ""), "", time.Hour)
+		n.Flush(time.Minute)
+		return strings.Join(n.Problems(), "")
+	}
+	require.Contains(t, problemsAfter(http.StatusBadRequest), `400 Bad Request: "the reason"`)
+	require.Contains(t, problemsAfter(http.StatusFound), "redirected to "+server.URL+"/login")
+	require.Empty(t, problemsAfter(http.StatusOK))
+	server.Close()
+	require.Contains(t, problemsAfter(http.StatusOK), "do not reach Alertmanager at "+server.URL)
+	require.NotContains(t, problemsAfter(http.StatusOK), "secret")
 }

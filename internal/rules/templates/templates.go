@@ -1,16 +1,19 @@
-package rules
+// Package templates expands the labels and annotations of alerts with Prometheus's library.
+//
+// It gives Prometheus's text for any template that stays within bounds on time, text and memory, and stops any other.
+package templates
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net/url"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	texttemplate "text/template"
 	"text/template/parse"
 	"time"
 
@@ -37,8 +40,6 @@ const (
 	fewCommands = 12
 	// textShare is the part of a node's pool, one in so many, that the templates of one rule may make in an evaluation.
 	textShare = 16
-	// A rule's annotations may take one interval, within these bounds, since its alerts wait for them.
-	leastTemplateTime, mostTemplateTime = 10 * time.Second, 30 * time.Second
 
 	// prelude has the variables that Prometheus gives each template.
 	prelude = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
@@ -46,18 +47,29 @@ const (
 	meter = "__meter"
 )
 
-// A template is a label or an annotation of an alerting rule.
-type template struct {
-	name, text string
-	plain      bool // it has no action, and so is its own result
-	queries    bool
-	nesting    int // of its syntax
+// A Template is a label or an annotation of an alerting rule.
+type Template struct {
+	Name    string
+	Plain   bool // it has no action, and so is its own result
+	Queries bool // it calls the function query
+
+	text    string
+	nesting int // of its syntax
 }
 
-func templatesOf(texts labels.Labels) (all []template) {
+// Bytes is what the template takes beyond the text that it was made from.
+func (t Template) Bytes() int {
+	if t.Plain {
+		return 0
+	}
+	return len(t.text) + stackPerLevel*max(t.nesting-plan.Shallow, 0)
+}
+
+// Of compiles a rule's labels or annotations.
+func Of(texts labels.Labels) (all []Template) {
 	texts.Range(func(l labels.Label) {
-		t := template{name: l.Name, text: l.Value, plain: !strings.Contains(l.Value, "{{")}
-		if !t.plain {
+		t := Template{Name: l.Name, text: l.Value, Plain: !strings.Contains(l.Value, "{{")}
+		if !t.Plain {
 			t.compile()
 		}
 		all = append(all, t)
@@ -67,7 +79,7 @@ func templatesOf(texts labels.Labels) (all []template) {
 
 // compile finds out whether a template queries. The library cannot stop one that loops, builds up a variable, passes values to a method, or has many commands.
 // So such a one is rewritten to pass each text and value through meter, which can. Any other keeps the positions in its errors.
-func (t *template) compile() {
+func (t *Template) compile() {
 	t.text = prelude + t.text
 	main, trees := &parse.Tree{Mode: parse.SkipFuncCheck}, map[string]*parse.Tree{}
 	if _, err := main.Parse(t.text, "", "", trees); err != nil {
@@ -113,7 +125,7 @@ func (t *template) compile() {
 		case *parse.ChainNode:
 			rewrite(n.Node)
 		case *parse.IdentifierNode:
-			t.queries = t.queries || n.Ident == "query"
+			t.Queries = t.Queries || n.Ident == "query"
 		case *parse.TemplateNode:
 			loops = true
 			rewrite(n.Pipe)
@@ -144,12 +156,21 @@ func (t *template) compile() {
 	}
 }
 
-// An expander expands the templates of one rule, for one evaluation.
-type expander struct {
-	evaluation *evaluation
-	rule       *rule
-	room       int64 // for more text
-	warned     bool
+// An Expander expands the templates of one rule, for one evaluation. Fill in the exported fields, and close it afterwards.
+type Expander struct {
+	Rule        string
+	ExternalURL *url.URL
+	Pool        *budget.Pool
+	Logger      *slog.Logger
+	// Query returns a result, and the account that holds it.
+	Query func(ctx context.Context, text string, at time.Time) (promql.Vector, *budget.Account, error)
+	// OutOfReach reports whether an error of Query is the cluster's, and not the template's.
+	OutOfReach func(error) bool
+	// Keep reserves the memory for text that an alert will keep.
+	Keep func(bytes int64) error
+
+	made   int64 // bytes of text
+	warned bool
 
 	// Alerts often ask the same, so the last answer is kept. No other is.
 	asked   string
@@ -158,24 +179,20 @@ type expander struct {
 	account *budget.Account
 }
 
-func (e *evaluation) expander(r *rule) *expander {
-	return &expander{evaluation: e, rule: r, room: e.group.ruler.config.Pool.Size() / textShare}
-}
-
-func (x *expander) close() {
+// Close gives back the memory of the last answer.
+func (x *Expander) Close() {
 	if x.account != nil {
 		x.account.Close()
 	}
 	x.asked, x.answer, x.account = "", nil, nil
 }
 
-// expand returns a template's text for a sample, or else that of its error, as Prometheus does. cut is set if
+// Expand returns a template's text for a sample, or else that of its error, as Prometheus does. cut is set if
 // Prometheus would have had no error: the template has met one of our bounds, or the cluster was out of reach.
-func (x *expander) expand(ctx context.Context, t template, sample promql.Sample, at time.Time) (text string, cut error) {
-	if t.plain {
+func (x *Expander) Expand(ctx context.Context, t Template, sample promql.Sample, at time.Time) (text string, cut error) {
+	if t.Plain {
 		return t.text, nil
 	}
-	config := &x.evaluation.group.ruler.config
 	var printed, depth int
 	check := func(size int) error {
 		switch {
@@ -184,12 +201,12 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 			cut = errors.New("the rule's templates take too long: simplify them")
 		case size > longestText:
 			cut = fmt.Errorf("the template makes over %s of text: shorten it", humanize.IBytes(longestText))
-		case int64(size) > x.room:
-			cut = fmt.Errorf("the rule's templates make over %s of text: shorten them, or raise --memory-limit", humanize.IBytes(uint64(config.Pool.Size()/textShare)))
+		case x.made+int64(size) > x.Pool.Size()/textShare:
+			cut = fmt.Errorf("the rule's templates make over %s of text: shorten them, or raise --memory-limit", humanize.IBytes(uint64(x.Pool.Size()/textShare)))
 		}
 		return cut
 	}
-	held := holdings{account: config.Pool.Open().Until(ctx)}
+	held := holdings{account: x.Pool.Open().Until(ctx)}
 	defer held.account.Close()
 	hold := func(site, size int) error {
 		if err := held.note(site, size); check(0) == nil && err != nil {
@@ -211,19 +228,19 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 		if x.account != nil && len(earlier) < 2 { // enough for one query within the loop over another
 			earlier, x.account = append(earlier, x.account), nil
 		}
-		x.close()
-		answer, account, err := x.evaluation.query(ctx, text, at, 0)
+		x.Close()
+		answer, account, err := x.Query(ctx, text, at)
 		if err == nil {
 			x.asked, x.askedAt, x.answer, x.account = text, at, answer, account
-		} else if check(0) == nil && (outOfReach(err) || failure.KindOf(err) == failure.Timeout) {
+		} else if check(0) == nil && (x.OutOfReach(err) || failure.KindOf(err) == failure.Timeout) {
 			cut = err
 		}
 		return answer, err
 	}
 	err := check(0)
 	if err == nil {
-		data := promtemplate.AlertTemplateData(sample.Metric.Map(), map[string]string{}, config.ExternalURL.String(), sample)
-		library := promtemplate.NewTemplateExpander(ctx, t.text, "__alert_"+x.rule.Name(), data, model.Time(at.UnixMilli()), query, config.ExternalURL, nil)
+		data := promtemplate.AlertTemplateData(sample.Metric.Map(), map[string]string{}, x.ExternalURL.String(), sample)
+		library := promtemplate.NewTemplateExpander(ctx, t.text, "__alert_"+x.Rule, data, model.Time(at.UnixMilli()), query, x.ExternalURL, nil)
 		library.Funcs(map[string]any{
 			meter: func(site int, v reflect.Value) (reflect.Value, error) {
 				text, size := sizeOf(v)
@@ -251,7 +268,7 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 			err = check(len(text))
 		}
 		if err == nil { // The alert will keep it.
-			cut = cmp.Or(cut, x.evaluation.group.memory.admit(x.rule, x.rule.admitted+int64(len(text))))
+			cut = cmp.Or(cut, x.Keep(int64(len(text))))
 		}
 	}
 	if cut != nil {
@@ -260,10 +277,10 @@ func (x *expander) expand(ctx context.Context, t template, sample promql.Sample,
 	if err != nil {
 		if text = fmt.Sprintf("<error expanding template: %.1000s>", err); !x.warned {
 			x.warned = true
-			x.evaluation.group.logger.Warn("a template fails", "rule", x.rule.Name(), "template", t.name, "err", err)
+			x.Logger.Warn("a template fails", "rule", x.Rule, "template", t.Name, "err", err)
 		}
 	}
-	x.room -= int64(len(text))
+	x.made += int64(len(text))
 	return text, cut
 }
 
@@ -302,130 +319,4 @@ func sizeOf(v reflect.Value) (text, size int) {
 		return 0, v.Len() * sampleBytes
 	}
 	return 0, 0
-}
-
-// searchers replaces the functions that take a regular expression, by ones that have it admitted, and end with the account's context.
-func searchers(account *budget.Account, check func(size int) error, admit func(expr string) error) map[string]any {
-	return map[string]any{
-		"match": func(expr, text string) (bool, error) {
-			if err := admit(expr); err != nil {
-				return false, err
-			}
-			re, err := regexp.Compile(expr)
-			if err != nil {
-				return false, err
-			}
-			matches, err := (&pattern.Searcher{Regexp: re}).Match(account, text)
-			return matches, cmp.Or(check(0), err)
-		},
-		"reReplaceAll": func(expr, replacement, text string) (string, error) {
-			if err := admit(expr); err != nil {
-				return "", err
-			}
-			s, copied, references := pattern.Searcher{Regexp: regexp.MustCompile(expr)}, 0, strings.Count(replacement, "$")
-			var made []byte
-			err := s.Each(account, text, func(match []int) error {
-				if err := check(references * (match[1] - match[0]) / 8); err != nil { // Few come near the most.
-					return err
-				}
-				made, copied = s.ExpandString(append(made, text[copied:match[0]]...), replacement, text, match), match[1]
-				return check(len(made))
-			})
-			return string(made) + text[copied:], cmp.Or(check(0), err)
-		},
-	}
-}
-
-// printers replaces the functions that take any number of values, by ones that first check how long those are in print.
-func printers(check func(size int) error) map[string]any {
-	guard := func(format string, values []any, print func(...any) string) (string, error) {
-		if err := check(mostPrinted(format, values) / 8); err != nil { // Few come near the most.
-			return "", err
-		}
-		text := print(values...)
-		return text, check(len(text))
-	}
-	all := map[string]any{"printf": func(format string, values ...any) (string, error) {
-		return guard(format, values, func(values ...any) string { return fmt.Sprintf(format, values...) })
-	}}
-	for name, print := range map[string]func(...any) string{
-		"print": fmt.Sprint, "println": fmt.Sprintln, "html": texttemplate.HTMLEscaper, "js": texttemplate.JSEscaper, "urlquery": texttemplate.URLQueryEscaper,
-	} {
-		all[name] = func(values ...any) (string, error) { return guard("", values, print) }
-	}
-	all["args"] = func(values ...any) (map[string]any, error) { // A map of maps can double in print without growing.
-		named := map[string]any{}
-		for i, value := range values {
-			named[fmt.Sprint("arg", i)] = value
-		}
-		return named, check(mostPrinted("", values) / 8)
-	}
-	return all
-}
-
-var verbPattern, widthPattern = regexp.MustCompile(`%[^a-zA-Z%]*`), regexp.MustCompile(`\d+|\*`)
-
-// mostPrinted bounds the length of some values in a format, but for escapes. It stops counting far beyond longestText.
-func mostPrinted(format string, values []any) int {
-	const widest, enough = 10_000_000, 16 * longestText // Package fmt takes no greater width.
-	most, longest, elements, star := len(format), 0, 1, 0
-	for _, value := range values {
-		text, plain := value.(string)
-		if !plain {
-			text = fmt.Sprint(value)
-			elements = max(elements, 1+strings.Count(text, " ")+strings.Count(text, ":")) // A width applies to each of a list or a map.
-			if n, err := strconv.Atoi(strings.TrimPrefix(text, "-")); err == nil {
-				star = max(star, min(n, widest))
-			}
-		}
-		if most, longest = most+len(text), max(longest, len(text)); most > enough {
-			return most
-		}
-	}
-	for _, verb := range verbPattern.FindAllString(format, -1) {
-		if strings.Contains(verb, "[") { // It may repeat a value.
-			most += longest
-		}
-		for _, width := range widthPattern.FindAllString(verb, -1) {
-			n, err := strconv.Atoi(width)
-			if err != nil {
-				n = star
-			}
-			if most += min(n, widest) * elements; most > enough {
-				return most
-			}
-		}
-	}
-	return most
-}
-
-// labelsOf returns the labels of a sample's alert. A label whose template is cut short would name another alert, and so end this one.
-func (x *expander) labelsOf(ctx context.Context, sample promql.Sample, at time.Time) (labels.Labels, error) {
-	b := labels.NewBuilder(sample.Metric).Del(model.MetricNameLabel)
-	for _, t := range x.rule.labelTemplates {
-		text, cut := x.expand(ctx, t, sample, at)
-		if cut != nil {
-			return labels.EmptyLabels(), fmt.Errorf("label %s: %w", t.name, cut)
-		}
-		b.Set(t.name, text)
-	}
-	return b.Set(labels.AlertName, x.rule.Name()).Labels(), nil
-}
-
-// annotate expands an alert's annotations. One whose template is cut short stays as it was, if it was at all.
-func (x *expander) annotate(ctx context.Context, a *alert, sample promql.Sample) {
-	b := labels.NewScratchBuilder(len(x.rule.annotationTemplates))
-	for _, t := range x.rule.annotationTemplates {
-		text, cut := x.expand(ctx, t, sample, a.seenAt)
-		if cut != nil && a.Annotations.Has(t.name) {
-			text = a.Annotations.Get(t.name)
-		}
-		b.Add(t.name, text)
-	}
-	a.Annotations = b.Labels()
-}
-
-// forAnnotations bounds the time that a rule's annotations take.
-func (g *group) forAnnotations(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, min(max(g.interval, leastTemplateTime), mostTemplateTime))
 }

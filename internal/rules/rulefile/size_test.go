@@ -1,14 +1,12 @@
-package rules
+package rulefile
 
 import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
 	"log/slog"
-	"net/url"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -23,25 +21,25 @@ import (
 
 // A folder is the rule files of a node.
 type folder struct {
-	*files
-	t   *testing.T
+	*Loader
+	t   testing.TB
 	dir string
 }
 
-func newFolder(t *testing.T, pool int64) folder {
+func newFolder(t testing.TB, pool int64) folder {
 	p, dir := budget.NewPool("a", pool), t.TempDir()
-	return folder{&files{patterns: []string{dir + "/*"}, pool: p, kept: p.Lasting().Scope(), parser: plan.Features(0).Parser(), logger: slog.New(slog.DiscardHandler)}, t, dir}
+	return folder{NewLoader(Config{Patterns: []string{dir + "/*"}, Pool: p, Parser: plan.Features(0).Parser(), Logger: slog.New(slog.DiscardHandler)}), t, dir}
 }
 
 // load writes the files 0, 1 and so on, and returns what the node makes of them.
-func (f folder) load(texts ...string) *ruleSet {
+func (f folder) load(texts ...string) *Set {
 	for i, text := range texts {
 		require.NoError(f.t, os.WriteFile(filepath.Join(f.dir, fmt.Sprint(i)), []byte(text), 0o600))
 	}
-	return f.loadIfChanged()
+	return f.LoadIfChanged()
 }
 
-func loaded(t *testing.T, pool int64, texts ...string) *ruleSet {
+func loaded(t *testing.T, pool int64, texts ...string) *Set {
 	return newFolder(t, pool).load(texts...)
 }
 
@@ -86,9 +84,9 @@ func TestARuleFileThatCannotFitIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			set := loaded(t, memory, c.text, repeated(2, long))
-			require.Len(t, set.refused, 1)
-			require.ErrorContains(t, set.refused[0], c.want)
-			require.Len(t, set.specs, 1)
+			require.Len(t, set.Refused, 1)
+			require.ErrorContains(t, set.Refused[0], c.want)
+			require.Len(t, set.Groups, 1)
 		})
 	}
 }
@@ -111,8 +109,8 @@ func TestALargeOrdinaryRuleFileIsLoaded(t *testing.T) {
 	f := newFolder(t, 512<<20/10)
 	for _, text := range []string{ordinary(50), ordinary(50) + "# changed"} {
 		set := f.load(text)
-		require.Empty(t, set.refused)
-		require.Len(t, set.specs, 50)
+		require.Empty(t, set.Refused)
+		require.Len(t, set.Groups, 50)
 	}
 }
 
@@ -120,7 +118,7 @@ func TestALargeOrdinaryRuleFileIsLoaded(t *testing.T) {
 func TestASmallNodeLoadsThousandsOfAlerts(t *testing.T) {
 	merged := strings.Replace(ordinary(1), "- alert:", "- &first\n    alert:", 1) + numbered(300, "  - {<<: *first, expr: 'sum(rate(errors_total{job=\"%d\"}[5m])) > 0.01'}\n")
 	for _, text := range []string{ordinary(7), merged} {
-		require.Empty(t, loaded(t, 64<<20/10, text).refused)
+		require.Empty(t, loaded(t, 64<<20/10, text).Refused)
 	}
 }
 
@@ -128,48 +126,48 @@ func TestASmallNodeLoadsThousandsOfAlerts(t *testing.T) {
 func TestRuleFilesAreBoundedTogether(t *testing.T) {
 	const pool = 4 << 20
 	f, small, large := newFolder(t, pool), repeated(1, "x"), repeated(3, strings.Repeat("x", 100_000))
-	rules := func(set *ruleSet) (counts []int) {
+	rules := func(set *Set) (counts []int) {
 		counts = make([]int, 4)
-		for _, s := range set.specs {
-			counts[filepath.Base(s.file)[0]-'0'] = len(s.Rules)
+		for _, s := range set.Groups {
+			counts[filepath.Base(s.File)[0]-'0'] = len(s.Rules)
 		}
 		return counts
 	}
 	set := f.load(large, large, large, small)
 	require.Equal(t, []int{3, 3, 0, 1}, rules(set))
-	require.ErrorContains(t, set.refused[0], "which is what other files leave of the 1.8 MiB")
-	require.Greater(t, f.pool.Used(), int64(pool/8))
+	require.ErrorContains(t, set.Refused[0], "which is what other files leave of the 1.8 MiB")
+	require.Greater(t, f.Pool.Used(), int64(pool/8))
 	require.Nil(t, f.load())
 
 	require.Equal(t, []int{3, 3, 0, 1}, rules(f.load(large, large, large, large)), "a file that outgrows its room keeps its old rules")
 	require.Equal(t, []int{1, 3, 3, 1}, rules(f.load(small)), "one that has not changed gets the room that comes free")
 	require.NoError(t, os.RemoveAll(f.dir))
-	require.Empty(t, f.load().specs)
-	require.Zero(t, f.pool.Used())
+	require.Empty(t, f.load().Groups)
+	require.Zero(t, f.Pool.Used())
 }
 
 // BU4.
 func TestOnlyALargeFileWaitsForThePool(t *testing.T) {
 	f := newFolder(t, 16<<20)
-	requests := f.pool.Open()
+	requests := f.Pool.Open()
 	for requests.Reserve(1<<10) == nil {
 	}
 	set := f.load(ordinary(1), ordinary(5))
-	require.Len(t, set.specs, 1)
-	require.ErrorAs(t, set.refused[0], new(busyError))
+	require.Len(t, set.Groups, 1)
+	require.ErrorAs(t, set.Refused[0], new(busyError))
 	require.Nil(t, f.load())
 	requests.Close()
 	set = f.load()
-	require.Len(t, set.specs, 6)
-	require.Empty(t, set.refused)
+	require.Len(t, set.Groups, 6)
+	require.Empty(t, set.Refused)
 }
 
 // crowd has clients' reads take all of the pool that they can get, and returns what ends them.
 func (f folder) crowd() (end func()) {
 	var reads []*budget.Account
 	for ok := true; ok; {
-		reads = append(reads, f.pool.OpenAs(budget.Bulk))
-		ok = reads[len(reads)-1].Reserve(f.pool.Size()/200) == nil
+		reads = append(reads, f.Pool.OpenAs(budget.Bulk))
+		ok = reads[len(reads)-1].Reserve(f.Pool.Size()/200) == nil
 	}
 	return func() {
 		for _, read := range reads {
@@ -182,52 +180,52 @@ func (f folder) crowd() (end func()) {
 func TestReadsGiveWayToARuleFile(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFolder(t, 16<<20)
-		require.Empty(t, f.load(ordinary(11)).refused)
+		require.Empty(t, f.load(ordinary(11)).Refused)
 		end := f.crowd()
 		set := f.load(ordinary(12))
 		for range 3 { // It learns what it needs a step at a time.
-			time.Sleep(helloPeriod)
+			time.Sleep(time.Second)
 			end()
 			end = f.crowd()
 			set = cmp.Or(f.load(), set)
 		}
-		require.Empty(t, set.refused)
-		require.Len(t, set.specs, 12)
+		require.Empty(t, set.Refused)
+		require.Len(t, set.Groups, 12)
 		time.Sleep(5 * time.Second)
 		f.crowd()
-		require.Greater(t, f.pool.Used(), f.pool.Size()*7/8, "reads have it all again")
+		require.Greater(t, f.Pool.Used(), f.Pool.Size()*7/8, "reads have it all again")
 	})
 }
 
 // BP1.
 func TestReadsDoNotGiveWayToAFileThatAlertsLeaveNoRoom(t *testing.T) {
 	f := newFolder(t, 16<<20)
-	alerts := f.pool.Lasting().Scope()
+	alerts := f.Pool.Lasting().Scope()
 	require.NoError(t, alerts.Reserve(12<<20))
-	require.Len(t, f.load(ordinary(10)).refused, 1)
+	require.Len(t, f.load(ordinary(10)).Refused, 1)
 	end := f.crowd()
-	require.Greater(t, f.pool.Used(), f.pool.Size()*29/32)
+	require.Greater(t, f.Pool.Used(), f.Pool.Size()*29/32)
 	end()
 	alerts.Close()
-	require.Len(t, cmp.Or(f.load(), f.load()).specs, 10)
+	require.Len(t, cmp.Or(f.load(), f.load()).Groups, 10)
 }
 
 // BP1.
 func TestARenamedFileKeepsItsRulesWhileItWaitsForMemory(t *testing.T) {
 	f := newFolder(t, 16<<20)
 	before := f.load(ordinary(10))
-	used, end := f.pool.Used(), f.crowd()
+	used, end := f.Pool.Used(), f.crowd()
 	require.NoError(t, os.Rename(f.dir+"/0", f.dir+"/new"))
 	set := f.load()
-	require.Len(t, set.refused, 1)
-	require.Equal(t, before.ids, set.ids)
+	require.Len(t, set.Refused, 1)
+	require.Equal(t, before.IDs, set.IDs)
 	require.Nil(t, f.load())
 	end()
 	set = f.load()
-	require.Empty(t, set.refused)
-	require.Len(t, set.ids, 10)
-	require.NotEqual(t, before.ids, set.ids)
-	require.InEpsilon(t, used, f.pool.Used(), 0.01)
+	require.Empty(t, set.Refused)
+	require.Len(t, set.IDs, 10)
+	require.NotEqual(t, before.IDs, set.IDs)
+	require.InEpsilon(t, used, f.Pool.Used(), 0.01)
 }
 
 // countingParser counts the expressions that it parses.
@@ -244,11 +242,11 @@ func (p *countingParser) ParseExpr(text string) (parser.Expr, error) {
 // BP2.
 func TestAFileWithoutRoomIsNotParsedAgainAndAgain(t *testing.T) {
 	f, large := newFolder(t, 4<<20), repeated(5, strings.Repeat("x", 100_000))
-	counter := &countingParser{Parser: f.parser}
-	f.parser = counter
+	counter := &countingParser{Parser: f.Parser}
+	f.Parser = counter
 	comment := "\n#" + strings.Repeat(large, 2) // which puts the file last
-	require.Empty(t, f.load(large+comment).refused)
-	require.Len(t, f.load(large+comment, large).refused, 1)
+	require.Empty(t, f.load(large+comment).Refused)
+	require.Len(t, f.load(large+comment, large).Refused, 1)
 	f.load(repeated(5, strings.Repeat("x", 99_999)) + comment) // That leaves a little more room.
 	f.load()
 	before := counter.parsed
@@ -256,63 +254,25 @@ func TestAFileWithoutRoomIsNotParsedAgainAndAgain(t *testing.T) {
 	require.Equal(t, before, counter.parsed)
 }
 
-// BU4.
-func TestLoadedRulesTakeAboutWhatIsCounted(t *testing.T) {
-	live := func() int64 {
-		runtime.GC()
-		runtime.GC() // which empties the pools of the first
-		var stats runtime.MemStats
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
-	group := func(times int, rule string) string {
-		return "groups: [{name: g, rules: [" + numbered(times, rule+",") + "]}]"
-	}
-	for name, text := range map[string]string{
-		"ordinary":  ordinary(10),
-		"small":     group(2000, "{alert: A%d, expr: up, labels: {a: b}, annotations: {a: b}}"),
-		"labels":    group(100, "{alert: A%d, expr: up, labels: {"+numbered(100, "a%d: b,")+"}}"),
-		"repeats":   group(50, `{record: a%d, expr: 'a{b=~"x{1000}y+"}'}`),
-		"lists":     group(200, `{record: a%d, expr: 'a{b=~"[a-p][a-p]x"}'}`),
-		"values":    group(20, `{record: a%d, expr: 'a{b=~"`+numbered(500, "%d-pod|")+`z"}'}`),
-		"matchers":  group(20, `{record: a%d, expr: 'a{`+numbered(200, `b=~"a.*%d",`)+`}'}`),
-		"templates": group(100, `{alert: A%d, expr: up, annotations: {a: '`+strings.Repeat("{{ 1 }}", 200)+`'}}`),
-	} {
-		f := newFolder(t, 1<<30)
-		config := Config{Options: Options{ExternalURL: new(url.URL)}, Parser: f.parser}
-		before, set := live(), f.load(text)
-		require.Empty(t, set.refused, name)
-		var rules []*rule
-		for _, s := range set.specs {
-			for _, r := range s.Rules {
-				rules = append(rules, newRule(&config, s, r))
-			}
-		}
-		taken, counted := live()-before, f.byPath[filepath.Join(f.dir, "0")].bytes
-		require.Less(t, taken, counted*3/2, name) // It leaves out how the allocator rounds.
-		runtime.KeepAlive([]any{rules, set})
-	}
-}
-
 // BQ3. Not even root can read through a link to itself.
 func TestRulesOutliveAFolderThatCannotBeRead(t *testing.T) {
 	f := newFolder(t, 1<<30)
-	require.Len(t, f.load("groups: [{name: a, rules: [{record: a, expr: up}]}]").specs, 1)
+	require.Len(t, f.load("groups: [{name: a, rules: [{record: a, expr: up}]}]").Groups, 1)
 
 	require.NoError(t, os.Rename(f.dir, f.dir+".away"))
 	require.NoError(t, os.Symlink(f.dir, f.dir))
 	set := f.load()
-	require.Len(t, set.specs, 1)
-	require.Len(t, set.refused, 1)
+	require.Len(t, set.Groups, 1)
+	require.Len(t, set.Refused, 1)
 
 	require.NoError(t, os.Remove(f.dir))
-	require.Empty(t, f.load().specs, "but not one that is gone")
+	require.Empty(t, f.load().Groups, "but not one that is gone")
 }
 
 // BS1.
 func TestOnlyTheRenamedFileOutlivesItsName(t *testing.T) {
 	f := newFolder(t, 16<<20)
-	require.Len(t, f.load(ordinary(10), "groups: [{name: deleted}]", "groups: [{name: small}]").ids, 12)
+	require.Len(t, f.load(ordinary(10), "groups: [{name: deleted}]", "groups: [{name: small}]").IDs, 12)
 	defer f.crowd()()
 	require.NoError(t, os.Remove(f.dir+"/1"))
 	large, small := f.dir+"/0", f.dir+"/2"
@@ -321,8 +281,8 @@ func TestOnlyTheRenamedFileOutlivesItsName(t *testing.T) {
 		require.NoError(t, os.Rename(small, small+"x"))
 		large, small = large+"x", small+"x"
 		set := f.load()
-		require.Len(t, set.ids, 11, "the large file's old groups, and the small one's once")
-		require.Len(t, set.refused, 1)
+		require.Len(t, set.IDs, 11, "the large file's old groups, and the small one's once")
+		require.Len(t, set.Refused, 1)
 	}
 }
 
@@ -330,28 +290,28 @@ func TestOnlyTheRenamedFileOutlivesItsName(t *testing.T) {
 func TestReadsGiveWayToTheLargestFileButNotForEver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFolder(t, 4<<20)
-		require.Empty(t, f.load(ordinary(5)).refused)
+		require.Empty(t, f.load(ordinary(5)).Refused)
 		end := f.crowd()
-		edit := func(comment string, seconds int) *ruleSet {
+		edit := func(comment string, seconds int) *Set {
 			set := f.load(ordinary(5) + comment)
 			for range seconds {
-				time.Sleep(helloPeriod)
+				time.Sleep(time.Second)
 				end()
 				end = f.crowd()
 				set = cmp.Or(f.load(), set)
 			}
 			return set
 		}
-		require.Empty(t, edit("#a", 3).refused)
+		require.Empty(t, edit("#a", 3).Refused)
 
 		end()
 		end = func() {}
-		other := f.pool.Open() // work that does not give way
-		require.NoError(t, other.Reserve(f.pool.Size()/4))
-		require.Len(t, edit("#b", mostClaims+5).refused, 1)
-		require.Greater(t, f.pool.Used(), f.pool.Size()*7/8, "reads have it all again")
+		other := f.Pool.Open() // work that does not give way
+		require.NoError(t, other.Reserve(f.Pool.Size()/4))
+		require.Len(t, edit("#b", mostClaims+5).Refused, 1)
+		require.Greater(t, f.Pool.Used(), f.Pool.Size()*7/8, "reads have it all again")
 		end()
 		other.Close()
-		require.Empty(t, f.load().refused)
+		require.Empty(t, f.load().Refused)
 	})
 }

@@ -1,4 +1,8 @@
-package rules
+// Package notify sends alerts to Alertmanagers.
+//
+// Each has its own bounded queue, so one that hangs holds up no other. An alert that does not
+// arrive is counted and logged, and Problems tells of it until a request succeeds again.
+package notify
 
 import (
 	"bytes"
@@ -20,26 +24,19 @@ import (
 	httpconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
 const (
 	// postTime and alertsInAPost are Prometheus's.
 	postTime                    = 10 * time.Second
 	alertsInAPost, bytesInAPost = 256, 1 << 20
-	// flushTime ends before another node takes the groups over, so nothing older follows what that one tells.
-	flushTime = deadAfter / 2
+	// longestReason is how much of a refusal is quoted.
+	longestReason = 300
+	// overflowShowsFor is how long Problems tells of a queue that has dropped alerts.
+	overflowShowsFor = 5 * time.Minute
 )
-
-func parseURLs(texts []string) (urls []*url.URL, err error) {
-	for _, text := range texts {
-		u, err := url.Parse(text)
-		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-			return nil, fmt.Errorf("--alertmanager-url is %q: give one such as http://alertmanager:9093", text)
-		}
-		urls = append(urls, u)
-	}
-	return urls, nil
-}
 
 // A notice is an alert on its way to Alertmanager.
 type notice struct {
@@ -75,22 +72,30 @@ type outbox struct {
 	sent, errors, dropped prometheus.Counter
 	length                prometheus.Gauge
 
-	mu      sync.Mutex
-	queue   []*notice
-	last    map[uint64]*notice // of each alert in the queue
-	bytes   int64
-	sweptAt time.Time
-	sending bool
+	mu         sync.Mutex
+	queue      []*notice
+	last       map[uint64]*notice // of each alert in the queue
+	bytes      int64
+	sweptAt    time.Time
+	sending    bool
+	failure    error // of the last request
+	failedAt   time.Time
+	overflowAt time.Time // when alerts last left the queue unsent
 }
 
-// A notifier has an outbox for each Alertmanager.
-type notifier []*outbox
+// A Notifier has an outbox for each Alertmanager.
+type Notifier []*outbox
 
-func newNotifier(c Config) (all notifier, _ error) {
-	urls, err := parseURLs(c.Alertmanagers)
-	if err != nil {
-		return nil, err
-	}
+// Config is what New needs.
+type Config struct {
+	URLs       []string
+	QueueBytes int64 // for each Alertmanager
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// New returns a notifier for some Alertmanagers, which it does not contact yet.
+func New(c Config) (all Notifier, _ error) {
 	// The metrics have Prometheus's names.
 	m, by := promauto.With(c.Registerer), []string{"alertmanager"}
 	counter := func(name, help string) *prometheus.CounterVec {
@@ -99,7 +104,11 @@ func newNotifier(c Config) (all notifier, _ error) {
 	sent, errors := counter("sent_total", "Alerts that were sent."), counter("errors_total", "Alerts whose request failed.")
 	dropped := counter("dropped_total", "Alerts whose request failed, or that left the queue unsent.")
 	length := m.NewGaugeVec(prometheus.GaugeOpts{Name: "prometheus_notifications_queue_length", Help: "Alerts that wait to be sent."}, by)
-	for _, u := range urls {
+	for _, text := range c.URLs {
+		u, err := typed.APIURL(text)
+		if err != nil {
+			return nil, fmt.Errorf("--alertmanager-url: %w", err)
+		}
 		settings := httpconfig.DefaultHTTPClientConfig
 		if password, ok := u.User.Password(); ok {
 			settings.BasicAuth = &httpconfig.BasicAuth{Username: u.User.Username(), Password: httpconfig.Secret(password)}
@@ -111,15 +120,15 @@ func newNotifier(c Config) (all notifier, _ error) {
 		target := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: path.Join("/", u.Path, "api/v2/alerts")}
 		name := target.String()
 		all = append(all, &outbox{
-			url: target, client: client, logger: c.Logger.With("alertmanager", name), most: c.Pool.Size() / keptShare, last: map[uint64]*notice{},
+			url: target, client: client, logger: c.Logger.With("alertmanager", name), most: c.QueueBytes, last: map[uint64]*notice{},
 			sent: sent.WithLabelValues(name), errors: errors.WithLabelValues(name), dropped: dropped.WithLabelValues(name), length: length.WithLabelValues(name),
 		})
 	}
 	return all, nil
 }
 
-// send queues alerts for every Alertmanager. Those that are not sent within validity, nor repeated, are dropped.
-func (all notifier) send(alerts []*prom.Alert, link string, validity time.Duration) {
+// Send queues alerts for every Alertmanager. Those that are not sent within validity, nor repeated, are dropped.
+func (all Notifier) Send(alerts []*prom.Alert, link string, validity time.Duration) {
 	notices, expires := make([]notice, len(alerts)), time.Now().Add(validity)
 	for i, a := range alerts {
 		notices[i] = notice{&sentAlert{a.Labels, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, !a.ResolvedAt.IsZero()}, a.Labels.Hash(), expires}
@@ -129,9 +138,9 @@ func (all notifier) send(alerts []*prom.Alert, link string, validity time.Durati
 	}
 }
 
-// flush waits until the queues are empty and the last requests answered, but only for flushTime.
-func (all notifier) flush() {
-	for until := time.Now().Add(flushTime); slices.ContainsFunc(all, (*outbox).busy) && time.Now().Before(until); {
+// Flush waits until the queues are empty and the last requests answered, but only for so long.
+func (all Notifier) Flush(longest time.Duration) {
+	for until := time.Now().Add(longest); slices.ContainsFunc(all, (*outbox).busy) && time.Now().Before(until); {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -184,6 +193,7 @@ func (o *outbox) forget(n *notice) {
 func (o *outbox) noteDropped(before int) {
 	if n := before - len(o.queue); n > 0 {
 		o.dropped.Add(float64(n))
+		o.overflowAt = time.Now()
 		o.logger.Warn("alerts are dropped, since Alertmanager does not keep up", "count", n)
 	}
 	o.length.Set(float64(len(o.queue)))
@@ -217,7 +227,11 @@ func (o *outbox) next() (batch []*sentAlert) {
 // drain sends until the queue is empty. As in Prometheus no request is tried again, since the groups repeat their alerts.
 func (o *outbox) drain() {
 	for batch := o.next(); len(batch) > 0; batch = o.next() {
-		if count, err := float64(len(batch)), o.post(batch); err == nil {
+		err := o.post(batch)
+		o.mu.Lock()
+		o.failure, o.failedAt = err, time.Now()
+		o.mu.Unlock()
+		if count := float64(len(batch)); err == nil {
 			o.sent.Add(count)
 		} else {
 			o.errors.Add(count)
@@ -244,17 +258,35 @@ func (o *outbox) post(batch []*sentAlert) error {
 		return err
 	}
 	defer response.Body.Close()
-	_, _ = io.Copy(io.Discard, response.Body) // so that the connection is used again
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the reply is %s", response.Status)
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, longestReason)) // The status is enough without it.
+	_, _ = io.Copy(io.Discard, response.Body)                             // so that the connection is used again
+	switch last := response.Request; {
+	case last != nil && last.Method != http.MethodPost: // A login page answers 200, and so does Alertmanager's own list of alerts.
+		return fmt.Errorf("the request was redirected to %s, which drops its alerts", (&url.URL{Scheme: last.URL.Scheme, Host: last.URL.Host, Path: last.URL.Path}).String())
+	case response.StatusCode/100 != 2:
+		return fmt.Errorf("the reply is %s: %q", response.Status, bytes.TrimSpace(reason))
 	}
 	return nil
 }
 
-// ActiveAlertmanagers returns where this node sends alerts.
-func (r *Ruler) ActiveAlertmanagers() (urls []*url.URL) {
-	for _, o := range r.notifier {
+// URLs returns where alerts are sent.
+func (all Notifier) URLs() (urls []*url.URL) {
+	for _, o := range all {
 		urls = append(urls, o.url)
 	}
 	return urls
+}
+
+// Problems has a sentence for each Alertmanager that alerts do not reach.
+func (all Notifier) Problems() (problems []string) {
+	for _, o := range all {
+		o.mu.Lock()
+		if o.failure != nil {
+			problems = append(problems, fmt.Sprintf("alerts do not reach Alertmanager at %s. The last try was %s ago: %v", o.url, time.Since(o.failedAt).Round(time.Second), o.failure))
+		} else if time.Since(o.overflowAt) < overflowShowsFor {
+			problems = append(problems, fmt.Sprintf("alerts are dropped, since Alertmanager at %s does not keep up", o.url))
+		}
+		o.mu.Unlock()
+	}
+	return problems
 }

@@ -1,0 +1,98 @@
+package rules
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireEach demands a sample for each interval from since until lately, with the value that want gives for its time.
+func (w *world) requireEach(name string, since time.Time, interval time.Duration, want func(at time.Time) float64) {
+	w.Helper()
+	points := w.points(name, since)
+	require.LessOrEqual(w, timeOf(points[0].T).Sub(since), interval, name)
+	require.Less(w, w.behind(name), w.offset+interval+slack, name)
+	for i, p := range points {
+		require.Equal(w, points[0].T+int64(i)*interval.Milliseconds(), p.T, "%s has a hole", name)
+		require.Equal(w, want(timeOf(p.T)), p.F, "%s, %v after the start", name, timeOf(p.T).Sub(since))
+	}
+}
+
+func always(v float64) func(time.Time) float64 { return func(time.Time) float64 { return v } }
+
+// The offset grows from none to 30 s, as in an upgrade from 0.1.0. Each condition changes within 30 s of the stop.
+func TestAGreaterOffsetReplaysNothing(t *testing.T) {
+	for _, stop := range []time.Duration{0, 20 * time.Second, 2 * time.Minute} {
+		t.Run(stop.String(), func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				began := time.Now()
+				w.save("rules", `groups: [{name: g, interval: 5s, rules: [{record: beat, expr: time()},
+					{alert: Began, expr: %[1]s > -12}, {alert: Ended, expr: %[1]s < -12},
+					{alert: Brief, expr: %[1]s > -12 < 30, for: 1m}, {alert: Pending, expr: %[1]s > -12, for: 1m},
+					{alert: Kept, expr: %[1]s < -12 or %[1]s > 30, keep_firing_for: 1m}]}]`, fmt.Sprintf("vector(time() - %d)", began.Unix()+60))
+				w.start("a", "b")
+				time.Sleep(time.Minute + tick)
+				const activeAt = `ALERTS_FOR_STATE{alertname="Pending"}`
+				before := w.points(activeAt, began)[0]
+				w.offset = 30 * time.Second
+				w.loseQueryNodes(stop)
+				time.Sleep(40 * time.Second)
+				w.killOwner()
+				time.Sleep(3 * time.Minute)
+
+				w.requireEach("beat", began, 5*time.Second, func(at time.Time) float64 { return float64(at.Unix()) })
+				w.requireEach(activeAt, timeOf(before.T), 5*time.Second, always(before.F))
+				require.EqualValues(w, 60_000, w.points(`ALERTS{alertname="Pending", alertstate="firing"}`, began)[0].T-before.T)
+				w.set(func() {
+					require.Equal(w, map[string]int{"Began": 1, "Ended": 1, "Pending": 1, "Kept": 1}, w.fired)
+					require.Zero(w, w.conflicts)
+				})
+			})
+		})
+	}
+}
+
+func TestTheDefaultOffsetFitsAShortLateWindow(t *testing.T) {
+	for window, offset := range map[time.Duration]time.Duration{30 * time.Second: 10 * time.Second, 50 * time.Second: 30 * time.Second} {
+		inWorld(t, func(w *world) {
+			w.set(func() { w.lateWindow, w.view.Seal = window, time.Now().Add(-window).UnixMilli() })
+			w.offset = 30 * time.Second
+			began := w.watch(sender{}, "a", "b")
+			w.killOwner()
+			time.Sleep(time.Minute + tick)
+			w.requireEach("echo", began, time.Second, always(1))
+			require.Equal(w, offset, w.behind("echo").Truncate(time.Second))
+			w.requireFiring("Up")
+		})
+	}
+}
+
+// When the outage begins, the sender has yet to deliver the samples of the 25 s before it.
+func TestRulesThatRunBehindWaitForALateSendersBacklog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.offset = 30 * time.Second
+		began := w.watch(sender{lag: 25 * time.Second, backoff: 10 * time.Second}, "a")
+		w.loseQuorum(time.Minute)
+		time.Sleep(3 * time.Minute)
+		w.requireEach("seen", began.Add(-time.Minute), time.Second, always(1))
+		w.requireFiring("Up")
+	})
+}
+
+// The sender's first sample after the correction is its first of all, so the 30 s before that must not be read.
+func TestAlertsThatRunBehindGoOnAfterACorrectionBackwards(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.offset = 30 * time.Second
+		w.save("rules", levelRules)
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.back.Store(int64(15 * time.Minute))
+		w.scrape(75*time.Second, w.wall, "level", 0)
+		require.True(w, w.firing("Low") && !w.firing("Gone"))
+		w.scrape(17*time.Minute, w.wall, "level", 2)
+		w.set(func() { require.Equal(w, map[string]int{"Gone": 1, "Steady": 1, "Low": 1, "High": 1}, w.fired) })
+	})
+}

@@ -1,0 +1,219 @@
+package rulefile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// Config is what NewLoader needs.
+type Config struct {
+	Patterns []string // as for filepath.Glob
+	Root     string   // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
+	Pool     *budget.Pool
+	Parser   parser.Parser
+	Logger   *slog.Logger
+}
+
+// A Loader follows the rule files. A file that is loaded keeps its room. It is not safe for concurrent use.
+type Loader struct {
+	Config
+	kept   *budget.Account // of the pool's lasting one
+	byPath map[string]file
+	last   *Set // nil before the first load
+}
+
+// NewLoader returns a loader that has yet to read any file.
+func NewLoader(config Config) *Loader {
+	return &Loader{Config: config, kept: config.Pool.Lasting().Scope()}
+}
+
+type file struct {
+	content string   // a hash of it, or why it could not be read
+	groups  []*Group // as of when it was last good
+	bytes   int64    // what those take
+	problem error
+	room    int64 // that it had, if the problem is errNoRoom
+	waits   bool  // for memory that requests will give up
+	waited  int   // how many times, with this content
+}
+
+// mostClaims is how many times, a second apart, reads give way to a file. If that has not helped, other work holds the memory.
+const mostClaims = 60
+
+// paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
+func (f *Loader) paths() []string {
+	var paths []string
+	for _, pattern := range f.Patterns {
+		matches, _ := filepath.Glob(pattern) // Options.Check has tried it.
+		paths = append(paths, matches...)
+	}
+	// Glob takes a folder that it cannot read for an empty one, so a file stays until it is known to be gone.
+	for path := range f.byPath {
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			paths = append(paths, path)
+		}
+	}
+	sizes := map[string]int64{}
+	for _, path := range paths {
+		sizes[path] = 0
+		if info, err := os.Stat(path); err == nil {
+			sizes[path] = info.Size()
+		}
+	}
+	return slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a, b)) })
+}
+
+// LoadIfChanged returns nil if the files are as they last were.
+func (f *Loader) LoadIfChanged() *Set {
+	byPath, changed := map[string]file{}, f.last == nil
+	paths, total := f.paths(), int64(0)
+	for _, path := range paths {
+		total += f.byPath[path].bytes
+	}
+	waiting := map[string]bool{} // by content
+	for _, path := range paths {
+		old := f.byPath[path]
+		now := f.read(path, total-old.bytes)
+		lacked, busy := errors.AsType[busyError](now.problem)
+		if now.content == old.content {
+			now.waited = old.waited
+		}
+		if now.waits = busy && f.Pool.CanMakeRoom(int64(lacked)); now.waits {
+			waiting[now.content] = true
+			if now.waited++; now.waited <= mostClaims {
+				f.Pool.MakeRoom(int64(lacked))
+			}
+		}
+		byPath[path], total = now, total-old.bytes+now.bytes
+		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
+	}
+	for path, old := range f.byPath {
+		if _, stays := byPath[path]; !stays && len(old.groups) > 0 && waiting[old.content] { // It waits under a new name.
+			byPath[path], total = old, total+old.bytes
+		}
+	}
+	_ = f.keep(total) // It gives back what the files that are gone took.
+	changed, f.byPath = changed || len(byPath) != len(f.byPath), byPath
+	if !changed {
+		return nil
+	}
+	set := newSet(byPath, f.last)
+	f.last = set
+	if len(byPath) > 0 {
+		f.Logger.Info("loaded the rule files", "groups", len(set.Groups), "refused", len(set.Refused), "bytes", set.Bytes)
+	} else if len(f.Patterns) > 0 {
+		f.Logger.Warn("no file matches --rule-files", "patterns", f.Patterns)
+	}
+	return set
+}
+
+// read parses a file if it has changed, which its size and time do not say, or if it may now find the memory that it lacked.
+// The other files take so many bytes.
+func (f *Loader) read(path string, others int64) file {
+	l := f.newLoading(f.part(loadedPart) - others)
+	defer l.close()
+	text, err := l.readText(path)
+	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text), err)
+	mayFit := old.waits || errors.Is(old.problem, errNoRoom) && l.room > old.room
+	if content == old.content && !mayFit {
+		return old
+	}
+	var groups []*Group
+	if err == nil {
+		groups, err = f.parse(l, path, text)
+	}
+	if err == nil {
+		err = errors.Join(l.hold(0), f.keep(others+l.kept))
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+		if content != old.content || err.Error() != old.problem.Error() {
+			f.Logger.Error("a rule file is refused", "groupsKept", len(old.groups), "err", err)
+		}
+		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, room: l.room}
+	}
+	return file{content: content, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
+}
+
+// keepUnchanged replaces each group by the one of an earlier load, if that has the same text.
+func keepUnchanged(groups, earlier []*Group) []*Group {
+	byID := map[uint64]*Group{}
+	for _, g := range earlier {
+		byID[g.ID] = g
+	}
+	for i, g := range groups {
+		if old := byID[g.ID]; old != nil && reflect.DeepEqual(old.text, g.text) {
+			groups[i] = old
+		}
+	}
+	return groups
+}
+
+func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("it has met a bug: %.1000v", cause)
+		}
+	}()
+	if err := l.measure(text); err != nil {
+		return nil, err
+	}
+	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, l, f.Logger)
+	if l.refusal != nil {
+		return nil, l.refusal
+	}
+	if len(problems) > 0 {
+		const mostProblems = 20 // The text is kept, and may quote the file.
+		return nil, fmt.Errorf("%.4000s", errors.Join(problems[:min(len(problems), mostProblems)]...).Error())
+	}
+	for _, text := range parsed.Groups {
+		g, err := f.newGroup(l, path, text)
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, g)
+	}
+	return groups, nil
+}
+
+func (f *Loader) newGroup(l *loading, path string, text rulefmt.RuleGroup) (*Group, error) {
+	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
+		return nil, err
+	}
+	g := &Group{
+		ID: xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name),
+		// The labels of a metric must be UTF-8, and these names need not be.
+		File: strings.ToValidUTF8(path, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
+		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, text: text,
+	}
+	for _, ruleText := range text.Rules {
+		r := newRule(text, ruleText, l.parsed[ruleText.Expr])
+		if r.Record == samples.RuleState || r.AllLabels.Has(model.MetricNameLabel) {
+			return nil, fmt.Errorf("group %q: the metric %s and the label %s are reserved", text.Name, samples.RuleState, model.MetricNameLabel)
+		}
+		if err := l.count(bytesOf(r.Rule, r.AllLabels)); err != nil {
+			return nil, err
+		}
+		g.Rules = append(g.Rules, r)
+	}
+	return g, nil
+}
