@@ -159,7 +159,7 @@ func (b *backlog) end(now int64) {
 }
 
 // note prolongs the wait if a delivery shows a sender that is catching up, or that must try again.
-func (b *backlog) note(d ingest.Delivery, now int64) {
+func (b *backlog) note(d ingest.Delivery, now int64, lateWindow time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.from != 0 && d.PutOff {
@@ -175,9 +175,10 @@ func (b *backlog) note(d ingest.Delivery, now int64) {
 	}
 	// One that has just come back, with the start of its backlog, has yet to show its pace. A large
 	// sender always has queues that are seen for the first time, so no other first sight counts.
+	// It may just as well be a sender that is always late, so it gets no more than the late window.
 	var firstBy int64
 	if wait := b.retryWait(b.ended); now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
-		firstBy = now + wait*3/4
+		firstBy = min(now+wait*3/4, b.ended+lateWindow.Milliseconds())
 	}
 	b.setWatch(max(b.watches[b.self].GetUntil(), b.senders.note(d, now, firstBy)))
 }

@@ -43,6 +43,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -243,8 +244,12 @@ func (r *Ruler) run(ctx context.Context) {
 
 // keepTime notices when the node has stood still. It waits for no file or peer, since those must not stop the groups.
 func (r *Ruler) keepTime(ctx context.Context) {
-	for ctx.Err() == nil {
-		_, _ = r.horizon(0) // so that a wait ends on time even if no group is due
+	for waited := false; ctx.Err() == nil; {
+		_, why := r.horizon(0) // so that a wait ends on time even if no group is due
+		if waits := errors.Is(why, errBacklog); waits != waited && len(r.ruleSet().Groups) > 0 {
+			r.config.Logger.Info("rules and the senders' backlog after an outage", "waiting", waits)
+			waited = waits
+		}
 		if time.Since(*r.seenAt.Load()) > deadAfter {
 			r.wokeAt.Store(new(time.Now()))
 		}
@@ -309,7 +314,7 @@ func (r *Ruler) delivered(d ingest.Delivery) {
 	now, lead := r.present()
 	r.sightings.note(d, now)
 	d.Oldest, d.Newest = d.Oldest+lead.Milliseconds(), d.Newest+lead.Milliseconds()
-	r.backlog.note(d, now.Add(lead).UnixMilli())
+	r.backlog.note(d, now.Add(lead).UnixMilli(), r.cluster.Settings().LateWindow)
 }
 
 // clockProblem returns an error while the wall clock and the shards' clock disagree.
