@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,9 +26,8 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// forEachRelease runs a parallel test with the folder of each release's fixtures.
+// forEachRelease runs a test with the folder of each release's fixtures.
 func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
-	t.Parallel()
 	releases, err := filepath.Glob("testdata/*")
 	require.NoError(t, err)
 	require.NotEmpty(t, releases)
@@ -121,6 +121,7 @@ func (u unpacked) checkWhole(c *harness.Cluster) {
 }
 
 func TestAStoppedFolderOpensYearsLater(t *testing.T) {
+	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Stopped)
 		u.setClocks(10 * 365 * 24 * time.Hour)
@@ -132,6 +133,7 @@ func TestAStoppedFolderOpensYearsLater(t *testing.T) {
 }
 
 func TestABackupIsRestored(t *testing.T) {
+	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {
 		u, restored := unpack(t, release, fixture.Backup), t.TempDir()
 		harness.MustRun(t, harness.Program("fanout-shifted"), "restore", "--from", u.dir, "--dir", restored)
@@ -143,11 +145,14 @@ func TestABackupIsRestored(t *testing.T) {
 
 // One store catches up from its peers' logs, and another from their archives.
 func TestAKilledClusterGoesOn(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the path of the rule file needs /proc")
+	}
+	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Killed)
-		shift, rules := u.setClocks(time.Second), filepath.Join(t.TempDir(), "rules.yaml")
-		require.NoError(t, os.WriteFile(rules, []byte(fixture.Rules), 0o600))
-		c := harness.UpWith(t, "fanout-shifted", u.dir, "--rule-files", rules)
+		shift := u.setClocks(time.Second)
+		c := harness.UpWith(t, "fanout-shifted", u.dir, "--rule-files", fixture.RulesPath)
 		api := client.New(c.URL)
 		defer api.Close()
 
@@ -185,6 +190,7 @@ func TestAKilledClusterGoesOn(t *testing.T) {
 }
 
 func TestALaggingStoreCatchesUpBySnapshot(t *testing.T) {
+	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Killed)
 		archived, err := filepath.Glob(filepath.Join(u.dir, "*", "raft", "archive", "*"))
@@ -207,6 +213,7 @@ func tookSnapshot(t *testing.T, c *harness.Cluster, store string) bool {
 }
 
 func TestKillsDuringTheMigrationLoseNothing(t *testing.T) {
+	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Killed)
 		u.setClocks(time.Minute)
@@ -228,6 +235,7 @@ func TestKillsDuringTheMigrationLoseNothing(t *testing.T) {
 }
 
 func TestQueryNodesStillRefuseStoresThatHaveGoneBack(t *testing.T) {
+	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {
 		u, later := unpack(t, release, fixture.Stopped), unpack(t, release, fixture.Killed)
 		for _, node := range u.topology().WithRole(topology.Query) {

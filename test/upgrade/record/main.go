@@ -42,9 +42,9 @@ func main() {
 	if len(os.Args) != 3 {
 		log.Fatal("usage: record FANOUT_BINARY OUTPUT_FOLDER")
 	}
-	r := &recorder{program: os.Args[1], out: os.Args[2], scratch: must(os.MkdirTemp("", "fanout-fixture"))}
+	r := &recorder{program: must(filepath.Abs(os.Args[1])), out: must(filepath.Abs(os.Args[2])), scratch: must(os.MkdirTemp("", "fanout-fixture"))}
 	defer os.RemoveAll(r.scratch)
-	check(os.WriteFile(r.path("rules.yaml"), []byte(fixture.Rules), 0o644))
+	check(os.Chdir("test/upgrade")) // for fixture.RulesPath
 	r.recordCleanStop()
 	r.recordKill()
 }
@@ -104,7 +104,7 @@ func (r *recorder) recordKill() {
 func (r *recorder) path(name string) string { return filepath.Join(r.scratch, name) }
 
 func (r *recorder) up(flags ...string) {
-	argv := []string{r.program, "up", "--dir", r.path("cluster"), "--stores", fmt.Sprint(stores), "--listen", "127.0.0.1:0", "--rule-files", r.path("rules.yaml")}
+	argv := []string{r.program, "up", "--dir", r.path("cluster"), "--stores", fmt.Sprint(stores), "--listen", "127.0.0.1:0", "--rule-files", fixture.RulesPath}
 	r.launcher = must(launch.Start(r.path("up.log"), append(argv, flags...)...))
 	for r.cluster = nil; r.cluster == nil; r.cluster, _ = launch.ReadCluster(r.path("cluster")) {
 		select {

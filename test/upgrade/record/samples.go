@@ -84,12 +84,11 @@ func questions(end time.Time) []client.Query {
 		{Lookup: "label/instance/values", Start: first, End: last},
 		{Lookup: "series", Text: "temperature", Start: first, End: last},
 	}
-	for _, metric := range []string{"requests_total", "temperature", "latency_seconds", "paired", "job:requests:rate", "ALERTS", "ballast"} {
-		at := last
-		if metric == "job:requests:rate" || metric == "ALERTS" {
-			at -= 5000 // later evaluations may be under way
-		}
-		all = append(all, client.Instant(metric+"[7d]", at), client.Instant(metric, at))
+	for _, metric := range []string{"requests_total", "temperature", "latency_seconds", "paired", "ballast"} {
+		all = append(all, client.Instant(metric+"[7d]", last), client.Instant(metric, last))
+	}
+	for _, recorded := range []string{"job:requests:rate", `ALERTS{alertname=~"Always.+"}`} {
+		all = append(all, client.Instant(recorded+"[7d]", last-5000)) // later evaluations may be under way
 	}
 	for _, text := range []string{"sum by (job) (rate(requests_total[1h]))", "histogram_quantile(0.9, sum(rate(latency_seconds[1h])))"} {
 		all = append(all, client.Query{Text: text, Start: first, End: last, Step: time.Hour.Milliseconds()})
