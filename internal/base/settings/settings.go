@@ -195,7 +195,7 @@ func (s Settings) Values() Values {
 // Validate checks each value, and that they fit together.
 func (s Settings) Validate() error {
 	for _, f := range Fields {
-		if value := f.Of(s); value < f.least || !f.isDuration && value > math.MaxInt32 {
+		if value := *f.in(&s); value < f.least || !f.isDuration && value > math.MaxInt32 {
 			return fmt.Errorf("--%s is out of range: %s", f.Name, f.Format(value))
 		}
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -50,8 +51,14 @@ type outcome struct {
 	inForce            settings.Settings
 }
 
+// recordReaders saves each entry an allocation of several kilobytes.
+var recordReaders = sync.Pool{New: func() any { return new(write.RecordReader) }}
+
 func (a *entryWriter) run(encoded []byte) error {
-	reader, number, lastT := write.NewRecordReader(encoded), 0, int64(0)
+	reader := recordReaders.Get().(*write.RecordReader)
+	defer recordReaders.Put(reader)
+	*reader = *write.NewRecordReader(encoded)
+	number, lastT := 0, int64(0)
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		a.prefetch(records)
 		for i := range records {
