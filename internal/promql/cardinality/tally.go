@@ -2,14 +2,8 @@ package cardinality
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -61,101 +55,6 @@ func NewTally() *Tally {
 
 // entryBytes is what a name takes in a map that has just grown, beside its text.
 const entryBytes = 96
-
-// A Counter counts the labels of one shard's series.
-type Counter struct {
-	series    int64
-	values    map[string]map[string]*int64 // by name, then value
-	pairBytes int64                        // of values, which Encode copies
-	account   *budget.Account
-}
-
-// NewCounter returns a counter that reserves its memory from account.
-func NewCounter(account *budget.Account) *Counter {
-	return &Counter{values: map[string]map[string]*int64{}, account: account}
-}
-
-// Add counts one series.
-func (c *Counter) Add(series labels.Labels) error {
-	c.series++
-	return series.Validate(func(l labels.Label) error {
-		values := c.values[l.Name]
-		if n := values[l.Value]; n != nil {
-			*n++
-			return nil
-		}
-		size := entryBytes + len(l.Name) + len(l.Value)
-		c.pairBytes += int64(size)
-		if values == nil {
-			size += 4 * entryBytes
-			values = map[string]*int64{}
-			c.values[strings.Clone(l.Name)] = values
-		}
-		values[strings.Clone(l.Value)] = new(int64(1))
-		return c.account.Reserve(int64(size))
-	})
-}
-
-// Encode returns a tally of what was counted, with the n largest of each kind. It stays reserved.
-func (c *Counter) Encode(n int) ([]byte, error) {
-	if err := c.account.Reserve(c.pairBytes); err != nil {
-		return nil, err
-	}
-	t, distinct := NewTally(), Counts{}
-	for name, values := range c.values {
-		distinct[name] = int64(len(values))
-		for value, series := range values {
-			t.Pairs[name+"="+value] = *series
-			t.BytesByLabel[name] += *series * int64(len(name)+len(value))
-			switch name {
-			case model.MetricNameLabel:
-				t.Metrics[value] = *series
-			case "job":
-				t.Jobs[value] = *series
-			}
-		}
-	}
-	const numberBytes = binary.MaxVarintLen64
-	var tops [][]Ranked
-	size := numberBytes
-	for _, counts := range append(t.lists(), distinct) {
-		top := counts.Top(n)
-		tops, size = append(tops, top), size+numberBytes
-		for _, r := range top {
-			size += len(r.Name) + 2*numberBytes
-		}
-	}
-	tops, sketched := tops[:len(tops)-1], tops[len(tops)-1]
-	for _, label := range sketched {
-		size += binary.MaxVarintLen32 * int(min(label.Value, keptHashes))
-	}
-	if err := c.account.Reserve(int64(size)); err != nil {
-		return nil, err
-	}
-	e := wire.Encoder{B: make([]byte, 0, size)}
-	e.Varint(c.series)
-	for _, top := range tops {
-		e.Count(len(top))
-		for _, r := range top {
-			e.String(r.Name)
-			e.Varint(r.Value)
-		}
-	}
-	e.Count(len(sketched))
-	for _, label := range sketched {
-		var hashes []uint32
-		for value := range c.values[label.Name] {
-			hashes = append(hashes, uint32(xxhash.Sum64String(value)))
-		}
-		hashes = least(hashes)
-		e.String(label.Name)
-		e.Count(len(hashes))
-		for _, h := range hashes {
-			e.Uvarint(uint64(h))
-		}
-	}
-	return e.B, nil
-}
 
 func (t *Tally) lists() []Counts { return []Counts{t.Metrics, t.Jobs, t.Pairs, t.BytesByLabel} }
 
