@@ -11,11 +11,9 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
-	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 const (
-	slabSlots = 4096 // 512 KiB
 	// chainSlots is how many slots a series may have. It needs two if they are wide, or
 	// if it is scraped more often than most.
 	chainSlots = 4
@@ -40,7 +38,7 @@ type head struct {
 	recent     *index.Recent
 	table      table[headPage]
 	order      []ID // the series that had slots reserved before the first write, by the slots' numbers
-	slabs      atomic.Pointer[[][]byte]
+	slabs      atomic.Pointer[slabs]
 	bytes      atomic.Int64 // of slots in use and spills
 	minT, maxT atomic.Int64 // of its samples; they move before a sample is added
 	refs       atomic.Int32
@@ -50,6 +48,7 @@ type head struct {
 	spills map[ID]*spill
 
 	// The rest is the writer's.
+	limit              func() int64 // Options.HeadBytes; may be nil
 	encoder            native.Singles
 	reserved           uint32 // slots given out
 	used               int    // series written to
@@ -77,7 +76,7 @@ type spill struct {
 // not cut together.
 func newHead(next ID) *head {
 	h := &head{recent: index.NewRecent(next), spills: map[ID]*spill{}, fill: 2 + rand.Uint32N(cutFill-1)}
-	h.slabs.Store(new([][]byte))
+	h.slabs.Store(new(slabs))
 	h.minT.Store(math.MaxInt64)
 	h.maxT.Store(math.MinInt64)
 	return h
@@ -162,8 +161,8 @@ func (h *head) appendSlots(dst []*slot, ids []ID, places []int32) []*slot {
 		var s *slot
 		if n < 0 {
 			s = h.slot(ids[i])
-		} else if slab := int(n) / slabSlots; slab < len(slabs) && slabs[slab] != nil {
-			s = (*slot)(unsafe.Pointer(&slabs[slab][int(n)%slabSlots*slotSize]))
+		} else if slabs.has(uint32(n)) {
+			s = slabs.slot(uint32(n))
 		}
 		dst = append(dst, s)
 	}
@@ -178,8 +177,7 @@ func (h *head) numbered(n uint32) *slot {
 	if n == 0 {
 		return nil
 	}
-	n--
-	return (*slot)(unsafe.Pointer(&(*h.slabs.Load())[n/slabSlots][int(n%slabSlots)*slotSize]))
+	return h.slabs.Load().slot(n - 1)
 }
 
 // chain yields a slot and those that continue it.
@@ -222,19 +220,12 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 
 // allocate maps the slot with a number + 1 that has been given out.
 func (h *head) allocate(n uint32, makeRoom func(bytes int) error) (*slot, error) {
-	slabs, i := *h.slabs.Load(), int(n-1)/slabSlots
-	if i >= len(slabs) || slabs[i] == nil {
-		if err := makeRoom(slabSlots * slotSize); err != nil {
-			return nil, err
-		}
-		slab, err := mapped.Allocate(slabSlots * slotSize)
+	if slabs := h.slabs.Load(); !slabs.has(n - 1) {
+		grown, err := slabs.with(n-1, h.limit, makeRoom)
 		if err != nil {
 			return nil, err
 		}
-		grown := make([][]byte, max(len(slabs), i+1))
-		copy(grown, slabs)
-		grown[i] = slab
-		h.slabs.Store(&grown)
+		h.slabs.Store(grown)
 	}
 	h.bytes.Add(int64(slotSize))
 	return h.numbered(n), nil
@@ -375,11 +366,7 @@ func (h *head) Retain() { h.refs.Add(1) }
 
 func (h *head) Release() {
 	if h.refs.Add(-1) == 0 {
-		for _, slab := range *h.slabs.Swap(nil) {
-			if slab != nil {
-				mapped.Free(slab)
-			}
-		}
+		h.slabs.Swap(nil).free()
 		h.freed()
 	}
 }

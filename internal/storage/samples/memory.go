@@ -1,10 +1,13 @@
 package samples
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 )
 
 // What a DB keeps in anonymous memory belongs to its heads: slots, spills, the
@@ -22,14 +25,24 @@ const (
 
 var errNoMemory = errors.New("running queries hold the memory that new samples need: raise --memory-limit if this lasts")
 
+// stepWithin returns how many bytes a head takes at a time: usually the most, but never over a small part of
+// its limit. Otherwise the unused ends of these steps could fill a store that has hundreds of shards.
+func stepWithin(headBytes func() int64, most int64) int64 {
+	if headBytes == nil {
+		return most
+	}
+	return min(most, cmp.Or(headBytes(), math.MaxInt64)/16)
+}
+
 // makeRoom reserves n more bytes for the current head.
 func (db *DB) makeRoom(n int) error {
 	h := db.writer.head
 	if short := h.allocated + int64(n) - h.granted; short > 0 {
-		if err := db.reserve(short + reserveAhead); err != nil {
+		short += stepWithin(h.limit, reserveAhead)
+		if err := db.reserve(short); err != nil {
 			return err
 		}
-		h.granted += short + reserveAhead
+		h.granted += short
 	}
 	h.allocated += int64(n)
 	return nil
@@ -96,9 +109,19 @@ func (y *yielding) stopOlderThan(l *sharedLayout) {
 	}
 }
 
-// startHead makes h the one that is written to.
+// StoredSeriesBytes is the memory that a series takes once it gets no more samples, rounded up. See BenchmarkIdleSeries.
+const StoredSeriesBytes = 2
+
+// startHead makes h the one that is written to. It is also charged for the pages of all stored series.
+// A flush copies those pages, and two heads then hold that charge.
 func (db *DB) startHead(h *head) {
 	db.heads.Add(1)
+	h.limit = db.options.HeadBytes
+	for range db.writer.spans.table.pages() {
+		h.granted += int64(unsafe.Sizeof(spanPage{}) + unsafe.Sizeof(savedPage{}) + unsafe.Sizeof(new(spanPage)))
+	}
+	h.allocated = h.granted
+	db.options.Memory.Overdraw(h.granted)
 	h.freed = func() {
 		db.options.Memory.Release(h.granted)
 		db.heads.Add(-1)

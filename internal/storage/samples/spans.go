@@ -12,7 +12,7 @@ import (
 // laid out, so replicas agree on it. It has one writer.
 //
 // The times lie in the last checkpoint's file, and a page of them is copied to the
-// heap when it is written to. So a series that gets no samples takes about a byte of memory.
+// heap when it is written to. So a series that gets no samples takes under two bytes of memory.
 type spans struct {
 	table  table[spanPage]
 	count  atomic.Int64  // series alive

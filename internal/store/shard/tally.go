@@ -34,7 +34,7 @@ func jobMetricsIn(view *samples.View) func(samples.ID) jobMetric {
 	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)) }
 }
 
-// A tally counts series by job, by metric and by both, in 960 KiB however many
+// A tally counts series by job, by metric and by both, in at most 960 KiB however many
 // names there are. Its counts do not depend on the order in which series are added.
 type tally struct {
 	sketches [write.ShardScope]sketch
@@ -96,24 +96,49 @@ const (
 // A sketch is a count-min sketch. A count is never too low. It is too high only if its
 // name shares a cell with others in every row: hardly ever among hundreds of names, and
 // among millions by about 1/16,000 of all series.
-type sketch [sketchRows][1 << sketchBits]uint32
+type sketch struct {
+	// A store may have hundreds of shards with few names in each, so the cells start in a map.
+	few map[uint32]uint32
+	all *[sketchRows << sketchBits]uint32
+}
 
-func (s *sketch) cell(row int, hash uint64) *uint32 {
-	return &s[row][hash>>(row*sketchBits)%(1<<sketchBits)]
+// fewCells is about where the map takes half the memory of the array.
+const fewCells = 6000
+
+func cellOf(row int, hash uint64) uint32 {
+	return uint32(row<<sketchBits) + uint32(hash>>(row*sketchBits)%(1<<sketchBits))
 }
 
 func (s *sketch) count(hash uint64) int64 {
 	least := uint32(math.MaxUint32)
-	for row := range s {
-		least = min(least, *s.cell(row, hash))
+	for row := range sketchRows {
+		if s.all != nil {
+			least = min(least, s.all[cellOf(row, hash)])
+		} else {
+			least = min(least, s.few[cellOf(row, hash)])
+		}
 	}
 	return int64(least)
 }
 
 // add returns the new count.
 func (s *sketch) add(hash uint64) int64 {
-	for row := range s {
-		*s.cell(row, hash)++
+	switch {
+	case s.all == nil && s.few == nil:
+		s.few = map[uint32]uint32{}
+	case len(s.few) > fewCells:
+		s.all = new([sketchRows << sketchBits]uint32)
+		for cell, n := range s.few {
+			s.all[cell] = n
+		}
+		s.few = nil
+	}
+	for row := range sketchRows {
+		if s.all != nil {
+			s.all[cellOf(row, hash)]++
+		} else {
+			s.few[cellOf(row, hash)]++
+		}
 	}
 	return s.count(hash)
 }

@@ -1,0 +1,56 @@
+package samples
+
+import (
+	"math/bits"
+	"os"
+	"unsafe"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+// slabSlots is the most slots in a slab, which then has 512 KiB.
+const slabSlots = 4096
+
+// slabs is the memory of a head's slots, outside the Go heap. Slots are numbered from 0. A value never changes.
+type slabs struct {
+	shift uint32   // each slab has 1<<shift slots; it is chosen with the first
+	list  [][]byte // nil where no slot has been written
+}
+
+func (s *slabs) has(n uint32) bool {
+	i := int(n >> (s.shift & 31))
+	return i < len(s.list) && s.list[i] != nil
+}
+
+func (s *slabs) slot(n uint32) *slot {
+	shift := s.shift & 31 // which spares the compiler's check for longer shifts
+	return (*slot)(unsafe.Pointer(&s.list[n>>shift][int(n&(1<<shift-1))*slotSize]))
+}
+
+// with returns s and the slab of slot n. It calls makeRoom before it allocates.
+func (s *slabs) with(n uint32, headBytes func() int64, makeRoom func(bytes int) error) (*slabs, error) {
+	shift := s.shift
+	if len(s.list) == 0 {
+		size := max(stepWithin(headBytes, int64(slabSlots*slotSize)), int64(os.Getpagesize()))
+		shift = uint32(bits.Len(uint(int(size)/slotSize)) - 1)
+	}
+	if err := makeRoom(slotSize << shift); err != nil {
+		return nil, err
+	}
+	slab, err := mapped.Allocate(slotSize << shift)
+	if err != nil {
+		return nil, err
+	}
+	grown := &slabs{shift, make([][]byte, max(len(s.list), int(n>>shift)+1))}
+	copy(grown.list, s.list)
+	grown.list[n>>shift] = slab
+	return grown, nil
+}
+
+func (s *slabs) free() {
+	for _, slab := range s.list {
+		if slab != nil {
+			mapped.Free(slab)
+		}
+	}
+}
