@@ -134,9 +134,13 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 func (p *part) explainLimit(reason write.Reason, key []byte) string {
 	population, scope, _ := reason.Limit()
 	culprit, limits := nameScope(scope, key), p.receipt.Limits
-	bound, flag := fmt.Sprintf("--max-series=%d", limits.Shard), "--max-series"
+	bound, flag, how := fmt.Sprintf("--max-series=%d", limits.Shard), "--max-series", "with `fanout settings`"
 	if population == samples.StoredSeries {
-		bound, limits = fmt.Sprintf("%d times %s", write.StoredPerActive, bound), write.SeriesLimits{}
+		source := bound + " and --retention allow"
+		if p.receipt.Stored.ByMemory {
+			source, flag, how = "its stores have memory for", "--memory-limit", "on the stores"
+		}
+		bound, limits = fmt.Sprintf("the %d that %s", p.receipt.Stored.Series, source), write.SeriesLimits{}
 	}
 	switch {
 	case scope == write.JobScope && limits.Job > 0:
@@ -150,8 +154,8 @@ func (p *part) explainLimit(reason write.Reason, key []byte) string {
 	case scope != write.ShardScope:
 		bound = "two thirds of the room that others leave under " + bound
 	}
-	return fmt.Sprintf("would add a series to shard %d, where the %s series of %s are at their limit, %s: drop a label that has many values, or raise %s with `fanout settings`",
-		p.shard, population, culprit, bound, flag)
+	return fmt.Sprintf("would add a series to shard %d, where the %s series of %s are at their limit, %s: drop a label that has many values, or raise %s %s",
+		p.shard, population, culprit, bound, flag, how)
 }
 
 // nameScope says whose series a limit counts, given one of them.

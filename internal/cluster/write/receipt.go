@@ -37,10 +37,12 @@ func (r Reason) Limit() (p samples.Population, s Scope, ok bool) {
 	return samples.Population((r - firstLimit) / Reason(scopes)), Scope(r-firstLimit) % scopes, true
 }
 
-// StoredPerActive is how many series a shard may keep, idle ones included, for
-// each that may be active. Without this second limit, a sender that keeps
-// replacing its series would grow the index until retention ends.
-const StoredPerActive = 5
+// A StoredLimit is how many series a shard may keep, idle ones included. Without this
+// second limit, a sender that keeps replacing its series would grow the index until retention ends.
+type StoredLimit struct {
+	Series   int64 // 0 is no limit
+	ByMemory bool  // the memory of the shard's leader sets it, and not the settings
+}
 
 // A Scope is the series that one limit counts, among those of a shard. Series
 // without a job label count as one job, and those without a name as one metric.
@@ -82,6 +84,7 @@ type Receipt struct {
 	Refusals []Refusal // by Record
 	// Limits are those on active series, to explain a refusal with.
 	Limits SeriesLimits
+	Stored StoredLimit // likewise
 	// Again means that some records are neither stored nor refused. The sender
 	// must send the batch once more, After this Stamp, and go by that receipt.
 	Again bool
@@ -98,6 +101,8 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Varint(r.Limits.Shard)
 	e.Varint(r.Limits.Job)
 	e.Varint(r.Limits.Metric)
+	e.Varint(r.Stored.Series)
+	e.Bool(r.Stored.ByMemory)
 	e.Count(len(r.Refusals))
 	for _, refusal := range r.Refusals {
 		e.Int(refusal.Record)
@@ -113,6 +118,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 func decodeReceipt(d *wire.Decoder) Receipt {
 	r := Receipt{History: d.Uvarint(), Era: d.Uint64(), InEra: d.Uvarint(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
+	r.Stored = StoredLimit{d.Varint(), d.Bool()}
 	for range d.Count() {
 		refusal := Refusal{Record: d.Int(), Reason: Reason(d.Byte())}
 		if refusal.Reason == Accepted || refusal.Reason >= Reasons {

@@ -85,3 +85,17 @@ func (db *DB) Members(of Population) iter.Seq[ID] {
 		}
 	}
 }
+
+// Expiring yields the series that Expire would forget if it deleted the samples before some time.
+func (db *DB) Expiring(deleteBefore int64) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		if deleteBefore <= db.writer.deleted {
+			return
+		}
+		for id := range db.Members(StoredSeries) {
+			if _, last, _ := db.writer.spans.get(id); last < deleteBefore && !yield(id) {
+				return
+			}
+		}
+	}
+}

@@ -26,6 +26,8 @@ type header struct {
 	room               // the leader's, for the state of HA groups
 	ids      numbering // that the entry's ids are in
 	hash     applyHash // the leader's
+
+	storedRoom int64 // how many stored series the leader has memory for
 }
 
 func (h header) encode(e *wire.Encoder) {
@@ -44,6 +46,7 @@ func (h header) encode(e *wire.Encoder) {
 		Offered:      h.offered.Proto(),
 		Ids:          h.ids.proto(),
 		Hash:         h.hash.proto(),
+		StoredRoom:   h.storedRoom,
 	})
 }
 
@@ -72,6 +75,8 @@ func decodeHeader(d *wire.Decoder) header {
 		room:     room{p.RoomBytes, p.Cramped},
 		ids:      numberingOf(p.Ids),
 		hash:     applyHashOf(p.Hash),
+
+		storedRoom: p.StoredRoom,
 	}
 }
 

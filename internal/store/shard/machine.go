@@ -265,6 +265,8 @@ func (m *Machine) header(origin write.Origin) header {
 		room:     *m.room.Load(),
 		ids:      *m.shownIDs.Load(),
 		hash:     *m.shownHash.Load(),
+
+		storedRoom: m.storedRoom(),
 	}
 }
 
@@ -315,6 +317,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.reach(m.versionAfter(a.header))
 	m.adopt(a.offered)
+	a.receipt.Stored = m.limitStored(a.header)
 	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
 	m.expire(e)
 	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
@@ -331,7 +334,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		if a.version == version.V1 {
 			m.elections.EndPeriod(began, m.seal.through)
 		}
-		m.makeRoom(samples.ActiveSeries)
+		m.makeRoom()
 	}
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
 	err := a.advanceHA()
@@ -367,7 +370,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	era := m.timeline.reached()
 	a.receipt.Era, a.receipt.InEra, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = era.ID, era.Entries, e.Index, e.Stamp, m.seal.through
-	a.receipt.Limits, a.inForce = write.SeriesLimits(limitsOn(samples.ActiveSeries, m.settings)), m.settings
+	a.receipt.Limits, a.inForce = write.SeriesLimits(activeLimits(m.settings)), m.settings
 	return a.outcome, nil
 }
 
@@ -393,18 +396,16 @@ func (m *Machine) wouldAdopt(offered settings.Settings) bool {
 func (m *Machine) adopt(offered settings.Settings) {
 	if m.wouldAdopt(offered) {
 		m.settings = offered
-		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
+		m.makeRoom()
 		m.config.OnSettings(offered)
 	}
 }
 
-// makeRoom has the limiter count afresh. It is called after anything that may have shrunk a population
+// makeRoom has the limiter count active series afresh. It is called after anything that may have shrunk a population
 // of series, or raised its limits.
-func (m *Machine) makeRoom(in ...samples.Population) {
+func (m *Machine) makeRoom() {
 	m.lapsed = m.limitedAt
-	for _, p := range in {
-		m.limiter.reset(p, m.settings)
-	}
+	m.limiter.reset(samples.ActiveSeries, m.settings)
 }
 
 // expire hides, shows again and deletes samples, as of an entry. That is no change for the
@@ -412,9 +413,10 @@ func (m *Machine) makeRoom(in ...samples.Population) {
 func (m *Machine) expire(e replica.Entry) {
 	stored := m.db.Count(samples.StoredSeries)
 	m.expiry.advance(e.Stamp, e.Wall, m.settings)
+	m.limiter.beforeExpiry(m.expiry.deleted)
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	if m.db.Count(samples.StoredSeries) < stored {
-		m.makeRoom(samples.ActiveSeries, samples.StoredSeries)
+		m.makeRoom()
 	}
 }
 

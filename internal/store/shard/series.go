@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"math"
 	"sync/atomic"
 
@@ -12,10 +13,7 @@ import (
 // limits are the settings that limit a population of series.
 type limits write.SeriesLimits
 
-func limitsOn(p samples.Population, s settings.Settings) limits {
-	if p == samples.StoredSeries {
-		return limits{Shard: s.MaxSeries * write.StoredPerActive}
-	}
+func activeLimits(s settings.Settings) limits {
 	return limits{Shard: s.MaxSeries, Job: s.MaxSeriesPerJob, Metric: s.MaxSeriesPerMetric}
 }
 
@@ -88,23 +86,49 @@ type limiter struct {
 	usage atomic.Pointer[[]Usage]
 }
 
-// reset sets a population's limits, and has it counted afresh when that is next needed.
+// reset has a population counted afresh when that is next needed, and takes the limits on active series from s.
 func (l *limiter) reset(p samples.Population, s settings.Settings) {
-	l.limits[p], l.tallies[p], l.changed = limitsOn(p, s), nil, true
+	l.limits[samples.ActiveSeries], l.tallies[p], l.changed = activeLimits(s), nil, true
 }
 
 // tally returns the counts of a population, or nil if its limits are distant.
 func (l *limiter) tally(p samples.Population) *tally {
 	if l.tallies[p] == nil && !l.limits[p].distant(l.db.Count(p)) {
-		view := l.db.View()
-		defer view.Close()
 		l.tallies[p] = new(tally)
-		jobMetricOf := jobMetricsIn(view)
-		for id := range l.db.Members(p) {
-			l.tallies[p].add(jobMetricOf(id))
-		}
+		l.count(l.tallies[p], l.db.Members(p), 1)
 	}
 	return l.tallies[p]
+}
+
+// count adds some series to a tally if sign is 1, or removes them if it is -1. Series mostly
+// share their job and metric with many others, so they are gathered first.
+func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
+	type group struct {
+		jobMetric
+		series int32
+	}
+	view := l.db.View()
+	defer view.Close()
+	jobMetricOf, gathered := jobMetricsIn(view), map[uint64]*group{}
+	flush := func() {
+		for _, g := range gathered {
+			t.add(g.jobMetric, g.series)
+		}
+		clear(gathered)
+	}
+	for id := range ids {
+		const mostGathered = 1024
+		o := jobMetricOf(id)
+		if g := gathered[o.hashes[write.JobMetricScope]]; g != nil {
+			g.series += sign
+			continue
+		}
+		if len(gathered) == mostGathered {
+			flush()
+		}
+		gathered[o.hashes[write.JobMetricScope]] = &group{o, sign}
+	}
+	flush()
 }
 
 // ruleStateShare is the part of a shard's limit, one in so many, that the state of rules may have whatever
@@ -141,7 +165,7 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 // added notes that a series has joined a population.
 func (l *limiter) added(p samples.Population, o jobMetric) {
 	if l.changed = true; l.tallies[p] != nil {
-		l.tallies[p].add(o)
+		l.tallies[p].add(o, 1)
 	}
 }
 

@@ -162,7 +162,7 @@ func TestNoSeriesGoesIdleDuringAnOutage(t *testing.T) {
 
 func TestChurnIsLimitedUntilRetentionEnds(t *testing.T) {
 	l := limitedTo(t, 20)
-	for round := range write.StoredPerActive {
+	for round := range int(storedPerActive(testLimits.Retention)) {
 		require.Empty(t, l.write(many("bad", "m", 10*round, 10, l.now)...))
 		l.wait(2 * minute)
 	}
@@ -178,7 +178,7 @@ func TestChurnIsLimitedUntilRetentionEnds(t *testing.T) {
 
 func TestHistoryCrowdsOutNoSender(t *testing.T) {
 	l := limitedTo(t, 20)
-	requireAdmits(t, 50, 60, samples.StoredSeries, write.JobMetricScope, l.backfill(many("old", "m", 0, 60, epoch-hour)...))
+	requireAdmits(t, 100, 110, samples.StoredSeries, write.JobMetricScope, l.backfill(many("old", "m", 0, 110, epoch-hour)...))
 	require.Zero(t, l.db.Stats().ActiveSeries)
 	requireAdmits(t, 10, 20, samples.ActiveSeries, write.JobMetricScope, l.backfill(many("new", "m", 0, 20, epoch)...))
 	require.Len(t, l.write(many("new", "m", 20, 5, epoch-20*second)...), 5)
@@ -212,7 +212,7 @@ func TestATallyIsSmallAndNearlyExactAmongAMillionNames(t *testing.T) {
 	counts := new(tally)
 	for i := range names {
 		name := fmt.Sprint(i)
-		counts.add(newOwner(name, name))
+		counts.add(newOwner(name, name), 1)
 	}
 	runtime.GC()
 	runtime.ReadMemStats(&after)
@@ -254,7 +254,7 @@ func (n *naiveShard) admits(series [3]string) bool {
 		return counts(series) || both < free && job-slices.Max(ofJob[:]) < 2*free && metric-slices.Max(ofMetric[:]) < 2*free
 	}
 	stored := func(s [3]string) bool { _, ok := n.lastWritten[s]; return ok }
-	ok := fits(n.limit, active) && fits(write.StoredPerActive*n.limit, stored)
+	ok := fits(n.limit, active) && fits(int(storedPerActive(testLimits.Retention))*n.limit, stored)
 	if ok {
 		n.lastWritten[series] = n.period
 	}
@@ -298,6 +298,7 @@ func TestReplicasAgreeOnLimits(t *testing.T) {
 		require.Equal(t, slices.Collect(l.db.Members(samples.ActiveSeries)), slices.Collect(follower.db.Members(samples.ActiveSeries)))
 	}
 	require.GreaterOrEqual(t, len(seen), 5, "too few of the limits were met")
+	require.True(t, seen[write.LimitReason(samples.StoredSeries, write.ShardScope)] || seen[write.LimitReason(samples.StoredSeries, write.JobScope)], "no limit on stored series was met")
 }
 
 // Writes wait for the count, in every period. Each sector that has to be copied again is garbage.

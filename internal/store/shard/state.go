@@ -33,6 +33,7 @@ func (m *Machine) encodeState() []byte {
 		Settling:    m.settling.proto(),
 		LimitedAt:   m.limitedAt,
 		Lapsed:      m.lapsed,
+		StoredLimit: m.limiter.limits[samples.StoredSeries].Shard,
 		Period:      &shardpb.Period{Began: m.period.began, Last: m.period.last, Elapsed: m.period.elapsed},
 		Settings:    m.settings.Proto(),
 		Expiry:      m.expiry.proto(),
@@ -89,6 +90,7 @@ func (m *Machine) resetState() {
 	m.reached, m.recovery, m.stamp, m.limitedAt, m.lapsed = 0, 0, 0, 0, 0
 	m.seal, m.settings, m.expiry, m.period = newSeal(), settings.Settings{}, newExpiry(), period{}
 	m.settling = settling{}
+	m.loadStoredLimit(0)
 	m.timeline.reset(0, nil)
 	m.leads.reset(nil)
 	m.setHash(applyHash{})
@@ -121,6 +123,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.elections = elections.Decode(d)
 	var settingsErr, lineageErr error
 	m.settings, settingsErr = settings.FromProto(s.Settings)
+	m.loadStoredLimit(s.StoredLimit)
 	m.lineage, lineageErr = lineageOf(s.Lineage)
 	return cmp.Or(d.Finish(), settingsErr, lineageErr)
 }

@@ -40,6 +40,8 @@ type tally struct {
 	sketches [write.ShardScope]sketch
 	grouped  [2]sketch               // see byGroup
 	largest  [write.ShardScope]Usage // for people; no decision reads it
+
+	largestHash [write.ShardScope]uint64
 }
 
 func (t *tally) count(scope write.Scope, o jobMetric) int64 {
@@ -61,16 +63,17 @@ func (t *tally) largestGroup(scope write.Scope, o jobMetric) (most int64) {
 
 func (t *tally) byGroup(scope write.Scope) *sketch { return &t.grouped[scope-write.JobScope] }
 
-func (t *tally) add(o jobMetric) {
+// add counts so many more series of a job and a metric, or fewer if that is negative.
+func (t *tally) add(o jobMetric, series int32) {
 	job, metric := o.hashes[write.JobScope], o.hashes[write.MetricScope]
-	t.byGroup(write.JobScope).add(combine(metric%groups, job))
-	t.byGroup(write.MetricScope).add(combine(job%groups, metric))
+	t.byGroup(write.JobScope).add(combine(metric%groups, job), series)
+	t.byGroup(write.MetricScope).add(combine(job%groups, metric), series)
 	for scope := range write.ShardScope {
-		n, largest := t.sketches[scope].add(o.hashes[scope]), &t.largest[scope]
-		if n <= largest.Series {
+		n, largest := t.sketches[scope].add(o.hashes[scope], series), &t.largest[scope]
+		if n <= largest.Series && o.hashes[scope] != t.largestHash[scope] {
 			continue
 		}
-		largest.Scope, largest.Series = scope, n
+		largest.Scope, largest.Series, t.largestHash[scope] = scope, n, o.hashes[scope]
 		if scope != write.MetricScope {
 			keepName(&largest.Job, o.job)
 		}
@@ -122,7 +125,7 @@ func (s *sketch) count(hash uint64) int64 {
 }
 
 // add returns the new count.
-func (s *sketch) add(hash uint64) int64 {
+func (s *sketch) add(hash uint64, series int32) int64 {
 	switch {
 	case s.all == nil && s.few == nil:
 		s.few = map[uint32]uint32{}
@@ -135,9 +138,9 @@ func (s *sketch) add(hash uint64) int64 {
 	}
 	for row := range sketchRows {
 		if s.all != nil {
-			s.all[cellOf(row, hash)]++
+			s.all[cellOf(row, hash)] += uint32(series)
 		} else {
-			s.few[cellOf(row, hash)]++
+			s.few[cellOf(row, hash)] += uint32(series)
 		}
 	}
 	return s.count(hash)

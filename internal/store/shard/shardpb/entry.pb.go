@@ -27,6 +27,7 @@ type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Backfill      bool                   `protobuf:"varint,1,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	Again         bool                   `protobuf:"varint,2,opt,name=again,proto3" json:"again,omitempty"`
+	StoredRoom    int64                  `protobuf:"varint,20,opt,name=stored_room,json=storedRoom,proto3" json:"stored_room,omitempty"`
 	After         int64                  `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	Writable      int64                  `protobuf:"varint,4,opt,name=writable,proto3" json:"writable,omitempty"`
 	TurnedAway    int64                  `protobuf:"varint,12,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`
@@ -83,6 +84,13 @@ func (x *Header) GetAgain() bool {
 		return x.Again
 	}
 	return false
+}
+
+func (x *Header) GetStoredRoom() int64 {
+	if x != nil {
+		return x.StoredRoom
+	}
+	return 0
 }
 
 func (x *Header) GetAfter() int64 {
@@ -265,10 +273,12 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\x94\x03\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xb5\x03\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
-	"\x05again\x18\x02 \x01(\bR\x05again\x12\x14\n" +
+	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
+	"\vstored_room\x18\x14 \x01(\x03R\n" +
+	"storedRoom\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x03R\x05after\x12\x1a\n" +
 	"\bwritable\x18\x04 \x01(\x03R\bwritable\x12\x1f\n" +
 	"\vturned_away\x18\f \x01(\x03R\n" +

@@ -38,6 +38,7 @@ type State struct {
 	Settling      *Settling              `protobuf:"bytes,30,opt,name=settling,proto3" json:"settling,omitempty"`
 	LimitedAt     int64                  `protobuf:"varint,9,opt,name=limited_at,json=limitedAt,proto3" json:"limited_at,omitempty"`
 	Lapsed        int64                  `protobuf:"varint,10,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	StoredLimit   int64                  `protobuf:"varint,40,opt,name=stored_limit,json=storedLimit,proto3" json:"stored_limit,omitempty"` // on series, as of the last entry
 	Period        *Period                `protobuf:"bytes,11,opt,name=period,proto3" json:"period,omitempty"`
 	Settings      *settingspb.Settings   `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
 	Expiry        *Expiry                `protobuf:"bytes,13,opt,name=expiry,proto3" json:"expiry,omitempty"`
@@ -154,6 +155,13 @@ func (x *State) GetLimitedAt() int64 {
 func (x *State) GetLapsed() int64 {
 	if x != nil {
 		return x.Lapsed
+	}
+	return 0
+}
+
+func (x *State) GetStoredLimit() int64 {
+	if x != nil {
+		return x.StoredLimit
 	}
 	return 0
 }
@@ -1017,7 +1025,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xf6\x05\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x99\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1031,7 +1039,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
 	"limited_at\x18\t \x01(\x03R\tlimitedAt\x12\x16\n" +
 	"\x06lapsed\x18\n" +
-	" \x01(\x03R\x06lapsed\x12,\n" +
+	" \x01(\x03R\x06lapsed\x12!\n" +
+	"\fstored_limit\x18( \x01(\x03R\vstoredLimit\x12,\n" +
 	"\x06period\x18\v \x01(\v2\x14.fanout.shard.PeriodR\x06period\x125\n" +
 	"\bsettings\x18\f \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12,\n" +
 	"\x06expiry\x18\r \x01(\v2\x14.fanout.shard.ExpiryR\x06expiry\x121\n" +
