@@ -64,11 +64,19 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Samples are refused for good ({{ $labels.reason }}). The sender's log names some."}
 
+      - alert: FanoutSenderTurnedAway
+        expr: sum by (job, reason) (rate(fanout_ingest_requests_turned_away_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A sender's configuration is wrong ({{ $labels.reason }}), so its samples are not stored. The node's log has its address."}
+
       - alert: FanoutSendersInterleave
-        expr: max by (job) (increase(fanout_shard_interleaved_series_total[10m])) > 0
+        expr: |
+          max by (job) (increase(fanout_shard_interleaved_series_total[10m])) > 0
+            or max by (job) (increase(fanout_ingest_otlp_interleaved_samples_total[10m])) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Two senders write the same series with no replica label, so rates and counts are wrong. Stores' logs name a series."}
+        annotations: {summary: "Two senders write the same series, so rates and counts are wrong. The nodes' logs name a series."}
 
       - alert: FanoutHAGroupsFlapping
         expr: sum by (job) (rate(fanout_shard_ha_takeovers_total[10m])) > 0.02 * sum by (job) (rate(fanout_shard_samples_applied_total{outcome="standby"}[10m]))

@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"io/fs"
 	"math"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -216,4 +219,19 @@ func TestLargeInputsThatUsersSendAreTaken(t *testing.T) {
 	require.True(t, math.Signbit(response.Results[0].Timeseries[0].Samples[0].Value), "-0 keeps its sign")
 	requireRefusal(t, read(strings.Repeat("x", 300<<10)), http.StatusBadRequest, "fewer or shorter matchers")
 	requireRefusal(t, c.Post("/api/v1/query", "query", strings.Repeat("x", 1<<20)), http.StatusBadRequest, "over 1024 KiB")
+}
+
+func TestTheManualsSendersKeepNativeHistograms(t *testing.T) {
+	pages, err := fs.Glob(os.DirFS(root), "docs/*.md")
+	require.NoError(t, err)
+	examples := 0
+	for _, page := range append(pages, "README.md") {
+		for _, block := range regexp.MustCompile("(?s)```yaml.*?```").FindAll(source(t, page), -1) {
+			if regexp.MustCompile(`remote_write:|remoteWrite:`).Match(block) {
+				require.Regexp(t, `(send_native_histograms|sendNativeHistograms): true`, string(block), page)
+				examples++
+			}
+		}
+	}
+	require.Positive(t, examples)
 }
