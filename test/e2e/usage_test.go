@@ -63,3 +63,19 @@ func TestPageShowsTheCulprit(t *testing.T) {
 		b.sees("#usage tr", row)
 	}
 }
+
+func TestTheReportNamesARunawayLabelOnSmallStores(t *testing.T) {
+	t.Parallel()
+	c, now := small(t, "--memory-limit", "128MiB", "--query-memory-limit", "1GiB"), time.Now()
+	for batch := range 30 { // Each shard's distinct values take more than half of its store's memory for queries.
+		var series []prompb.TimeSeries
+		for i := range 3000 {
+			series = append(series, harness.Sample(now, 1, "requests", "job", "web", "url", fmt.Sprintf("%d/%01000d", batch, i)))
+		}
+		harness.Eventually(t, func() error { return c.Write(series...).Err() })
+	}
+	var status v1.TSDBResult
+	c.Strong().Get("/api/v1/status/tsdb").OK().Data(&status)
+	require.Equal(t, []v1.Stat{{Name: "requests", Value: 90_000}}, status.SeriesCountByMetricName)
+	require.Equal(t, "url", status.LabelValueCountByLabelName[0].Name)
+}

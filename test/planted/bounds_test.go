@@ -22,7 +22,7 @@ var boundsFlaws = map[string]struct {
 	"empty windows ignore the context": {"^empty windows", runsOn, edit{"promql/upstream/stop.go", "it.ctx.Err())", "nil)"}},
 	"a scan waits for itself":          {"a scan and its reply", "got 429", edit{"cluster/scatter/serve.go", "err = account.FitsBeside(", "_ = account.FitsBeside("}},
 	"decoding ignores its sender":      {"bad histograms", runsOn, edit{"ingest/request.go", "return r.account.Err()", "return nil"}},
-	"remote read copies labels freely": {"of labelled as SAMPLES", unreserved, edit{"api/remote_read.go", "const copies = 6", "const copies = 0"}},
+	"remote read copies labels freely": {"of labelled as SAMPLES", unreserved, edit{"api/remote_read.go", "if err := c.account.Reserve(copies *", "defer func([]prompb.Label) {}(prompb.FromLabels(s.Metric, nil))\nif err := c.account.Reserve(0 *"}},
 	"any cached query goes on":         {"^cached: windows", runsOn, edit{"query/cache/flight.go", "!f.grid.Aligned() || cause", "cause"}},
 	"a refresh is not reserved":        {"^cached: .*, ask", unreserved, edit{"query/cache/flight.go", "made := f.reader.Account.Scope()", "made := (*budget.Account)(nil).Scope()"}},
 }

@@ -311,6 +311,14 @@ func (a *Account) Spare() int64 {
 	return a.limit - a.used.Load()
 }
 
+// Ceiling returns the least limit of the account and of those that it is part of.
+func (a *Account) Ceiling() int64 {
+	if a == nil {
+		return unlimited
+	}
+	return min(a.limit, a.parent.Ceiling())
+}
+
 // Release gives back n bytes that Reserve took.
 func (a *Account) Release(n int64) {
 	if a == nil {

@@ -46,9 +46,9 @@ func (l *labelCounts) bytesOf(value string) int64 {
 	return int64(entryBytes + len(l.name) + len(value))
 }
 
-// NewCounter returns a counter that reserves its memory from account, and takes at most about a quarter of what that may hold.
+// NewCounter returns a counter that reserves its memory from account. It takes a small part of what that may hold, since shards are counted side by side.
 func NewCounter(account *budget.Account) *Counter {
-	return &Counter{labels: map[string]*labelCounts{}, account: account, limit: min(max(account.Spare()/8, 1<<20), 16<<20)}
+	return &Counter{labels: map[string]*labelCounts{}, account: account, limit: min(max(account.Ceiling()/64, 1<<20), 16<<20)}
 }
 
 // Add counts one series.

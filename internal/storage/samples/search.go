@@ -115,11 +115,20 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 }
 
 // Series visits each series once. Long stretches of them come in the order of their labels.
-func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
+func (s *Search) Series(ctx context.Context, visit func(ID) error) error {
+	return s.series(ctx, true, visit)
+}
+
+// Unsorted is Series in no order, which takes less time and memory.
+func (s *Search) Unsorted(ctx context.Context, visit func(ID) error) error {
+	return s.series(ctx, false, visit)
+}
+
+func (s *Search) series(ctx context.Context, sorted bool, visit func(ID) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	ids, err := s.Candidates(ctx)
 	ids = slices.DeleteFunc(ids, func(id ID) bool { return !s.hasSample(ctx, id) })
-	if err = cmp.Or(err, s.err); err == nil {
+	if err = cmp.Or(err, s.err); err == nil && sorted {
 		err = s.view.index().SortByLabels(ids, s.account)
 	}
 	for i := 0; i < len(ids) && err == nil; i++ {

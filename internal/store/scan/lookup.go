@@ -75,7 +75,7 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out 
 		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
 	case plan.SendTally:
 		counter := cardinality.NewCounter(scope)
-		if err := search.Series(ctx, func(id samples.ID) error { return counter.Add(view.Labels(id)) }); err != nil {
+		if err := search.Unsorted(ctx, func(id samples.ID) error { return counter.Add(view.Labels(id)) }); err != nil {
 			return err
 		}
 		record, err := counter.Encode(f.Lookup.Limit)

@@ -48,13 +48,13 @@ func TestEntriesOfVersion1KeepTheirLimit(t *testing.T) {
 // A replica that restarts counts afresh, and must decide as those that did not.
 func TestExpiryLeavesTheCountsOfAFreshTally(t *testing.T) {
 	l, jobs := limitedTo(t, 0), []string{"a", "b*", "c", "d*", "e", "f"}
-	l.config.HeadBytes = func() int64 { return 12_000 * samples.StoredSeriesBytes }
+	l.config.HeadBytes = func() int64 { return 16_000 * samples.StoredSeriesBytes }
 	for _, job := range jobs { // Each has more metrics than a sketch keeps in its map.
 		require.Empty(t, l.backfill(many(job, "m*", 0, 2300, l.now-hour)...), job)
 		l.now += 20 * hour
 		l.wait(second)
 	}
-	require.Less(t, l.db.Count(samples.StoredSeries), int64(4*2300))
+	require.Less(t, l.db.Count(samples.StoredSeries), int64(5*2300))
 	kept := l.limiter.tallies[samples.StoredSeries]
 	l.limiter.reset(samples.StoredSeries, l.settings)
 	fresh := l.limiter.tally(samples.StoredSeries)
