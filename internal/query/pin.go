@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -17,8 +18,9 @@ const mostPins = 4
 
 // A pinning says how a read chooses its pin. The zero value is for a first try.
 type pinning struct {
-	tried  int  // how many pins have failed it
-	lowest bool // some replica had not reached the last one
+	tried   int       // how many pins have failed it
+	lowest  bool      // some replica had not reached the last one
+	arrived time.Time // when the first try began
 }
 
 // pollsFirst reports whether the stores' last reports have proved to be no guide.
@@ -26,11 +28,11 @@ func (p pinning) pollsFirst() bool { return p.tried > 1 || p.tried == 1 && !p.lo
 
 // evaluate evaluates a plan, and begins again for as long as another pin might mend its error.
 func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Result, error) {
-	var how pinning
+	how := pinning{arrived: time.Now()}
 	for {
 		result, err := n.evaluateOnce(ctx, r, p, how, account)
 		missed, ok := errors.AsType[scatter.PinMissed](err)
-		how = pinning{how.tried + 1, missed.Miss == scatter.NotReached}
+		how.tried, how.lowest = how.tried+1, missed.Miss == scatter.NotReached
 		if !ok || how.tried == mostPins || r.Strong && how.lowest { // A strong read cannot take a lower pin.
 			return result, err
 		}

@@ -390,6 +390,10 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 		return nil, err
 	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	if how.tried > 0 { // It keeps its place in the queues, or its new pin would grow as old there as the last.
+		read.Request.Arrived = how.arrived
+		read.Request.Begun.Store(true)
+	}
 	if read.Cached && !o.Rule {
 		read.Spend = func(price time.Duration) { n.spent.add(price) }
 	}

@@ -21,16 +21,19 @@ import (
 // which are scraped in an order that has nothing to do with their ids.
 type benchShard struct {
 	*DB
-	now    int64
-	series []dataset.Series
-	keys   [][]byte
-	ids    []ID
+	now     int64
+	series  []dataset.Series
+	keys    [][]byte
+	ids     []ID
+	entries uint64 // of the log
 
 	samples, scrapes                   int
 	headBytes, diskBytes               int64 // summed over the scrapes
 	mergedBytes                        int64
 	appending, cutting, flush, merging time.Duration
 }
+
+const benchEntrySamples = 256
 
 func newBenchShard(b *testing.B) *benchShard {
 	s := &benchShard{now: start + 6*hourMillis}
@@ -77,6 +80,10 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 		s.samples += len(ids)
 		timed(&s.appending, func() {
 			for i, id := range ids {
+				if i%benchEntrySamples == 0 {
+					s.entries++
+					s.BeginEntry(s.entries)
+				}
 				if i%batch == 0 {
 					s.Prefetch(ids[i:min(i+batch, len(ids))])
 				}
@@ -191,38 +198,13 @@ func BenchmarkRead(b *testing.B) {
 // BenchmarkNewest finds the ends of one window for every series of a metric, as a rule or a cached panel
 // needs. It empties the processor's caches first, as the work of other stores on the machine does.
 func BenchmarkNewest(b *testing.B) {
-	s, other := newBenchShard(b), make([]byte, 128<<20)
-	for s.run(b, hourMillis); s.writer.head.samples/len(s.ids) != cutFill/2; {
-		s.run(b, dataset.Interval)
-	}
+	s := newHalfFullShard(b)
 	v := s.View()
 	defer v.Close()
-	all := selected(v, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
 	for _, c := range [][2]time.Duration{{5, 0}, {5, 3}, {5, 10}, {5, 20}, {10, 0}, {20, 5}} {
 		width, ago := c[0]*time.Minute, c[1]*time.Minute
 		b.Run(fmt.Sprintf("%v/%v_ago", width, ago), func(b *testing.B) {
-			var (
-				r      Reader
-				ends   chunk.Ends
-				within []ID
-				took   []time.Duration
-			)
-			maxt := s.now - ago.Milliseconds()
-			mint := maxt - width.Milliseconds() + 1
-			for b.Loop() {
-				copy(other, other[len(other)/2:])
-				began := time.Now()
-				r.Reset(v, mint, maxt)
-				within = v.Within(within[:0], all, mint, maxt)
-				for ids := range slices.Chunk(within, 128) {
-					ends.Reset(len(ids), steps.Grid{Start: maxt, Len: 1}, width.Milliseconds(), mint, chunk.NeedRising)
-					require.NoError(b, r.Ends(ids, &ends))
-				}
-				took = append(took, time.Since(began))
-			}
-			slices.Sort(took) // on a shared machine, the slower runs measure the neighbours
-			b.ReportMetric(float64(took[len(took)/10])/float64(len(within)), "ns/series")
-			b.ReportMetric(float64(len(r.cursors)), "blocks")
+			s.timeEnds(b, v, width, ago)
 		})
 	}
 }
@@ -266,4 +248,52 @@ func BenchmarkBesideDeadSeries(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkPinned is BenchmarkNewest for the last five minutes, at pins of several ages.
+func BenchmarkPinned(b *testing.B) {
+	s := newHalfFullShard(b)
+	for _, age := range []time.Duration{0, 500 * time.Millisecond, 3 * time.Second, 15 * time.Second} {
+		b.Run(fmt.Sprint(age, "_old"), func(b *testing.B) {
+			entries := int64(len(s.ids)) * age.Milliseconds() / dataset.Interval / benchEntrySamples
+			s.timeEnds(b, pinned(b, s.DB, s.entries-uint64(entries)), 5*time.Minute, 0)
+		})
+	}
+}
+
+// newHalfFullShard has an hour of samples, and a head that is half way to its cut.
+func newHalfFullShard(b *testing.B) *benchShard {
+	s := newBenchShard(b)
+	for s.run(b, hourMillis); s.writer.head.samples/len(s.ids) != cutFill/2; {
+		s.run(b, dataset.Interval)
+	}
+	return s
+}
+
+// timeEnds finds the ends of one window of a metric's series, with the processor's caches emptied each time.
+func (s *benchShard) timeEnds(b *testing.B, v *View, width, ago time.Duration) {
+	other := make([]byte, 128<<20)
+	all := selected(v, 0, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"))
+	var (
+		r      Reader
+		ends   chunk.Ends
+		within []ID
+		took   []time.Duration
+	)
+	maxt := s.now - ago.Milliseconds()
+	mint := maxt - width.Milliseconds() + 1
+	for b.Loop() {
+		copy(other, other[len(other)/2:])
+		began := time.Now()
+		r.Reset(v, mint, maxt)
+		within = v.Within(within[:0], all, mint, maxt)
+		for ids := range slices.Chunk(within, 128) {
+			ends.Reset(len(ids), steps.Grid{Start: maxt, Len: 1}, width.Milliseconds(), mint, chunk.NeedRising)
+			require.NoError(b, r.Ends(ids, &ends))
+		}
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took) // on a shared machine, the slower runs measure the neighbours
+	b.ReportMetric(float64(took[len(took)/10])/float64(len(within)), "ns/series")
+	b.ReportMetric(float64(len(r.cursors)), "blocks")
 }

@@ -1,0 +1,27 @@
+package planted
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var tornRatios = map[string]edit{
+	"each replica reads its latest state": {"store/read.go", "cmp.Or(s.Pin.Index, status.Applied)", "status.Applied"},
+	"a side of a ratio may be stale":      {"query/root/root.go", "reader.Role = r.plan.RoleOf(n)", "reader.Role = plan.Alone"},
+}
+
+func TestTheFaultCheckerCatchesTornRatios(t *testing.T) {
+	for name, flaw := range tornRatios {
+		t.Run(name, func(t *testing.T) {
+			output, err := runFault(t, []edit{flaw, busy}, "--fault=pins", "--late-window=2h", "--hold=20s")
+			if !*plant {
+				return
+			}
+			require.Regexp(t, "(?m)^VIOLATION one state: ", output)
+			require.Error(t, err)
+			t.Log(regexp.MustCompile(`(?m)^BROKEN .*`).FindAllString(output, -1))
+		})
+	}
+}
