@@ -2,8 +2,6 @@ package feed
 
 import (
 	"time"
-
-	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 const (
@@ -53,14 +51,4 @@ func (u Uptime) join(other Uptime) Uptime {
 		u.Since = min(u.Since, other.Since)
 	}
 	return u
-}
-
-func (u Uptime) encode(e *wire.Encoder) {
-	for _, v := range []int64{u.Through, u.Began, u.Ended, u.Since} {
-		e.Varint(v)
-	}
-}
-
-func decodeUptime(d *wire.Decoder) Uptime {
-	return Uptime{Through: d.Varint(), Began: d.Varint(), Ended: d.Varint(), Since: d.Varint()}
 }
