@@ -115,5 +115,5 @@ func (f *queryFlags) check() (err error) {
 	if f.ha, err = ingest.ParseHALabels(f.replicaLabels, f.clusterLabels); err != nil {
 		return err
 	}
-	return f.rules.Check()
+	return nil
 }

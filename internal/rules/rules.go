@@ -47,7 +47,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,16 +71,6 @@ type Options struct {
 	QueryOffset   time.Duration // likewise
 	Alertmanagers []string      // URLs
 	ExternalURL   *url.URL      // where an alert's link leads
-}
-
-// Check says what is wrong with the options, if anything. It does not read the files, since a bad one stops nothing.
-func (o Options) Check() error {
-	for _, pattern := range o.Files {
-		if _, err := filepath.Glob(pattern); err != nil {
-			return fmt.Errorf("--rule-files %s: %w", pattern, err)
-		}
-	}
-	return nil
 }
 
 // Config is what Start needs.
