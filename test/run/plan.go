@@ -32,6 +32,9 @@ var (
 	alsoPlain = regexp.MustCompile(` (TestAGreedyClientHurtsOnlyItself|TestRequestsHold|TestTheScaleFinds|TestRequestsThatAreScaledTwoWays)`)
 )
 
+// floods has the faults that work their nodes as hard as they can for a while, so that their average says little.
+var floods = regexp.MustCompile(`/(series-burst|huge-samples|runaway)$`)
+
 // faultsTest is the one test whose subtests are jobs.
 const faultsTest = "TestPromisesHold"
 

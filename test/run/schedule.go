@@ -10,13 +10,17 @@ const (
 	// coresAlone are set apart for the jobs that must be alone, one at a time. Other jobs run beside them only if as many are left.
 	coresAlone = 6
 	// A cluster is given headroom times the cores that it uses on average, and at least leastForCluster.
-	headroom        = 1.5
-	leastForCluster = 1.25
+	headroom        = 1.3
+	leastForCluster = 1
+	coresForFlood   = 8
 )
 
 // share is the number of cores that are counted as taken while the job runs.
 func (j *job) share() float64 {
-	if j.cluster {
+	switch {
+	case floods.MatchString(j.test):
+		return coresForFlood
+	case j.cluster:
 		return max(leastForCluster, headroom*j.expected.cores)
 	}
 	return max(1, j.expected.cores)
