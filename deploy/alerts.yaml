@@ -79,10 +79,10 @@ groups:
         annotations: {summary: "Two senders write the same series, so rates and counts are wrong. The nodes' logs name a series."}
 
       - alert: FanoutHAGroupsFlapping
-        expr: sum by (job) (rate(fanout_shard_ha_takeovers_total[10m])) > 0.02 * sum by (job) (rate(fanout_shard_samples_applied_total{outcome="standby"}[10m]))
+        expr: sum by (job) (rate(fanout_shard_ha_takeovers_total[10m])) > 0.02 * sum by (job) (rate(fanout_shard_ha_scrapes_total[10m]))
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "Series of HA groups keep changing their elected sender, and each change may leave a gap."}
+        annotations: {summary: "Targets of HA groups keep changing their elected sender, and each change may leave a gap."}
 
       - alert: FanoutHAGroupCrowded
         expr: |

@@ -275,6 +275,20 @@ func TestASweepGivesWayToTheNewSendersBacklog(t *testing.T) {
 	require.Equal(t, []string{"x"}, s.shows(82))
 }
 
+// The exporter stamps x ten minutes back, as CloudWatch's does.
+func TestSamplesFarOlderThanTheirScrapesOutlastAHandover(t *testing.T) {
+	s := newScene(t)
+	for at := int64(600); at < 2400; at += 15 {
+		for i, sender := range []string{"a", "b"} {
+			if sender == "b" || at < 1200 {
+				s.scrape(sender, host, at+7*int64(i), "up")
+				s.scrape(sender, host, at-600, "x")
+			}
+		}
+	}
+	require.Equal(t, []string{"a:0-585", "b:615-1785"}, s.turns("x@"+host))
+}
+
 func TestAChangedIntervalSettles(t *testing.T) {
 	s, at := newScene(t), int64(0)
 	for _, interval := range []int64{10, 120, 4, 900} {

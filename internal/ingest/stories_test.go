@@ -67,7 +67,7 @@ func (s *quickStage) wait(millis int64) {
 		}
 		s.commit(&ha.Request{Swept: orders})
 		if s.clock%(97*second) == 0 {
-			s.follower.Load(s.follower.State())
+			s.follower.Load(proto.CloneOf(s.follower.State()))
 		}
 	}
 }

@@ -15,8 +15,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // Durations are in milliseconds.
@@ -69,12 +67,8 @@ func (b *Book) Load(s *State) {
 	b.recount()
 }
 
-// State returns a copy of the book's contents, for a checkpoint.
-func (b *Book) State() *State {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return proto.CloneOf(b.state)
-}
+// State returns the book's contents, for a checkpoint. They are valid until the book next changes.
+func (b *Book) State() *State { return b.state }
 
 // Bytes returns the memory that the book takes.
 func (b *Book) Bytes() int64 {
@@ -103,8 +97,11 @@ func (b *Book) Advance(now Now) {
 // recovering reports whether senders may still be on their way back from an outage of the cluster.
 func (b *Book) recovering() bool { return b.state.Stamp < b.state.Outage+comebackWait }
 
-// Apply rules on a committed request, and returns how many targets changed hands by it.
-func (b *Book) Apply(request *Request) (reply *Reply, handovers int) {
+// A Tally counts the scrapes that a request has kept, and the targets that have changed hands by it.
+type Tally struct{ Scrapes, Handovers int }
+
+// Apply rules on a committed request.
+func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	reply = &Reply{}
@@ -113,18 +110,17 @@ func (b *Book) Apply(request *Request) (reply *Reply, handovers int) {
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
-			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill}
+			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill, tally: &tally}
 			for _, claim := range report.Claims {
 				rulings = append(rulings, h.rule(claim))
 			}
-			handovers += h.handovers
 		}
 		return rulings
 	}
 	hear(request.News, false)
 	reply.Rulings = hear(request.Reports, request.Backfill)
 	reply.SweepsPending = len(b.busy) > 0
-	return reply, handovers
+	return reply, tally
 }
 
 // Lookup answers a request by the rulings that have been made, or returns a nil reply if it needs new ones.
@@ -176,11 +172,14 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 	isNews := c.Up || !tg.HasUp
 	for i, t := range c.Times {
 		verdict := tg.ruled(m, t, c.Healths[i])
-		if verdict == Verdict_UNDECIDED || verdict == Verdict_KEEP && tg.successorAt(m.Sender, t) > 0 {
+		switch {
+		case verdict == Verdict_UNDECIDED, verdict == Verdict_KEEP && tg.successorAt(m.Sender, t) > 0:
 			return nil, nil
+		case verdict == Verdict_DROP && tg.fillsTrail(m, t):
+			verdict = Verdict_KEEP
 		}
 		ruling.Verdicts[i] = verdict
-		isNews = isNews || t > m.run(c.Healths[i]).Through
+		isNews = isNews || t > m.run(c.Healths[i]).Through || m.extendsTrail(t)
 	}
 	if isNews {
 		note = &Claim{FamilyHash: hash, Target: tg.Id, Up: c.Up, Times: c.Times, Healths: c.Healths, Witnesses: c.Witnesses}
@@ -240,12 +239,12 @@ func (b *Book) account(hash uint64, f *Family, had int64) {
 }
 
 // What each part of a book takes in bytes, with its copies while a checkpoint is cut.
-const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 4096, 512, 768, 1024, 256, 4
+const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3072, 288, 384, 512, 160, 3
 
 func (f *Family) bytes() int64 {
 	n := familyBytes + copies*len(f.Key)
 	for _, name := range f.Inner {
-		n += itemBytes/4 + copies*len(name)
+		n += itemBytes/2 + copies*len(name)
 	}
 	for _, tg := range f.Targets {
 		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)+8*len(tg.Sketch)) + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))

@@ -66,7 +66,8 @@ func (tg *Target) cadence(t int64) cadence {
 		if !tg.HasUp { // Timestamps that a target sets are uneven. Only a double step is a missed scrape.
 			longest = 2*step - step/10
 		}
-		if end, _ := slices.BinarySearch(steps, longest+1); end-i >= 2 {
+		// Beside a shorter step, these may be outages, so it takes more of them.
+		if end, _ := slices.BinarySearch(steps, longest+1); end-i >= 2+2*i {
 			return cadence{steps[end-1], true}
 		}
 	}

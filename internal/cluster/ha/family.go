@@ -81,7 +81,7 @@ func (h *hearing) identify(f *Family, c *Claim) *Target {
 	case h.roomy() && len(f.Targets) < mostTargets:
 		h.state.Serial++
 		tg.Id = h.state.Serial
-		if c.Up && f.target(func(other *Target) bool { return other.Written > h.now.Stamp-minute && len(other.Members) > 1 }) != nil {
+		if c.Up && f.target(func(other *Target) bool { return other.Written > h.now.Stamp-minute }) != nil {
 			tg.Strays = min(c.Times[0], h.now.Newest) + gap
 		}
 		if f.Targets = append(f.Targets, tg); len(f.Targets) > 1 {

@@ -18,10 +18,10 @@ const (
 // A hearing rules on the claims of one report.
 type hearing struct {
 	*Book
-	report    *Report
-	sender    *Sender // nil if there is no room for it
-	backfill  bool
-	handovers int
+	report   *Report
+	sender   *Sender // nil if there is no room for it
+	backfill bool
+	tally    *Tally
 }
 
 // A scrape is one timestamp of a claim.
@@ -152,7 +152,14 @@ func (h *hearing) ruleScrape(tg *Target, m *Member, c *Claim, i int) Verdict {
 		h.relate(s)
 	}
 
+	if i == len(c.Times)-1 && !c.Up {
+		s.followTrail(h.now.Stamp)
+	}
+
 	verdict := tg.ruled(m, s.t, s.health)
+	if verdict == Verdict_DROP && tg.fillsTrail(m, s.t) {
+		return Verdict_KEEP
+	}
 	if verdict == Verdict_UNDECIDED {
 		verdict = h.decide(s)
 	}
@@ -187,19 +194,32 @@ func (h *hearing) decide(s scrape) Verdict {
 	deposes := before.rivals(sender) && after == nil && before.Heir != sender
 	young := run.isYoung(s.t, s.cadence)
 	// A standby that finds a target first waits for the preferred sender, unless the target's holder has simply stopped.
-	abandoned := s.isLive() && before.rivals(sender) && before.Ended <= before.Last && s.t < before.Last+Lookback
-	waits := senior && young && !abandoned
+	abandoned := s.isLive() && before != nil && before.Ended <= before.Last && s.t < before.Last+Lookback+2*s.interval
+	waits := senior && young && !abandoned && after == nil
 	lastLive, _ := around(s.target.Live, s.t)
 	tooSoon := s.followsTooSoon(before, young) || s.followsTooSoon(lastLive, young)
-	needless := !continues && after.rivals(sender) && after.From-s.t < s.interval
+	// Nor does a target need a first scrape that comes just before another sender's.
+	needless := !continues && s.t == run.From && after.rivals(sender) && after.From-s.t < s.interval
 	switch {
 	case after == nil && s.givesWay(before), tooSoon, waits, needless:
-		s.member.Barred = cover(s.member.Barred, s.t, s.t, s.reach())
+		s.bar(before, after)
 		return Verdict_DROP
 	case (senior || deposes) && h.mustWait(s.t):
 		return Verdict_PUT_OFF
 	}
 	return Verdict_KEEP
+}
+
+// bar drops a scrape for good. It joins those that were dropped before, but not across a turn of its own sender.
+func (s scrape) bar(before, after *Turn) {
+	margin := s.reach()
+	if before.GetSender() == s.member.Sender {
+		margin = min(margin, s.t-before.Through)
+	}
+	if after.GetSender() == s.member.Sender {
+		margin = min(margin, after.From-s.t)
+	}
+	s.member.Barred = cover(s.member.Barred, s.t, s.t, margin)
 }
 
 // isAlone reports whether a scrape's sender has had the target for a while, and no other sender has.
@@ -225,7 +245,7 @@ func (s scrape) followsTooSoon(before *Turn, young bool) bool {
 	switch {
 	case !before.rivals(s.member.Sender) || before.Heir == s.member.Sender:
 		return false
-	case before.Heir != 0:
+	case before.Heir != 0 && before == lastOf(s.target.Live):
 		return s.t <= before.Last+s.interval+giveWayFor
 	case s.interval == 0:
 		return young && s.t < before.Last+Lookback
@@ -243,11 +263,14 @@ func (h *hearing) mustWait(t int64) bool {
 func (h *hearing) keep(s scrape) {
 	tg, sender := s.target, s.member.Sender
 	if s.isLive() {
+		if s.health == Health_ALIVE && s.t > lastOf(tg.Live).GetLast() {
+			h.tally.Scrapes++
+		}
 		turns := len(tg.Live)
 		i := s.extend(&tg.Live, s.health == Health_ALIVE)
 		if i > 0 && tg.Live[i].From == s.t && tg.Live[i-1].rivals(sender) {
 			h.sweepHandover(s, i)
-			h.handovers += max(len(tg.Live)-turns, 0)
+			h.tally.Handovers += max(len(tg.Live)-turns, 0)
 		}
 	}
 	if next := tg.successorAt(sender, s.t); next > 0 {

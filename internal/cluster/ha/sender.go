@@ -33,7 +33,7 @@ func (b *Book) addSender(id uint64, stamp int64) *Sender {
 // hear notes that a scrape at t, which stands for its target for reach, has arrived at a stamp.
 func (s *Sender) hear(t, reach, stamp int64) {
 	s.Presence = cover(s.Presence, t, t+reach, gap)
-	if t <= s.Newest {
+	if t = min(t, stamp); t <= s.Newest { // One target with a fast clock must not make its sender seem ahead.
 		return
 	}
 	if max(s.Advanced, t) < stamp-outageAfter {

@@ -557,6 +557,7 @@ type Member struct {
 	Witnesses     []*Witness             `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Steps         []int64                `protobuf:"varint,5,rep,packed,name=steps,proto3" json:"steps,omitempty"` // the latest between two samples of a witness
 	Barred        []*Span                `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`       // times at which it was dropped though no turn kept it out
+	Trail         *Trail                 `protobuf:"bytes,7,opt,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +634,13 @@ func (x *Member) GetBarred() []*Span {
 	return nil
 }
 
+func (x *Member) GetTrail() *Trail {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
+}
+
 // A Run is a sender's scrapes of a target, with none missing between them.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -702,6 +710,67 @@ func (x *Run) GetPromptFrom() int64 {
 	return 0
 }
 
+// A Trail follows the series of a target whose own timestamps are far older than their scrapes.
+type Trail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Newest        int64                  `protobuf:"varint,1,opt,name=newest,proto3" json:"newest,omitempty"`   // of those timestamps
+	Scrape        int64                  `protobuf:"varint,2,opt,name=scrape,proto3" json:"scrape,omitempty"`   // the time of the scrape that brought it
+	Scrapes       uint32                 `protobuf:"varint,3,opt,name=scrapes,proto3" json:"scrapes,omitempty"` // how many in a row have brought a newer one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trail) Reset() {
+	*x = Trail{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trail) ProtoMessage() {}
+
+func (x *Trail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trail.ProtoReflect.Descriptor instead.
+func (*Trail) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Trail) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Trail) GetScrape() int64 {
+	if x != nil {
+		return x.Scrape
+	}
+	return 0
+}
+
+func (x *Trail) GetScrapes() uint32 {
+	if x != nil {
+		return x.Scrapes
+	}
+	return 0
+}
+
 // A Witness is a series whose samples show the scrape interval.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +782,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +794,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +807,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Witness) GetHash() uint64 {
@@ -770,7 +839,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +851,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +864,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Turn) GetSender() uint64 {
@@ -895,20 +964,25 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	" \x01(\x03R\x05doubt\x12\x18\n" +
 	"\awritten\x18\v \x01(\x03R\awritten\x12\x1a\n" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
-	"\x06strays\x18\r \x01(\x03R\x06strays\"\xdd\x01\n" +
+	"\x06strays\x18\r \x01(\x03R\x06strays\"\x85\x02\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
 	"\x05alive\x18\x03 \x01(\v2\x0e.fanout.ha.RunR\x05alive\x120\n" +
 	"\twitnesses\x18\x04 \x03(\v2\x12.fanout.ha.WitnessR\twitnesses\x12\x14\n" +
 	"\x05steps\x18\x05 \x03(\x03R\x05steps\x12'\n" +
-	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\"n\n" +
+	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12&\n" +
+	"\x05trail\x18\a \x01(\v2\x10.fanout.ha.TrailR\x05trail\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
 	"\ascrapes\x18\x03 \x01(\rR\ascrapes\x12\x1f\n" +
 	"\vprompt_from\x18\x04 \x01(\x03R\n" +
-	"promptFrom\"1\n" +
+	"promptFrom\"Q\n" +
+	"\x05Trail\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\x03R\x06newest\x12\x16\n" +
+	"\x06scrape\x18\x02 \x01(\x03R\x06scrape\x12\x18\n" +
+	"\ascrapes\x18\x03 \x01(\rR\ascrapes\"1\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"\x8a\x01\n" +
@@ -932,7 +1006,7 @@ func file_internal_cluster_ha_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_state_proto_rawDescData
 }
 
-var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*State)(nil),   // 0: fanout.ha.State
 	(*Sender)(nil),  // 1: fanout.ha.Sender
@@ -942,33 +1016,35 @@ var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*Target)(nil),  // 5: fanout.ha.Target
 	(*Member)(nil),  // 6: fanout.ha.Member
 	(*Run)(nil),     // 7: fanout.ha.Run
-	(*Witness)(nil), // 8: fanout.ha.Witness
-	(*Turn)(nil),    // 9: fanout.ha.Turn
-	nil,             // 10: fanout.ha.State.SendersEntry
-	nil,             // 11: fanout.ha.State.FamiliesEntry
-	(*Sweep)(nil),   // 12: fanout.ha.Sweep
+	(*Trail)(nil),   // 8: fanout.ha.Trail
+	(*Witness)(nil), // 9: fanout.ha.Witness
+	(*Turn)(nil),    // 10: fanout.ha.Turn
+	nil,             // 11: fanout.ha.State.SendersEntry
+	nil,             // 12: fanout.ha.State.FamiliesEntry
+	(*Sweep)(nil),   // 13: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
-	10, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
-	11, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
+	11, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
+	12, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
 	3,  // 2: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
 	2,  // 3: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
 	5,  // 4: fanout.ha.Family.targets:type_name -> fanout.ha.Target
 	6,  // 5: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	9,  // 6: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	9,  // 7: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	12, // 8: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	10, // 6: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	10, // 7: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	13, // 8: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
 	7,  // 9: fanout.ha.Member.heard:type_name -> fanout.ha.Run
 	7,  // 10: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	8,  // 11: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	9,  // 11: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
 	3,  // 12: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	1,  // 13: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 14: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 13: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	1,  // 14: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 15: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }
@@ -983,7 +1059,7 @@ func file_internal_cluster_ha_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_state_proto_rawDesc), len(file_internal_cluster_ha_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,9 +18,12 @@ const (
 	mostSweeps = 64
 )
 
-// arm has a sweep carried out after sweepDelay and some more. If the target has one for that time, it is done again.
-func (b *Book) arm(tg *Target, s *Sweep, more int64) {
-	s.Armed, s.Due = b.now.Stamp, b.now.Stamp+sweepDelay+more
+// arm has a sweep carried out after sweepDelay. If the target has one for that time, it is done again.
+func (b *Book) arm(tg *Target, s *Sweep) {
+	s.Armed, s.Due = b.now.Stamp, b.now.Stamp+sweepDelay
+	if s.At < b.now.Stamp-2*sweepDelay { // Queries have long been counting twice, so it is also done at once.
+		s.Due = b.now.Stamp + second
+	}
 	for _, old := range tg.Sweeps {
 		if old.At == s.At {
 			old.After, old.Armed = max(old.After, s.After), s.Armed
@@ -39,7 +42,7 @@ func (c cadence) sweepBefore(t, after int64) *Sweep {
 // sweepHandover sweeps at the start of the live turn with that index.
 func (h *hearing) sweepHandover(s scrape, i int) {
 	live := s.target.Live
-	h.arm(s.target, s.sweepBefore(live[i].From, live[i-1].Through), 0)
+	h.arm(s.target, s.sweepBefore(live[i].From, live[i-1].Through))
 }
 
 // successorAt returns the index of another sender's turn in which a sender's samples at t would still show, or 0.
@@ -57,14 +60,16 @@ func (tg *Target) successorAt(sender uint64, t int64) int {
 // restarted sends no markers for the series that ended meanwhile, and its standby's were dropped.
 func (h *hearing) sweepAfterRestart(s scrape, step int64) {
 	if s.confirmed && step > s.interval*3/2 && step < Lookback+s.interval && len(s.target.Members) > 1 {
-		h.arm(s.target, s.sweepBefore(s.t, s.t-step), 0)
+		h.arm(s.target, s.sweepBefore(s.t, s.t-step))
 	}
 }
 
 // sweepStrays sweeps once each series that the holder has must have a sample later than the strays.
 func (h *hearing) sweepStrays(s scrape) {
 	if tg := s.target; tg.Strays != 0 && s.interval > 0 && s.t > tg.Strays+s.reach() {
-		h.arm(tg, s.sweepBefore(s.t, tg.Strays), 0)
+		if len(tg.Members) > 1 {
+			h.arm(tg, s.sweepBefore(s.t, tg.Strays))
+		}
 		tg.Strays = 0
 	}
 }
@@ -80,7 +85,7 @@ func (h *hearing) sweepAfterUpgrade(s scrape) {
 	}
 	s.target.Migrated = true
 	if !h.sender.Incumbent && s.t <= end+Lookback {
-		h.arm(s.target, s.sweepBefore(s.t, end), 0)
+		h.arm(s.target, s.sweepBefore(s.t, end))
 	}
 }
 
@@ -111,7 +116,7 @@ func (b *Book) settleDoubts() {
 			}
 			had, held := f.bytes(), lastOf(tg.Live)
 			tg.Doubt, held.Ended = 0, held.Last+1
-			b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1}, -sweepDelay)
+			b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1})
 			b.account(hash, f, had)
 		}
 	}

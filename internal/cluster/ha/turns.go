@@ -45,11 +45,11 @@ func verdictOf(turns []*Turn, sender uint64, t int64) Verdict {
 
 // ruled returns the verdict that a member's scrape at t already has, if any.
 func (tg *Target) ruled(m *Member, t int64, health Health) Verdict {
-	if verdict := verdictOf(tg.Live, m.Sender, t); verdict != Verdict_UNDECIDED {
-		return verdict
-	}
 	if covers(m.Barred, t, 0) {
 		return Verdict_DROP
+	}
+	if verdict := verdictOf(tg.Live, m.Sender, t); verdict != Verdict_UNDECIDED {
+		return verdict
 	}
 	if health == Health_ALIVE { // A failed scrape does not keep out one that succeeded.
 		return Verdict_UNDECIDED

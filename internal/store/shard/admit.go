@@ -46,7 +46,7 @@ type outcome struct {
 	receipt            write.Receipt
 	stored, duplicates int
 	standby, waiting   int // among the receipt's refusals
-	takeovers          int
+	scrapes, takeovers int // of HA groups
 	rulings            *ha.Reply
 	inForce            settings.Settings
 }

@@ -15,7 +15,7 @@ type Metrics struct {
 	samples                         *samples.Metrics
 	stored, duplicates, refused     prometheus.Counter
 	standby, takeovers, interleaved prometheus.Counter
-	rulings, disagreements          prometheus.Counter
+	rulings, scrapes, disagreements prometheus.Counter
 	warnDisagreement                rate.Sometimes
 	warnInterleaved                 rate.Sometimes
 }
@@ -35,6 +35,10 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		takeovers: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_takeovers_total",
 			Help: "Times that a target of an HA group changed hands, in the log entries that this store's replicas have applied.",
+		}),
+		scrapes: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_shard_ha_scrapes_total",
+			Help: "Scrapes of HA groups' targets that were kept, in the log entries that this store's replicas have applied.",
 		}),
 		rulings: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_ruling_waits_total",
@@ -56,6 +60,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 func (m *Metrics) count(o outcome) {
 	m.stored.Add(float64(o.stored))
 	m.duplicates.Add(float64(o.duplicates))
+	m.scrapes.Add(float64(o.scrapes))
 	m.takeovers.Add(float64(o.takeovers))
 	if !o.receipt.Again {
 		m.standby.Add(float64(o.standby))

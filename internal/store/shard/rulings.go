@@ -137,7 +137,8 @@ func (a *entryWriter) applyRulings(body []byte) error {
 	if err := wire.Unmarshal(body, &request); err != nil {
 		return err
 	}
-	a.rulings, a.takeovers = a.book.Apply(&request)
+	reply, tally := a.book.Apply(&request)
+	a.rulings, a.scrapes, a.takeovers = reply, tally.Scrapes, tally.Handovers
 	return nil
 }
 
