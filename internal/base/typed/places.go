@@ -22,6 +22,8 @@ func Path(text string) (string, error) {
 	switch {
 	case name == "":
 		return "", errors.New("it is empty: name a file or a folder")
+	case name == "-":
+		return "", errors.New("standard input and output cannot be used here: name a file or a folder")
 	case remote.MatchString(name):
 		return "", fmt.Errorf("%q looks like a URL or another machine's path, but a local path is needed: start it with ./ if it is one", redacted(text))
 	case name == "~" || strings.HasPrefix(name, "~/"):

@@ -36,13 +36,18 @@ func Time(text string) (time.Time, error) {
 		return seconds.Time().UTC(), nil
 	}
 	trimmed = strings.Replace(strings.ToUpper(trimmed), " ", "T", 1) // RFC 3339 allows both, and Go does not.
-	for _, layout := range []string{time.RFC3339Nano, time.DateOnly} {
-		if t, err := time.Parse(layout, trimmed); err == nil {
-			return t, nil
-		}
+	if t, err := time.Parse(time.DateOnly, trimmed); err == nil {
+		return t, nil
 	}
-	if _, err := time.Parse(time.RFC3339Nano, trimmed+"Z"); err == nil {
-		return time.Time{}, fmt.Errorf("%q has no time zone: add Z for UTC, or an offset such as +01:00", text)
+	for _, clock := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04"} {
+		for _, zone := range []string{"Z07:00", "Z0700", " Z07:00", " Z0700", " UTC"} {
+			if t, err := time.Parse(clock+zone, trimmed); err == nil {
+				return t, nil
+			}
+		}
+		if _, err := time.Parse(clock, trimmed); err == nil {
+			return time.Time{}, fmt.Errorf("%q has no time zone: add Z for UTC, or an offset such as +01:00", text)
+		}
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time such as 2026-01-31T12:00:00Z, 2026-01-31 (UTC) or 1769860800 (Unix seconds)", text)
 }

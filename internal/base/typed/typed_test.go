@@ -47,6 +47,8 @@ func TestTimes(t *testing.T) {
 	}
 	check(t, inUTC, map[string]string{
 		"2026-01-31 13:00:00+01:00": "2026-01-31T12:00:00Z", "2026-01-31": "2026-01-31T00:00:00Z", "1769860800.5": "2026-01-31T12:00:00.5Z",
+		"2026-01-31T13:00:00+0100": "2026-01-31T12:00:00Z", "2026-01-31 07:00:00.25 -05:00": "2026-01-31T12:00:00.25Z", "2026-01-31 12:00 UTC": "2026-01-31T12:00:00Z",
+		"2026-01-31 12:00": "!no time zone", "2026-01-31 12:00:00 CST": "!not a time",
 		"2026-01-31T12:00:00": "!no time zone", "1769860800000": "!Unix seconds", "20260131": "!not a time", "01/02/2026": "!not a time",
 	})
 }
@@ -93,7 +95,7 @@ func TestPlaces(t *testing.T) {
 		"s3://metrics/a/b?endpoint=http://s:1/&region=eu-west-3": "{ metrics a/b/ http://s:1 eu-west-3}",
 
 		"s3:/metrics/x": "!s3://", "s3:metrics": "!s3://", "s3//metrics": "!s3://", "gs://metrics": "!s3://", "me@host:/x": "!s3://", "metrics?endpoint=x": "!s3://",
-		"": "!empty", "$HOME/x": "!shell", "s3:///x": "!empty", "s3://minio:9000/metrics": "!endpoint", "s3://k:secret@metrics": "!AWS_ACCESS_KEY_ID",
+		"": "!empty", "-": "!standard input", "$HOME/x": "!shell", "s3:///x": "!empty", "s3://minio:9000/metrics": "!endpoint", "s3://k:secret@metrics": "!AWS_ACCESS_KEY_ID",
 		"s3://metrics?key=secret": "!only endpoint and region", "s3://metrics?endpoint=minio:9000": "!http://", "s3://metrics?endpoint=http://a/b": "!without a path",
 		"s3://metrics/x&endpoint=http://a": "!follow a ?", "s3://metrics?region=a?endpoint=http://b": "!not a region",
 	})
