@@ -44,6 +44,8 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("replica-label", "A label that tells HA replicas apart, beside the usual ones. It is dropped, and one replica's samples are kept at a time.").
 		PlaceHolder("NAME,...").SetValue(list(&f.ReplicaLabels, typed.List(typed.LabelName)))
 	cmd.Flag("tenant-label", "Put the name of each block's tenant, which is that of its folder, in this label.").PlaceHolder("NAME").SetValue(optional(&f.TenantLabel, typed.LabelName))
+	cmd.Flag("overlap", "What to do where the cluster has a series from another sender: refuse, fill only its holes, or merge both senders' samples.").
+		Default(string(importer.Refuse)).EnumVar((*string)(&f.Overlap), string(importer.Refuse), string(importer.Fill), string(importer.Merge))
 	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict, or invalid.").BoolVar(&f.SkipRefused)
 	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").SetValue(parsed(&f.State, typed.Path))
 	cmd.Validate(func(*kingpin.CmdClause) error { return f.check() })

@@ -24,6 +24,8 @@ type Cluster struct {
 	// Target names the cluster and its shards' histories, in the state file.
 	Target    string
 	Retention time.Duration // 0 if it is not known
+	// LiveTenant is the one tenant that senders have named, if any has.
+	LiveTenant string
 	// HAGroups has, for each replica label that the cluster drops from live series, the labels of which they must also have one.
 	HAGroups map[string][]string
 }
@@ -51,6 +53,7 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if _, err := c.Get(ctx, "settings", nil, &settings); err != nil {
 		return cluster, err
 	}
+	cluster.LiveTenant = settings.Tenant
 	if cluster.Retention, err = typed.Duration(settings.Values["retention"], 0); err != nil {
 		return cluster, errors.New("the query node does not know the cluster's retention yet: run the same command again once `fanout status` succeeds")
 	}

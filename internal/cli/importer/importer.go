@@ -29,6 +29,7 @@ type Config struct {
 	ReplicaLabels []string
 	// TenantLabel, if it is set, gets the name of each block's tenant.
 	TenantLabel string
+	Overlap     Overlap
 	// SkipRefused goes on when samples are refused for being too old, in conflict, duplicates of another HA sender's, or invalid.
 	SkipRefused bool
 	// Progress is told which share of the work is done. Calls do not overlap.
@@ -104,6 +105,7 @@ func (r *run) count(t Tally) {
 	r.tally.Sent += t.Sent
 	r.tally.Skipped += t.Skipped
 	r.tally.Duplicates += t.Duplicates
+	r.tally.Conflicts += t.Conflicts
 }
 
 // checkRetention refuses an import whose oldest samples the cluster would refuse.

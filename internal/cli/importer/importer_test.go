@@ -80,7 +80,7 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 
 	c := &cluster{has: map[string][]bool{}, reasons: []string{"conflict=1"}}
 	cfg := Config{
-		Cluster: Cluster{Send: c.send, Target: "a"}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64,
+		Cluster: Cluster{Stored: emptyServer(t), Send: c.send, Target: "a"}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64,
 		Labels: map[string]string{"i": "overruled", "site": "eu"}, Progress: func(float64) {}, Logger: quiet,
 	}
 	c.refuse = func(n int) int {
@@ -117,7 +117,7 @@ func TestWhatWasRefusedIsNoProgress(t *testing.T) {
 	_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)
 	require.NoError(t, err)
 	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return http.StatusBadRequest }}
-	cfg := Config{Cluster: Cluster{Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), SkipRefused: true, Progress: func(float64) {}, Logger: quiet}
+	cfg := Config{Cluster: Cluster{Stored: emptyServer(t), Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), SkipRefused: true, Progress: func(float64) {}, Logger: quiet}
 	for _, c.reasons = range [][]string{nil, {"series_limit=10"}, {"conflict=1", "series_limit=9"}, {"expired=1, too_new=9"}} {
 		_, err = Run(t.Context(), cfg, []string{dir})
 		require.Error(t, err, c.reasons)
@@ -140,7 +140,7 @@ func TestWhatAnotherHASenderHasIsSkipped(t *testing.T) {
 	_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)
 	require.NoError(t, err)
 	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return http.StatusBadRequest }, reasons: []string{"other_sender=4"}}
-	cfg := Config{Cluster: Cluster{Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), SkipRefused: true, Progress: func(float64) {}, Logger: quiet}
+	cfg := Config{Cluster: Cluster{Stored: emptyServer(t), Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), SkipRefused: true, Progress: func(float64) {}, Logger: quiet}
 	tally, err := Run(t.Context(), cfg, []string{dir})
 	require.NoError(t, err)
 	require.Equal(t, Tally{Sent: 10, Skipped: 4}, tally)
@@ -175,10 +175,25 @@ func TestABlockWithoutStatisticsIsImported(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, regexp.MustCompile(`"stats": \{[^}]*\},`).ReplaceAll(meta, nil), 0o600))
 
 	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return 0 }}
-	cfg := Config{Cluster: Cluster{Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64, Progress: func(float64) {}, Logger: quiet}
+	cfg := Config{Cluster: Cluster{Stored: emptyServer(t), Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64, Progress: func(float64) {}, Logger: quiet}
 	for _, want := range []int64{10, 0} {
 		done, err := Run(t.Context(), cfg, []string{block})
 		require.NoError(t, err)
 		require.Equal(t, want, done.Sent)
 	}
+}
+
+func TestAnotherProgramsFileIsNotOverwritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "meta.json")
+	const foreign = `{"ulid": "01BKGV7JBM69T2G1BGBGM6KB12", "version": 1}`
+	require.NoError(t, os.WriteFile(path, []byte(foreign), 0o600))
+	_, err := loadState(path)
+	require.ErrorContains(t, err, "another --state")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, foreign, string(text))
+
+	require.NoError(t, os.WriteFile(path, []byte(`{"a block of 0.1.0": 7}`), 0o600))
+	_, err = loadState(path)
+	require.NoError(t, err)
 }

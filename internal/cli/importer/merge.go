@@ -34,13 +34,9 @@ func (s *stream) copyBlocks(ctx context.Context, p part, key string) (bool, erro
 	if err := m.begin(ctx); err != nil {
 		return false, err
 	}
-	var stored storedSeries
-	// Mimir, Cortex and Thanos may have chosen a replica themselves, and dropped its label.
-	if m.replicated || s.blocks[0].Thanos.Source != "" {
-		var err error
-		if stored, err = s.readStored(ctx, p, outline{m.shared.Labels(), m.values}); err != nil {
-			return false, err
-		}
+	stored, err := s.readStored(ctx, p, outline{m.shared.Labels(), m.values})
+	if err != nil {
+		return false, err
 	}
 	key = digest(key, m.ids) // The series of the days around are counted too.
 	done := get(s.state, &s.state.Series, key)
@@ -54,7 +50,7 @@ func (s *stream) copyBlocks(ctx context.Context, p part, key string) (bool, erro
 
 func (m *merge) begin(ctx context.Context) error {
 	m.shared = labels.NewBuilder(labels.FromMap(m.Labels)).Del(m.replicaLabels...)
-	m.replicated = slices.ContainsFunc(m.replicaLabels, func(name string) bool { return m.Labels[name] != "" })
+	m.replicated = m.Overlap == Fill || slices.ContainsFunc(m.replicaLabels, func(name string) bool { return m.Labels[name] != "" })
 	for _, b := range m.overlapping(m.part.span) {
 		if err := m.add(ctx, b); err != nil {
 			return err

@@ -61,19 +61,6 @@ func fill(first, standby []sample) []sample {
 	return append(merged, first...)
 }
 
-// countConflicts counts the times at which two lists of samples have different values.
-func countConflicts(a, b []sample) (n int) {
-	for _, s := range a {
-		for len(b) > 0 && b[0].time < s.time {
-			b = b[1:]
-		}
-		if len(b) > 0 && b[0].time == s.time && math.Float64bits(b[0].value) != math.Float64bits(s.value) {
-			n++
-		}
-	}
-	return n
-}
-
 // intervalAt is the shorter of the steps around a sample.
 func intervalAt(samples []sample, i int) int64 {
 	interval := maxInterval

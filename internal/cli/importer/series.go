@@ -69,7 +69,7 @@ func (w *writer) addPieces(ctx context.Context, pieces []piece, within span, sto
 	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Or(labels.Compare(a.name, b.name), cmp.Compare(a.replica, b.replica)) })
 	for series := range runs(pieces, func(a, b piece) bool { return labels.Equal(a.name, b.name) }) {
 		var merged []sample
-		offered, conflicts := 0, 0
+		offered := 0
 		w.decoded = w.decoded[:0]
 		for replica := range runs(series, func(a, b piece) bool { return a.replica == b.replica }) {
 			samples, err := w.decode(replica, false)
@@ -79,18 +79,19 @@ func (w *writer) addPieces(ctx context.Context, pieces []piece, within span, sto
 			offered += len(within.of(samples))
 			merged = fill(merged, samples)
 		}
-		// What the cluster has may be from any replica, and cannot give way. So it counts as the best.
-		if has := stored[string(series[0].name.Bytes(nil))]; has != nil {
+		name, needed := series[0].name, within.of(merged)
+		w.count(Tally{Duplicates: int64(offered - len(needed))})
+		if has := stored[string(name.Bytes(nil))]; has != nil {
 			samples, err := w.decode(has, true)
 			if err != nil {
 				return err
 			}
-			conflicts = countConflicts(samples, within.of(merged))
-			merged = slices.DeleteFunc(fill(samples, merged), func(s sample) bool { return s.stored })
+			ofReplica := series[len(series)-1].replica != ""
+			if needed, err = w.reconcile(name, merged, samples, within, ofReplica); err != nil {
+				return err
+			}
 		}
-		merged = within.of(merged)
-		w.count(Tally{Duplicates: int64(offered - len(merged) - conflicts), Conflicts: int64(conflicts)})
-		w.add(ctx, series[0].name, merged)
+		w.add(ctx, name, needed)
 		if err := cmp.Or(w.err, ctx.Err()); err != nil {
 			return err
 		}

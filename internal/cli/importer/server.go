@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,8 +22,10 @@ func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, e
 		if err := from.Check(ctx); err != nil {
 			return err
 		}
+		// The claim waits for the first series, since a tenant whose name is mistyped has none.
+		claim := sync.OnceValue(func() error { return r.claim(ctx, from.Tenant()) })
 		id := digest(r.Target, from.Identity(), labels.FromMap(r.Labels), r.replicaLabels)
-		s := source{id: id, copy: func(ctx context.Context, p part, _ string) (bool, error) { return r.copyRead(ctx, from, p) }}
+		s := source{id: id, copy: func(ctx context.Context, p part, _ string) (bool, error) { return r.copyRead(ctx, from, p, claim) }}
 		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, s, began) })
 	})
 }
@@ -65,10 +68,13 @@ func (r *run) spanFrom(began time.Time) (span, error) {
 	return whole, r.checkRetention(min(whole.start, whole.end), began)
 }
 
-func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part) (bool, error) {
+func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part, claim func() error) (bool, error) {
 	series, err := r.read(ctx, from, part{span: p.widened(), selector: p.selector}, labels.EmptyLabels())
 	if err != nil || len(series) == 0 {
 		return err == nil, err
+	}
+	if err := claim(); err != nil {
+		return false, err
 	}
 	pieces := make([]piece, len(series))
 	for i, s := range series {

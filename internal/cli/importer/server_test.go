@@ -49,6 +49,16 @@ func prometheusHandler(t *testing.T, sampleLimit int) http.Handler {
 	return remote.NewReadHandler(quiet, nil, db, func() config.Config { return config.Config{} }, sampleLimit, 10, frameBytes)
 }
 
+// emptyServer answers every remote read with no series.
+func emptyServer(t *testing.T) *remoteread.Server {
+	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/x-streamed-protobuf")
+	}))
+	t.Cleanup(empty.Close)
+	u, _ := url.Parse(empty.URL)
+	return remoteread.New(client.Client{URL: u, HTTP: empty.Client()})
+}
+
 func TestAServerIsReadWholeWhateverItsLimits(t *testing.T) {
 	for name, server := range map[string]struct {
 		onlySamples, listsLabels bool
@@ -93,14 +103,9 @@ func TestAServerIsReadWholeWhateverItsLimits(t *testing.T) {
 			from := remoteread.New(client.Client{URL: u, HTTP: node.Client()})
 			from.MaxBytes = server.maxBytes
 
-			empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				w.Header().Set("Content-Type", "application/x-streamed-protobuf")
-			}))
-			defer empty.Close()
-			u, _ = url.Parse(empty.URL)
 			c := &cluster{has: map[string][]bool{}, refuse: func(n int) int { return map[int]int{4: http.StatusForbidden}[n] }}
 			cfg := Config{
-				Cluster: Cluster{Send: c.send, Stored: remoteread.New(client.Client{URL: u, HTTP: empty.Client()})},
+				Cluster: Cluster{Send: c.send, Stored: emptyServer(t)},
 				State:   filepath.Join(t.TempDir(), "state"), Since: math.MinInt64, Until: 2 * day, Progress: func(float64) {}, Logger: quiet,
 			}
 			first, err := RunFrom(t.Context(), cfg, from)

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -32,8 +33,6 @@ type state struct {
 	Began map[string]int64
 	// EmptyUntil has, for each unfinished import from a server, the time before which the server had nothing.
 	EmptyUntil map[string]int64
-	// Tenants has the tenant that was imported with each set of labels.
-	Tenants map[string]string
 }
 
 // allSeries is the count of a part that is finished.
@@ -49,12 +48,22 @@ func loadState(path string) (*state, error) {
 	s := &state{path: path}
 	b, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(b, s)
+		err = s.decode(b)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w; remove it to start again, or choose another --state", path, err)
+		return nil, fmt.Errorf("read the progress in %s: %w; choose another --state", path, err)
 	}
 	return s, s.save()
+}
+
+// decode refuses another program's file, which saving would destroy.
+func (s *state) decode(text []byte) error {
+	if json.Unmarshal(text, new(map[string]uint64)) == nil {
+		return nil // Release 0.1.0 wrote it, and counted in another way.
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(s)
 }
 
 // get reads from one of the state's tables.

@@ -48,6 +48,7 @@ type storedSeries map[string][]piece
 // readStored fetches what the cluster has of a part. That may be another
 // replica's scrapes of the same targets, from live writes or an earlier import.
 func (r *run) readStored(ctx context.Context, p part, o outline) (storedSeries, error) {
+	p.span = p.widened()
 	p.selector = slices.DeleteFunc(slices.Clone(p.selector), func(m *labels.Matcher) bool { return o.shared.Has(m.Name) })
 	o.shared.Range(func(l labels.Label) {
 		p.selector = append(p.selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))

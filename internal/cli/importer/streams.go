@@ -40,6 +40,11 @@ func Run(ctx context.Context, cfg Config, places []string) (Tally, error) {
 			if err := r.checkRetention(max(r.Since, found[0].MinTime), began); err != nil {
 				return err
 			}
+			for _, s := range streams {
+				if err := r.claim(ctx, s.tenant()); err != nil {
+					return err
+				}
+			}
 			total := weigh(found, span{r.Since, r.Until})
 			for _, s := range streams {
 				if err := s.copyAll(ctx, total); err != nil {
@@ -124,11 +129,6 @@ func (r *run) sortIntoStreams(found []*blocks.Block, scratch string) (streams []
 			return nil, fmt.Errorf("the series of %q (in %s) and %q (in %s) would be mixed: %s", first.Tenant, first.Folder, b.Tenant, b.Folder, keepApart)
 		}
 	}
-	for _, s := range streams {
-		if earlier := get(r.state, &r.state.Tenants, s.id()); earlier != "" && s.tenant() != "" && earlier != s.tenant() {
-			return nil, fmt.Errorf("the series of %q would be mixed with those of %q, which %s records as imported: %s", s.tenant(), earlier, r.State, keepApart)
-		}
-	}
 	for name, value := range r.Labels {
 		if !slices.ContainsFunc(streams, func(s *stream) bool { return cmp.Or(s.external.Get(name), value) == value }) {
 			return nil, fmt.Errorf("no series would get --label %s=%q, since every block has its own, such as %q: choose another name", name, value, streams[0].external.Get(name))
@@ -167,9 +167,6 @@ func (s *stream) overlapping(within span) []*blocks.Block {
 func (s *stream) copyAll(ctx context.Context, total float64) error {
 	defer s.closeBefore(math.MaxInt64)
 	s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks), "replicas", len(slices.Compact(slices.Sorted(maps.Values(s.replicas)))))
-	if tenant := s.tenant(); tenant != "" {
-		set(s.state, &s.state.Tenants, s.id(), tenant)
-	}
 	newest := slices.MaxFunc(s.blocks, func(a, b *blocks.Block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
 	for _, d := range (span{max(s.Since, s.blocks[0].MinTime), min(s.Until, newest.MaxTime)}).days() {
 		var ids []string

@@ -64,6 +64,9 @@ func (s *Server) Identity() string {
 	return fmt.Sprint(s.endpoint.Redacted(), s.api.Header, s.Account)
 }
 
+// Tenant is the one that requests name as Mimir and Cortex expect, or empty.
+func (s *Server) Tenant() string { return s.api.Header.Get("X-Scope-OrgID") }
+
 // Check makes a read of next to nothing, which finds a wrong URL or password at once. A server that is only busy passes.
 func (s *Server) Check(ctx context.Context) error {
 	now := time.Now().UnixMilli()

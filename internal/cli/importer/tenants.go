@@ -1,0 +1,54 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/base/remotewrite"
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
+)
+
+// The cluster itself records whose series were imported with each set of labels, so that every later
+// run knows, and so does a backup. A record is a series with only stale markers, which no query returns.
+const (
+	recordName   = "fanout_imported_tenant"
+	recordTenant = "fanout_import_tenant"
+	recordLabels = "fanout_import_labels"
+)
+
+// claim records that the series which get the labels of --label are a tenant's. It refuses if they are another's.
+func (r *run) claim(ctx context.Context, tenant string) error {
+	const advice = "give each tenant its own --label or, if they are one tenant, name the blocks' folder after it"
+	if tenant == "" {
+		return nil
+	}
+	if len(r.Labels) == 0 && r.LiveTenant != "" && r.LiveTenant != tenant {
+		return fmt.Errorf("the series of %q would be mixed with those of %q, the cluster's tenant: %s", tenant, r.LiveTenant, advice)
+	}
+	added, now := labels.FromMap(r.Labels).String(), time.Now()
+	records, err := r.read(ctx, r.Stored, part{span: span{max(0, r.horizon(now)), now.Add(ahead).UnixMilli()}, selector: remoteread.Selector{
+		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, recordName), labels.MustNewMatcher(labels.MatchEqual, recordLabels, added),
+	}}, labels.EmptyLabels())
+	if err != nil {
+		return fmt.Errorf("read which tenants the cluster has: %w", err)
+	}
+	for _, record := range records {
+		if earlier := record.Labels().Get(recordTenant); earlier != tenant {
+			return fmt.Errorf("the series of %q would be mixed with those of %q, which were imported earlier: %s", tenant, earlier, advice)
+		}
+	}
+	var request remotewrite.Request
+	request.Series(labels.FromStrings(model.MetricNameLabel, recordName, recordTenant, tenant, recordLabels, added))
+	request.Float(now.UnixMilli(), math.Float64frombits(value.StaleNaN)) // At this time it outlasts the history.
+	if err := r.retry(ctx, func() error { return r.Send(ctx, s2.EncodeSnappy(nil, request.Bytes())) }); err != nil {
+		return fmt.Errorf("record the tenant in the cluster: %w", err)
+	}
+	return nil
+}

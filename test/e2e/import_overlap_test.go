@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"math"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+// snapshot makes a folder with one block, as Prometheus itself writes it.
+func snapshot(t *testing.T, series ...storage.Series) string {
+	dir := t.TempDir()
+	uploaded(t, dir, nil, series...).with(t, "thanos", "source", "")
+	return dir
+}
+
+func requireImportRefused(t *testing.T, c *harness.Cluster, cause string, args ...string) {
+	t.Helper()
+	output, err := harness.Run(t, importInto(t, c, args...)...)
+	require.Error(t, err, output)
+	require.Contains(t, output, cause)
+}
+
+func TestImportBesideAnotherSendersSamples(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	samples := func(t *testing.T, name string) int {
+		return int(answer(t, c, "count_over_time("+name+"[2h])", 3600)["{}"])
+	}
+	live := func(name string, from, n int, rate float64) {
+		c.Backfill(harness.Series(origin.Add(time.Duration(from)*time.Second), 15*time.Second, n, func(i int) float64 { return rate * float64(1e6+from+15*i) }, name)).OK()
+	}
+	t.Run("a pair without a replica label is never doubled", func(t *testing.T) {
+		harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 900, 1, "pair")))...)
+		other := snapshot(t, counter(7, 1200, 1, "pair"))
+		requireImportRefused(t, c, "--overlap=fill", other)
+		requireImportRefused(t, c, "--overlap=fill", "--skip-refused", other)
+		require.Equal(t, 60, samples(t, "pair"))
+		harness.MustRun(t, importInto(t, c, "--overlap=fill", other)...)
+		require.Equal(t, 80, samples(t, "pair"))
+	})
+	t.Run("a replica adds no sample at midnight", func(t *testing.T) {
+		live("midnight", -1, 81, 1)
+		harness.MustRun(t, importInto(t, c, "--overlap=fill", snapshot(t, counter(0, 1200, 1, "midnight")))...)
+		require.Equal(t, 81, samples(t, "midnight"))
+	})
+	t.Run("samples between the cluster's are stored on request", func(t *testing.T) {
+		live("between", 0, 80, 1)
+		dir := t.TempDir()
+		uploaded(t, dir, nil, counter(7, 1200, 1, "between"))
+		requireImportRefused(t, c, "--overlap=merge", dir)
+		harness.MustRun(t, importInto(t, c, "--overlap=merge", dir)...)
+		require.Equal(t, 160, samples(t, "between"))
+	})
+	t.Run("the live sender's own history needs no flag", func(t *testing.T) {
+		for name, rate := range map[string]float64{"same": 1, "negative_zero": math.Copysign(0, -1)} {
+			live(name, 300, 10, rate)
+			live(name, 480, 2, rate)
+			live(name, 540, 64, rate)
+			harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 1200, rate, name)))...)
+			require.Equal(t, 100, samples(t, name))
+		}
+	})
+	t.Run("other values at the same times stop it, or are counted", func(t *testing.T) {
+		live("conflict", 0, 20, 1)
+		other := snapshot(t, counter(0, 1200, 2, "conflict"))
+		requireImportRefused(t, c, "in conflict with a stored sample", other)
+		require.Equal(t, 20, samples(t, "conflict"))
+		require.Contains(t, harness.MustRun(t, importInto(t, c, "--skip-refused", other)...), "20 samples are not stored")
+		require.Equal(t, 80, samples(t, "conflict"))
+	})
+	t.Run("a lone sample just before the live ones is kept", func(t *testing.T) {
+		c.Backfill(harness.Series(origin.Add(15*time.Second), 15*time.Second, 9, func(int) float64 { return 1 }, "lone", "site", "eu")).OK()
+		dir := t.TempDir()
+		uploaded(t, dir, map[string]string{"site": "eu"}, counter(0, 1, 1, "lone"))
+		harness.MustRun(t, importInto(t, c, dir)...)
+		require.Equal(t, map[string]float64{`{site="eu"}`: 10}, answer(t, c, "count_over_time(lone[1h])", 1200))
+	})
+}
+
+func TestSeparateImportsDoNotMixTenants(t *testing.T) {
+	t.Parallel()
+	c, dir := small(t), t.TempDir()
+	a, b := filepath.Join(dir, "a"), filepath.Join(dir, "b")
+	uploaded(t, a, nil, counter(0, 600, 1, "x", "job", "1"))
+	uploaded(t, b, nil, counter(0, 600, 2, "x", "job", "2"))
+	harness.MustRun(t, importInto(t, c, a)...)
+	harness.MustRun(t, importInto(t, c, a)...)
+	requireImportRefused(t, c, `would be mixed with those of "a"`, b)
+	harness.MustRun(t, importInto(t, c, "--label", "team=b", b)...)
+	require.Equal(t, map[string]float64{`{job="1"}`: 1, `{job="2", team="b"}`: 2}, answer(t, c, "rate(x[2m])", 400))
+	require.Empty(t, c.Strong().Query(`count_over_time({__name__=~".+"}[1h])`, time.Now()).Vector(), "no query sees the records")
+
+	server := small(t, "--single-tenant=c")
+	named := server.With("X-Scope-OrgID", "c")
+	harness.Eventually(t, func() error { return named.Write(harness.Sample(time.Now(), 1, "y")).Err() })
+	requireImportRefused(t, c, `would be mixed with those of "a"`, "--from", server.URL, "--from.header", "x-scope-orgid: c")
+	require.Eventually(t, func() bool {
+		return strings.Contains(harness.MustRun(t, fanout("settings", "--url", server.URL)...), "tenant")
+	}, harness.Patience, 100*time.Millisecond)
+	requireImportRefused(t, server, "the cluster's tenant", a)
+}
