@@ -25,7 +25,7 @@ two-cores)
 slice)
 	: "${CORES:=13-20}" "${STORE_CORES:=0-12}"
 	# The history ends about when the cluster is up, so that the sender begins without a backlog.
-	scratch=${TMPDIR:-/dev/shm} seed=(--dataset=slice --aged --short-history=25m --end=+60s) up=(--memory-limit=1536MiB --query-memory-limit=8GiB)
+	scratch=${TMPDIR:-/dev/shm} seed=(--dataset=slice --aged --short-history=25m --end=+45s) up=(--memory-limit=1536MiB --query-memory-limit=8GiB)
 	defaults=(--warm-up=2m --checks=40)
 	;;
 one-machine)
