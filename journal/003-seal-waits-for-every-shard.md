@@ -49,3 +49,5 @@ Waiting looked like the important half, and the gradual catch-up like polish. Wa
 waiting at all: the first tick after the stall sealed the backlog on every shard, before the sender's next try.
 
 What clients are told of the seal has since changed in [042](042-report-a-seal-late-and-bound-it.md), and the clock that it trails in [043](043-give-each-shard-a-clock.md).
+
+This was later changed by [146](146-hold-the-seal-for-refused-senders.md).

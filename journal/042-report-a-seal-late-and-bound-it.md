@@ -45,3 +45,5 @@ Letting a node repeat at once what another had *reported* mended `seal-minority`
 ## Wrong guesses
 
 The delay looked harmless, since the checker allows the header 8 s. But a node that has been cut off is behind by the whole partition until the delay has passed.
+
+This was later changed by [145](145-report-only-a-settled-seal.md).

@@ -11,3 +11,5 @@
 **Cost.** The silent store may be only cut off or paused, for as little as 3 s. It cannot get its vote back from one voter of two ([A6](bug-A6-two-voters-need-both.md)), so writes then stop until the stopped store returns,
 although two stores run. Before, they went on once the cut had healed. If the stopped store never returns, the shard needs `fanout recover`.
 The fix stays, since a store that is restarted is back in seconds and a dead one may take days. `replica.TestKnownAShortCutDuringACleanStopStopsWrites` is expected to fail.
+
+This was later changed by [148](148-prove-a-disk-current-by-marks.md).

@@ -13,3 +13,5 @@ In a window of 70 s or more, the hold is at least 66 s, or all but 6 s of the wi
 **Cost.** In a window under 90 s the seal is back in step later than before, though still within the window. It then makes up its lag in seconds, so a sender that returns last has little time for its backlog.
 
 **Open** for a window under 70 s. No fix is possible: the seal cannot both be back in step within one window, and wait for a sender that pauses for longer. `TestKnownSealWaitsForAPauseLongerThanItsWindow`.
+
+This was later changed by [146](146-hold-the-seal-for-refused-senders.md).
