@@ -63,7 +63,7 @@ func runFault(t *testing.T, edits []edit, flags ...string) (output string, err e
 	}
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "fanout")
-	harness.MustRun(t, "go", "build", "-overlay", planted, "-o", program, "../../cmd/fanout")
+	harness.MustRun(t, "go", "build", "-ldflags=-checklinkname=0", "-overlay", planted, "-o", program, "../../cmd/fanout")
 	command := []string{harness.Program("fanout-lab"), "faults", "--program", program, "--dir", t.TempDir(), "--series=300", "--rate=40"}
 	return harness.Run(t, append(command, flags...)...)
 }

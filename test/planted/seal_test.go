@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/overlay"
 )
 
-// wentBack is how the checker ends if a shard has gone on without acknowledged writes.
-const wentBack = `VIOLATION durable: |has gone on without`
+const oldDiskJoined = "has joined with an old disk"
 
 // Each flaw in the seal or in marks names a fault, and what the fault checker must print about it.
 var sealAndMarkFlaws = map[string]struct {
@@ -20,14 +21,18 @@ var sealAndMarkFlaws = map[string]struct {
 	"no query node passes a refusal on":      {"turned-away", `the seal passed a sender`, edit{"cluster/feed/watcher.go", "max(w.turnedAway, r.turnedAway)", "w.turnedAway"}},
 	"the seal never catches up":              {"turned-away", `VIOLATION seal: it is \d+ ms behind`, edit{"store/shard/seal.go", "catchUp(lag, stride, s.inStepBy-clock)", "min(lag, stride)"}},
 	"any write makes the clocks trusted":     {"restart-ahead", `VIOLATION (refusals|seal): `, edit{"cluster/feed/writes.go", "sent := time.UnixMilli(newest)", "sent := later"}},
-	"any log reaches its mark":               {"killed-beside-silent", wentBack, edit{"replica/marks.go", "hasEntries && hasVote", "(hasEntries && hasVote || true)"}},
-	"marks outlive a run on another machine": {"killed-beside-silent", wentBack, edit{"replica/marks.go", "g.current = false", "_ = g"}},
+	"any log reaches its mark":               {"killed-beside-silent", oldDiskJoined, edit{"replica/marks.go", "hasEntries && hasVote", "(hasEntries && hasVote || true)"}},
+	"marks outlive a run on another machine": {"killed-beside-silent", oldDiskJoined, edit{"replica/marks.go", "g.current = false", "_ = g"}},
 }
 
 func TestTheFaultCheckerCatchesFlawsInTheSealAndInMarks(t *testing.T) {
 	for name, f := range sealAndMarkFlaws {
 		t.Run(name, func(t *testing.T) {
-			output, err := runFault(t, []edit{f.edit}, "--fault", f.fault, "--late-window=30s")
+			edits := []edit{f.edit}
+			for _, e := range overlay.ShiftedClock { // for restart-ahead
+				edits = append(edits, edit{"../" + e.File, e.Old, e.New})
+			}
+			output, err := runFault(t, edits, "--fault", f.fault, "--late-window=30s")
 			if !*plant {
 				return
 			}

@@ -351,7 +351,7 @@ func (t *trial) besideOldDisk(holders []string, hold time.Duration, restore func
 	w := witness.Wound{Name: fmt.Sprintf("kill %v, wake %v, and give %v its old disk", sound, lagging, old), Stalls: true, Dark: true}
 	return t.wound(w, 3*time.Second+hold/2, func() (func() error, error) {
 		err := errors.Join(t.stop(holders[:2], 0), restore(t.data(old[0])), t.start(old), wake())
-		return func() error { return t.start(sound) }, err
+		return func() error { return errors.Join(t.checkWaits(old[0]), t.start(sound)) }, err
 	})
 }
 

@@ -70,3 +70,13 @@ func (t *trial) returnToFormerMachine(hold time.Duration) error {
 	}
 	return t.besideOldDisk(holders, hold, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(left, dir)) })
 }
+
+// checkWaits fails if a store with an old disk is ready. The witness may see no loss even so, since
+// a paused follower finds its leader's entries in its socket when it wakes.
+func (t *trial) checkWaits(name string) error {
+	n, _ := t.Node(name)
+	if _, err := get(t.ctx, n, "/-/ready"); err == nil {
+		return fmt.Errorf("%s has joined with an old disk, and without hearing from every voter", name)
+	}
+	return nil
+}
