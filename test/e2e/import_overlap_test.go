@@ -55,7 +55,10 @@ func TestImportBesideAnotherSendersSamples(t *testing.T) {
 		dir := t.TempDir()
 		uploaded(t, dir, nil, counter(7, 1200, 1, "between"))
 		requireImportRefused(t, c, "--overlap=merge", dir)
-		harness.MustRun(t, importInto(t, c, "--overlap=merge", dir)...)
+		command := importInto(t, c, dir)
+		harness.MustRun(t, append(command, "--overlap=fill")...)
+		require.Equal(t, 80, samples(t, "between"))
+		harness.MustRun(t, append(command, "--overlap=merge")...)
 		require.Equal(t, 160, samples(t, "between"))
 	})
 	t.Run("the live sender's own history needs no flag", func(t *testing.T) {
