@@ -57,7 +57,7 @@ The new code won each pair, but always ran second, and the ranges overlap except
 
 **It costs** 8 MiB more on a store, and up to twice the steps, and bytes, in a late gap's reply. A panel that is asked only once pays for steps that it did not need.
 
-**It was not enough.** At 100 a second no request fails now, but p99 is 9 s, because of the incident: [benchmarks.md](../docs/benchmarks.md#the-day-mix) has every run.
+**It was not enough.** At 100 a second no request fails now, but p99 is 9 s, because of the incident: [Journal 175](175-keep-one-set-of-figures.md#the-day-mix) has every run.
 
 **What is left,** outside an incident, is the first time that each fragment comes: the newest steps of every fleet-wide panel are new every 15 s, and
 each grouping reads all its series for itself. At 250 a second those first times fill the machine. Then the lane for short ranges fills too, and

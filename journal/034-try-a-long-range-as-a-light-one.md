@@ -16,7 +16,7 @@ On 23 machines the `day` mix broke down in its incident even at 200 queries a se
 
 ## Options
 
-`standin` on the [23 machines](../docs/benchmarks.md#the-promise-on-separate-machines), with all rules and writes, and a build of `5f88779` whose choices could be switched while it ran. Over `day` without its incident,
+`standin` on the [23 machines](175-keep-one-set-of-figures.md#the-promise-on-separate-machines), with all rules and writes, and a build of `5f88779` whose choices could be switched while it ran. Over `day` without its incident,
 each row had one burst of 15 s of the incident's first, cold queries. They ran in this order, and the first rows may still have paid for a colder cache, so they show a direction and no more.
 
 | 200 a second, and a burst of 400 | p99 of the burst | The stores' cores |

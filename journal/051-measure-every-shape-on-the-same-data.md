@@ -25,7 +25,7 @@ halved a cold read. And the peers held a smaller fleet than Fanout, with neither
 
 The last of each: [239 shapes](../internal/lab/cost/shapes.txt), under a fifth of them with a `sum(rate())`. The list was committed (`b00f69e`) before any work on speed, and has not changed.
 The seeder now numbers series in order of arrival, and a test compares its files with the write path's. Since rare functions weigh heavily in the mean, the report also gives the mean of each group.
-[benchmarks.md](../docs/benchmarks.md#every-shape-of-query) has the results.
+[Journal 175](175-keep-one-set-of-figures.md#every-shape-of-query) has the results.
 
 ## Wrong guesses
 

@@ -64,6 +64,6 @@ our machine was never quiet, and has no hardware counters. Running both builds t
 
 ## Afterwards
 
-The flagship was timed again on a quiet machine, with fewer cores, at `b1846ac`. [benchmarks.md](../docs/benchmarks.md#the-flagship-and-week-on-medium) has the table. With one thread a store it takes 10 to 20% less CPU than `da280d1`,
+The flagship was timed again on a quiet machine, with fewer cores, at `b1846ac`. [Journal 175](175-keep-one-set-of-figures.md#the-flagship-and-week-on-medium) has the table. With one thread a store it takes 10 to 20% less CPU than `da280d1`,
 so running in parallel explains only part of the missing gain. It takes 22 to 35 ns a point there, and 13 to 18 on the machine where the kernels were tuned. We take it to be bound by memory there, since it reads nearly all of its family's bytes. If so, only a
 layout that lets it skip more of them would help.

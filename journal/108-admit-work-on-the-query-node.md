@@ -12,7 +12,7 @@ were. Rules failed with them, and writes fell 88 s behind. On one machine, 67% o
 ## Options
 
 `scripts/measure.sh two-cores --prime --surge ...` on a virtual machine of 8 cores. Goodput is new queries answered within 10 s, each second of a 30 s surge.
-These machines differ twofold in speed, so only figures from one of them compare: [benchmarks.md](../docs/benchmarks.md#overload) has the final runs, in turn.
+These machines differ twofold in speed, so only figures from one of them compare: [Journal 175](175-keep-one-set-of-figures.md#overload) has the final runs, in turn.
 
 | Who refuses | Goodput at 45, 180 and 1,800 a second | Rules' p99 at 1,800 | |
 | --- | --- | --- | --- |
@@ -81,7 +81,7 @@ waits in the light queue before it is found out. That made 16 to 29% of their re
 
 ## What is still wrong
 
-[The final runs](../docs/benchmarks.md#overload) show no collapse, and several misses. An audit added more.
+[The final runs](175-keep-one-set-of-figures.md#overload) show no collapse, and several misses. An audit added more.
 
 | Miss | Likely cause, not confirmed | What to try |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ In a profile of each panel over a week on `medium`, `changes(up[…])` and `avg_
 ## Options
 
 Nanoseconds a point from `go test ./internal/promql/kernel -run - -bench Kinds`, on a machine so busy that a figure moves by a third. Before is the
-start of this work, `b2dd656` or `e1c09d3`. [benchmarks.md](../docs/benchmarks.md#with-avx2-alone-and-in-plain-go) has whole queries.
+start of this work, `b2dd656` or `e1c09d3`. [Journal 175](175-keep-one-set-of-figures.md#with-avx2-alone-and-in-plain-go) has whole queries.
 
 | Change | Case | Before | After |
 | --- | --- | --- | --- |

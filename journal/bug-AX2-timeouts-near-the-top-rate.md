@@ -1,6 +1,6 @@
 # AX2: near 10,000 queries a second, requests timed out (open)
 
-**Showed.** In [one run](../docs/runs/machines-week-9600.txt) 26,992 requests timed out, 2,111 got 429, and the rules' p99 was 19 s.
+**Showed.** In [one run](175-runs/machines-week-9600.txt) 26,992 requests timed out, 2,111 got 429, and the rules' p99 was 19 s.
 
 **Cause.** Not known. Cached panels, which seldom reach a store, failed about as often as any others, so it is likely in a query node or its network. Admission sees neither, but for the cores that encode replies.
 

@@ -24,7 +24,7 @@ The other suspects were not guilty there. Between `f716936` and `6a3ff02` the st
 
 **Cost.** All four formats of a shard's files have new versions. Checksums are 0.4% of a file, not 0.1%, and are in the heap while it is written. A block's tables grow by 1/16.
 
-**What stays** (`TestKnownTheWeekMixHoldsOnOneMachine`, which runs [only when asked, on a large machine](../test/known/README.md)). In [one run of each](../docs/benchmarks.md#what-the-correctness-fixes-cost) on the same machine, `358a0eb` refused 0.86% of dashboards
+**What stays** (`TestKnownTheWeekMixHoldsOnOneMachine`, which runs [only when asked, on a large machine](../test/known/README.md)). In [one run of each](175-keep-one-set-of-figures.md#what-the-correctness-fixes-cost) on the same machine, `358a0eb` refused 0.86% of dashboards
 and no rule, with 25.5 cores of stores; `b2dd656` refused 0.17%, with 21.1. With a zone paused, p99 was 1.12 s and 698 ms for dashboards, and 1.62 s and 529 ms for rules. Stores also take 7 GiB more in all.
 At `eddafdf`, on another machine, rules' p99 was 1.15 s with a zone paused, and the kernel then killed both query nodes for want of memory, of which the data took 95 of 125 GiB. Whether the fixes took the last few GiB, or tests that ran beside it, was not found out.
 An earlier, shorter run was profiled, on a machine without AVX-512, with the tables' lines but still with sectors of 4 KiB. Of the stores' CPU, 10% went to those lines, 10% to copying and verifying chunks and cells, and 6% to copies of the index.
