@@ -48,7 +48,7 @@ func TestAGreaterOffsetReplaysNothing(t *testing.T) {
 				require.EqualValues(w, 60_000, w.points(`ALERTS{alertname="Pending", alertstate="firing"}`, began)[0].T-before.T)
 				w.set(func() {
 					require.Equal(w, map[string]int{"Began": 1, "Ended": 1, "Pending": 1, "Kept": 1}, w.fired)
-					require.Zero(w, w.conflicts)
+					require.Zero(w, w.secondValues)
 				})
 			})
 		})

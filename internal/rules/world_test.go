@@ -34,6 +34,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
@@ -63,31 +64,32 @@ type world struct {
 	pausedTill map[string]time.Time  // by node
 	cut        map[string]*feed.View // nodes that reach only Alertmanager, with their last news
 
-	mu          sync.Mutex
-	rulers      map[string]*Ruler // those that run
-	newsLag     time.Duration     // how far the shards' safe time trails the clock
-	noQuorum    bool              // writes and strong reads fail
-	sealedOnly  bool              // and so do reads past the seal
-	busy        bool              // the results of rules are not taken, though all else is well
-	refuses     func(labels.Labels) bool
-	before      func(node string, samples promql.Vector) error // is called before each write, and may fail it
-	panics      func(query string) bool
-	split       bool                 // query nodes cannot reach each other
-	lagsAt      int64                // if set, a read without a quorum sees nothing later
-	readLag     time.Duration        // a query that is not strong misses what rules have recorded within so long
-	recordedAt  map[string]time.Time // by series and time, while readLag is set
-	beforeState func(group string)   // is called before each read of a group's state, with its id
-	fails       func(query.Request) error
-	failsToRead func(labels.Selector) error
-	heard       []prom.Alert // by Alertmanager
-	lateWindow  time.Duration
-	view        feed.View
-	writable    int64 // as the shards last heard it from a query node
-	series      map[string]*promql.Series
-	conflicts   int // samples that met another value
-	senders     []*sender
-	validUntil  map[string]time.Time // of the alerts that fire, by name
-	fired       map[string]int       // how often each began to fire
+	mu           sync.Mutex
+	rulers       map[string]*Ruler // those that run
+	newsLag      time.Duration     // how far the shards' safe time trails the clock
+	noQuorum     bool              // writes and strong reads fail
+	sealedOnly   bool              // and so do reads past the seal
+	busy         bool              // the results of rules are not taken, though all else is well
+	refuses      func(labels.Labels) bool
+	before       func(node string, samples promql.Vector) error // is called before each write, and may fail it
+	panics       func(query string) bool
+	split        bool                 // query nodes cannot reach each other
+	lagsAt       int64                // if set, a read without a quorum sees nothing later
+	readLag      time.Duration        // a query that is not strong misses what rules have recorded within so long
+	recordedAt   map[string]time.Time // by series and time, while readLag is set
+	beforeState  func(group string)   // is called before each read of a group's state, with its id
+	fails        func(query.Request) error
+	failsToRead  func(labels.Selector) error
+	heard        []prom.Alert // by Alertmanager
+	lateWindow   time.Duration
+	view         feed.View
+	writable     int64 // as the shards last heard it from a query node
+	series       map[string]*promql.Series
+	conflicts    int // samples that met another value
+	secondValues int // those among them that are no marks, which two nodes that both have a group are meant to meet
+	senders      []*sender
+	validUntil   map[string]time.Time // of the alerts that fire, by name
+	fired        map[string]int       // how often each began to fire
 }
 
 // A journal is a log that many may write to.
@@ -247,6 +249,9 @@ func (w *world) store(s promql.Sample) error {
 	switch {
 	case hasFloat && math.Float64bits(series.Floats[i].F) != math.Float64bits(s.F):
 		w.conflicts++
+		if s.Metric.Get("__name__") != samples.RuleState {
+			w.secondValues++
+		}
 	case hasFloat || hasHistogram:
 	case s.H != nil:
 		series.Histograms = slices.Insert(series.Histograms, j, promql.HPoint{T: s.T, H: s.H})
