@@ -11,7 +11,8 @@ import (
 // record what the same query no longer gives a moment later. It waits for a source that is on time for up to
 // slack, and for one that is catching up after an outage for as long as that may take.
 //
-// Groups that read each other cannot all wait. Each may be up to deadAfter ahead of the others.
+// Groups that read each other cannot all wait. Each may be up to deadAfter ahead of the others. But if only
+// an alerting rule closes the circle, the recording rules still wait their turn.
 
 var (
 	errTurn    = errors.New("the rule waits for another group, whose results it reads, to make its evaluation")
@@ -32,15 +33,18 @@ func (g *group) horizon(now time.Time) (time.Time, error) {
 	for s := range r.ruleSet().SourcesOf(g.spec.ID) {
 		source := r.standingOf(s.ID)
 		recorded := source.due.Add(-r.offsetOf(s.Group) - time.Millisecond) // the sample time up to which its results are whole
-		if s.Mutual {
-			recorded = recorded.Add(deadAfter)
-		}
 		var limit time.Time
 		var cause error
 		switch h, awaited := r.awaitedHole(s, now); {
 		case awaited && !source.due.After(timeOf(h.To)), source.due.Before(awaitedUntil):
+			if s.Mutual {
+				recorded = recorded.Add(deadAfter)
+			}
 			limit, cause = latest(recorded, urgent(v, r.cluster.Settings().LateWindow)).Add(g.offset), errSources
 		case g.awaitsTurn(source, now):
+			if !s.GoesFirst {
+				recorded = recorded.Add(deadAfter)
+			}
 			limit, cause = latest(recorded, timeOf(v.Seal).Add(sealMargin)).Add(g.offset), errTurn
 		}
 		// A wait for an outage has its own allowances, so it goes before a wait for a turn.

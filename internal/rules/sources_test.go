@@ -9,12 +9,14 @@ import (
 )
 
 // Each group of a chain copies the one before it. They may be due together, on different nodes, of which one dies.
+// The first may have an alert on the last.
 func TestAReaderRecordsWhatItsQueryGivesLater(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
 		w.offset, w.readLag = 30*time.Second, time.Second
 		interval := oneOf(random, time.Second, 5*time.Second, 15*time.Second)
-		w.save("rules", `groups: [{name: first, interval: %[1]s, rules: [{record: x, expr: time()}]},
-			{name: second, interval: 1s, rules: [{record: y, expr: x}]}, {name: third, interval: %[1]s, rules: [{record: z, expr: y}]}]`, interval)
+		w.save("rules", `groups: [{name: first, interval: %[1]s, rules: [{record: x, expr: time()}, %[2]s]},
+			{name: second, interval: 1s, rules: [{record: y, expr: x}]}, {name: third, interval: %[1]s, rules: [{record: z, expr: y}]}]`,
+			interval, oneOf(random, "", "{alert: Back, expr: z < 0}"))
 		w.slowDown("x", upTo(random, interval/2))
 		w.start("a", "b", "c")
 		time.Sleep(time.Minute + upTo(random, interval))

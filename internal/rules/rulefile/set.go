@@ -115,6 +115,7 @@ type Set struct {
 	arrivals   map[Edition]time.Time // of the alerting rules
 	writers    Writers
 	vertices   map[uint64]*vertex // by group
+	recording  map[uint64]*vertex // the same, for what recording rules alone read
 }
 
 // newSet returns the groups of some files. last is the set before it, or nil.

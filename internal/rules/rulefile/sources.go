@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,6 +16,7 @@ import (
 type vertex struct {
 	group       *Group // nil for a selector
 	next        []*vertex
+	recordsFrom map[*vertex]bool // of a group: by selector, whether a recording rule has it
 	feedsAlerts bool
 
 	// These are for Tarjan's algorithm. Vertices that lead to each other have the same component, which is never 0.
@@ -25,6 +27,9 @@ type vertex struct {
 type Source struct {
 	*Group
 	Mutual bool // it may read those of the other too, directly or not
+	// GoesFirst says that the reader can wait for it without a deadlock. Of mutual groups that holds if the
+	// reader records from it, and the way back leads through an alerting rule.
+	GoesFirst bool
 }
 
 // SourcesOf yields the other groups whose results a group may read. It may yield one more than once.
@@ -36,7 +41,9 @@ func (set *Set) SourcesOf(id uint64) iter.Seq[Source] {
 		}
 		for _, selector := range reader.next {
 			for _, v := range selector.next {
-				if v != reader && !yield(Source{v.group, v.component == reader.component}) {
+				mutual := v.component == reader.component
+				goesFirst := !mutual || reader.recordsFrom[selector] && set.recording[v.group.ID].component != set.recording[id].component
+				if v != reader && !yield(Source{v.group, mutual, goesFirst}) {
 					return
 				}
 			}
@@ -50,43 +57,53 @@ func (set *Set) FeedsAlerts(id uint64) bool {
 	return v != nil && v.feedsAlerts
 }
 
-// link builds the graph, once the set has all of its writers.
+// link builds the graphs, once the set has all of its writers.
 func (set *Set) link() {
-	set.vertices = make(map[uint64]*vertex, len(set.Groups))
-	for id, g := range set.Groups {
-		set.vertices[id] = &vertex{group: g}
-	}
-	selectors := map[string]*vertex{}
+	set.vertices = set.graphOf(func(*Rule) bool { return true })
+	set.recording = set.graphOf(func(r *Rule) bool { return r.Alert == "" })
 	for _, v := range set.vertices {
-		linked := map[*vertex]bool{}
-		for _, r := range v.group.Rules {
-			for _, selector := range r.Selectors {
-				if s := set.vertexOf(selector, selectors); len(s.next) > 0 && !linked[s] {
-					linked[s] = true
-					v.next = append(v.next, s)
-				}
-			}
-		}
-	}
-	var search tarjan
-	for _, v := range set.vertices {
-		if v.order == 0 {
-			search.visit(v)
-		}
 		if slices.ContainsFunc(v.group.Rules, func(r *Rule) bool { return r.Alert != "" }) {
 			v.markFeedsAlerts()
 		}
 	}
 }
 
+// graphOf returns each group's vertex, in the graph of what some rules read.
+func (set *Set) graphOf(counts func(*Rule) bool) map[uint64]*vertex {
+	groups, selectors := map[uint64]*vertex{}, map[string]*vertex{}
+	for id, g := range set.Groups {
+		groups[id] = &vertex{group: g, recordsFrom: map[*vertex]bool{}}
+	}
+	for _, v := range groups {
+		for _, r := range v.group.Rules {
+			if !counts(r) {
+				continue
+			}
+			for _, selector := range r.Selectors {
+				if s := set.vertexOf(selector, selectors, groups); len(s.next) > 0 {
+					v.recordsFrom[s] = v.recordsFrom[s] || r.Alert == ""
+				}
+			}
+		}
+		v.next = slices.Collect(maps.Keys(v.recordsFrom))
+	}
+	var search tarjan
+	for _, v := range groups {
+		if v.order == 0 {
+			search.visit(v)
+		}
+	}
+	return groups
+}
+
 // vertexOf returns a selector's vertex. Selectors share one if they differ only in labels that no rule sets.
-func (set *Set) vertexOf(selector []*labels.Matcher, known map[string]*vertex) *vertex {
+func (set *Set) vertexOf(selector []*labels.Matcher, known map[string]*vertex, byGroup map[uint64]*vertex) *vertex {
 	selector = slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return !set.writers.names[m.Name] })
 	key := fmt.Sprint(selector)
 	if known[key] == nil {
 		var groups []*vertex
 		for w := range set.writers.matching(selector) {
-			groups = append(groups, set.vertices[w.group.ID])
+			groups = append(groups, byGroup[w.group.ID])
 		}
 		slices.SortFunc(groups, func(a, b *vertex) int { return cmp.Compare(a.group.ID, b.group.ID) })
 		known[key] = &vertex{next: slices.Clone(slices.Compact(groups))}
