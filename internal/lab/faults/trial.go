@@ -34,9 +34,6 @@ type Config struct {
 // calm is how long the cluster is left healthy before and after: enough for the 5 s rule to apply.
 const calm = 10 * time.Second
 
-// firstSealed is how long it may take until clients are told of a seal that covers any of the run's own writes.
-const firstSealed = 40 * time.Second
-
 // Unavailable says why the fault cannot be injected here, if it cannot. dir is for trying.
 func (f Fault) Unavailable(dir, program string) error {
 	if f.ShiftsClocks && !canShiftClock(program) {
@@ -124,7 +121,7 @@ func begin(ctx context.Context, t *topology.Topology, config witness.Config) (*w
 }
 
 func (t *trial) run(f Fault) error {
-	t.settlesAt = time.Now().Add(firstSealed)
+	midCalm := time.Now().Add(calm / 2)
 	t.sleep(calm + t.upTo(2*time.Second))
 	if err := f.run(t, t.Hold); err != nil {
 		return err
@@ -137,6 +134,7 @@ func (t *trial) run(f Fault) error {
 		}
 		settled = time.Now()
 	}
+	t.witness.AwaitSeal(t.ctx, midCalm) // so that some of the run's own writes are asked for behind the seal
 	t.sleep(max(time.Until(settled), time.Until(t.settlesAt)) + calm)
 	if err := t.witness.Finish(t.ctx); err != nil {
 		return err

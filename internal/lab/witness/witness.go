@@ -145,6 +145,13 @@ func exchange(node string, patience time.Duration, send func(context.Context) (*
 	return e
 }
 
+// AwaitSeal waits, for a minute at most, until clients have been told of the seal that the shards had at some time.
+func (w *Witness) AwaitSeal(ctx context.Context, at time.Time) {
+	wanted, deadline := at.UnixMilli()-w.record.LateWindow, Now()+minute
+	for w.seal.Load() < wanted && Now() < deadline && sleep(ctx, slot) {
+	}
+}
+
 // Finish stops the traffic, brings all replicas level by a backfill, which needs
 // every one of them, and reads what they hold.
 func (w *Witness) Finish(ctx context.Context) error {
