@@ -268,12 +268,20 @@ func (r *Ruler) lacksAlertmanager(set *rulefile.Set) bool {
 	return set.HasAlerts() && len(r.config.Alertmanagers) == 0
 }
 
-// ownProblems says why alerts of this node reach nobody.
+// ownProblems says why alerts of this node may reach nobody.
 func (r *Ruler) ownProblems() []string {
-	if r.lacksAlertmanager(r.ruleSet()) {
-		return []string{noAlertmanager}
+	const mostFiles = 10
+	set, problems := r.ruleSet(), r.notifier.Problems()
+	if r.lacksAlertmanager(set) {
+		problems = append(problems, noAlertmanager)
 	}
-	return r.notifier.Problems()
+	for i, err := range set.Refused {
+		if i == mostFiles {
+			return append(problems, fmt.Sprintf("%d more rule files are refused: /api/v1/rules lists them", len(set.Refused)-i))
+		}
+		problems = append(problems, fmt.Sprintf("a rule file is refused: %.500s", err))
+	}
+	return problems
 }
 
 // DeliveryProblems says, by query node, why alerts reach nobody. For other nodes it goes by their last hello.

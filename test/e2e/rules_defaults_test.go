@@ -121,6 +121,7 @@ func TestAlertsThatReachNobodyShowInTheStatusAndTheLog(t *testing.T) {
 		status, log string
 	}{
 		"no Alertmanager":  {nil, "alerts go nowhere", "alerts go nowhere"},
+		"a bad file":       {[]string{"--rule-files", file(t, "groups: [")}, "a rule file is refused", "a rule file is refused"},
 		"one that is down": {[]string{"--alertmanager-url", "http://" + harness.FreeAddress(t)}, "alerts do not reach Alertmanager", "alerts could not be sent"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -498,9 +498,9 @@ func TestRulesOutlastARenamingARefusalAndARestart(t *testing.T) {
 - {name: %s, interval: 30s, rules: [{record: errors, expr: vector(1)}]}
 - {name: alerts, interval: 1s, rules: [{alert: Errors, expr: errors}]}
 - {name: chained, interval: 1s, rules: [{alert: First, expr: vector(1)}, {alert: Second, expr: 'ALERTS{alertname="First"}', for: 2s}]}
-- {name: refused, interval: 1s, rules: [{record: part, expr: 'label_replace(vector(1), "long", "%s", "", "") or brief > 0'}]}
+- {name: refused, interval: 1s, rules: [{record: part, expr: 'label_join(label_replace(vector(1), "long", "%s", "", ""), "longer", "", "long", "long") or brief > 0'}]}
 `
-	manager, long := newReceiver(t), strings.Repeat("x", 1<<19)
+	manager, long := newReceiver(t), strings.Repeat("x", 1<<17)
 	path := file(t, text, "old", long)
 	c := harness.Up(t, "--stores", "3", "--queries", "1", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL)
 
