@@ -2,10 +2,12 @@ package main
 
 import (
 	"net"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
@@ -22,4 +24,12 @@ func TestListenWaitsForAProcessThatIsGoingAway(t *testing.T) {
 func TestALimitThatCannotHoldIsRefused(t *testing.T) {
 	n := &node{nodeFlags: &nodeFlags{memory: 32 << 20}}
 	require.ErrorContains(t, n.limitResources(topology.Query), "--memory-limit 64MiB or more")
+}
+
+func TestAStoreNeedsMemoryForEachReplica(t *testing.T) {
+	n := &node{nodeFlags: &nodeFlags{identityFlags: identityFlags{name: "store-0"}, memory: 128 << 20}}
+	layout := new(topology.Topology)
+	require.NoError(t, yaml.Unmarshal([]byte("shards:\n"+strings.Repeat("- [store-0, store-1, store-2]\n", 1000)), layout))
+	n.current.Store(layout)
+	require.ErrorContains(t, n.limitResources(topology.Store), "--memory-limit 250MiB")
 }
