@@ -16,8 +16,8 @@ Only the last was built.
 
 ## Choice
 
-The first request that names an accepted tenant claims the cluster, by the compare-and-swap that all settings use. That costs two entries in shard 0's log, once.
-A read claims too. Otherwise, where only readers send the header, each read would have to ask shard 0 whether a write had just claimed.
-So a reader with a wrong name can come first. Senders then get 503 and keep their samples until `fanout settings --single-tenant` corrects it. A name in the flag prevents that.
+The first write that names an accepted tenant claims the cluster, by the compare-and-swap that all settings use. That costs two entries in shard 0's log, once.
+At first a read claimed too, so that no later read had to ask. But one stray reader then locked all senders out.
+Now a read claims nothing. While a cluster has no tenant and the flag has no name, each read that names one asks shard 0 whether a write has just claimed.
 
 A request that names no tenant is still served, since Fanout's own commands send none.

@@ -17,7 +17,7 @@ type accessFlags struct {
 }
 
 func (f *accessFlags) add(cmd flagger) {
-	cmd.Flag(api.SingleTenant, "Take the requests that name this tenant, and refuse any other's. With no name, it is the first tenant that a request names.").
+	cmd.Flag(api.SingleTenant, "Take the requests that name this tenant, and refuse any other's. With no name, it is the first tenant that writes.").
 		PlaceHolder("NAME").SetValue(optional(&f.SingleTenant, settings.ParseTenant))
 	cmd.Flag("web.cors.origin", "A regular expression for the origins of other sites' web pages that may read. By default none may.").
 		PlaceHolder("REGEXP").SetValue(optional(&f.origins, f.parseOrigins))
@@ -41,6 +41,8 @@ func completeTenantFlag(args []string) []string {
 	for i, arg := range args {
 		if arg == "--"+api.SingleTenant && (i+1 == len(args) || strings.HasPrefix(args[i+1], "--")) {
 			args[i] += "=" + api.FirstTenant
+		} else if arg == "--no-"+api.SingleTenant {
+			args[i] = "--" + api.SingleTenant + "="
 		}
 	}
 	return args

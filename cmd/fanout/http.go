@@ -61,7 +61,9 @@ func (n *node) newHTTPServer() *http.Server {
 }
 
 // prefixes lists the paths under which everything is served too. It also stays where it was, for probes and for Fanout's own tools.
-func (n *node) prefixes() []string { return []string{n.externalPath, n.routePrefix, mimirPrefix} }
+func (n *node) prefixes() []string {
+	return []string{n.externalPath, n.routePrefix, mimirPrefix, cortexPrefix}
+}
 
 // site returns what the node serves now: its own paths, and those of its service.
 func (n *node) site(own *http.ServeMux) site {

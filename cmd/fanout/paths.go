@@ -9,8 +9,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/web"
 )
 
-// mimirPrefix is where Mimir and Cortex serve Prometheus's API.
-const mimirPrefix = "/prometheus"
+// Mimir and Cortex serve Prometheus's API under these.
+const mimirPrefix, cortexPrefix = "/prometheus", "/api/prom"
 
 // A site finds the handler of a request whose path may have a prefix, or doubled slashes.
 //

@@ -106,6 +106,8 @@ func New(cfg Config) *http.ServeMux {
 	return s.mux
 }
 
+const backfillPath = "/api/v1/backfill"
+
 func (s *server) routes() {
 	const get, post = http.MethodGet, http.MethodPost
 	s.route("query", s.serveAs(budget.Instant, s.instantQuery), get, post)
@@ -122,7 +124,7 @@ func (s *server) routes() {
 	// Senders may keep the paths of Mimir, Cortex and Thanos, and the default path of OTLP.
 	Handle(s.mux, s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
 	Handle(s.mux, s.handle(writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post), "POST /otlp/v1/metrics", "POST /v1/metrics")
-	s.handle(administering, "/api/v1/backfill", only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
+	s.handle(administering, backfillPath, only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
 
 	s.route("rules", s.serve(s.rules), get)
 	s.route("alerts", s.serve(s.alerts), get)

@@ -13,10 +13,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
-// A cluster holds one set of series, so it must never serve two tenants. The first tenant that a
-// query node accepts is recorded in the cluster's settings, and every node refuses any other.
+// A cluster holds one set of series, so it must never serve two tenants. The first tenant that
+// writes is recorded in the cluster's settings, and every node refuses any other.
 
-// FirstTenant is the value of Access.SingleTenant that accepts whichever tenant comes first.
+// FirstTenant is the value of Access.SingleTenant that accepts whichever tenant writes first.
 const FirstTenant = "*"
 
 // claimTimeout outlasts an election.
@@ -55,7 +55,7 @@ func tenantOf(header http.Header) (string, error) {
 }
 
 // checkTenant refuses a request that names any tenant but the cluster's.
-func (s *server) checkTenant(r *http.Request) error {
+func (s *server) checkTenant(r *http.Request, writes bool) error {
 	tenant, err := tenantOf(r.Header)
 	switch accepted := s.Access.SingleTenant; {
 	case err != nil:
@@ -68,8 +68,15 @@ func (s *server) checkTenant(r *http.Request) error {
 	case accepted != FirstTenant && accepted != tenant:
 		return failure.New(failure.BadData, "a header names the tenant %q, but this node has --single-tenant=%s: each tenant needs a cluster of its own", tenant, accepted)
 	}
-	owner, err := s.ownerOr(tenant)
-	if err == nil && owner != tenant {
+	owner := s.knownOwner()
+	switch {
+	case owner != "":
+	case writes:
+		owner, err = s.claim(tenant)
+	case s.Access.SingleTenant == FirstTenant: // Another tenant may just have written through another node.
+		owner, err = s.claim("")
+	}
+	if err == nil && owner != "" && owner != tenant {
 		return failure.New(failure.BadData, "a header names the tenant %q, but this cluster holds the series of another: each tenant needs a cluster of its own. "+
 			"If the tenant has been renamed, run `fanout settings --single-tenant=%[1]s`", tenant)
 	}
@@ -82,20 +89,25 @@ type tenantClaims struct {
 	decided atomic.Pointer[settings.Settings]
 }
 
-// ownerOr returns the cluster's tenant. A cluster that has none yet is given to candidate.
-func (s *server) ownerOr(candidate string) (string, error) {
+// knownOwner returns the cluster's tenant, or "" if this node has heard of none.
+func (s *server) knownOwner() string {
 	if owner := s.Query.Settings().Tenant; owner != "" {
 		s.claims.decided.Store(nil)
-		return owner, nil
+		return owner
 	}
 	if decided := s.claims.decided.Load(); decided != nil {
-		return decided.Tenant, nil
+		return decided.Tenant
 	}
-	owner, err, _ := s.claims.flight.Do("", func() (any, error) {
+	return ""
+}
+
+// claim asks the stores for the cluster's tenant. A cluster that has none is given to candidate, unless that is empty.
+func (s *server) claim(candidate string) (string, error) {
+	owner, err, _ := s.claims.flight.Do(candidate, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
 		defer cancel()
 		decided, err := s.Ingest.ClaimTenant(ctx, s.Query.Watcher, candidate)
-		if err == nil {
+		if err == nil && decided.Tenant != "" {
 			s.claims.decided.Store(&decided)
 			s.Logger.Info("the cluster belongs to one tenant, and refuses all others", "tenant", decided.Tenant)
 		}

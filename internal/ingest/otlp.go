@@ -12,30 +12,45 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
+// zstdWindow is the largest that HTTP allows (RFC 9659). zstdBytes adds the decoder's buffers.
+const zstdWindow, zstdBytes = 8 << 20, 10 << 20
+
 // protocol reads OTLP over HTTP. Prometheus's translator names the series.
 func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
 	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	encoding := cmp.Or(strings.ToLower(header.Get("Content-Encoding")), "identity")
-	if media != mediaType && media != "application/json" || encoding != "identity" && encoding != "gzip" {
-		return protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip or no compression", mediaType)
+	if media != mediaType && media != "application/json" || encoding != "identity" && encoding != "gzip" && encoding != "zstd" {
+		return protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip, zstd or no compression", mediaType)
 	}
 	read := func(body io.Reader, account *budget.Account, begin func() *decoder) (err error) {
 		if encoding == "gzip" {
 			if body, err = gzip.NewReader(body); err != nil {
-				return blameGzip(err)
+				return blameCompression(err)
 			}
 		}
 		held := account.Scope()
 		defer held.Close()
+		if encoding == "zstd" {
+			if err := awaitMemory(held, zstdBytes); err != nil {
+				return err
+			}
+			z, err := zstd.NewReader(body, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(zstdWindow))
+			if err != nil {
+				return err
+			}
+			defer z.Close()
+			body = z
+		}
 		message, _, err := readBody(body, nil, held, account.Spare(), 0)
 		if err != nil {
-			return blameGzip(err)
+			return blameCompression(err)
 		}
 		request, err := parseOTLP(message, media == mediaType, held)
 		if err != nil {
@@ -51,10 +66,10 @@ func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
 	}}, nil
 }
 
-// blameGzip words the error of a body that has arrived, and will never be good.
-func blameGzip(err error) error {
+// blameCompression words the error of a body that has arrived, and will never be good.
+func blameCompression(err error) error {
 	if failure.KindOf(err) == failure.Internal {
-		return fmt.Errorf("the body is not compressed with gzip: %v", err)
+		return fmt.Errorf("the body is not compressed with the gzip or zstd that its Content-Encoding names: %v", err)
 	}
 	return err
 }

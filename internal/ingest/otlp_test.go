@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/config"
@@ -198,6 +199,20 @@ func TestABadResourceAttributeLeavesThePromotedOnes(t *testing.T) {
 	require.Len(t, r.samples, 1)
 	require.Equal(t, `{__name__="orders", job="shop", pod="a"}`, samples.KeyLabels(r.at(r.series[0].key)).String())
 	require.True(t, math.Signbit(r.samples[0].f), "-0 keeps its sign")
+}
+
+func TestOTLPMayBeCompressedWithZstd(t *testing.T) {
+	z, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	body := z.EncodeAll(otlpJSON(`{"name": "up", "gauge": {"dataPoints": [{"asDouble": 1}]}}`), nil)
+	router := New(Config{Shards: 3, Pool: budget.NewPool("query-0", 32<<20), Logger: slog.New(slog.DiscardHandler)})
+	for says, body := range map[string][]byte{"it has no time": body, "not compressed": body[:len(body)/2]} {
+		reply, req := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body))
+		req.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {"zstd"}}
+		router.ServeOTLP(reply, req)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Contains(t, reply.Body.String(), says)
+	}
 }
 
 func TestBrokenGzipIsRefusedForGood(t *testing.T) {

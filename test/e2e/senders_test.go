@@ -51,14 +51,14 @@ func requireRefusal(t *testing.T, r harness.Response, code int, says string) {
 
 func TestThePathsOfOtherServersWork(t *testing.T) {
 	t.Parallel()
-	c := small(t, "--web.external-url", "https://example.com/metrics/")
+	c := small(t, "--no-single-tenant", "--web.external-url", "https://example.com/metrics/")
 	paths := []string{"/api/v1/push", "/api/prom/push", "/api/v1/receive", "/prometheus/api/v1/write", "//api/v1/write", "/api/v1/write/", "/metrics//api/v1/push"}
 	for _, path := range paths {
 		writeTo(t, c.Client, path).OK()
 	}
 	exportTo(c.Client, "/otlp/v1/metrics").OK()
 	exportTo(c.Client, "/v1/metrics").OK()
-	for _, prefix := range []string{"/prometheus", "/metrics", "/metrics/prometheus", "/"} {
+	for _, prefix := range []string{"/prometheus", "/api/prom", "/metrics", "/metrics/prometheus", "/"} {
 		awaitValue(t, harness.NewClient(t, c.URL+prefix), "count(x)", float64(len(paths)+2))
 	}
 	for _, path := range []string{"/ready", "/-/ready/", "/-/healthy/", "/metrics/", "/federate/", "/api/v1/label/a%2Fb/values/"} {
@@ -153,6 +153,8 @@ func TestTwoTenantsAreNeverMixed(t *testing.T) {
 	t.Parallel()
 	c, now := harness.Up(t, "--stores", "3", "--single-tenant", "--queries", "2"), time.Now()
 	nodes := []string{"query-0", "query-1"}
+
+	require.Empty(t, c.With("X-Scope-OrgID", "stray").Query("x", now).OK().Vector(), "a read claims nothing")
 
 	// Two tenants arrive at once, each at a node of its own.
 	var codes [2]int
