@@ -20,9 +20,14 @@ var (
 	// startsClusters has the tests that hold real processes to deadlines.
 	startsClusters = regexp.MustCompile(`^test/(e2e|faults|release|upgrade)/`)
 
-	// deterministic has the simulations and pure computations. The race detector would make them up to ten times as slow.
-	// The tests of real clusters run the same code under it.
-	deterministic = regexp.MustCompile(`^(test/(overload|planted|suite)|internal/(replica|promql/kernel|storage/chunk|lab/(dataset|workload)))/\w+\.go `)
+	// deterministic has the simulations, the pure computations and the lab's tools. The race detector would make them up to ten times
+	// as slow. The tests of real clusters run the product's part of that code under it.
+	deterministic = regexp.MustCompile(strings.Join([]string{
+		`^test/(overload|planted|suite)/`,
+		`^internal/(replica|promql/kernel|storage/chunk|lab/(dataset|load|oracle|seed|workload))/\w+\.go `,
+		// These long ones are in packages whose other tests have the detector.
+		` Test(AgainstPrometheus|APairReadsAsOneSenderWhileNodesFail|AlertsAreAtThePresentTenMinutesAfterTheBacklog)$`,
+	}, "|"))
 
 	// concurrent has the exceptions to deterministic.
 	concurrent = regexp.MustCompile(`^internal/replica/(node|request|archive)_test\.go `)
