@@ -1,6 +1,6 @@
 // Package known marks the checks that an open bug fails.
 //
-// Such a check is skipped while it fails, and fails once it passes, so that the README's known issues stay true.
+// Such a check is skipped while it fails, and fails once it passes, so that the tables of this folder's README stay true.
 package known
 
 import (
@@ -20,7 +20,7 @@ type T interface {
 func Bug(t testing.TB, id string, check func(T)) {
 	t.Helper()
 	Race(t, id, check)
-	t.Fatalf("%s no longer shows: make this an ordinary test, and take it off the README's known issues", id)
+	t.Fatalf("%s no longer shows: make this an ordinary test, and take it out of test/known/README.md", id)
 }
 
 // Race is Bug for one that depends on timing. It returns if the check passes.

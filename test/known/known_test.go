@@ -37,7 +37,7 @@ func idsInTests(t *testing.T) map[string]bool {
 }
 
 func TestEachKnownIssueHasATestAndAJournalFile(t *testing.T) {
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	readme, err := os.ReadFile("README.md")
 	require.NoError(t, err)
 	listed := map[string]bool{}
 	for _, cell := range regexp.MustCompile(`(?m)^\| (`+id+`(?:, `+id+`)*) \|`).FindAllStringSubmatch(string(readme), -1) {
