@@ -190,24 +190,33 @@ func (h *hearing) decide(s scrape) Verdict {
 	before, after := around(turns, s.t)
 	// A sender that has just had the target goes on with it. Any other starts a turn.
 	continues := before.GetSender() == sender && s.t <= before.Last+s.patience()
-	senior := !continues && h.expectsSenior(h.sender, s.t, s.t+s.patience()) && !s.isAlone()
+	senior := !continues && h.expectsSenior(h.sender, s.t, s.t+s.patience())
 	deposes := before.rivals(sender) && after == nil && before.Heir != sender
 	young := run.isYoung(s.t, s.cadence)
 	// A standby that finds a target first waits for the preferred sender, unless the target's holder has simply stopped.
 	abandoned := s.isLive() && before != nil && before.Ended <= before.Last && s.t < before.Last+Lookback+2*s.interval
-	waits := senior && young && !abandoned && after == nil
+	waits := senior && young && after == nil && !abandoned && !s.isAlone()
 	lastLive, _ := around(s.target.Live, s.t)
 	tooSoon := s.followsTooSoon(before, young) || s.followsTooSoon(lastLive, young)
 	// Nor does a target need a first scrape that comes just before another sender's.
 	needless := !continues && s.t == run.From && after.rivals(sender) && after.From-s.t < s.interval
 	switch {
-	case after == nil && s.givesWay(before), tooSoon, waits, needless:
+	case after == nil && s.givesWay(before), tooSoon, waits, needless, h.nearUpgrade(s, after):
 		s.bar(before, after)
 		return Verdict_DROP
 	case (senior || deposes) && h.mustWait(s.t):
 		return Verdict_PUT_OFF
 	}
 	return Verdict_KEEP
+}
+
+// nearUpgrade reports whether a standby's scrape lies where the preferred sender must join its own scrapes to those that cluster version 1 stored.
+func (h *hearing) nearUpgrade(s scrape, after *Turn) bool {
+	end := h.sender.Inherited
+	if s.t < end-2*s.patience() || s.t > end+s.patience() || !h.expectsSenior(h.sender, s.t, math.MaxInt64) {
+		return false
+	}
+	return s.t <= end+s.reach() || after.rivals(s.member.Sender)
 }
 
 // bar drops a scrape for good. It joins those that were dropped before, but not across a turn of its own sender.
@@ -261,6 +270,9 @@ func (h *hearing) mustWait(t int64) bool {
 
 // keep gives a scrape its turn, and has that reach past the next one.
 func (h *hearing) keep(s scrape) {
+	if h.nearUpgrade(s, nil) { // An earlier scrape's turn covers this one, and must end here.
+		return
+	}
 	tg, sender := s.target, s.member.Sender
 	if s.isLive() {
 		if s.health == Health_ALIVE && s.t > lastOf(tg.Live).GetLast() {
