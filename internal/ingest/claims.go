@@ -28,7 +28,7 @@ type piece struct {
 	scrapes []scrape     // in order, once all samples are in
 	split   [][]byte     // names of labels by which the deciding shard wants it divided
 
-	contested bool // see ha.Ruling
+	contested, fromRules bool // see ha.Ruling
 }
 
 // A pieceLabel is a label that some of a piece's series have.
@@ -66,6 +66,9 @@ func (r *request) cut() (pieces []*piece) {
 			whole := r.pieceOf[current]
 			if series.sender == 0 || whole != nil && whole.split == nil {
 				continue
+			}
+			if whole != nil && whole.fromRules {
+				series.kind, series.family = ruleSeries, 0
 			}
 			k := key{series.sender, series.family + whole.partOf(r.at(series.key))}
 			if p = byKey[k]; p == nil {
@@ -161,7 +164,7 @@ func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
 
 // claim asks for verdicts on some of the piece's scrapes. groupLabel names the label of its sender's group.
 func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
-	c := &ha.Claim{Up: p.kind == upSeries, Sketch: p.sketch}
+	c := &ha.Claim{Up: p.kind == upSeries, Colons: p.kind == colonSeries, Sketch: p.sketch}
 	namedBy := model.InstanceLabel
 	if p.kind == ruleSeries {
 		namedBy = model.MetricNameLabel

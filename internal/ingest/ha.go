@@ -46,6 +46,9 @@ func (c *count) chargeHA(s *series) (bytes int64) {
 	if !c.recall(s.senderHash + s.family) {
 		bytes += pieceBytes + labelBytes*int64(s.count)
 	}
+	if s.kind == colonSeries && !c.recall(s.senderHash+s.ruleFamily) {
+		bytes += pieceBytes + labelBytes*int64(s.count)
+	}
 	return bytes + pointerBytes
 }
 
@@ -69,7 +72,8 @@ const (
 	upSeries     seriesKind = iota
 	reportSeries            // scrape_duration_seconds and the like, which a scrape has even if it failed
 	scrapedSeries
-	ruleSeries // a rule's, or any without an instance
+	colonSeries // with a job, an instance, and a colon in its name; the deciding shard says whether it is a rule's
+	ruleSeries  // a rule's, or any without an instance
 )
 
 // joinGroup is the part of finish for a series with a replica label. It works out the series' HA group,
@@ -101,7 +105,12 @@ func (s *series) joinGroup(pairs pairSet) {
 	s.kind, s.family = scrapedSeries, hashes[jobRole]+hashes[instanceRole]
 	switch {
 	case hashes[instanceRole] == 0 || ha.FromRule(s.metric):
-		s.kind, s.family = ruleSeries, hashes[jobRole]+xxhash.Sum64String(s.metric)
+		s.ruleFamily = hashes[jobRole] + xxhash.Sum64String(s.metric)
+		if hashes[instanceRole] == 0 || hashes[jobRole] == 0 || strings.HasPrefix(s.metric, ha.AlertsPrefix) {
+			s.kind, s.family = ruleSeries, s.ruleFamily
+		} else {
+			s.kind, s.family = colonSeries, ^s.family
+		}
 	case s.metric == "up":
 		s.kind, s.family = upSeries, xxhash.Sum64(s.key)
 	case strings.HasPrefix(s.metric, "scrape_"):

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -99,7 +100,12 @@ type pieceOfTime struct {
 func (r *Router) petition(ctx context.Context, shard int, samples *request, pieces []*piece) error {
 	var call petition
 	send := func() error {
-		reply, err := r.callLeader(ctx, shard, ha.MethodRule, &ha.Request{Reports: call.reports, Backfill: samples.backfill})
+		request := &ha.Request{Reports: call.reports, Backfill: samples.backfill}
+		reply, err := r.callLeader(ctx, shard, ha.MethodRule, request)
+		for reply.GetAskAgainAfter() > 0 {
+			sleep(ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
+			reply, err = r.callLeader(ctx, shard, ha.MethodRule, request)
+		}
 		if err != nil {
 			return err
 		}
@@ -135,6 +141,9 @@ func (c *petition) add(s *sender, p *piece, scrapes []scrape) {
 
 var errRulingsDoNotFit = errors.New("the rulings do not fit the claims")
 
+// ruleFamilyLabels tell the families of one sender's rules apart.
+var ruleFamilyLabels = [][]byte{[]byte(model.MetricNameLabel), []byte(model.JobLabel)}
+
 // take gives the pieces their rulings.
 func (c *petition) take(rulings []*ha.Ruling) error {
 	if len(rulings) != len(c.asked) {
@@ -142,6 +151,8 @@ func (c *petition) take(rulings []*ha.Ruling) error {
 	}
 	for i, asked := range c.asked {
 		switch ruling := rulings[i]; {
+		case ruling.FromRules:
+			asked.piece.fromRules, asked.piece.split = true, ruleFamilyLabels
 		case len(ruling.Split) > 0:
 			asked.piece.split = ruling.Split
 		case len(ruling.Verdicts) != len(asked.scrapes):

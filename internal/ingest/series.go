@@ -46,6 +46,7 @@ type series struct {
 	groupLabel, group  string
 	groupHash          topology.Hash
 	senderHash, family uint64 // hashes that tell a request's pieces apart
+	ruleFamily         uint64 // the family of a colonSeries that turns out to be a rule's
 	kind               seriesKind
 }
 

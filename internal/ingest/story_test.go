@@ -75,6 +75,7 @@ const (
 	stamped  = "stamped"  // it has an up, and its other series have timestamps of their own, as cAdvisor's do
 	federate = "federate" // it is stamped, and has no up
 	site     = "site"     // it has an up, and shares its job and instance with another target
+	colons   = "colons"   // it has an up, and the names of its other series have colons
 )
 
 func kindOf(target string) string { return target[:strings.IndexByte(target, '/')] }
@@ -154,7 +155,7 @@ func (s *story) scrape(sender, target string, offset int64, exposed func(int64) 
 			readAt += s.random.Int64N(min(s.interval, 10*second))
 		}
 		now := exposed(readAt)
-		hasUp := now != nil && (kind == exporter || kind == stamped || kind == site)
+		hasUp := now != nil && (kind == exporter || kind == stamped || kind == site || kind == colons)
 		if fault == "failed scrapes" && s.random.IntN(3) > 0 {
 			now = nil
 		}
@@ -236,6 +237,8 @@ func (r reading) timeSeries(start int64) prompb.TimeSeries {
 	switch kind {
 	case rule:
 		b.Del("instance").Set("__name__", "rule:"+instance)
+	case colons:
+		b.Set("__name__", "vllm:m")
 	case site:
 		b.Set("instance", "localhost").Set("site", instance)
 	}

@@ -35,9 +35,10 @@ type Book struct {
 	mu    sync.RWMutex
 	state *State
 	now   Now
-	// These two follow from the state.
-	bytes int64
-	busy  map[uint64]*Family // those with a sweep or a doubt
+	// These follow from the state.
+	joined map[uint64]int64 // by group, the stamp at which its newest sender joined
+	bytes  int64
+	busy   map[uint64]*Family // those with a sweep or a doubt
 }
 
 // Now describes the log entry that is being applied.
@@ -110,7 +111,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
-			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill, tally: &tally}
+			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill, tally: &tally, reply: reply}
 			for _, claim := range report.Claims {
 				rulings = append(rulings, h.rule(claim))
 			}
@@ -154,6 +155,9 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 	hash := c.familyHash()
 	f := b.state.Families[hash]
+	if c.Colons && !f.scrapesColons(report.Sender, c) {
+		return &Ruling{FromRules: true}, nil
+	}
 	if f == nil {
 		return nil, nil
 	}
@@ -161,7 +165,7 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 	if split {
 		return &Ruling{Split: f.Apart}, nil
 	}
-	if !settled {
+	if !settled || c.Colons && !tg.Colons {
 		return nil, nil
 	}
 	m := tg.member(report.Sender)
@@ -170,8 +174,9 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 	}
 	ruling = b.newRuling(f, c)
 	isNews := c.Up || !tg.HasUp
-	for i, t := range c.Times {
-		verdict := tg.ruled(m, t, c.Healths[i])
+	for i := range c.Times {
+		t, health := b.scrapeOf(tg, m, c, i)
+		verdict := tg.ruled(m, t, health)
 		switch {
 		case verdict == Verdict_UNDECIDED, verdict == Verdict_KEEP && tg.successorAt(m.Sender, t) > 0:
 			return nil, nil
@@ -179,7 +184,7 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 			verdict = Verdict_KEEP
 		}
 		ruling.Verdicts[i] = verdict
-		isNews = isNews || t > m.run(c.Healths[i]).Through || m.extendsTrail(t)
+		isNews = isNews || t > m.run(health).Through || m.extendsTrail(t)
 	}
 	if isNews {
 		note = &Claim{FamilyHash: hash, Target: tg.Id, Up: c.Up, Times: c.Times, Healths: c.Healths, Witnesses: c.Witnesses}
@@ -223,6 +228,10 @@ func (b *Book) forget() {
 
 func (b *Book) recount() {
 	b.bytes, b.busy = senderBytes*int64(len(b.state.Senders)), map[uint64]*Family{}
+	b.joined = map[uint64]int64{}
+	for _, s := range b.state.Senders {
+		b.joined[s.Group] = max(b.joined[s.Group], s.Joined)
+	}
 	for hash, f := range b.state.Families {
 		b.account(hash, f, 0)
 	}

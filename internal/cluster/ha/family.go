@@ -20,14 +20,14 @@ const (
 	mostTargets = 1024
 	// SketchSize is how many hashes a claim's sketch should have.
 	SketchSize = 4
-	// rulePattern matches the names for which FromRule is true.
-	rulePattern = ".*:.*|ALERTS.*"
+	// AlertsPrefix begins the names of the series of alerting rules.
+	AlertsPrefix = "ALERTS"
 )
 
 // FromRule reports whether a metric's name is that of a rule's series. Those keep to their rule's
-// timing and not to their instance's, so their family goes by the metric.
+// timing and not to their instance's, so their family goes by the metric. See scrapesColons for the exception.
 func FromRule(metric string) bool {
-	return strings.IndexByte(metric, ':') >= 0 || strings.HasPrefix(metric, "ALERTS")
+	return strings.IndexByte(metric, ':') >= 0 || strings.HasPrefix(metric, AlertsPrefix)
 }
 
 func (c *Claim) familyHash() uint64 {
@@ -151,16 +151,16 @@ func (f *Family) nearestUp(c *Claim) (best *Target) {
 // series may arrive before its own first up does, so it has the benefit of the doubt until that is overdue.
 func (b *Book) isStranger(tg *Target, sender uint64, c *Claim) bool {
 	m := tg.member(sender)
-	if len(m.GetWitnesses()) > 0 || b.hasTwinIn(tg, sender) {
+	if len(m.GetWitnesses()) > 0 || b.hasTwinIn(tg, sender, c) {
 		return false
 	}
 	t := c.Times[len(c.Times)-1]
 	return disagreements(tg.Labels, c.Labels, c.Varying) > 0 || m != nil && t > m.Heard.From+tg.cadence(t).patience()
 }
 
-func (b *Book) hasTwinIn(tg *Target, sender uint64) bool {
+func (b *Book) hasTwinIn(tg *Target, sender uint64, c *Claim) bool {
 	s := b.state.Senders[sender]
-	return slices.ContainsFunc(tg.Members, func(m *Member) bool { return len(m.Witnesses) > 0 && s.twin(m.Sender) != nil })
+	return slices.ContainsFunc(tg.Members, func(m *Member) bool { return len(m.Witnesses) > 0 && b.isTwin(s, s.twin(m.Sender), c.Times[0]) })
 }
 
 // withoutUp returns the targets that have no up, and have a claim's labels and something in common with its sender.
@@ -171,7 +171,7 @@ func (b *Book) withoutUp(f *Family, sender uint64, c *Claim) []*Target {
 		if tg.HasUp || !bytes.Equal(tg.Labels, outer) {
 			return false
 		}
-		return tg.member(sender) != nil || b.hasTwinIn(tg, sender) || tg.shares(c)
+		return tg.member(sender) != nil || b.hasTwinIn(tg, sender, c) || tg.shares(c)
 	})
 }
 

@@ -22,6 +22,7 @@ type hearing struct {
 	sender   *Sender // nil if there is no room for it
 	backfill bool
 	tally    *Tally
+	reply    *Reply
 }
 
 // A scrape is one timestamp of a claim.
@@ -39,6 +40,9 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	}
 	hash, had := c.familyHash(), int64(0)
 	f := h.state.Families[hash]
+	if c.Colons && !f.scrapesColons(h.report.Sender, c) {
+		return &Ruling{FromRules: true}
+	}
 	if f == nil {
 		f = &Family{Key: bytes.Clone(c.Family), Group: h.report.Group}
 	} else {
@@ -58,6 +62,8 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	defer h.account(hash, f, had)
 
 	tg.Written = h.now.Stamp
+	tg.Colons = tg.Colons || c.Colons
+	h.sender.HasUp = h.sender.HasUp || c.Up
 	tg.addToSketch(c)
 	m := tg.join(h.report.Sender)
 	ruling := h.newRuling(f, c)
@@ -106,8 +112,8 @@ func (h *hearing) relate(s scrape) {
 		if tg.HasUp || m.Heard.Scrapes > 1 {
 			until = min(m.Heard.Through, other.Heard.Through) + twinsLast + s.interval
 		}
-		h.sender.addTwin(other.Sender, until)
-		h.state.Senders[other.Sender].addTwin(m.Sender, until)
+		h.sender.addTwin(other.Sender, until, tg.HasUp)
+		h.state.Senders[other.Sender].addTwin(m.Sender, until, tg.HasUp)
 	}
 }
 
@@ -128,7 +134,8 @@ func (h *hearing) ruleBackfill(tg *Target, c *Claim, i int) Verdict {
 }
 
 func (h *hearing) ruleScrape(tg *Target, m *Member, c *Claim, i int) Verdict {
-	s := scrape{target: tg, member: m, t: c.Times[i], health: c.Healths[i]}
+	s := scrape{target: tg, member: m}
+	s.t, s.health = h.scrapeOf(tg, m, c, i)
 	if !h.isTimely(s.t) { // It wins nothing, and its shards say why they refuse it.
 		if s.t >= h.now.Oldest && tg.ruled(m, s.t, s.health) == Verdict_DROP {
 			return Verdict_DROP
@@ -150,6 +157,9 @@ func (h *hearing) ruleScrape(tg *Target, m *Member, c *Claim, i int) Verdict {
 	}
 	if c.Up || !tg.HasUp {
 		h.relate(s)
+	}
+	if c.Up {
+		s.followUp()
 	}
 
 	if i == len(c.Times)-1 && !c.Up {
@@ -205,6 +215,9 @@ func (h *hearing) decide(s scrape) Verdict {
 		s.bar(before, after)
 		return Verdict_DROP
 	case (senior || deposes) && h.mustWait(s.t):
+		return Verdict_PUT_OFF
+	case h.sender.JoinedSecond && len(turns) == 0 && h.now.Stamp < h.sender.Joined+introduction && s.t > h.now.Seal+comebackWait:
+		h.reply.AskAgainAfter = max(h.reply.AskAgainAfter, min(h.sender.Joined+introduction-h.now.Stamp, introduction))
 		return Verdict_PUT_OFF
 	}
 	return Verdict_KEEP

@@ -287,6 +287,7 @@ type Claim struct {
 	// A leader that has found the claim's target puts these in place of the labels.
 	FamilyHash    uint64 `protobuf:"fixed64,9,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
 	Target        uint64 `protobuf:"varint,10,opt,name=target,proto3" json:"target,omitempty"`
+	Colons        bool   `protobuf:"varint,11,opt,name=colons,proto3" json:"colons,omitempty"` // the series' names have colons, so they may be rules' and not their instance's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,11 +392,19 @@ func (x *Claim) GetTarget() uint64 {
 	return 0
 }
 
+func (x *Claim) GetColons() bool {
+	if x != nil {
+		return x.Colons
+	}
+	return false
+}
+
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rulings       []*Ruling              `protobuf:"bytes,1,rep,name=rulings,proto3" json:"rulings,omitempty"` // one for each claim of each report
 	SweepsPending bool                   `protobuf:"varint,2,opt,name=sweeps_pending,json=sweepsPending,proto3" json:"sweeps_pending,omitempty"`
 	Orders        []*Order               `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
+	AskAgainAfter int64                  `protobuf:"varint,7,opt,name=ask_again_after,json=askAgainAfter,proto3" json:"ask_again_after,omitempty"` // unless 0, some scrapes are put off for only this long, which is worth waiting for
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
 	Era           uint64 `protobuf:"fixed64,5,opt,name=era,proto3" json:"era,omitempty"`
@@ -455,6 +464,13 @@ func (x *Reply) GetOrders() []*Order {
 	return nil
 }
 
+func (x *Reply) GetAskAgainAfter() int64 {
+	if x != nil {
+		return x.AskAgainAfter
+	}
+	return 0
+}
+
 func (x *Reply) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -476,12 +492,13 @@ func (x *Reply) GetInEra() uint64 {
 	return 0
 }
 
-// A Ruling has either verdicts or names to split by.
+// A Ruling has verdicts, or else says how to divide the claim.
 type Ruling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdicts      []Verdict              `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=fanout.ha.Verdict" json:"verdicts,omitempty"` // one for each timestamp
 	Split         [][]byte               `protobuf:"bytes,2,rep,name=split,proto3" json:"split,omitempty"`                                      // the series are of several targets: make a claim for each set of values of these labels
 	Contested     bool                   `protobuf:"varint,3,opt,name=contested,proto3" json:"contested,omitempty"`                             // a sender that seemed unrelated may have stored the same series, so a conflict is only a duplicate
+	FromRules     bool                   `protobuf:"varint,4,opt,name=from_rules,json=fromRules,proto3" json:"from_rules,omitempty"`            // the series are not scraped: make a claim for each metric
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +550,13 @@ func (x *Ruling) GetSplit() [][]byte {
 func (x *Ruling) GetContested() bool {
 	if x != nil {
 		return x.Contested
+	}
+	return false
+}
+
+func (x *Ruling) GetFromRules() bool {
+	if x != nil {
+		return x.FromRules
 	}
 	return false
 }
@@ -590,6 +614,7 @@ type Order struct {
 	Absent        [][]byte               `protobuf:"bytes,4,rep,name=absent,proto3" json:"absent,omitempty"` // and lack these
 	Sweep         *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	Issued        int64                  `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"` // the deciding shard's stamp
+	Colons        bool                   `protobuf:"varint,7,opt,name=colons,proto3" json:"colons,omitempty"` // see Target
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +689,13 @@ func (x *Order) GetIssued() int64 {
 		return x.Issued
 	}
 	return 0
+}
+
+func (x *Order) GetColons() bool {
+	if x != nil {
+		return x.Colons
+	}
+	return false
 }
 
 // A Sweep ends the series that a target has lost unannounced. It looks at each series' last sample up to until.
@@ -759,7 +791,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
 	"\apartial\x18\x03 \x03(\fR\apartial\x12(\n" +
-	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\"\x93\x02\n" +
+	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\"\xab\x02\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\fR\x06family\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x18\n" +
@@ -772,20 +804,24 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\vfamily_hash\x18\t \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
 	"\x06target\x18\n" +
-	" \x01(\x04R\x06target\"\xc8\x01\n" +
+	" \x01(\x04R\x06target\x12\x16\n" +
+	"\x06colons\x18\v \x01(\bR\x06colons\"\xf0\x01\n" +
 	"\x05Reply\x12+\n" +
 	"\arulings\x18\x01 \x03(\v2\x11.fanout.ha.RulingR\arulings\x12%\n" +
 	"\x0esweeps_pending\x18\x02 \x01(\bR\rsweepsPending\x12(\n" +
-	"\x06orders\x18\x03 \x03(\v2\x10.fanout.ha.OrderR\x06orders\x12\x18\n" +
+	"\x06orders\x18\x03 \x03(\v2\x10.fanout.ha.OrderR\x06orders\x12&\n" +
+	"\x0fask_again_after\x18\a \x01(\x03R\raskAgainAfter\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"l\n" +
+	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\x8b\x01\n" +
 	"\x06Ruling\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x12.fanout.ha.VerdictR\bverdicts\x12\x14\n" +
 	"\x05split\x18\x02 \x03(\fR\x05split\x12\x1c\n" +
-	"\tcontested\x18\x03 \x01(\bR\tcontested\"2\n" +
+	"\tcontested\x18\x03 \x01(\bR\tcontested\x12\x1d\n" +
+	"\n" +
+	"from_rules\x18\x04 \x01(\bR\tfromRules\"2\n" +
 	"\x06Orders\x12(\n" +
-	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xb0\x01\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xc8\x01\n" +
 	"\x05Order\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -793,7 +829,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x01(\fR\x06labels\x12\x16\n" +
 	"\x06absent\x18\x04 \x03(\fR\x06absent\x12&\n" +
 	"\x05sweep\x18\x05 \x01(\v2\x10.fanout.ha.SweepR\x05sweep\x12\x16\n" +
-	"\x06issued\x18\x06 \x01(\x03R\x06issued\"k\n" +
+	"\x06issued\x18\x06 \x01(\x03R\x06issued\x12\x16\n" +
+	"\x06colons\x18\a \x01(\bR\x06colons\"k\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +

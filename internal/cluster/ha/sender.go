@@ -7,6 +7,9 @@ const (
 	mostTwins, mostSpans = 16, 8
 	// twinsLast is for how long two senders that have shared a target are expected to find the same new ones.
 	twinsLast = 10 * minute
+	// introduction is how long a sender that joins just after another waits for targets that neither has had. In that time the two
+	// usually share a series if they are twins. Otherwise a pair that starts together would divide its targets, and then hand them over.
+	introduction = 2 * second
 )
 
 // admit returns a report's sender, or nil if it is new and there is no room for it.
@@ -17,8 +20,12 @@ func (b *Book) admit(report *Report) *Sender {
 			return nil
 		}
 		s = b.addSender(report.Sender, b.now.Stamp)
+		s.Joined, s.JoinedSecond = b.now.Stamp, b.joined[report.Group] > b.now.Stamp-Lookback
+		s.Group, b.joined[report.Group] = report.Group, max(b.joined[report.Group], s.Joined)
 	}
-	s.Group = report.Group
+	if s.Joined == 0 {
+		s.Group = report.Group
+	}
 	return s
 }
 
@@ -51,12 +58,25 @@ func (s *Sender) twin(other uint64) *Twin {
 	return nil
 }
 
-func (s *Sender) addTwin(other uint64, until int64) {
-	if twin := s.twin(other); twin != nil {
-		twin.Until = max(twin.Until, until)
-	} else if s != nil {
-		s.Twins = newest(append(s.Twins, &Twin{Sender: other, Until: until}), mostTwins)
+func (s *Sender) addTwin(other uint64, until int64, byUp bool) {
+	if s == nil {
+		return
 	}
+	twin := s.twin(other)
+	if twin == nil {
+		twin = &Twin{Sender: other}
+		s.Twins = newest(append(s.Twins, twin), mostTwins)
+	}
+	twin.Until = max(twin.Until, until)
+	if byUp {
+		twin.UpUntil = max(twin.UpUntil, until)
+	}
+}
+
+// isTwin reports whether a sender's twin, which may be nil, counts as one at t. Two senders that both send up
+// series must have shared one. The shards of one Prometheus have different targets, but share the results of some rules.
+func (b *Book) isTwin(s *Sender, twin *Twin, t int64) bool {
+	return twin != nil && (t <= twin.UpUntil || !s.HasUp || !b.state.Senders[twin.Sender].GetHasUp())
 }
 
 // outranks reports whether one sender is preferred to another.
@@ -69,7 +89,7 @@ func (b *Book) outranks(sender, other uint64) bool {
 func (b *Book) expectsSenior(s *Sender, t, by int64) bool {
 	return slices.ContainsFunc(s.Twins, func(twin *Twin) bool {
 		other := b.state.Senders[twin.Sender]
-		if other == nil || other.Rank > s.Rank || t > twin.Until {
+		if other == nil || other.Rank > s.Rank || t > twin.Until || !b.isTwin(s, twin, t) {
 			return false
 		}
 		return other.Newest <= by && covers(other.Presence, t, gap)
@@ -111,7 +131,7 @@ func (b *Book) Inherit(stamp int64, veterans []Veteran) {
 		s.Inherited, s.Newest, s.Incumbent = v.Newest, v.Newest, v.Incumbent
 		s.Presence = []*Span{{From: v.Newest - forgetAfter, Through: v.Newest + Lookback}}
 		for _, twin := range v.Twins {
-			s.addTwin(twin, v.Newest+twinsLast)
+			s.addTwin(twin, v.Newest+twinsLast, true)
 		}
 	}
 }

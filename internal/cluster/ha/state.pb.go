@@ -114,11 +114,14 @@ type Sender struct {
 	Rank          uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`        // the sender that was heard first has the lowest, and is preferred
 	Presence      []*Span                `protobuf:"bytes,3,rep,name=presence,proto3" json:"presence,omitempty"` // the times at which it was scraping
 	Twins         []*Twin                `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
-	Newest        int64                  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`       // its newest timestamp
-	Advanced      int64                  `protobuf:"varint,6,opt,name=advanced,proto3" json:"advanced,omitempty"`   // the stamp at which that last rose
-	Returned      int64                  `protobuf:"varint,7,opt,name=returned,proto3" json:"returned,omitempty"`   // the stamp at which it last came back with a backlog
-	Inherited     int64                  `protobuf:"varint,8,opt,name=inherited,proto3" json:"inherited,omitempty"` // the newest sample that cluster version 1 stored for its series on this shard
-	Incumbent     bool                   `protobuf:"varint,9,opt,name=incumbent,proto3" json:"incumbent,omitempty"` // cluster version 1 had elected it for all of those series
+	Newest        int64                  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`                                  // its newest timestamp
+	Advanced      int64                  `protobuf:"varint,6,opt,name=advanced,proto3" json:"advanced,omitempty"`                              // the stamp at which that last rose
+	Returned      int64                  `protobuf:"varint,7,opt,name=returned,proto3" json:"returned,omitempty"`                              // the stamp at which it last came back with a backlog
+	Inherited     int64                  `protobuf:"varint,8,opt,name=inherited,proto3" json:"inherited,omitempty"`                            // the newest sample that cluster version 1 stored for its series on this shard
+	Incumbent     bool                   `protobuf:"varint,9,opt,name=incumbent,proto3" json:"incumbent,omitempty"`                            // cluster version 1 had elected it for all of those series
+	HasUp         bool                   `protobuf:"varint,10,opt,name=has_up,json=hasUp,proto3" json:"has_up,omitempty"`                      // it has sent some target's up
+	Joined        int64                  `protobuf:"varint,11,opt,name=joined,proto3" json:"joined,omitempty"`                                 // the stamp at which it was first heard, or 0 if cluster version 1 knew it
+	JoinedSecond  bool                   `protobuf:"varint,12,opt,name=joined_second,json=joinedSecond,proto3" json:"joined_second,omitempty"` // another sender of its group had only just joined
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,11 +219,33 @@ func (x *Sender) GetIncumbent() bool {
 	return false
 }
 
+func (x *Sender) GetHasUp() bool {
+	if x != nil {
+		return x.HasUp
+	}
+	return false
+}
+
+func (x *Sender) GetJoined() int64 {
+	if x != nil {
+		return x.Joined
+	}
+	return 0
+}
+
+func (x *Sender) GetJoinedSecond() bool {
+	if x != nil {
+		return x.JoinedSecond
+	}
+	return false
+}
+
 // A Twin is another sender that has sent one of the same series.
 type Twin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"` // up to this time, the two are expected to find the same new targets
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                    // up to this time, the two are expected to find the same new targets
+	UpUntil       int64                  `protobuf:"varint,3,opt,name=up_until,json=upUntil,proto3" json:"up_until,omitempty"` // the same, going only by their up series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +290,13 @@ func (x *Twin) GetSender() uint64 {
 func (x *Twin) GetUntil() int64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Twin) GetUpUntil() int64 {
+	if x != nil {
+		return x.UpUntil
 	}
 	return 0
 }
@@ -423,6 +455,7 @@ type Target struct {
 	Written       int64                  `protobuf:"varint,11,opt,name=written,proto3" json:"written,omitempty"`   // the stamp of its last claim
 	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"` // it needs no sweep for the upgrade from cluster version 1, or has had it
 	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`     // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
+	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`     // its scrapes have names with colons, so such series of its instance are its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +581,13 @@ func (x *Target) GetStrays() int64 {
 	return 0
 }
 
+func (x *Target) GetColons() bool {
+	if x != nil {
+		return x.Colons
+	}
+	return false
+}
+
 // A Member is a sender as one target knows it.
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -558,6 +598,8 @@ type Member struct {
 	Steps         []int64                `protobuf:"varint,5,rep,packed,name=steps,proto3" json:"steps,omitempty"` // the latest between two samples of a witness
 	Barred        []*Span                `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`       // times at which it was dropped though no turn kept it out
 	Trail         *Trail                 `protobuf:"bytes,7,opt,name=trail,proto3" json:"trail,omitempty"`
+	Down          int64                  `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`       // the time of its last up, if that has failed; or 0
+	Derives       bool                   `protobuf:"varint,9,opt,name=derives,proto3" json:"derives,omitempty"` // it has sent samples between two failed scrapes, and no scrape has succeeded since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +681,20 @@ func (x *Member) GetTrail() *Trail {
 		return x.Trail
 	}
 	return nil
+}
+
+func (x *Member) GetDown() int64 {
+	if x != nil {
+		return x.Down
+	}
+	return 0
+}
+
+func (x *Member) GetDerives() bool {
+	if x != nil {
+		return x.Derives
+	}
+	return false
 }
 
 // A Run is a sender's scrapes of a target, with none missing between them.
@@ -926,7 +982,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\x1aN\n" +
 	"\rFamiliesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.FamilyR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.FamilyR\x05value:\x028\x01\"\xe6\x02\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -936,10 +992,15 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\badvanced\x18\x06 \x01(\x03R\badvanced\x12\x1a\n" +
 	"\breturned\x18\a \x01(\x03R\breturned\x12\x1c\n" +
 	"\tinherited\x18\b \x01(\x03R\tinherited\x12\x1c\n" +
-	"\tincumbent\x18\t \x01(\bR\tincumbent\"4\n" +
+	"\tincumbent\x18\t \x01(\bR\tincumbent\x12\x15\n" +
+	"\x06has_up\x18\n" +
+	" \x01(\bR\x05hasUp\x12\x16\n" +
+	"\x06joined\x18\v \x01(\x03R\x06joined\x12#\n" +
+	"\rjoined_second\x18\f \x01(\bR\fjoinedSecond\"O\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"4\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
+	"\bup_until\x18\x03 \x01(\x03R\aupUntil\"4\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\"\xa7\x01\n" +
@@ -949,7 +1010,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\atargets\x18\x03 \x03(\v2\x11.fanout.ha.TargetR\atargets\x12\x14\n" +
 	"\x05inner\x18\x04 \x03(\fR\x05inner\x12\x14\n" +
 	"\x05apart\x18\x05 \x03(\fR\x05apart\x12\x1c\n" +
-	"\tcontested\x18\x06 \x01(\x03R\tcontested\"\xfc\x02\n" +
+	"\tcontested\x18\x06 \x01(\x03R\tcontested\"\x94\x03\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
@@ -964,7 +1025,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	" \x01(\x03R\x05doubt\x12\x18\n" +
 	"\awritten\x18\v \x01(\x03R\awritten\x12\x1a\n" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
-	"\x06strays\x18\r \x01(\x03R\x06strays\"\x85\x02\n" +
+	"\x06strays\x18\r \x01(\x03R\x06strays\x12\x16\n" +
+	"\x06colons\x18\x0e \x01(\bR\x06colons\"\xb3\x02\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -972,7 +1034,9 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\twitnesses\x18\x04 \x03(\v2\x12.fanout.ha.WitnessR\twitnesses\x12\x14\n" +
 	"\x05steps\x18\x05 \x03(\x03R\x05steps\x12'\n" +
 	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12&\n" +
-	"\x05trail\x18\a \x01(\v2\x10.fanout.ha.TrailR\x05trail\"n\n" +
+	"\x05trail\x18\a \x01(\v2\x10.fanout.ha.TrailR\x05trail\x12\x12\n" +
+	"\x04down\x18\b \x01(\x03R\x04down\x12\x18\n" +
+	"\aderives\x18\t \x01(\bR\aderives\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +

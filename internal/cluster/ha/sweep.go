@@ -104,6 +104,9 @@ func (h *hearing) review(tg *Target) {
 		tg.Doubt = 0
 	case tg.Doubt == 0 || own.Alive.Through == own.Heard.Through:
 		tg.Doubt = h.now.Stamp + c.patience()
+		if c.interval == 0 { // The holder's next scrape may be that far off.
+			tg.Doubt += Lookback
+		}
 	}
 }
 
@@ -135,7 +138,7 @@ func (b *Book) Orders(most int) (orders []*Order) {
 				if s.Due > b.state.Stamp {
 					continue
 				}
-				order := &Order{FamilyHash: hash, Target: tg.Id, Sweep: proto.CloneOf(s), Issued: b.state.Stamp}
+				order := &Order{FamilyHash: hash, Target: tg.Id, Sweep: proto.CloneOf(s), Issued: b.state.Stamp, Colons: tg.Colons}
 				order.Labels, order.Absent = f.selector(tg)
 				if orders = append(orders, order); len(orders) == most {
 					return orders
@@ -181,6 +184,8 @@ func (o *Order) Matchers() (matchers []*labels.Matcher) {
 		add(labels.MatchEqual, model.JobLabel, "")
 	}
 	switch metric := samples.KeyValue(o.Labels, model.MetricNameLabel); {
+	case metric == "" && o.Colons:
+		matchers = append(matchers, notFromAlert)
 	case metric == "":
 		matchers = append(matchers, notFromRule)
 	case !FromRule(metric):
@@ -189,7 +194,10 @@ func (o *Order) Matchers() (matchers []*labels.Matcher) {
 	return matchers
 }
 
-var notFromRule = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, rulePattern)
+var (
+	notFromAlert = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, AlertsPrefix+".*")
+	notFromRule  = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, AlertsPrefix+".*|.*:.*") // see FromRule
+)
 
 // finishSweep takes in an order that every shard has carried out. If samples may have been under way then, the sweep is due again.
 func (b *Book) finishSweep(o *Order) {

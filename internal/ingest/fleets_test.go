@@ -1,0 +1,229 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+// This file holds HA groups to their promises on series as real exporters and rules name them.
+
+// A fleet is a scene whose series have any labels.
+type fleet struct{ scene }
+
+func newFleet(t *testing.T) fleet {
+	s := newScene(t)
+	s.nameOf = labels.Labels.String
+	return fleet{s}
+}
+
+// fleetLabels parses a series of group c, such as "up job=node instance=1".
+func fleetLabels(series string, more ...string) labels.Labels {
+	own := strings.FieldsFunc("__name__="+series, func(r rune) bool { return r == ' ' || r == '=' })
+	return labels.FromStrings(slices.Concat(own, more, []string{"cluster", "c"})...)
+}
+
+// write sends one request, no earlier than at its samples' time.
+func (f fleet) write(sender string, at int64, value float64, series ...string) {
+	f.wait(f.start + at*second - f.clock)
+	f.writeNow(sender, at, value, series...)
+}
+
+func (f fleet) writeNow(sender string, at int64, value float64, series ...string) {
+	var request []prompb.TimeSeries
+	for _, s := range series {
+		request = append(request, prompb.TimeSeries{
+			Labels:  prompb.FromLabels(fleetLabels(s, "__replica__", sender), nil),
+			Samples: []prompb.Sample{{Timestamp: f.start + at*second, Value: value}},
+		})
+	}
+	for f.send(request) == http.StatusServiceUnavailable {
+		f.wait(second)
+	}
+}
+
+func (f fleet) history(series string) history { return f.samples[fleetLabels(series).String()] }
+
+// reads returns what a query sees of a series at a time, or 0.
+func (f fleet) reads(series string, at int64) float64 {
+	return f.history(series).at(f.start + at*second).f
+}
+
+// longestGap returns the most seconds for which a series has no sample or stale marker, from the start until some time.
+func (f fleet) longestGap(series string, until int64) (longest int64) {
+	last := f.start
+	for _, p := range f.history(series) {
+		longest, last = max(longest, p.t-last), p.t
+	}
+	return max(longest, f.start+until*second-last) / second
+}
+
+// vLLM's metrics have colons in their names, as those of rules do. For a while, only b reaches one of two servers.
+func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 900; at += 15 {
+		f.write("a", at, 1, "vllm:running job=llm instance=1")
+		f.write("a", at, 1, "up job=llm instance=1")
+		if at < 150 || at >= 600 {
+			f.write("a", at+1, 1, "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=a")
+			f.write("a", at+1, 1, "up job=llm instance=2")
+		} else {
+			f.write("a", at+1, 0, "up job=llm instance=2")
+		}
+		f.write("b", at+7, 2, "vllm:running job=llm instance=1", "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=b")
+		f.write("b", at+7, 1, "up job=llm instance=1", "up job=llm instance=2")
+	}
+	require.LessOrEqual(t, f.longestGap("vllm:running job=llm instance=2", 900), int64(60))
+	for at := int64(1); at < 900; at++ {
+		require.Equal(t, 1.0, f.reads("vllm:running job=llm instance=1", at))
+		versions := f.reads("vllm:info job=llm instance=2 v=a", at) + f.reads("vllm:info job=llm instance=2 v=b", at)
+		require.Equal(t, f.reads("vllm:running job=llm instance=2", at), versions, "at %d", at)
+	}
+}
+
+func TestScrapedNamesWithColonsReadAsOneSender(t *testing.T) {
+	forStories(t, []int64{5 * second, minute}, senderFaults, func(t *testing.T, seed uint64, interval int64, fault string) {
+		s := newStory(seed, interval, 2, fault)
+		for i := range 3 {
+			s.add(fmt.Sprint(colons, "/", i), s.states())
+		}
+		s.requireNoFlaws(t, newQuickStage(t))
+	})
+}
+
+// A rule's series keep to their own timing, though they have a job and an instance.
+func TestARuleOnAnInstanceChangesHandsByItself(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 900; at += 5 {
+		for i, sender := range []string{"a", "b"} {
+			if sender == "b" || at < 370 {
+				if at%120 == 0 {
+					f.write(sender, at, 1, "up job=node instance=1")
+				}
+				f.write(sender, at+1, float64(1+i), "instance:load:rate job=node instance=1")
+			}
+		}
+	}
+	require.LessOrEqual(t, f.longestGap("instance:load:rate job=node instance=1", 900), int64(40))
+}
+
+// The rule keeps the job and the instance, has no colon in its name, and has a result while the scrapes fail.
+func TestARuleDoesNotHoldATargetThatItsSenderCannotReach(t *testing.T) {
+	for _, ruleOffset := range []int64{1, 8, 14} {
+		t.Run(fmt.Sprint(ruleOffset), func(t *testing.T) {
+			f := newFleet(t)
+			for at := range int64(900) {
+				switch reaches := at < 150 || at >= 600; {
+				case at%15 == 0 && reaches:
+					f.write("a", at, 1, "up job=node instance=1", "x job=node instance=1")
+				case at%15 == 0:
+					f.write("a", at, 0, "up job=node instance=1")
+					if at == 150 {
+						f.write("a", at, math.Float64frombits(value.StaleNaN), "x job=node instance=1")
+					}
+				case at%15 == 7:
+					f.write("b", at, 2, "up job=node instance=1", "x job=node instance=1")
+				case at%15 == ruleOffset:
+					f.write("a", at, 1, "availability job=node instance=1")
+					f.write("b", at, 2, "availability job=node instance=1")
+				}
+			}
+			require.LessOrEqual(t, f.longestGap("x job=node instance=1", 900), int64(60))
+			require.Equal(t, 1.0, f.reads("x job=node instance=1", 800))
+		})
+	}
+}
+
+func TestARuleMakesNoTakeoverLonger(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 1200; at += 60 {
+		if at <= 600 {
+			f.write("a", at, 1, "up job=node instance=1")
+		}
+		f.write("b", at+5, 2, "up job=node instance=1")
+		if at <= 600 {
+			f.write("a", at+50, 1, "availability job=node instance=1")
+		}
+		f.write("b", at+50, 2, "availability job=node instance=1")
+	}
+	require.LessOrEqual(t, f.longestGap("up job=node instance=1", 1200), int64(150))
+}
+
+// Their first requests race, so that each is the first to bring one of two targets. A third sender is unrelated.
+func TestAPairThatStartsTogetherDoesNotDivideItsTargets(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", point("first", now, 1))...))
+		raced := make(chan int)
+		go func() { raced <- c.write(from("east", "b", point("second", now, 2))...).Code }()
+		time.Sleep(time.Second)
+		status := c.write(from("east", "a", point("second", now, 1))...).Code
+		require.Equal(t, []int{http.StatusNoContent, http.StatusAccepted}, []int{status, <-raced})
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "c", point("third", now, 3))...))
+		c.requireStored(map[string][]float64{"first": {1}, "second": {1}, "third": {3}})
+	})
+}
+
+// Two of prometheus-operator's shards are one group. They have different targets, and both have the alert Watchdog.
+func TestSendersThatShareOnlyARuleAreBothStoredWhole(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 600; at += 15 {
+		for _, sender := range []string{"a", "b"} {
+			f.write(sender, at, 1, "up job=node instance="+sender)
+			f.write(sender, at+1, 1, "ALERTS alertname=Watchdog")
+			if at >= 60 {
+				f.write(sender, at+2, 1, "instance:load:rate job=node instance="+sender)
+			}
+			if at >= 300 {
+				f.write(sender, at+3, 1, "up job=node instance=new"+sender)
+			}
+		}
+	}
+	for _, sender := range []string{"a", "b"} {
+		require.Len(t, f.history("up job=node instance=new"+sender), 20)
+		require.Len(t, f.history("instance:load:rate job=node instance="+sender), 36)
+	}
+}
+
+// From some time on, the exporter stamps a series by a clock that is two minutes fast. The standby sees that first.
+func TestTimestampsAheadOfTheirScrapesMoveNoTarget(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 1200; at += 15 {
+		for i, sender := range []string{"a", "b"} {
+			if at := at + 7*int64(i); sender == "b" || at < 600 {
+				f.write(sender, at, float64(1+i), "up job=node instance=1", "x job=node instance=1")
+				if at > 150 {
+					f.writeNow(sender, at+120, float64(1+i), "fast job=node instance=1")
+				}
+			}
+		}
+	}
+	for at := range int64(600) {
+		require.Equal(t, 1.0, f.reads("x job=node instance=1", at), "at %d", at)
+	}
+	require.LessOrEqual(t, f.longestGap("x job=node instance=1", 1200), int64(60))
+	require.Greater(t, len(f.history("fast job=node instance=1")), 65)
+}
+
+func TestAStandbysFailedScrapeEndsNoTargetWithALongInterval(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 960; at += 240 {
+		f.write("a", at, 1, "up job=node instance=1", "x job=node instance=1")
+		f.write("b", at+5, 0, "up job=node instance=1")
+	}
+	for at := range int64(960) {
+		require.Equal(t, 1.0, f.reads("x job=node instance=1", at), "at %d", at)
+	}
+}
