@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -222,7 +223,7 @@ func (g *Group) firstOrigin() time.Duration {
 	byStores := agreedOrigin(walls)
 	origin := heldBack(byStores, walls, queries)
 	// A call that was held up makes a clock seem slow, so an objection too waits for the next.
-	if (silentStores+silentQueries > 0 || origin != byStores) && g.awaitsWitnesses() {
+	if (len(silentStores)+silentQueries > 0 || origin != byStores) && g.awaitsWitnesses() {
 		return 0
 	}
 	return origin
@@ -262,28 +263,33 @@ func agreedOrigin(walls []time.Duration) time.Duration {
 	return 0
 }
 
-// wallOrigins returns the origins of the holders' wall clocks, and how many holders are silent.
-func (g *Group) wallOrigins() (origins []time.Duration, silent int) {
+// wallOrigins returns the origins of the holders' wall clocks. Those of silent holders are as last heard, or else the latest possible.
+func (g *Group) wallOrigins() (origins, silent []time.Duration) {
 	c := g.core
 	for _, name := range g.newestConfiguration().holders {
-		if name == c.name {
+		switch i, met := c.findPeer(name); {
+		case name == c.name:
 			origins = append(origins, originOf(c.host.now(), c.host.uptime()))
-		} else if i, ok := c.findPeer(name); ok && c.peers[i].clock.known && c.hears(c.peers[i]) {
+		case !met || !c.peers[i].clock.known:
+			silent = append(silent, math.MaxInt64)
+		case c.hears(c.peers[i]):
 			origins = append(origins, c.peers[i].clock.wall)
-		} else {
-			silent++
+		default:
+			silent = append(silent, c.peers[i].clock.wall)
 		}
 	}
 	return origins, silent
 }
 
-// wallOffset returns how far the holders' median wall clock is ahead of the shard's clock. A silent
-// holder counts as agreeing with the shard's clock, and a tie goes to the shard's clock too.
+// wallOffset returns how far the holders' median wall clock is ahead of the shard's clock. A tie goes to the shard's clock.
+//
+// A silent holder counts as agreeing with the shard's clock, unless it was last heard to be behind that. Otherwise
+// one entry from a leader that hears nobody would move the seal to a shard's clock that is known to be ahead.
 func (g *Group) wallOffset() time.Duration {
 	own := g.clock.get()
 	origins, silent := g.wallOrigins()
-	for range silent {
-		origins = append(origins, own)
+	for _, last := range silent {
+		origins = append(origins, min(own, last))
 	}
 	if len(origins) == 0 {
 		return 0

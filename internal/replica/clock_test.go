@@ -257,3 +257,30 @@ func TestALeapJustAfterTheLookIsNotStamped(t *testing.T) {
 	a.process.started -= 12 * time.Hour
 	require.Equal(t, before, g.stamp().stamp)
 }
+
+// The wall clocks have been set back for good. The seal goes by each entry's offset, so no entry may lack it.
+func TestALeaderThatHearsNobodyStillKnowsThatTheWallClocksAreBehind(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(a, b, c *store){
+		"the leader is cut off":    func(a, _, _ *store) { a.isolate(a.name, true, true) },
+		"the leader is paused":     func(a, _, _ *store) { a.process.busyUntil = a.time + 3*time.Second },
+		"both followers restart":   func(_, b, c *store) { b.reboot(); c.reboot() },
+		"one dies, one restarts":   func(_, b, c *store) { b.kill(); c.restartWith(c.disk) },
+		"all three stores restart": func(a, b, c *store) { a.reboot(); b.reboot(); c.reboot() },
+	} {
+		for seed := range uint64(5) {
+			w, a, b, c := busyWorld(t, seed)
+			w.skewAll(-time.Hour)
+			w.run(3 * time.Second)
+			fault(a, b, c)
+			for range 6000 {
+				w.run(time.Millisecond)
+				w.eachReplica(0, func(p *process, g *Group) {
+					if g.leads() && g.clock.set() {
+						w.check(g.wallOffset() < -time.Hour+time.Minute, "%s: %s would stamp an offset of %s", name, p.name, g.wallOffset())
+					}
+				})
+			}
+		}
+	}
+}

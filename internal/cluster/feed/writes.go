@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
@@ -46,21 +47,36 @@ func (w *Watcher) TurnedAway() {
 	w.turnedAway = max(w.turnedAway, w.shardsClock())
 }
 
-// Delivered notes the newest sample time in a sender's write, which the shards have taken.
+// Delivered notes the newest sample time in a sender's write, which the shards have taken. It must agree with the time that
+// a shard's seal would go by: the earlier of the shard's clock and its stores' wall clocks. This node's own clock proves nothing.
 func (w *Watcher) Delivered(newest int64) {
 	if w.trustsClocks.Load() {
 		return
 	}
-	earlier, later := w.Clocks()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if sent := time.UnixMilli(newest); sent.Before(earlier.Add(-min(Timely, w.settings.LateWindow))) || sent.After(later.Add(Timely)) {
+	if _, later := w.Clocks(); newest > later.Add(Timely).UnixMilli() {
 		return
 	}
-	for shard := range w.shards {
-		clock := &w.shards[shard].clock
-		clock.trusted = !clock.at.IsZero()
+	v, now := w.View(), monotonic.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	timely := min(Timely, w.settings.LateWindow).Milliseconds()
+	for shard, holders := range v.Shards {
+		if clock := &w.shards[shard].clock; !clock.at.IsZero() && newest >= clock.read(now)-aheadOfWalls(holders, now)-timely {
+			clock.trusted = true
+		}
 	}
+}
+
+// aheadOfWalls returns how far a shard's clock is known to be past the wall clocks of most of its holders.
+func aheadOfWalls(holders []Holder, now time.Time) int64 {
+	ahead := make([]int64, max(len(holders), 1))
+	for i := range holders {
+		if holders[i].serves(now) {
+			ahead[i] = holders[i].Ahead
+		}
+	}
+	slices.Sort(ahead)
+	return ahead[(len(ahead)-1)/2]
 }
 
 // shardsClock reads the running copy of the shards' median clock, or returns 0 if there is none. The caller holds mu.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -72,4 +73,22 @@ func TestAReportSurvivesTheWire(t *testing.T) {
 	got, err := decodeReport(sent.encode())
 	require.NoError(t, err)
 	require.Equal(t, sent, got)
+}
+
+// Every node has restarted three hours ahead. The clock of the query node is set right first, and then those of some stores.
+func TestASenderMustAgreeWithTheClocksThatTheSealGoesBy(t *testing.T) {
+	for corrected, trusted := range []bool{false, false, true, true} {
+		bubble.Test(t, func(t *testing.T) {
+			progress := slices.Repeat([]Progress{{Serving: true, SafeTime: time.Now().UnixMilli() + 3*hour}}, 3)
+			for i := range corrected {
+				progress[i].Ahead = 3 * hour
+			}
+			w, stores := watch(t, time.Now, progress...)
+			w.mu.Lock()
+			w.settings.Settings = settings.Defaults()
+			w.mu.Unlock()
+			w.Delivered(time.Now().UnixMilli())
+			require.Equal(t, trusted, stores[0].heardWrites().TrustedClocks[0] != 0, "%d stores are set right", corrected)
+		})
+	}
 }
