@@ -145,7 +145,6 @@ func TestSoAreThoseInAndBesideASubquery(t *testing.T) {
 func TestNoSealOfTheOldHistoryIsReportedOnceARecoveryHasReturned(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, n := start(t)
-		time.Sleep(2 * time.Second) // The seals move only once all stores have heard that the new shards' clocks are trusted.
 		at := time.Now().Add(-10 * time.Hour).UnixMilli()
 		c.Stores[0].Deaf.Store(true)
 		time.Sleep(15 * time.Second)

@@ -138,15 +138,14 @@ type Machine struct {
 	lineage   lineage
 	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length
 
-	shownSeal   atomic.Int64              // follows seal once the entry's samples are visible
-	shownPolicy atomic.Pointer[Policy]    // follows settings and expiry in the same way
-	shownIDs    atomic.Pointer[numbering] // and this follows lineage
-	wallOffset  atomic.Int64              // how far the wall clocks were ahead of the last entry's stamp
-	settled     atomic.Int64              // follows settling as shownSeal follows seal
-	news        heardNews                 // an input to the next entry, and no part of the state
-	room        atomic.Pointer[room]      // likewise
-	proposer    atomic.Uint64             // likewise; see timeline
-	reserved    int64                     // of config.HA
+	shown       atomic.Pointer[shownEntry] // follows each entry once its samples are visible
+	shownPolicy atomic.Pointer[Policy]     // follows settings and expiry in the same way
+	shownIDs    atomic.Pointer[numbering]  // and this follows lineage
+	wallOffset  atomic.Int64               // how far the wall clocks were ahead of the last entry's stamp
+	news        heardNews                  // an input to the next entry, and no part of the state
+	room        atomic.Pointer[room]       // likewise
+	proposer    atomic.Uint64              // likewise; see timeline
+	reserved    int64                      // of config.HA
 
 	shownSettings atomic.Pointer[settings.Settings] // follows settings
 	shownVersion  atomic.Uint32                     // follows reached
@@ -326,6 +325,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		}
 	}
 	earliest, latest := m.present(e)
+	clockTrusted := a.clockTrusted || m.seal.isNew()
 	m.advanceSeal(e, a.header, earliest)
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
@@ -361,7 +361,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.leads.advance(e.Lead, e.Index)
 	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
-	m.showSeal()
+	m.showEntry(clockTrusted)
 	m.showPolicy()
 	m.limiter.publish()
 	m.config.Metrics.count(a.outcome)

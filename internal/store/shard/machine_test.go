@@ -179,7 +179,7 @@ func TestResendIsAcceptedBehindTheSeal(t *testing.T) {
 
 	l.wait(minute)
 	checkpoint(t, l.Machine)
-	require.Greater(t, l.shownSeal.Load(), epoch+1)
+	require.Greater(t, l.shown.Load().seal, epoch+1)
 	require.Empty(t, l.write(batch...))
 	require.Empty(t, l.commit(unknownSeries).receipt.Refusals)
 	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}, {Record: 1, Reason: write.Sealed}, {Record: 2, Reason: write.Sealed}}, l.write(float("a", epoch, 2), float("a", epoch+1, 1), buckets("h", epoch, 2)))

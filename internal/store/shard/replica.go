@@ -38,7 +38,8 @@ type Status struct {
 
 // Status takes no lock. Whatever it tells of is already visible in Samples.
 func (r *Replica) Status() Status {
-	s := Status{Status: r.group.Status(), Settled: r.machine.settled.Load(), Seal: r.machine.shownSeal.Load(), Now: r.group.Now(), Policy: *r.machine.shownPolicy.Load()}
+	s := r.machine.status(r.group.Status())
+	s.Now = r.group.Now()
 	s.Gap = s.Gap.byWallClocks(s.Now, r.machine.wallOffset.Load())
 	if err := r.machine.flushErr.Load(); err != nil && *err != nil && s.Problem == "" {
 		s.Problem = fmt.Sprintf("cannot write a checkpoint, so the store's log keeps growing (%v): free some space or replace the disk", *err)
@@ -106,7 +107,11 @@ func (r *Replica) Uptime() feed.Uptime { return *r.machine.uptime.Load() }
 // HearWrites takes in what a query node knows of senders, which lets the seal move on or holds
 // it. Followers are told too, since they may lead next.
 func (r *Replica) HearWrites(w feed.Writes) {
-	trusted := r.group.Status().Serving && r.group.Now() <= w.TrustedClocks[r.ID]+feed.ClockSlack.Milliseconds()
+	serving, reading := r.group.Status().Serving, w.TrustedClocks[r.ID]
+	if shown := r.machine.shown.Load(); shown.clockTrusted { // Its leader may be lost before any query node has heard of the trust.
+		reading = max(reading, shown.stamp)
+	}
+	trusted := serving && r.group.Now() <= reading+feed.ClockSlack.Milliseconds()
 	r.machine.news.add(sealNews{w.Writable, w.TurnedAway, trusted})
 }
 

@@ -77,7 +77,7 @@ type seal struct {
 
 // advanceSeal moves the seal, and all that follows its clock, to an entry.
 func (m *Machine) advanceSeal(e replica.Entry, h header, earliest int64) {
-	if m.seal.through == math.MinInt64 && h.proposer == m.proposer.Load() { // this process has begun the shard, and is not replaying that
+	if m.seal.isNew() && h.proposer == m.proposer.Load() { // this process has begun the shard, and is not replaying that
 		m.news.add(sealNews{clockTrusted: true})
 	}
 	stood := m.seal.clock
@@ -86,12 +86,10 @@ func (m *Machine) advanceSeal(e replica.Entry, h header, earliest int64) {
 	m.uptime.Store(new(m.uptime.Load().Advance(stood, m.seal.clock)))
 }
 
-func (m *Machine) showSeal() {
-	m.shownSeal.Store(m.seal.through)
-	m.settled.Store(m.settling.settled(m.seal.through))
-}
-
 func newSeal() seal { return seal{through: math.MinInt64, paced: math.MinInt64} }
+
+// isNew reports whether the shard has had no entry yet.
+func (s *seal) isNew() bool { return s.through == math.MinInt64 }
 
 // advance moves the seal for one entry. earliest is the earliest that the true time may be; see Machine.present.
 func (s *seal) advance(v version.Cluster, e replica.Entry, earliest int64, news sealNews, lateWindow int64) {
@@ -111,9 +109,18 @@ func (s *seal) advance(v version.Cluster, e replica.Entry, earliest int64, news 
 	case v == version.V1:
 		s.paceV1(clock)
 	default:
+		s.inheritHold()
 		s.pace(clock, news)
 	}
 	s.through = max(s.through, s.paced-(e.Stamp-earliest))
+}
+
+// inheritHold gives the last stall of cluster version 1 its hold, once. That stall is usually the upgrade itself.
+func (s *seal) inheritHold() {
+	if s.pendingWindowV1 != (pendingWindowV1{}) && s.heldTill == 0 {
+		stallEnded := s.inStepBy - s.spanV1()
+		s.heldTill = max(stallEnded+longestHoldMillis, 1)
+	}
 }
 
 // pace moves the seal's clock forward, and paced as far as it may go.

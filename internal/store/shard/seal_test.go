@@ -268,3 +268,20 @@ func TestWrongWallClocksSealAndRefuseNothing(t *testing.T) {
 		require.Equal(t, l.now-30*second, l.seal.through)
 	}
 }
+
+// The cluster is down for an upgrade from version 1, which is finished seconds after it is back.
+// In a window under 70 s, the entries of version 1 do not wait that long themselves.
+func TestSealWaitsForASendersNextTryAcrossAnUpgrade(t *testing.T) {
+	for _, late := range []time.Duration{70 * time.Second, 2 * time.Minute, settings.Defaults().LateWindow} {
+		s := tickingIn(version.V1, t, late)
+		s.run(minute, true)
+		firstRefused := s.now
+		s.now += 10 * minute
+		s.run(3*second, true)
+		s.version = version.V2
+		s.run(64*second, true)
+		require.Less(t, s.through, firstRefused, late)
+		s.run(s.recovery()-67*second, true)
+		require.Zero(t, s.lag(), late)
+	}
+}

@@ -57,8 +57,8 @@ func TestARestartedReplicaKnowsWhichWritesAreYoung(t *testing.T) {
 	require.NoError(t, l.Checkpoint())
 	l.flusher.Wait()
 	require.NoError(t, l.Reload())
-	require.Greater(t, l.shownSeal.Load(), late)
-	require.Equal(t, late-1, l.settled.Load())
+	require.Greater(t, l.shown.Load().seal, late)
+	require.Equal(t, late-1, l.shown.Load().settled)
 	l.wait(16 * second)
-	require.Equal(t, l.shownSeal.Load(), l.settled.Load())
+	require.Equal(t, l.shown.Load().seal, l.shown.Load().settled)
 }

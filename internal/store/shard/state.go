@@ -73,7 +73,7 @@ func (m *Machine) load() (err error) {
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
 	m.written.Store(m.applied)
-	m.showSeal()
+	m.showEntry(false)
 	m.showVersion()
 	m.showPolicy()
 	m.showIDs()
