@@ -56,6 +56,11 @@ func (n *node) newHTTPServer() *http.Server {
 	// Strangers get a probe's status, but not its reason, which names nodes and folders.
 	probes := http.NewServeMux()
 	n.handleProbes(probes, func(error) string { return "Fanout is not ready. Ask with a password to learn why." })
+	n.gate.SenderLimited = func() {
+		if s := n.service.Load(); s != nil && s.holdSeal != nil {
+			s.holdSeal()
+		}
+	}
 	n.gate.Guard(server, site{[]*http.ServeMux{probes}, n.prefixes(), probes}, n.turnedAway)
 	return server
 }

@@ -111,6 +111,7 @@ type service struct {
 	ready       func() error
 	setTopology func(*topology.Topology) error
 	close       func() error
+	holdSeal    func() // for a sender that was refused before it reached mux; may be nil
 }
 
 // now is the wall clock of all the node's parts.

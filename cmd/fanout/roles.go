@@ -116,8 +116,9 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	})
 	web.Register(mux)
 	return &service{
-		mux:   mux,
-		ready: reads.Readiness,
+		mux:      mux,
+		ready:    reads.Readiness,
+		holdSeal: reads.TurnedAway,
 		setTopology: func(t *topology.Topology) error {
 			reads.SetTopology(t)
 			return nil

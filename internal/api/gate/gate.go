@@ -32,6 +32,9 @@ const (
 
 // A Gate follows one web config. It is safe for concurrent use.
 type Gate struct {
+	// SenderLimited is called for each write that is refused for the rate limit. Set it before the first request.
+	SenderLimited func()
+
 	file      configFile
 	passwords *passwords
 	limiter   *rate.Limiter
@@ -39,7 +42,7 @@ type Gate struct {
 
 // Open reads a web config, which must not be empty. With no path, everybody passes.
 func Open(path string, log *slog.Logger) (*Gate, error) {
-	g := &Gate{file: configFile{path: path, log: log, config: new(toolkit.Config)}, passwords: newPasswords(), limiter: rate.NewLimiter(rate.Inf, 0)}
+	g := &Gate{SenderLimited: func() {}, file: configFile{path: path, log: log, config: new(toolkit.Config)}, passwords: newPasswords(), limiter: rate.NewLimiter(rate.Inf, 0)}
 	if err := g.file.load(); err != nil {
 		return nil, err
 	}
@@ -105,6 +108,9 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.
 	probe := len(r.RequestURI) <= longestProbe && (path.Base(r.URL.Path) == "healthy" || path.Base(r.URL.Path) == "ready")
 	if err == nil && !probe && !g.limiter.Allow() { // only now, so that strangers cannot use it up
 		err = errors.New("requests are over the rate_limit of the web config: try again")
+		if turnaway.IsSender(r) {
+			g.SenderLimited()
+		}
 	}
 	if err == nil {
 		setDeadlines(w, r, bodyTimeout, time.Time{})

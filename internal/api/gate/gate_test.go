@@ -251,3 +251,17 @@ func TestAClientThatIsNoLongerAllowedCannotResumeItsSession(t *testing.T) {
 	s.rewrite(t, allowing("another"))
 	require.Error(t, get())
 }
+
+func TestOnlyAWriteOverTheRateLimitIsReported(t *testing.T) {
+	s, limited := mustOpen(t, withUser("a")+"rate_limit: {interval: 1h, burst: 1}\n"), 0
+	s.SenderLimited = func() { limited++ }
+	for _, step := range []struct {
+		path, password string
+		limited        int
+	}{{"write", "secret", 0}, {"query", "secret", 0}, {"backfill", "secret", 0}, {"write", "guess", 0}, {"write", "secret", 1}} {
+		r := httptest.NewRequest("POST", "/api/v1/"+step.path, nil)
+		r.SetBasicAuth("a", step.password)
+		s.server.Handler.ServeHTTP(httptest.NewRecorder(), r)
+		require.Equal(t, step.limited, limited, step)
+	}
+}
