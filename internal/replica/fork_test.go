@@ -183,7 +183,16 @@ func TestAPledgeEndsAfterItsStoreHasLeftTheShard(t *testing.T) {
 // With good disks, a recovery loses nothing, whenever and wherever it is run.
 func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 	t.Parallel()
-	forks := 0
+	require.Greater(t, recoverAtRandom(t, (*store).reboot), 8)
+}
+
+// Such stores rejoin by themselves, so few recoveries lead to a fork.
+func TestRecoverLosesNothingBesideStoresThatKeepTheirMarks(t *testing.T) {
+	t.Parallel()
+	require.NotZero(t, recoverAtRandom(t, func(s *store) { s.restartWith(s.disk) }))
+}
+
+func recoverAtRandom(t *testing.T, restart func(*store)) (forks int) {
 	for seed := range uint64(24) {
 		w, _, _, _ := busyWorld(t, seed)
 		for range 12 {
@@ -192,7 +201,7 @@ func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 				clear(w.cut)
 				w.isolate(s.name, true, true)
 			case 1:
-				s.reboot()
+				restart(s)
 			default:
 				s.excuses = []int{0, 1, 2}
 			}
@@ -202,7 +211,7 @@ func TestRecoverAtAnyMomentLosesNothing(t *testing.T) {
 		w.requireHealthy(30 * time.Second)
 		forks += int(oneIf(w.store("a").process.group(0).log.configuration().fork.term > 0))
 	}
-	require.Greater(t, forks, 8)
+	return forks
 }
 
 // backUp returns a function that makes a disk as `fanout restore` would.

@@ -83,6 +83,8 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 	c := small(t)
 	old, missed := time.Now().Add(-time.Hour), time.Now().Add(-10*time.Minute)
 	requireService(t, c.Client, old)
+	sealed := old.Add(-2 * time.Hour)
+	c.Backfill(onEveryShard(sealed)...).OK()
 	time.Sleep(time.Second) // for every replica to apply it
 	// A paused follower would not be away: what its leader sends waits in its socket.
 	harness.Eventually(t, func() error {
@@ -102,7 +104,7 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 	kill(t, c, "store-1", "store-2", "query-0")
 	c.Signal(syscall.SIGCONT, "store-0")
 	c.Restart("query-0")
-	countAt(c.Client, old.Add(-2*time.Hour)).OK() // One replica is enough for what it had sealed.
+	require.EqualValues(t, 30, countAt(c.Client, sealed).Vector()[0].Value, "one replica is enough for what it had sealed")
 	require.Equal(t, http.StatusServiceUnavailable, countAt(c.Client, missed).Code)
 	require.Equal(t, http.StatusServiceUnavailable, c.Query("count_over_time(x[3h])", old).Code)
 
