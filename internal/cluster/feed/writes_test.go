@@ -13,7 +13,7 @@ import (
 )
 
 func (s *fakeStore) heardWrites() (w Writes) {
-	time.Sleep(3 * pollTime)
+	time.Sleep(3*pollTime + time.Millisecond) // A relay takes three polls, and the third must have arrived.
 	s.change(func() { w = s.writes })
 	return w
 }
