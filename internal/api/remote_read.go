@@ -38,7 +38,8 @@ func (s *server) remoteRead(c *call) error {
 			if err != nil {
 				return stats, err
 			}
-			l.Matchers = s.Ingest.HALabels().Selectors(l.Matchers[0])
+			selector := l.Matchers[0]
+			l.Matchers = s.Ingest.HALabels().Selectors(selector)
 			read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 			if err != nil {
 				return stats, err
@@ -50,6 +51,7 @@ func (s *server) remoteRead(c *call) error {
 			if stats = read.Stats(); err != nil {
 				return stats, err
 			}
+			results[i] = s.Ingest.HALabels().Rejoin(selector, results[i])
 		}
 		// The client lists what it accepts in the order that it prefers.
 		if slices.Index(request.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) == 0 {

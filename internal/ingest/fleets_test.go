@@ -160,6 +160,52 @@ func TestARuleMakesNoTakeoverLonger(t *testing.T) {
 	require.LessOrEqual(t, f.longestGap("up job=node instance=1", 1200), int64(150))
 }
 
+func TestARuleCutsNoHoleIntoItsTargetAtAnUpgrade(t *testing.T) {
+	f := newFleet(t)
+	for _, series := range []string{"x job=node instance=1", "gone job=node instance=1"} {
+		stored := fleetLabels(series)
+		f.series[stored.String()] = stored
+		f.store(stored.String(), timedValue{f.start - 10*second, 1})
+	}
+	f.book.Inherit(f.start, nil)
+	f.write("a", 5, 1, "up job=node instance=2")
+	f.write("a", 15, 1, "availability job=node instance=1")
+	f.write("a", 50, 1, "up job=node instance=1", "x job=node instance=1")
+	f.wait(minute)
+	require.Equal(t, 1.0, f.reads("x job=node instance=1", 30))
+	require.Zero(t, f.reads("gone job=node instance=1", 50))
+}
+
+// An hour is sent at once, in requests of several scrapes. Half way through, a stops.
+func TestOldScrapesThatAreSentQuickly(t *testing.T) {
+	for _, interval := range []int64{1, 15, 60, 300} {
+		for _, scrapes := range []int64{1, 7, 3600} {
+			t.Run(fmt.Sprint(interval, "s,", scrapes), func(t *testing.T) {
+				s := newScene(t)
+				s.wait(70 * minute)
+				for from := int64(0); from < 3600; from += scrapes * interval {
+					for i, sender := range []string{"a", "b"} {
+						var request []prompb.TimeSeries
+						for at := from; at < min(from+scrapes*interval, 1800*int64(1+i)); at += interval {
+							at := at*second + int64(i)*interval*second/3
+							request = append(request, reading{target: host, series: "x", sender: sender, t: at, readAt: at}.timeSeries(s.start))
+						}
+						for s.send(request) == http.StatusServiceUnavailable {
+							s.wait(second)
+						}
+					}
+				}
+				turns, stored := s.turns("x@"+host), s.samples["x@"+host]
+				require.Len(t, turns, 2)
+				require.Equal(t, fmt.Sprint("a:0-", 1800-interval), turns[0])
+				for i, p := range stored[1:] {
+					require.LessOrEqual(t, p.t-stored[i].t, (30+2*interval)*second)
+				}
+			})
+		}
+	}
+}
+
 // Their first requests race, so that each is the first to bring one of two targets. A third sender is unrelated.
 func TestAPairThatStartsTogetherDoesNotDivideItsTargets(t *testing.T) {
 	t.Parallel()

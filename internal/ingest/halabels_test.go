@@ -2,9 +2,12 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -61,4 +64,20 @@ func TestASelectorOfAReplicaAlsoFindsItsGroup(t *testing.T) {
 	selectors := func(m *labels.Matcher) string { return fmt.Sprint(defaultHALabels.Selectors([]*labels.Matcher{m})) }
 	require.Equal(t, `[[__replica__="a"] [cluster!="" __replica__=""]]`, selectors(labels.MustNewMatcher(labels.MatchEqual, "__replica__", "a")))
 	require.Equal(t, `[[__replica__!="a"]]`, selectors(labels.MustNewMatcher(labels.MatchNotEqual, "__replica__", "a")))
+}
+
+// Release 0.1.0 stored prometheus-operator's replica label.
+func TestASenderReadsOneSeriesAcrossTheUpgrade(t *testing.T) {
+	series := func(name, replica string, points ...promql.FPoint) promql.Series {
+		own := labels.NewBuilder(labels.FromStrings("__name__", name, "prometheus", "k8s", "site", "east"))
+		return promql.Series{Metric: own.Set("prometheus_replica", replica).Labels(), Floats: points}
+	}
+	at := func(t int64, f float64) promql.FPoint { return promql.FPoint{T: t, F: f} }
+	found := promql.Matrix{
+		series("both", "a", at(1, 1), at(3, 1), at(5, math.Float64frombits(value.StaleNaN))), series("both", "", at(2, 2), at(4, 2), at(6, 2)),
+		series("new", "", at(4, 2)), series("old", "a", at(1, 1)),
+	}
+	want := promql.Matrix{series("both", "a", at(1, 1), at(3, 1), at(4, 2), at(6, 2)), found[2], found[3]}
+	require.Equal(t, want, defaultHALabels.Rejoin([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "prometheus_replica", "a")}, found))
+	require.Len(t, defaultHALabels.Rejoin([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "prometheus_replica", ".*")}, found), 4)
 }

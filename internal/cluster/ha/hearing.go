@@ -71,7 +71,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		if h.backfill {
 			ruling.Verdicts[i] = h.ruleBackfill(tg, c, i)
 		} else {
-			ruling.Verdicts[i] = h.ruleScrape(tg, m, c, i)
+			ruling.Verdicts[i] = h.ruleScrape(f, tg, m, c, i)
 		}
 	}
 	h.review(tg)
@@ -133,7 +133,7 @@ func (h *hearing) ruleBackfill(tg *Target, c *Claim, i int) Verdict {
 	return Verdict_KEEP
 }
 
-func (h *hearing) ruleScrape(tg *Target, m *Member, c *Claim, i int) Verdict {
+func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) Verdict {
 	s := scrape{target: tg, member: m}
 	s.t, s.health = h.scrapeOf(tg, m, c, i)
 	if !h.isTimely(s.t) { // It wins nothing, and its shards say why they refuse it.
@@ -178,7 +178,9 @@ func (h *hearing) ruleScrape(tg *Target, m *Member, c *Claim, i int) Verdict {
 		h.keep(s)
 		h.sweepAfterRestart(s, step)
 		h.sweepStrays(s)
-		h.sweepAfterUpgrade(s)
+		if c.Up || !h.awaitsUp(f, s) {
+			h.sweepAfterUpgrade(s)
+		}
 	case Verdict_DROP:
 		h.contend(s, c.Up)
 	}

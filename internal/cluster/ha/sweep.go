@@ -89,6 +89,12 @@ func (h *hearing) sweepAfterUpgrade(s scrape) {
 	}
 }
 
+// awaitsUp reports whether a target's sweep after the upgrade is left to its up, which may be still to come.
+// Any other sample may be a rule's from between two scrapes, and a sweep then would end all the scraped series.
+func (h *hearing) awaitsUp(f *Family, s scrape) bool {
+	return s.target.HasUp || h.sender.HasUp && s.t <= h.state.Upgraded+cadence{}.patience() && samples.KeyValue(f.Key, model.InstanceLabel) != ""
+}
+
 // review starts or ends the doubt about a target. A standby says only once that a target has gone, and is dropped.
 // If the holder then stays silent, it has died as the target went, and no handover will sweep its series.
 func (h *hearing) review(tg *Target) {
