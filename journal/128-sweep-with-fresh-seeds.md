@@ -1,7 +1,7 @@
 # Sweep with fresh seeds
 
 The sweeps of the fault checker from before `b2dd656`, newest first. **A review then found about 150 bugs that they had all missed,** so read them as a record of what such
-sweeps can and cannot find. [testing.md](../docs/testing.md#the-last-sweep) has the sweeps since.
+sweeps can and cannot find. [Entry 178](178-check-the-promises-from-a-record.md#the-sweeps-of-the-fault-checker-newest-first) has the sweeps since.
 
 **At `5677425`, an auditor who wrote none of the system found no wrong, stale or partial answer, but found promise 8 broken.** Seven of the faults passed with fresh seeds (84,000 answers). So did 18,000 answers under
 pauses, kills and surges, and 822 across a backfill. What broke is among [the known issues](../README.md#known-issues), or mended since: refusals for memory that come late or hit rules, late 429s, and a recovery of up to 26 s. Once, a
@@ -34,7 +34,7 @@ late windows, with `--hold 35s` and seeds from 24000 to 24197: 95 million sample
 In the released build the slowest unexcused answer took 2.1 s, the slowest write 4.0 s, and the slowest 503 for a lost shard 1.5 s. A starved cluster can
 [take longer](008-hedge-on-silence.md#what-it-costs). In an earlier sweep `lossy-zone` once held a write for 5.03 s; its likely cause is [mended](bug-A11-a-lossy-zone-once-held-a-write.md).
 
-Two sweeps before it, with three runs on each machine, were cut short by bugs that [the simulation](../docs/testing.md#replication-simulated) found. At `04b06ec` none of 157 runs failed. At `a08a638` **one of 93
+Two sweeps before it, with three runs on each machine, were cut short by bugs that [the simulation](../docs/testing.md#replication) found. At `04b06ec` none of 157 runs failed. At `a08a638` **one of 93
 did:** in `flicker`, seed 23158, on the tiny build, 110 queries took over 10 s. The host was taking half of that machine's CPU, which is the likely cause; nothing was changed for it.
 That seed passed at `0a00e09`, and so did `two-down`, seed 13125, which had failed at `bab1f6a`. Neither pass proves much, since a seed does not repeat the scheduler.
 
