@@ -338,13 +338,13 @@ func (t *trial) oldMajority(hold time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return t.besideOldDisk(holders, hold, restore)
+	return t.besideOldDisk(holders, t.pause(holders[2:]), hold, restore)
 }
 
 // besideOldDisk has the third of a shard's holders lag. It then kills the first, and restores the second's folder.
-func (t *trial) besideOldDisk(holders []string, hold time.Duration, restore func(dir string) error) error {
+func (t *trial) besideOldDisk(holders []string, lag injection, hold time.Duration, restore func(dir string) error) error {
 	sound, old, lagging := holders[:1], holders[1:2], holders[2:]
-	wake, err := t.leave(named("pause %v", lagging), 3*time.Second+hold/briefly, t.pause(lagging))
+	wake, err := t.leave(named("have %v lag", lagging), 3*time.Second+hold/briefly, lag)
 	if err != nil {
 		return err
 	}

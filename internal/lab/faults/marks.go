@@ -45,7 +45,7 @@ func (t *trial) revertInPlace(hold time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return t.besideOldDisk(holders, hold, func(dir string) error {
+	return t.besideOldDisk(holders, t.kill(holders[2:]), hold, func(dir string) error {
 		snapshot := dir + ".snapshot"
 		files, err := os.ReadDir(dir)
 		for _, file := range files {
@@ -68,7 +68,7 @@ func (t *trial) returnToFormerMachine(hold time.Duration) error {
 	if err != nil {
 		return err
 	}
-	return t.besideOldDisk(holders, hold, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(left, dir)) })
+	return t.besideOldDisk(holders, t.kill(holders[2:]), hold, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(left, dir)) })
 }
 
 // checkWaits fails if a store with an old disk is ready. The witness may see no loss even so, since
