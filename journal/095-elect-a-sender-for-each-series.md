@@ -1,6 +1,6 @@
 # Elect an HA sender for each series, in its shard
 
-This replaces [081](081-divide-sample-time-among-ha-senders.md). [107](107-remember-where-a-tenures-samples-are.md) lets a tenure be split.
+[135](135-rule-on-whole-scrapes.md) has replaced this. This replaced [081](081-divide-sample-time-among-ha-senders.md). [107](107-remember-where-a-tenures-samples-are.md) lets a tenure be split.
 
 ## Problem, and how we knew
 
