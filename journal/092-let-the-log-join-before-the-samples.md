@@ -41,4 +41,4 @@ at its next start. It never took up the replica again, and a shard of two voters
 
 A replica that cannot finish its poll still answers nothing, and its running peer vouches only for 30 s beyond the last commit. That is so after a restart within 25 s of a peer's death,
 and after a power loss during a demotion. To the stores in reach it looks exactly as if the restarted one had an old disk, and the silent one the only copy of an acknowledged write.
-[operating.md](../docs/operating.md) lists this among the limits.
+The manual of 0.1.0 listed this among the limits.

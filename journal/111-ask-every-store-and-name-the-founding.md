@@ -1,7 +1,7 @@
 # Recover only with every store, and let a cluster's name fix where it is founded
 
 **The second half is undone.** A cluster's name no longer has a digest, and `init` no longer refuses the second case below. A founded replica now waits for every store of its topology, so that loss can happen again if the edit
-drops the old stores, and no query node remembers them: see [H3](bug-H3-init-asks-every-store.md). The rule for `recover` stands ([H18](bug-H18-recover-hears-every-store.md)).
+drops the old stores, and no query node remembers them: see [H3](bug-H3-init-asks-every-store.md). The rule for `recover` stands ([H18](essay-histories.md#recovery)).
 
 ## Problem, and how we knew
 
@@ -41,4 +41,4 @@ We found that by reasoning, and the simulation showed it on the earlier code. A 
 
 ## What stays
 
-A store that was removed for a recovery, and is listed again with its old folder, knows nothing of the fork. That was mended later: see [H18](bug-H18-recover-hears-every-store.md).
+A store that was removed for a recovery, and is listed again with its old folder, knows nothing of the fork. That was mended later: see [H18](essay-histories.md#recovery).

@@ -1,7 +1,7 @@
 # Keep two histories apart, unless one has provably ended
 
-**This rule is replaced** by [H2](bug-H2-histories-have-no-rank.md): no term ranks two histories, and a replica that gives way keeps its files. And `init` no longer ties a cluster to its first stores
-([H3](bug-H3-init-asks-every-store.md)), and knows a second founding by a mark ([HX2](bug-HX2-mark-the-founders.md)). What follows says how things were.
+**This rule is replaced** by [H2](essay-histories.md#clocks-cannot-rank-histories): no term ranks two histories, and a replica that gives way keeps its files. And `init` no longer ties a cluster to its first stores
+([H3](bug-H3-init-asks-every-store.md)), and knows a second founding by a mark ([HX2](essay-histories.md#founding)). What follows says how things were.
 
 ## Problem, and how we knew
 

@@ -4,7 +4,7 @@ The sweeps of the fault checker from before `b2dd656`, newest first. **A review 
 sweeps can and cannot find. [Entry 178](178-check-the-promises-from-a-record.md#the-sweeps-of-the-fault-checker-newest-first) has the sweeps since.
 
 **At `5677425`, an auditor who wrote none of the system found no wrong, stale or partial answer, but found promise 8 broken.** Seven of the faults passed with fresh seeds (84,000 answers). So did 18,000 answers under
-pauses, kills and surges, and 822 across a backfill. What broke is among [the known issues](../README.md#known-issues), or mended since: refusals for memory that come late or hit rules, late 429s, and a recovery of up to 26 s. Once, a
+pauses, kills and surges, and 822 across a backfill. What broke is among [the known issues](../test/known/README.md), or mended since: refusals for memory that come late or hit rules, late 429s, and a recovery of up to 26 s. Once, a
 request got 429 and not 503, 2.5 s after its shard was lost. Cold starts, and partitions during a surge, were not audited.
 
 **From `ead8803` to `2a21096`, an auditor who wrote none of the system ran 33 of the faults, 47 times in all, and none broke a promise:** 8.2 million samples and 430,000 answers, on one busy machine.
@@ -32,7 +32,7 @@ late windows, with `--hold 35s` and seeds from 24000 to 24197: 95 million sample
 | both builds, with half of all reads strong, under `laggard` and three faults that were not kept: a quorum lost again and again, a leader's log damaged beside a restart, and `fanout recover` | 8 | none |
 
 In the released build the slowest unexcused answer took 2.1 s, the slowest write 4.0 s, and the slowest 503 for a lost shard 1.5 s. A starved cluster can
-[take longer](008-hedge-on-silence.md#what-it-costs). In an earlier sweep `lossy-zone` once held a write for 5.03 s; its likely cause is [mended](bug-A11-a-lossy-zone-once-held-a-write.md).
+[take longer](008-hedge-on-silence.md#what-it-costs). In an earlier sweep `lossy-zone` once held a write for 5.03 s; its likely cause is [mended](essay-slow-leaders.md#a-loop-that-hangs-cannot-report-it).
 
 Two sweeps before it, with three runs on each machine, were cut short by bugs that [the simulation](../docs/testing.md#replication) found. At `04b06ec` none of 157 runs failed. At `a08a638` **one of 93
 did:** in `flicker`, seed 23158, on the tiny build, 110 queries took over 10 s. The host was taking half of that machine's CPU, which is the likely cause; nothing was changed for it.

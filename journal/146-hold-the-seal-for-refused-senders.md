@@ -1,6 +1,6 @@
 # Hold the seal still for every sender that got a 503
 
-This changes [003](003-seal-waits-for-every-shard.md) and [I10](bug-I10-hold-the-seal-after-an-outage.md), for entries of cluster version 2.
+This changes [003](003-seal-waits-for-every-shard.md) and [I10](essay-seal.md#waiting-for-a-sender-that-is-pausing), for entries of cluster version 2.
 
 ## Problem, and how we knew
 

@@ -1,6 +1,6 @@
 # Prove a disk current by marks in shared memory
 
-This replaces [the demotion at SIGTERM](bug-A4-demote-a-silent-voter-before-stopping.md).
+This replaces [the demotion at SIGTERM](essay-slow-leaders.md#demoting-a-silent-voter).
 
 ## Problem, and how we knew
 

@@ -53,7 +53,7 @@ Until then no measured request had failed, though 2,639 got 429 during the warm-
 A run at c1bdc7b on an EPYC also lost a query node, within its first four minutes, and was cut short. The cause was not seen there.
 
 **A cluster's first start** has every store hear from every other. 300 stores on one machine took about 70 s at 5f37f83, and 118 s in that last run.
-Before [PX1](bug-PX1-a-founding-left-every-store-linked-to-every-other.md) was mended, the writes never caught up.
+Before [PX1](essay-histories.md#founding) was mended, the writes never caught up.
 
 **The uncached flagship on `medium`** takes about half the CPU that it did, thanks to that speed work. These are medians of five, and all answers were right.
 

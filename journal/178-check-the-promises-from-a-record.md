@@ -110,13 +110,13 @@ The checker counts Q9 and A7 apart: 1.4% of answers lacked a sample that an earl
 **At `eddafdf`, one fix earlier, 67 of the 68 faults passed** with seeds 16000 to 16067, in 662,214 answers and 11.1 million samples. `restart-in-outage` demanded a backfill in the 30 ms between two of its recorded wounds, while a zone was dead.
 That was the checker's mistake. It is mended, and the auditor found the test as strict. `ha-churn` passed there, but fails in some runs by the known issue CY6.
 
-Earlier, `series-burst` failed twice under the race detector, when small queries got 429 during its look-ups. The causes are mended: [BM1](bug-BM1-light-reads-refused-for-nothing.md), [BM2](bug-BM2-brief-histograms-priced-at-every-step.md) and [BM3](bug-BM3-light-reads-gave-way-to-overruns.md). With the race detector it needs more than four cores.
+Earlier, `series-burst` failed twice under the race detector, when small queries got 429 during its look-ups. The causes are mended: [BM1](essay-admission.md#light-reads-beside-heavy-ones), [BM2](essay-admission.md#pricing-short-lived-series) and [BM3](essay-admission.md#light-reads-beside-heavy-ones). With the race detector it needs more than four cores.
 With the race detector, `rules` needs more than two cores: its traffic keeps both busy before any rule is loaded or any fault begins.
 On two cores, without root and with only Go and make, the demo and the tests took about half an hour (`6a163ba` and `0582d58`). One test failed for want of root, and now skips.
 
 **At `aed9d09`, an auditor who wrote none of the system ran 22 mixes of faults and 15 single ones, and found no lost sample and no new wrong answer** in 637,117 answers and 8.9 million samples (seeds from 15001).
 Some mixes had surges, vmagent, rules, backups, TLS, flipped bits or failing system calls. 2.1% of answers lacked a sample that an earlier one had (Q9, A7). A second recorder, with a judge of its own, agreed on 20,762 more.
-Three more runs were void, by mistakes in the auditor's additions to the checker. Of four mixes at `a168934`, one found [CM1](bug-CM1-read-the-topology-again.md) and then [CM2](bug-CM2-open-a-new-shard-again.md), which are mended. The rates of P32 to P35 were not measured again.
+Three more runs were void, by mistakes in the auditor's additions to the checker. Of four mixes at `a168934`, one found [CM1](essay-bad-disks.md#limits-of-the-operating-system) and then [CM2](essay-bad-disks.md#limits-of-the-operating-system), which are mended. The rates of P32 to P35 were not measured again.
 
 **At `04dd5a5`, an auditor who wrote none of the system ran mixes of faults beside moves, backups and rules, with every protocol and over TLS, and found no lost sample** in 382,423 answers and 4.7 million samples.
 It found CV1, CV2 and CV3, which are mended.

@@ -4,7 +4,7 @@
 
 **Cause.** A restarted replica waits to hear every other voter. It answers nothing until the shard commits again, since it cannot tell whether its disk lacks a backfill.
 
-**Open.** For writes no fix is possible: see [H22](bug-H22-a-disk-cannot-prove-that-it-is-the-latest.md).
+**Open.** For writes no fix is possible: see [H22](essay-slow-leaders.md#demoting-a-silent-voter).
 
 For sealed reads, the review argued that a backfill is on all three disks, so that the better of two logs has it. That is true, but a sealed answer also depends on retention, and a change of that needs only two stores.
 Say that A and B commit a longer retention while C lags, all lose power, A stays away, and B returns with a disk from before the change. B and C see just what they would see had there been no change.

@@ -2,9 +2,9 @@
 
 **Showed.** With all that one query node received held to 300 kbit/s for 30 s, 18 of 3,506 queries got 429 on the other, in one run of two. The stores were nearly idle.
 
-**Cause.** The first node's reads filled its queues while its links did not count as [clogged](bug-AV3-an-owner-with-clogged-links.md). The node that asks takes an owner's refusal for the stores'.
+**Cause.** The first node's reads filled its queues while its links did not count as [clogged](essay-clogged-links.md#finding-a-clogged-link). The node that asks takes an owner's refusal for the stores'.
 
-**Fix.** The node computes what an owner has refused only if that owner says that most of its links to the stores are slow, its own are [clear](bug-AT1-all-links-clogged.md), and its own queues have not been long for 10 s.
+**Fix.** The node computes what an owner has refused only if that owner says that most of its links to the stores are slow, its own are [clear](essay-clogged-links.md#a-full-network-looks-the-same), and its own queues have not been long for 10 s.
 Busy stores answer echoes at once, so an overload does not meet the first condition. Where it does, the work passes this node's own admission, and the first long queue there ends the rule.
 Queries failed on the sound node in 2 runs of 13, against 4 of 5 without the rule: 4 got 429 in one, and in the other, on starved cores, 29 did and 12 timed out.
 

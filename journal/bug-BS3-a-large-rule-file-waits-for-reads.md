@@ -1,12 +1,12 @@
 # BS3: a large rule file that is edited waits for clients' reads
 
-**Showed.** While reads keep the pool full, a change is not loaded within P55's second. At 128 MiB a file of 1,500 alerts took 2 to 3 s, and one of 3,000 took 6 to 9 s ([BP1](bug-BP1-reads-kept-a-rule-file-out.md)).
+**Showed.** While reads keep the pool full, a change is not loaded within P55's second. At 128 MiB a file of 1,500 alerts took 2 to 3 s, and one of 3,000 took 6 to 9 s ([BP1](essay-templates-and-rule-files.md#loading-files)).
 In a test, a file that other work kept out for over a minute then stayed refused until the reads eased, although that work had ended. Its old rules go on meanwhile, and the log and `/api/v1/rules` say why.
 
-**Cause.** Since [BU4](bug-BU4-rule-files-are-not-reserved.md), a file whose parsing or rules take over 1/16 of the pool gets the rest from the pool. Reads that have begun keep what they hold, and the file learns what it needs a step at a time.
+**Cause.** Since [BU4](essay-templates-and-rule-files.md#loading-files), a file whose parsing or rules take over 1/16 of the pool gets the rest from the pool. Reads that have begun keep what they hold, and the file learns what it needs a step at a time.
 Reads give way to each content of a file for a minute only.
 
-**Tried.** Parsing beside the pool took a node far past its memory limit (BU4). Giving way without end held reads back for good ([BS2](bug-BS2-reads-gave-way-for-ever.md)).
+**Tried.** Parsing beside the pool took a node far past its memory limit (BU4). Giving way without end held reads back for good ([BS2](essay-templates-and-rule-files.md#loading-files)).
 Ending reads that have begun, or always keeping room for the largest file, was not tried: there was no time.
 
 **What to do.** Split the file, or raise `--memory-limit`. Any further edit has reads give way for another minute.

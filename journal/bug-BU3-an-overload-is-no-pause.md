@@ -1,6 +1,6 @@
 # BU3: an overload could pass for a pause, after which nothing was refused for 15 s
 
-**Showed.** 2,000 clients sent queries that are costly to parse to a query node with two cores. The watcher of [BV4](bug-BV4-a-pause-is-no-overload.md) did not get to run for 2.3 s, twice in 35 s.
+**Showed.** 2,000 clients sent queries that are costly to parse to a query node with two cores. The watcher of [BV4](essay-admission.md#waking-from-a-pause) did not get to run for 2.3 s, twice in 35 s.
 
 **Cause.** It took any gap of 2 s between its own runs for a pause, though it waits for a core like any other goroutine.
 

@@ -6,7 +6,7 @@
 
 **Fix.** See `transport/quota.go`.
 
-- A peer keeps its four newest links: it may use two ([AS1](bug-AS1-receipts-wait-behind-reads.md)). The peaks below were measured when it kept two.
+- A peer keeps its four newest links: it may use two ([AS1](essay-clogged-links.md#a-second-link-for-writes)). The peaks below were measured when it kept two.
 - Each call counts for 12 KiB and its body. It takes the link's own room for that method, or else the method's own part, or else borrows from the pool. So no flood keeps out another method's polls. Beyond that it is refused as busy, by the link's reader, which so stops reading a peer that reads no replies.
 - A reply of over 4 KiB is reserved by its handler, or its method runs only four calls at once on a link.
 - A query node, which has no Raft, reserves large one-way messages too.

@@ -11,7 +11,7 @@ So the second of the two folders is set aside, or both if they return together. 
 **Test.** `replica.TestFoldersThatArePutBackKeepTheirLastWrite`, `TestAFolderThatIsPutBackIsJudgedBeforeItsSnapshotComes`.
 
 **Cost.** A field in each report. If both folders give way at once, the shard waits for `fanout recover`, as it does when they know of the commit.
-Raft may overwrite an entry that a quorum has, if it got there after its term had ended. If both stores also restart just then, one leaves a needless copy. A repair no longer brings that about ([GQ1](bug-GQ1-a-repair-spread-an-unfinished-write.md)).
+Raft may overwrite an entry that a quorum has, if it got there after its term had ended. If both stores also restart just then, one leaves a needless copy. A repair no longer brings that about ([GQ1](essay-deleting-replicas.md#when-the-latest-disk-is-found)).
 
 **What stays.** The first folder to return alone is overwritten. The write is then only on the other, and is erased there too if the first store restarts before that one returns.
 `replica.TestKnownAFolderThatIsPutBackAloneKeepsItsLastWrite` is expected to fail.

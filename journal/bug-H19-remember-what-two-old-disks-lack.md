@@ -11,9 +11,9 @@ A shard whose replicas have all stopped skips up to 255 terms at random, so that
 
 **Cost.** After old copies of all stores' folders are put back on purpose, each query node must be started without that file; so must those of `fanout up`. One small `fsync` a second on a query node.
 
-**A node that starts** asks the other query nodes, and takes over any memory that continues its own. So does one that was away ([HV1](bug-HV1-a-node-that-was-away-asks-the-others.md)).
+**A node that starts** asks the other query nodes, and takes over any memory that continues its own. So does one that was away ([HV1](essay-query-node-memory.md#asking-the-other-query-nodes)).
 **Test.** `feed.TestANewNodeRefusesWhatAnotherRemembersToBeLost`, `TestANodeTakesOverOnlyALaterMemory`, `TestANodeServesThoughAnotherNeverTellsWhatItRemembers`.
 **Cost.** A start takes up to 1.6 s longer beside a silent query node. To accept a loss, all query nodes must be stopped at once. A new call, and so a new wire version.
 
-**What stays.** A query node that reaches no other that remembers, and is new, has lost its folder, was killed before it had saved those writes, or starts after over 32 more changes of leader ([HZ2](bug-HZ2-eras-have-an-order.md)), has nothing to compare. Every disk and message is then as in a healthy run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.
+**What stays.** A query node that reaches no other that remembers, and is new, has lost its folder, was killed before it had saved those writes, or starts after over 32 more changes of leader ([HZ2](essay-query-node-memory.md#going-back)), has nothing to compare. Every disk and message is then as in a healthy run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.
 Seeds 8000008 and 8000062 of `TestOperatorsLoseNothing` reach it too. The test means to put back no outdated folder, but overlooks one from before a recovery that kept all of its log. To rule those out would drop cases that must work, so it is unchanged.

@@ -1,5 +1,7 @@
 # H9: two wrong clocks sealed the future
 
+This describes 0.1.0. [Entry 147](147-trust-a-clock-once-a-sender-agrees.md) has since mended the restart of every node on one wrong clock, while the senders' clocks are right.
+
 **Showed.** All stores restarted, two with clocks 10 minutes ahead. 85 of 88 current samples got 400.
 
 **Cause.** `firstOrigin` believed the first two stores that agreed, even against the third and the query nodes.

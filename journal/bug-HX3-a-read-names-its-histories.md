@@ -4,7 +4,7 @@
 
 **Cause.** Only reports and receipts named a history.
 
-**Fix.** Each request carries every shard's, and a replica of another refuses. For the second part see [HX1](bug-HX1-a-store-that-was-left-needs-a-witness.md).
+**Fix.** Each request carries every shard's, and a replica of another refuses. For the second part see [HX1](essay-query-node-memory.md#reads-and-writes-must-use-the-same-judgement).
 
 **Test.** `store.TestAReadIsRefusedByAnotherHistoryThanItWasMeantFor`.
 

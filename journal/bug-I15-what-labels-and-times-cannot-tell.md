@@ -1,5 +1,7 @@
 # I15: what labels and times cannot tell
 
+This describes the [elections by series](essay-ha-elections.md) of 0.1.0. [The fault model](../docs/fault-model.md) says what remains now that Fanout rules on whole scrapes.
+
 Open. Each argument was checked, and the tests are in `store/shard/known_test.go`.
 
 - **A handover is not atomic.** If one queue of the elected sender is stuck, storing the standby's samples for its series mixes two senders, and dropping them loses data if that queue never comes.

@@ -4,7 +4,7 @@
 
 **Cause.** It repeated from memory, and gave the group up in silence.
 
-**Fix.** See [R8](bug-R8-a-node-that-wakes-is-silent.md). Resolved alerts are stored, so any owner repeats them for 15 minutes. A node that learns of a later state, or gives the group up, resolves what it had been repeating.
+**Fix.** See [R8](essay-rule-state.md#when-the-stores-cannot-be-read). Resolved alerts are stored, so any owner repeats them for 15 minutes. A node that learns of a later state, or gives the group up, resolves what it had been repeating.
 
 **Test.** `rules.TestANodeThatWasCutOffTakesBackWhatItRepeated`, `TestTwoOwnersTellOneStory`.
 

@@ -1,5 +1,7 @@
 # R19: a group catches up for as long as it gains
 
+This describes 0.1.0. [Entry 151](151-bound-catching-up-by-the-backlogs-end.md) has since bounded catching up.
+
 **Showed.** A group that had not caught up after 5 minutes left a hole.
 
 **Cause.** It skipped to the present, however well it was doing.
@@ -14,4 +16,4 @@ A result that fills a hole costs two queries (three near its end), and may delay
 
 **Open.** The hole stays if the seal gets into it first (`TestKnownAGroupWithNoTimeToSpareMakesUpForAnOutage`): evaluations must be made in order, so it is the price of alerts that are current.
 It also stays in `ALERTS` and what is recorded of those: the alerts went on from their state before the hole, so what they would have been in it contradicts what is stored after it.
-It stays if all query nodes restart. The marks then show where it is ([RV3](bug-RV3-find-a-hole-in-the-marks.md)), but not which rules left it, and that is when rules are most often changed. The definitions that [RS1](bug-RS1-an-alert-that-is-edited-during-a-stop.md) stores do not help: they are those of alerting rules. Nor would a stored hash of the recording rules be enough, since the hole may be that of a renamed source, which only memory knows of, and filling it would give wrong values. It stays where filling it would give wrong values: see [RW1](bug-RW1-fill-only-what-is-repeatable.md) and [RW2](bug-RW2-fill-with-the-same-rules.md). With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.
+It stays if all query nodes restart. The marks then show where it is ([RV3](essay-rules-catching-up.md#readers-and-holes)), but not which rules left it, and that is when rules are most often changed. The definitions that [RS1](essay-rules-catching-up.md#alerts-that-are-new-or-edited) stores do not help: they are those of alerting rules. Nor would a stored hash of the recording rules be enough, since the hole may be that of a renamed source, which only memory knows of, and filling it would give wrong values. It stays where filling it would give wrong values: see [RW1](essay-rules-catching-up.md#filling-a-hole) and [RW2](essay-rules-catching-up.md#filling-a-hole). With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.

@@ -6,7 +6,7 @@
 - The group's marks can be read, but for over 30 s its definitions cannot.
 - During the stop the rule was moved to a faster group, and the old one's last evaluation was more than two of the new intervals and 30 s before the new one's first that is owed.
 
-**Cause.** Since [RS1](bug-RS1-an-alert-that-is-edited-during-a-stop.md), a rule holds for a time before its load only if its definition was stored just before that time.
+**Cause.** Since [RS1](essay-rules-catching-up.md#alerts-that-are-new-or-edited), a rule holds for a time before its load only if its definition was stored just before that time.
 
 **Open.** In the first two cases no fix is possible with what is stored and in reach: a rule that was added or edited during the stop looks the same, and making up for that one fires false alerts.
 Waiting for the definitions without end would hold back all the group's rules.

@@ -4,6 +4,6 @@
 
 **Cause.** Each needs a result of the other from within the lookback, and neither has one.
 
-**Open, and no fix is possible** while a group's rules are evaluated together: if each waits for the other ([RV4](bug-RV4-wait-for-the-result-that-ends-a-hole.md)), neither ever runs. A Prometheus that has been stopped for 5 minutes does the same.
+**Open, and no fix is possible** while a group's rules are evaluated together: if each waits for the other ([RV4](essay-rules-catching-up.md#readers-and-holes)), neither ever runs. A Prometheus that has been stopped for 5 minutes does the same.
 
 **Test.** `rules.TestKnownGroupsThatReadEachOtherGoOnAfterAHole`.

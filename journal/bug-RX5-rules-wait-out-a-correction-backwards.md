@@ -9,7 +9,7 @@ They record no samples. Their state is stored in the milliseconds after the last
 
 **Test.** `rules.TestAlertsGoOnAfterACorrectionBackwards`, `TestAlertsDoNotGoByThePastWhileTheClocksAreWronglySetBack`, `TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage`; `e2e.TestANewAlertFiresAfterACorrectionBackwards`.
 
-**Cost.** Alerts still pause for 15 s and an interval, and for as long as a sender stays ahead. Those on series that have samples ahead of the clock wait for it ([RZ1](bug-RZ1-samples-ahead-make-a-rule-wait.md)). A jump of under 30 s is waited out. Hellos have two more fields, which an older node ignores.
+**Cost.** Alerts still pause for 15 s and an interval, and for as long as a sender stays ahead. Those on series that have samples ahead of the clock wait for it ([RZ1](essay-rule-state.md#when-the-clocks-go-back)). A jump of under 30 s is waited out. Hellos have two more fields, which an older node ignores.
 
 **Open, and no fix is possible** for recording rules: their series have values for those times, and a series keeps its first. Prometheus refuses such results too. An alert that reads them would be told the past, so it waits:
 `TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards`.
