@@ -25,7 +25,6 @@ func (l stallingLog) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-// BV8.
 func TestAQueryNodeKeepsItsFolderUntilTheCachesWriterHasEnded(t *testing.T) {
 	log, stops := stallingLog{make(chan struct{}), make(chan struct{})}, make(chan func() error, 1)
 	open := func(f *queryFlags, n *node, flags map[string]string) (*service, error) {

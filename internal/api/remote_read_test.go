@@ -35,7 +35,6 @@ func callWith(t *testing.T, memory int64) *call {
 	return c
 }
 
-// QU3.
 func TestALongSeriesComesInFramesThatAClientTakes(t *testing.T) {
 	require.EqualValues(t, config.DefaultChunkedReadLimit, maxFrame)
 	const limit = 20_000

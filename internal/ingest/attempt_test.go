@@ -103,12 +103,10 @@ func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, stri
 	require.Less(t, time.Since(began), 2*time.Second)
 }
 
-// AV1.
 func TestAWriteGoesRoundALinkThatIsClogged(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { behindReplies(t, []string{"leader"}, (*transport.Peers).Apart) })
 }
 
-// AS1.
 func TestAReceiptDoesNotWaitBehindRepliesToReads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { behindReplies(t, []string{"leader", "follower"}, (*transport.Peers).Get) })
 }
@@ -126,7 +124,7 @@ func (c forgottenConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// AN1. No poll finds out that the links of writes are dead, and an idle one is pinged only every 2.5 s.
+// No poll finds out that the links of writes are dead, and an idle one is pinged only every 2.5 s.
 func TestAWriteGivesUpAllDeadLinksAtOnce(t *testing.T) {
 	for idle := 100 * time.Millisecond; idle < 3*time.Second; idle += 400 * time.Millisecond {
 		bubble.Test(t, func(t *testing.T) {

@@ -207,7 +207,7 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
 }
 
-// BV1. Nothing of these messages is kept, but a client that stays could have them read for hours.
+// Nothing of these messages is kept, but a client that stays could have them read for hours.
 func TestTextsCountAsOftenAsTheyAreReferredTo(t *testing.T) {
 	router := New(Config{Shards: 3, Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler)})
 	for name, series := range map[string]writev2.TimeSeries{
@@ -221,7 +221,6 @@ func TestTextsCountAsOftenAsTheyAreReferredTo(t *testing.T) {
 	}
 }
 
-// BV1.
 func TestOnlyALongRequestIsGivenUpWithItsSender(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		pool := budget.NewPool("query-0", 64<<20)

@@ -60,7 +60,6 @@ func TestRefusedSamplesAreNamedAndTheOthersKept(t *testing.T) {
 	})
 }
 
-// RX7.
 func TestARuleLearnsOfAConflictAndDoesNotFailOfIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startCluster(t), time.Now().UnixMilli()
@@ -344,7 +343,6 @@ type slowToDoubt struct{ *feed.Watcher }
 
 func (slowToDoubt) Doubts(int, string) bool { return false }
 
-// CY1.
 func TestAShardThatHasLostWritesAcknowledgesNoMore(t *testing.T) {
 	for _, loss := range []string{"a second init", "old disks"} {
 		t.Run(loss, func(t *testing.T) {
@@ -384,7 +382,6 @@ func TestAShardThatHasLostWritesAcknowledgesNoMore(t *testing.T) {
 	}
 }
 
-// CY2.
 func TestAWriteFindsHoldersThatReturnWhileItWaits(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, back := startCluster(t), time.Now().Add(4*time.Second)

@@ -66,7 +66,6 @@ func askPanels(ctx context.Context, n *Node) (longest time.Duration, _ error) {
 	return longest, nil
 }
 
-// AV2, AV3 and AR1.
 func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	for name, slow := range map[string]map[string][]string{
 		"to this node":       {"query-0": {"query-1"}},
@@ -91,7 +90,7 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	}
 }
 
-// The links to the other zones' stores are clear, but so they are when this node's network is full (AT1).
+// The links to the other zones' stores are clear, but so they are when this node's network is full.
 func TestKnownAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var throttle transporttest.Throttle
@@ -178,7 +177,6 @@ func TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
 	})
 }
 
-// AT1.
 func TestANodeWhoseLinksAreNoBetterDoesNotRepeatAnOwnersWork(t *testing.T) {
 	for name, slow := range map[string]map[string][]string{
 		"to all stores": {"query-0": stores, "query-1": stores},

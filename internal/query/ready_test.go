@@ -77,7 +77,6 @@ func startApart(t *testing.T, c *storetest.Cluster, name string) (n *Node, cut f
 	}
 }
 
-// CY4.
 func TestQueryNodesThatAreApartLearnFromTheStoresWhoIsCutOff(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := storetest.StartStores(t, 6)
@@ -112,7 +111,7 @@ func TestQueryNodesThatAreApartLearnFromTheStoresWhoIsCutOff(t *testing.T) {
 	})
 }
 
-// AW3. No load balancer sends to a node that has been removed, so it is no reason to drop those that are left.
+// No load balancer sends to a node that has been removed, so it is no reason to drop those that are left.
 func TestAQueryNodeDoesNotDeferToOneThatHasBeenRemoved(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := storetest.StartStores(t, 6)

@@ -52,7 +52,6 @@ func TestAHiddenLeaderHandsOverToAStoreThatHasRecovered(t *testing.T) {
 	require.True(t, b.status(0).Leader)
 }
 
-// GT3.
 func TestARestartBesideAVerySlowDiskKeepsTheLeader(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
@@ -65,7 +64,7 @@ func TestARestartBesideAVerySlowDiskKeepsTheLeader(t *testing.T) {
 	require.Equal(t, term, a.process.group(0).log.term)
 }
 
-// GU1. The slow follower would take several syncs to confirm the lead.
+// The slow follower would take several syncs to confirm the lead.
 func TestWritesDoNotWaitForASlowDiskOnceTheOtherFollowerIsBack(t *testing.T) {
 	t.Parallel()
 	w, _, b, c := busyWorld(t, 1)
@@ -75,7 +74,7 @@ func TestWritesDoNotWaitForASlowDiskOnceTheOtherFollowerIsBack(t *testing.T) {
 	require.Less(t, w.longestStall(15*time.Second), 8*time.Second)
 }
 
-// GN1. b draws a new incarnation when it deletes shard 1, and c is not there to confirm any lead.
+// b draws a new incarnation when it deletes shard 1, and c is not there to confirm any lead.
 func TestAMoveBesideADeadStoreKeepsTheLeadersOfOtherShards(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d")
@@ -331,7 +330,6 @@ func TestALeaderThatIsCutOffDoesNotWaitForSlowDisks(t *testing.T) {
 	w.until("it steps down", 2*silence, func() bool { return !a.status(0).Leader })
 }
 
-// AW2.
 func TestALeaderWhoseLinksAreRejectedDoesNotWaitForSlowDisks(t *testing.T) {
 	t.Parallel()
 	w := worldWithLongLogs(t, 1)
@@ -345,7 +343,7 @@ func TestALeaderWhoseLinksAreRejectedDoesNotWaitForSlowDisks(t *testing.T) {
 	w.until("it steps down", 3*silence, func() bool { return !a.status(0).Leader })
 }
 
-// AW2. The link is reset with the vote on it, so the wait has begun by the time that anybody knows.
+// The link is reset with the vote on it, so the wait has begun by the time that anybody knows.
 func TestAVoteThatIsLostInAResetAfterOneSlowSyncIsSoonAskedForAgain(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
@@ -439,7 +437,7 @@ func TestLeadersThatStutterInTurnEachGiveWay(t *testing.T) {
 	}
 }
 
-// AZ1. Each change of leader stops writes, and the next leader is no better.
+// Each change of leader stops writes, and the next leader is no better.
 func TestStoresThatAreSlowOnlyWhileTheyLeadStopGivingWay(t *testing.T) {
 	t.Parallel()
 	w := worldWithLongLogs(t, 1)
@@ -458,7 +456,7 @@ func TestStoresThatAreSlowOnlyWhileTheyLeadStopGivingWay(t *testing.T) {
 	require.Equal(t, term, g.log.term)
 }
 
-// AW4. It stutters whether it leads or not, and in some of these runs it is elected twice.
+// It stutters whether it leads or not, and in some of these runs it is elected twice.
 func TestAStoreThatStutteredBeforeItLedStillGivesWay(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
@@ -476,7 +474,7 @@ func TestAStoreThatStutteredBeforeItLedStillGivesWay(t *testing.T) {
 	}
 }
 
-// AZ2. As when a disk array that all stores share stalls, and the leader does not survive that.
+// As when a disk array that all stores share stalls, and the leader does not survive that.
 func TestAFailedElectionAfterOneSlowSyncIsSoonRepeated(t *testing.T) {
 	t.Parallel()
 	for _, votes := range []string{"split", "lost"} {

@@ -304,7 +304,6 @@ func failToReplay(s *store) {
 	s.process.stuckAt = 1
 }
 
-// AW5.
 func TestTheLastReplicaOfARevivedGroupIsJudgedByItsLog(t *testing.T) {
 	t.Parallel()
 	for name, harms := range map[string][]func(*store){
@@ -316,7 +315,7 @@ func TestTheLastReplicaOfARevivedGroupIsJudgedByItsLog(t *testing.T) {
 	}
 }
 
-// AW5. A move is the remedy for such a store, so it must need no room for a copy.
+// A move is the remedy for such a store, so it must need no room for a copy.
 func TestAFailingReplicaThatWasOnlyDownDuringAMoveIsDeleted(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(*store){"it cannot load": failToLoad, "it cannot apply": failToReplay} {
@@ -332,7 +331,7 @@ func TestAFailingReplicaThatWasOnlyDownDuringAMoveIsDeleted(t *testing.T) {
 	}
 }
 
-// GV2. Nothing says what is in those files.
+// Nothing says what is in those files.
 func TestDamagedSamplesWithoutALogAreSetAside(t *testing.T) {
 	t.Parallel()
 	w, _, _, c := busyWorld(t, 1, "d")
@@ -348,7 +347,7 @@ func TestDamagedSamplesWithoutALogAreSetAside(t *testing.T) {
 	require.Len(t, c.aside[0], 1)
 }
 
-// AW1. c is cut off over the move, and then leads two old disks. Having run all along, it takes a write as soon as its empty entry is committed.
+// c is cut off over the move, and then leads two old disks. Having run all along, it takes a write as soon as its empty entry is committed.
 func TestTheLastReplicaOfARevivedGroupIsSetAsideBeforeItHasAppliedAnything(t *testing.T) {
 	t.Parallel()
 	for name, knows := range map[string]bool{"it does not know of the commit": false, "it has yet to replay its log": true} {
@@ -487,7 +486,7 @@ func TestEmptyReplicasTakeTheLeadersWordForWhatIsCommitted(t *testing.T) {
 	w.requireHealthy(time.Minute)
 }
 
-// GV3. a is paused as leader, and b and c go on. Then both lose those writes, but only after b has heard of them from c.
+// a is paused as leader, and b and c go on. Then both lose those writes, but only after b has heard of them from c.
 func TestADeposedLeaderDoesNotHideALoss(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)

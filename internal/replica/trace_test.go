@@ -36,7 +36,6 @@ func (s *store) requireSetAside(writes map[string]bool) {
 	require.Subset(s, s.writesOn(s.aside[0][0], 0), writes)
 }
 
-// GV1.
 func TestALogIsNotGivenUpForPeersThatLackItsEntries(t *testing.T) {
 	t.Parallel()
 	for name, how := range map[string]func(w *world){
@@ -60,7 +59,7 @@ func TestALogIsNotGivenUpForPeersThatLackItsEntries(t *testing.T) {
 	}
 }
 
-// GV1. Such a replica starts its log again without waiting for a snapshot.
+// Such a replica starts its log again without waiting for a snapshot.
 func TestOneOfTwoVotersKeepsALogThatTheOtherLacks(t *testing.T) {
 	t.Parallel()
 	w, c, latest, lacking := partedWorld(t)
@@ -88,7 +87,6 @@ func (s *store) makeRoomForSnapshot() (err error) {
 	return err
 }
 
-// GV4.
 func TestSamplesAreNotDeletedForRoomUnlessAPeerHasThem(t *testing.T) {
 	t.Parallel()
 	w, c, latest, lacking := partedWorld(t)
@@ -111,7 +109,7 @@ func TestOutdatedSamplesAreDeletedForRoom(t *testing.T) {
 	require.Empty(t, c.aside)
 }
 
-// GV5. The reads fail for longer than a log is otherwise kept.
+// The reads fail for longer than a log is otherwise kept.
 func TestTheLastReplicaOfARevivedGroupKeepsALogThatItCannotRead(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, retiredAfterRevival(t, 8, func(c *store) {
@@ -122,7 +120,6 @@ func TestTheLastReplicaOfARevivedGroupKeepsALogThatItCannotRead(t *testing.T) {
 	}))
 }
 
-// GV2.
 func TestDamagedSamplesWithoutALogAreSetAsideBeforeARefill(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(c *store){
@@ -322,7 +319,7 @@ func TestFoldersThatArePutBackKeepTheirLastWrite(t *testing.T) {
 	}
 }
 
-// GQ1. Only a has the write, and only the next leader has its own first entry. The third store must not copy the write while that leader is down.
+// Only a has the write, and only the next leader has its own first entry. The third store must not copy the write while that leader is down.
 func TestKillsDuringAnElectionSetNothingAside(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)

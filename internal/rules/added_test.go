@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// RT1. The condition ends 10 s after the rule is added, so a Prometheus would not fire. The nodes start apart, or cannot hear each other.
+// The condition ends 10 s after the rule is added, so a Prometheus would not fire. The nodes start apart, or cannot hear each other.
 func TestForCountsFromWhenAGroupIsAdded(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
 		began := time.Now()
@@ -54,7 +54,7 @@ func changeDuring(t *testing.T, length time.Duration, before, after string, chec
 	}
 }
 
-// RT3. The old group makes up for the stop, at times for which the new group has no results. Another rule has the alert's name.
+// The old group makes up for the stop, at times for which the new group has no results. Another rule has the alert's name.
 func TestAnAlertThatIsAddedDuringAStopCountsFromThen(t *testing.T) {
 	const old = `groups: [{name: reader, interval: 10s, rules: [{record: z, expr: vector(1)}, {alert: A, expr: vector(1), labels: {of: old}}`
 	const added = `, {alert: A, expr: absent(x), for: 5m, labels: {of: absent}}, {alert: New, expr: vector(1), for: 1m}]},
@@ -66,7 +66,7 @@ func TestAnAlertThatIsAddedDuringAStopCountsFromThen(t *testing.T) {
 	})
 }
 
-// RT3. The rule has no state under its new labels, but it is not new. What reads its alerts must find them.
+// The rule has no state under its new labels, but it is not new. What reads its alerts must find them.
 func TestAnAlertThatGetsOtherLabelsMakesUpForAStop(t *testing.T) {
 	const head, tail = `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: vector(1), labels: {of: `, `}}, {record: z, expr: max(ALERTS) or vector(0)}]}]`
 	for _, length := range []time.Duration{8 * time.Minute, outageTolerance + 10*time.Minute} {
@@ -77,7 +77,7 @@ func TestAnAlertThatGetsOtherLabelsMakesUpForAStop(t *testing.T) {
 	}
 }
 
-// RT3. The rule has had no alert until the stop, so only its stored definition shows that it is old.
+// The rule has had no alert until the stop, so only its stored definition shows that it is old.
 func TestAnAlertThatBeginsDuringAStopCountsFromThen(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: A, expr: vector(time()) - start > 120, for: 5m}]}]`
 	inWorld(t, func(w *world) {

@@ -12,7 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
-// RX2. The wall clock passes through times for which a state is stored already, in which Past fired and Steady did not yet.
+// The wall clock passes through times for which a state is stored already, in which Past fired and Steady did not yet.
 func TestAStateThatLiesAheadIsNotToldAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		now := time.Now().Unix()
@@ -95,7 +95,7 @@ func TestAlertsDoNotGoByThePastWhileTheClocksAreWronglySetBack(t *testing.T) {
 	})
 }
 
-// RZ1. The sender was ahead too, so its new samples lie among those of the time before the alert.
+// The sender was ahead too, so its new samples lie among those of the time before the alert.
 func TestAlertsDoNotGoByOldSamplesAfterACorrectionOfTheSendersToo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: High, expr: level > 1}, {alert: Low, expr: level < 1}, {alert: New, expr: other}]}]`)
@@ -111,7 +111,7 @@ func TestAlertsDoNotGoByOldSamplesAfterACorrectionOfTheSendersToo(t *testing.T) 
 	})
 }
 
-// RZ1. The sender whose clock is right writes once a minute, so most of the time only the other is seen.
+// The sender whose clock is right writes once a minute, so most of the time only the other is seen.
 func TestAlertsDoNotGoByThePastBetweenTwoRequestsOfASender(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.send(sender{name: "late", lag: 8 * time.Minute})
@@ -128,7 +128,7 @@ func TestAlertsDoNotGoByThePastBetweenTwoRequestsOfASender(t *testing.T) {
 	})
 }
 
-// RZ2. The first jump is a correction, and the second a fault.
+// The first jump is a correction, and the second a fault.
 func TestASecondJumpMustBeBorneOutToo(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const back = 15 * time.Minute
@@ -159,7 +159,7 @@ func TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage(t *testing.T) {
 	})
 }
 
-// RY1. The shards' clock stays ahead for good, and so do the times that they give for an outage.
+// The shards' clock stays ahead for good, and so do the times that they give for an outage.
 func TestRulesWaitForTheBacklogLongAfterACorrectionBackwards(t *testing.T) {
 	const back = 20 * time.Minute
 	for name, outage := range map[string]func(*world, time.Duration){"a shard": (*world).loseQuorum, "all query nodes": (*world).loseQueryNodes} {
@@ -178,7 +178,7 @@ func TestRulesWaitForTheBacklogLongAfterACorrectionBackwards(t *testing.T) {
 	}
 }
 
-// RX8. No other node has the group.
+// No other node has the group.
 func TestAPauseLeavesNoHole(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}]}]`)

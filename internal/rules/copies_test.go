@@ -24,7 +24,7 @@ func (w *world) regainShard() {
 	w.unheard.Store(false)
 }
 
-// R17. One of a and b is the owner, and the other its heir.
+// One of a and b is the owner, and the other its heir.
 func TestAlertsOutlastAllQueryNodesAndAShard(t *testing.T) {
 	for name, nodes := range map[string][2][]string{
 		"the only one": {{"a"}, {"a"}}, "a of two": {{"a", "b"}, {"a"}}, "b of two": {{"a", "b"}, {"b"}}, "both": {{"a", "b"}, {"a", "b"}},
@@ -52,7 +52,7 @@ func TestAlertsOutlastAllQueryNodesAndAShard(t *testing.T) {
 	}
 }
 
-// RX1. The replica that is left has not heard of the last evaluations.
+// The replica that is left has not heard of the last evaluations.
 func TestAResolveStandsThoughAllQueryNodesDieWithTheQuorum(t *testing.T) {
 	inWorld(t, func(w *world) {
 		want := w.ending(1, "1s", 60, 0)
@@ -68,7 +68,7 @@ func TestAResolveStandsThoughAllQueryNodesDieWithTheQuorum(t *testing.T) {
 	})
 }
 
-// RZ4. In a rolling restart each node is the heir for a while. The alerts end afterwards, which the third does not hear.
+// In a rolling restart each node is the heir for a while. The alerts end afterwards, which the third does not hear.
 func TestAFormerHeirRepeatsNoResolvedAlert(t *testing.T) {
 	nodes := []string{"a", "b", "c"}
 	for _, first := range nodes {
@@ -127,7 +127,7 @@ func TestAlertsNeedNoDisk(t *testing.T) {
 	})
 }
 
-// LM1. The file cannot be read while the link that leads to it is a loop.
+// The file cannot be read while the link that leads to it is a loop.
 func TestACopyOutlastsAFailedRead(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, interval: 15s, rules: [{alert: Up, expr: vector(1)}]}]`)

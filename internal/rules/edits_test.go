@@ -22,7 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
-// RS1. The old group makes up for the stop, at times for which the new group has no results.
+// The old group makes up for the stop, at times for which the new group has no results.
 func TestAnAlertThatIsEditedDuringAStopCountsFromThen(t *testing.T) {
 	const before = `groups: [{name: reader, interval: 10s, rules: [{alert: Absent, expr: vector(0) > 1, for: 5m},
 		{alert: Replaced, expr: vector(1), labels: {of: old}}, {alert: Edited, expr: vector(0) > 1, for: 1m}]}]`
@@ -35,7 +35,7 @@ func TestAnAlertThatIsEditedDuringAStopCountsFromThen(t *testing.T) {
 	})
 }
 
-// RS1. By the new expression the alerts would end during the stop. The pending one has served about a minute before it.
+// By the new expression the alerts would end during the stop. The pending one has served about a minute before it.
 func TestTheAlertsOfARuleThatIsEditedDuringAStopStayAsTheyAre(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: Firing, expr: %[1]s, for: 10s}, {alert: Pending, expr: %[1]s, for: 3m},
 		{record: z, expr: count(ALERTS) or vector(0)}]}]`
@@ -48,13 +48,13 @@ func TestTheAlertsOfARuleThatIsEditedDuringAStopStayAsTheyAre(t *testing.T) {
 	})
 }
 
-// RS1. The condition lasts for 3 minutes of the stop, while the rule asked for 5.
+// The condition lasts for 3 minutes of the stop, while the rule asked for 5.
 func TestAShorterForDoesNotHoldForTheStopBeforeIt(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: A, expr: vector(time() %% 3600) > 120 < 300, for: %s}]}]`
 	changeDuring(t, 8*time.Minute, fmt.Sprintf(rules, "5m"), fmt.Sprintf(rules, "1m"), func(w *world, _, _ time.Time) { w.requireFiring() })
 }
 
-// RS1. The rule has had no alert, so only its stored definition shows that it is old. Its condition begins during the stop.
+// The rule has had no alert, so only its stored definition shows that it is old. Its condition begins during the stop.
 func TestAnAlertThatIsOnlyMovedOrAnnotatedMakesUpForAStop(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [%s]}, {name: other, interval: 10s, rules: [%s]}]`
 	const rule = `{alert: A, expr: vector(time() % 3600) >= 120, for: 5m`
@@ -71,7 +71,7 @@ func TestAnAlertThatIsOnlyMovedOrAnnotatedMakesUpForAStop(t *testing.T) {
 	}
 }
 
-// RS1. Nodes restart, and lose the stores, before the group has made up for the stop in which its rules were edited, or while it does.
+// Nodes restart, and lose the stores, before the group has made up for the stop in which its rules were edited, or while it does.
 func TestNoEditHoldsForTheTimeBeforeIt(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
 		const rules = `groups: [{name: g, interval: %ds, query_offset: %ds, rules: [{alert: Steady, expr: %s, for: 20s}, {alert: Never, expr: %s},
@@ -112,7 +112,7 @@ func TestNoEditHoldsForTheTimeBeforeIt(t *testing.T) {
 	})
 }
 
-// RN1. The rule is as it was, and its condition begins during the stop. Afterwards some read of its group's state fails.
+// The rule is as it was, and its condition begins during the stop. Afterwards some read of its group's state fails.
 func TestAnUneditedAlertMakesUpForAStopThoughAReadFails(t *testing.T) {
 	const rules = `groups: [{name: g, interval: 10s, rules: [{alert: Other, expr: vector(1)}, {alert: A, expr: vector(time() %% 3600) >= 120, for: 5m}]}]`
 	other := fmt.Sprintf("%x-0", xxhash.Sum64String("Other/{}"))
@@ -155,7 +155,7 @@ func readsDefinitions(selector labels.Selector) bool {
 	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Value == definitionPart })
 }
 
-// RN3. Each read of the definitions takes until its timeout. The group must not wait for one before each evaluation that it owes.
+// Each read of the definitions takes until its timeout. The group must not wait for one before each evaluation that it owes.
 func TestAGroupMakesUpForAStopThoughItsDefinitionsTimeOut(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}, {alert: A, expr: vector(1)}]}]`)
@@ -177,7 +177,7 @@ func TestAGroupMakesUpForAStopThoughItsDefinitionsTimeOut(t *testing.T) {
 	})
 }
 
-// RM1. The groups never have time to spare. Each may finish the evaluation that it has begun.
+// The groups never have time to spare. Each may finish the evaluation that it has begun.
 func TestAGroupThatIsLateTakesAChangeAtOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const groups, write = 20, 2 * time.Second
@@ -203,7 +203,7 @@ func TestAGroupThatIsLateTakesAChangeAtOnce(t *testing.T) {
 	})
 }
 
-// RR1. The work must be about the sum of that for the rules and that for the alerts. Their product is a thousand times as much.
+// The work must be about the sum of that for the rules and that for the alerts. Their product is a thousand times as much.
 func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
 	used := func() time.Duration {
 		var usage syscall.Rusage

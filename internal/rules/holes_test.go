@@ -50,7 +50,7 @@ func (w *world) readsSlow(took time.Duration, offset string) {
 	}
 }
 
-// RZ3, R19. The nodes change while the holes are being filled.
+// The nodes change while the holes are being filled.
 func TestAGroupDoesNotReadAnothersHole(t *testing.T) {
 	for _, offset := range []string{"0s", "90s"} {
 		t.Run(offset, func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestAGroupDoesNotReadAnothersHole(t *testing.T) {
 	}
 }
 
-// RZ3. After an outage of hours the seal is faster than the slow group, which must give up on what is long ago.
+// After an outage of hours the seal is faster than the slow group, which must give up on what is long ago.
 func TestAGroupDoesNotOvertakeAnotherAfterAnOutageOfHours(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.lateWindow = 30 * time.Minute
@@ -129,7 +129,7 @@ func (w *world) saveSlow(rules string) {
 	w.save("rules", `groups: [{name: g, interval: 1m, rules: [{record: slow, expr: vector(1)}, {alert: A, expr: vector(1)}, %s]}]`, rules)
 }
 
-// RW1. The group went on counting from nothing, so the hole cannot hold what comes before that.
+// The group went on counting from nothing, so the hole cannot hold what comes before that.
 func TestAHoleIsNotFilledByARuleThatReadsItself(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.leaveHole(`{record: n, expr: (n or on() vector(0)) + 1}`).Store(false)
@@ -143,7 +143,7 @@ func TestAHoleIsNotFilledByARuleThatReadsItself(t *testing.T) {
 	})
 }
 
-// RW1. A rule that reads a later one is an evaluation behind it, but not when its last result is computed again.
+// A rule that reads a later one is an evaluation behind it, but not when its last result is computed again.
 func TestAHoleIsNotFilledWithoutItsStaleMarkers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.leaveHole(`{record: copy, expr: third}, {record: third, expr: "floor(vector(time() / 60)) % 3 == 0"}`).Store(false)
@@ -157,7 +157,7 @@ func TestAHoleIsNotFilledWithoutItsStaleMarkers(t *testing.T) {
 	})
 }
 
-// RW2. Nothing would end the new series where the hole ends and the old one goes on.
+// Nothing would end the new series where the hole ends and the old one goes on.
 func TestAHoleIsNotFilledByChangedRules(t *testing.T) {
 	inWorld(t, func(w *world) {
 		slow := w.leaveHole(`{record: x, expr: vector(1), labels: {v: old}}`)
@@ -170,7 +170,7 @@ func TestAHoleIsNotFilledByChangedRules(t *testing.T) {
 	})
 }
 
-// RW3. The rules take 10 s side by side, and over 6 minutes one after another.
+// The rules take 10 s side by side, and over 6 minutes one after another.
 func TestFillingAHoleDoesNotHoldAlertsUp(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var rules []string
@@ -198,7 +198,7 @@ func TestFillingAHoleDoesNotHoldAlertsUp(t *testing.T) {
 	})
 }
 
-// RW1. Two groups count together.
+// Two groups count together.
 func TestAHoleIsNotFilledByGroupsThatReadEachOther(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("more", `groups: [{name: one, interval: 1m, rules: [{record: m, expr: n * x}]},
@@ -214,7 +214,7 @@ func TestAHoleIsNotFilledByGroupsThatReadEachOther(t *testing.T) {
 	})
 }
 
-// RW4. A series comes and goes within the hole, which is filled soon after it was left.
+// A series comes and goes within the hole, which is filled soon after it was left.
 func TestFillingAHoleRaisesNoAlertForWhatIsOver(t *testing.T) {
 	inWorld(t, func(w *world) {
 		began := time.Now().Unix()
@@ -242,7 +242,7 @@ func TestFillingAHoleRaisesNoAlertForWhatIsOver(t *testing.T) {
 	})
 }
 
-// VW2. Under its new name the group that is read has no hole to fill, but its results are missing all the same.
+// Under its new name the group that is read has no hole to fill, but its results are missing all the same.
 func TestAHoleIsNotFilledFromThatOfARenamedGroup(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("more", `groups: [{name: reader, interval: 1m, rules: [{record: z, expr: x or vector(0)}]}]`)
@@ -267,7 +267,7 @@ func (w *world) requireOnly(name string, since time.Time, want float64) {
 	}
 }
 
-// VW3. After the shorter stops, the lookback just fails to bridge the gap, or just does.
+// After the shorter stops, the lookback just fails to bridge the gap, or just does.
 func TestAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
 	for _, stop := range []time.Duration{time.Minute, 4 * time.Minute, 270 * time.Second, 5 * time.Minute, 15 * time.Minute} {
 		t.Run(stop.String(), func(t *testing.T) {
@@ -292,7 +292,7 @@ func TestAReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
 	}
 }
 
-// VW3. Nothing is left out for a group that is added while its reader is on time.
+// Nothing is left out for a group that is added while its reader is on time.
 func TestANewGroupCostsItsReaderNothing(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: reader, rules: [{record: z, expr: vector(1) or x}]}]`)
@@ -307,7 +307,7 @@ func TestANewGroupCostsItsReaderNothing(t *testing.T) {
 	})
 }
 
-// RU1. The group that is read has yet to make its first evaluation. It had no other name, so no result of it is missing.
+// The group that is read has yet to make its first evaluation. It had no other name, so no result of it is missing.
 func TestAnAddedGroupCostsItsLateReaderNothing(t *testing.T) {
 	for _, timing := range []string{"interval: 1h", "interval: 4m"} {
 		for name, stop := range map[string]func(*world, time.Duration){"stores": (*world).loseQuorum, "query nodes": (*world).loseQueryNodes} {
@@ -329,7 +329,7 @@ func TestAnAddedGroupCostsItsLateReaderNothing(t *testing.T) {
 	}
 }
 
-// RT2. The renamed group has yet to make its first evaluation. It owes none for the outage, which came after the renaming. Nor does it if it moves.
+// The renamed group has yet to make its first evaluation. It owes none for the outage, which came after the renaming. Nor does it if it moves.
 func TestARenamedSlowGroupCostsItsLateReaderNothing(t *testing.T) {
 	for _, nodes := range [][]string{{"a"}, {"a", "b"}, {"b", "a"}} {
 		inWorld(t, func(w *world) {
@@ -351,7 +351,7 @@ func TestARenamedSlowGroupCostsItsLateReaderNothing(t *testing.T) {
 	}
 }
 
-// RT2. The renamed group has yet to make its first evaluation when all nodes stop, so only its beginning shows that the renaming came before.
+// The renamed group has yet to make its first evaluation when all nodes stop, so only its beginning shows that the renaming came before.
 func TestARenamedSlowGroupCostsItsReaderNoStop(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const rules = `groups: [{name: %s, interval: 20m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10s, rules: [{record: z, expr: vector(1) or x}]}]`
@@ -368,7 +368,7 @@ func TestARenamedSlowGroupCostsItsReaderNoStop(t *testing.T) {
 	})
 }
 
-// RT2. The stop comes before or after the renamed group's first evaluation. If the reader makes up for it, so must that group.
+// The stop comes before or after the renamed group's first evaluation. If the reader makes up for it, so must that group.
 func TestAGroupThatIsRenamedBeforeAStopMakesUpForIt(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
 		const rules = `groups: [{name: %s, interval: 2m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10s, rules: [{record: z, expr: x or vector(0)}]}]`
@@ -389,7 +389,7 @@ func TestAGroupThatIsRenamedBeforeAStopMakesUpForIt(t *testing.T) {
 	})
 }
 
-// RT2. The group is removed before its first evaluation. When it comes back, it is new.
+// The group is removed before its first evaluation. When it comes back, it is new.
 func TestAGroupThatComesBackDoesNotGoByItsEarlierBeginning(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const rules = `groups: [{name: %s, interval: 10m, rules: [{record: x, expr: vector(1)}]}]`
@@ -408,7 +408,7 @@ func TestAGroupThatComesBackDoesNotGoByItsEarlierBeginning(t *testing.T) {
 	})
 }
 
-// RT2. The reader's first evaluation after the stop is due only after the renaming, and is late for the wait that follows a stop.
+// The reader's first evaluation after the stop is due only after the renaming, and is late for the wait that follows a stop.
 func TestASlowReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const rules = `groups: [{name: %s, interval: 4m, rules: [{record: x, expr: vector(1)}]}, {name: reader, interval: 10m, rules: [{record: z, expr: x or vector(0)}]}]`
@@ -426,7 +426,7 @@ func TestASlowReaderLeavesOutWhatARenamedGroupDoesNotMakeUpFor(t *testing.T) {
 	})
 }
 
-// RU1, RT4, VW3. The rule that is read has other labels in its new group, or is an alert, or both.
+// The rule that is read has other labels in its new group, or is an alert, or both.
 func TestAReaderLeavesOutWhatAMovedRuleDoesNotMakeUpFor(t *testing.T) {
 	for name, c := range map[string]struct{ before, after, read string }{
 		"labels": {"{record: x, expr: vector(1)}", "{record: x, expr: vector(1), labels: {A: b}}", "x"},
@@ -451,7 +451,7 @@ func TestAReaderLeavesOutWhatAMovedRuleDoesNotMakeUpFor(t *testing.T) {
 	}
 }
 
-// RU2. As RV1, but it is a label that reads. With another value it would name another alert.
+// A label's template reads what the other group has just made up for, of which a replica has yet to hear. With another value it would name another alert.
 func TestATemplateSeesWhatItsGroupHasWaitedFor(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.readLag = 1500 * time.Millisecond
@@ -465,7 +465,7 @@ func TestATemplateSeesWhatItsGroupHasWaitedFor(t *testing.T) {
 	})
 }
 
-// RV1. A replica has yet to hear of what the other group has just made up for, in turn or in its hole.
+// A replica has yet to hear of what the other group has just made up for, in turn or in its hole.
 func TestAReaderSeesWhatItHasWaitedFor(t *testing.T) {
 	for _, took := range []time.Duration{0, 50 * time.Second} {
 		t.Run(took.String(), func(t *testing.T) {
@@ -496,7 +496,7 @@ func TestAReaderSeesWhatItHasWaitedFor(t *testing.T) {
 	}
 }
 
-// RV2. Every seventh query times out while the hole is filled.
+// Every seventh query times out while the hole is filled.
 func TestAnErrorLeavesNothingOutOfAHole(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var queries atomic.Int64
@@ -516,7 +516,7 @@ func TestAnErrorLeavesNothingOutOfAHole(t *testing.T) {
 	})
 }
 
-// RV3. The reader is slower still, so it has yet to get to the hole when all who know of that stop.
+// The reader is slower still, so it has yet to get to the hole when all who know of that stop.
 func TestAHoleOutlastsARestartOfAllNodes(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("more", `groups: [{name: reader, interval: 1m, rules: [{record: z, expr: slow or vector(0)}]}]`)
@@ -546,7 +546,7 @@ func TestAHoleOutlastsARestartOfAllNodes(t *testing.T) {
 	})
 }
 
-// RV6, VW3. The slow group is still catching up when the outage has been forgotten.
+// The slow group is still catching up when the outage has been forgotten.
 func TestAReaderDoesNotOvertakeAfterARestartOfAllNodes(t *testing.T) {
 	for name, c := range map[string]struct {
 		stop time.Duration
@@ -591,7 +591,7 @@ func TestAReaderDoesNotOvertakeAfterARestartOfAllNodes(t *testing.T) {
 	}
 }
 
-// RV4. The first reader's hole ends when it is next due, which may be minutes off. Its own reader must wait for that result.
+// The first reader's hole ends when it is next due, which may be minutes off. Its own reader must wait for that result.
 func TestAReaderWaitsForTheResultThatEndsAHole(t *testing.T) {
 	for _, name := range []string{"one", "two", "three"} { // The name decides when they are due.
 		t.Run(name, func(t *testing.T) {
@@ -606,14 +606,14 @@ func TestAReaderWaitsForTheResultThatEndsAHole(t *testing.T) {
 	}
 }
 
-// RV4. Its results are 2 minutes apart, so 4 more are too many.
+// Its results are 2 minutes apart, so 4 more are too many.
 func TestALookbackBridgesAnIntervalLessThanItsLength(t *testing.T) {
 	require.True(t, (&group{interval: time.Minute}).bridges(4*time.Minute))
 	require.False(t, (&group{interval: 2 * time.Minute}).bridges(4*time.Minute))
 	require.False(t, (&group{interval: time.Minute, offset: time.Minute}).bridges(4*time.Minute))
 }
 
-// RV5. The group skips less than the lookback.
+// The group skips less than the lookback.
 func TestASlowGroupMakesUpForAShortOutage(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.readsSlow(48*time.Second, "0s")
@@ -628,7 +628,7 @@ func TestASlowGroupMakesUpForAShortOutage(t *testing.T) {
 	})
 }
 
-// RV8. Each evaluation of the source takes longer than its interval, so it misses some for ever, as in Prometheus.
+// Each evaluation of the source takes longer than its interval, so it misses some for ever, as in Prometheus.
 func TestAReaderStopsWaitingForAGroupThatIsAlwaysSlow(t *testing.T) {
 	for _, outage := range []time.Duration{time.Minute, 15 * time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
@@ -652,7 +652,7 @@ func TestAReaderStopsWaitingForAGroupThatIsAlwaysSlow(t *testing.T) {
 	}
 }
 
-// RV5, RV2. The queries for the hole are slow. If they fail in the end, the group gives up, so that its alerts are current.
+// The queries for the hole are slow. If they fail in the end, the group gives up, so that its alerts are current.
 func TestFillingAHoleCostsNoEvaluation(t *testing.T) {
 	for name, result := range map[string]error{"slow": nil, "failing": failure.New(failure.Timeout, "planted")} {
 		t.Run(name, func(t *testing.T) {
@@ -748,7 +748,6 @@ func TestHolesAreFilledWithWhatWasLeftOut(t *testing.T) {
 	})
 }
 
-// VV3.
 func TestAnAlertWhoseNameIsNotUTF8StopsNoNode(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: !!binary /w==, expr: vector(1)}, {alert: a.b, expr: vector(1)}, {record: z, expr: vector(1)}]}]`)
@@ -759,7 +758,6 @@ func TestAnAlertWhoseNameIsNotUTF8StopsNoNode(t *testing.T) {
 	})
 }
 
-// GM3.
 func TestAGroupOrFileWhoseNameIsNotUTF8StopsNoNode(t *testing.T) {
 	for file, group := range map[string]string{"rules": "!!binary /w==", "caf\xe9": "g"} {
 		inWorld(t, func(w *world) {

@@ -47,7 +47,7 @@ func (w *world) slowDown(metric string, d time.Duration) {
 	}
 }
 
-// R3. The sample that says that the target is up again arrives just after the evaluation which it precedes.
+// The sample that says that the target is up again arrives just after the evaluation which it precedes.
 func TestATakeoverEndsWhatWasStored(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, interval: 15s, rules: [{record: down, expr: up == 0}, {alert: Down, expr: up == 0, annotations: {a: '{{$labels}} {{$value}}'}}]}]`)
@@ -129,7 +129,6 @@ func TestAnAlertGoesOnThroughANewIntervalAndATakeover(t *testing.T) {
 	})
 }
 
-// R6 and R7.
 func TestASlowGroupIsNoTakeover(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [
@@ -144,7 +143,6 @@ func TestASlowGroupIsNoTakeover(t *testing.T) {
 	})
 }
 
-// R13.
 func TestAnEvaluationOverTheLimitEndsNoAlert(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, limit: 1, interval: 5s, rules: [{alert: Down, for: 5m, expr: 'vector(1) or label_replace(vector(time() - %d) > 0 < 9, "a", "b", "", "")'}]}]`, time.Now().Unix()+400)
@@ -154,7 +152,6 @@ func TestAnEvaluationOverTheLimitEndsNoAlert(t *testing.T) {
 	})
 }
 
-// R14.
 func TestAFailingRuleKeepsItsOwnAlertsAndNoOthers(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const text = `groups: [
@@ -178,7 +175,6 @@ func TestAFailingRuleKeepsItsOwnAlertsAndNoOthers(t *testing.T) {
 	})
 }
 
-// R8.
 func TestANodeThatWakesFiresNoAlertAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		want := w.ending(8, "5s", 80, 0)
@@ -211,7 +207,6 @@ func TestANodeThatWasCutOffTakesBackWhatItRepeated(t *testing.T) {
 	})
 }
 
-// R17.
 func TestAlertsFireOnThoughNothingCanBeRead(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		inWorld(t, func(w *world) {
@@ -228,7 +223,7 @@ func TestAlertsFireOnThoughNothingCanBeRead(t *testing.T) {
 	}
 }
 
-// RX1. The replica that is left has not heard of the last evaluations.
+// The replica that is left has not heard of the last evaluations.
 func TestAResolveStandsThoughItsNodeDiesWithTheQuorum(t *testing.T) {
 	inWorld(t, func(w *world) {
 		want := w.ending(1, "1s", 60, 0)
@@ -257,7 +252,6 @@ func TestANewOwnerRepeatsAResolve(t *testing.T) {
 	})
 }
 
-// R11.
 func TestAnOffsetLetsNoGroupOvertakeItsSource(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [
@@ -299,7 +293,6 @@ func TestAGroupThatGainsGoesOnCatchingUp(t *testing.T) {
 	}
 }
 
-// R21.
 func TestAFileOfTheSameSizeAndTimeIsReadAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start("a")
@@ -321,7 +314,7 @@ func TestNoRuleRecordsTheState(t *testing.T) {
 	})
 }
 
-// R4. The sender is back after 50 s with all of its backlog, so the rules need not wait for it to show its pace.
+// The sender is back after 50 s with all of its backlog, so the rules need not wait for it to show its pace.
 func TestRulesGoOnOnceASenderHasReachedThePresent(t *testing.T) {
 	inWorld(t, func(w *world) {
 		began := w.watch(sender{backoff: 50 * time.Second, rate: 40}, "a", "b")
@@ -382,7 +375,7 @@ func TestAlertsDoNotWaitLongForAnOutageOfHalfADay(t *testing.T) {
 	})
 }
 
-// RY2. Each node is second in some evaluation, and then reads a state that another is already past.
+// Each node is second in some evaluation, and then reads a state that another is already past.
 func TestNodesThatCatchUpApartTellOneStory(t *testing.T) {
 	inWorld(t, func(w *world) {
 		var text strings.Builder

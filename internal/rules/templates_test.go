@@ -45,7 +45,6 @@ func (w *world) annotated(targets int, text string, within time.Duration) (fired
 	return fired
 }
 
-// R1.
 func TestATemplateThatRunsAwayCostsOnlyItsText(t *testing.T) {
 	long := strings.Repeat("x", 2000)
 	for name, text := range map[string]string{
@@ -66,7 +65,7 @@ func TestATemplateThatRunsAwayCostsOnlyItsText(t *testing.T) {
 	}
 }
 
-// BV5. None has a loop or a variable, and each would make some hundred megabytes.
+// None has a loop or a variable, and each would make some hundred megabytes.
 func TestATemplateIsStoppedBeforeItHasMadeItsText(t *testing.T) {
 	const wide = `printf "%999999d" 1`
 	for name, text := range map[string]string{
@@ -102,7 +101,7 @@ func expanded(ctx context.Context, t *testing.T, text string) (string, error) {
 	return x.Expand(ctx, templates.Of(labels.FromStrings("a", text))[0], promql.Sample{}, time.Now())
 }
 
-// BV6. Each would take minutes.
+// Each would take minutes.
 func TestATemplatesExpressionEndsWithItsTime(t *testing.T) {
 	for _, text := range []string{
 		`{{ printf "%200000d" 1 | reReplaceAll " *x| " "" }}`,
@@ -117,7 +116,7 @@ func TestATemplatesExpressionEndsWithItsTime(t *testing.T) {
 	}
 }
 
-// BU1. No single value of most of these is too long.
+// No single value of most of these is too long.
 func TestWhatATemplateHoldsAtOnceIsBounded(t *testing.T) {
 	const wide, held = `(printf "%999999d" 1)`, "too many values at once"
 	for name, c := range map[string]struct{ text, want string }{
@@ -166,7 +165,6 @@ func TestTheTextOfAllRulesIsBounded(t *testing.T) {
 	})
 }
 
-// R2.
 func TestTheQueriesOfTemplatesHoldNoMemory(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.memory, w.rowBytes = 16<<20, 10_000
@@ -177,7 +175,6 @@ func TestTheQueriesOfTemplatesHoldNoMemory(t *testing.T) {
 	})
 }
 
-// R9.
 func TestAlertsDoNotWaitLongForTheirTemplates(t *testing.T) {
 	const text = `{{ printf "vector(%s)" $labels.of | query | len }}`
 	inWorld(t, func(w *world) {
@@ -187,7 +184,6 @@ func TestAlertsDoNotWaitLongForTheirTemplates(t *testing.T) {
 	inWorld(t, func(w *world) { require.Equal(t, 1500, w.annotated(1500, text, 17*time.Second)) })
 }
 
-// R20.
 func TestATemplateSeesTheRulesBeforeIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.lingers = 1
@@ -241,7 +237,6 @@ func TestAPanicCostsOneEvaluation(t *testing.T) {
 	}
 }
 
-// R15.
 func TestAllAlertsOfALargeRuleAreSent(t *testing.T) {
 	var heard atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

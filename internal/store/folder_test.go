@@ -59,7 +59,6 @@ func TestInitRefusesWhatARestoreHasLeft(t *testing.T) {
 	require.ErrorContains(t, shard.Found(SamplesDir(dir, 1)), "already holds a shard")
 }
 
-// GU2.
 func TestRestoreReplacesOnlyWhatARestoreHasLeft(t *testing.T) {
 	dir, killed, layout := t.TempDir(), t.TempDir(), layOut(t, 3)
 	restore := func(dir string) error {
@@ -77,7 +76,6 @@ func TestRestoreReplacesOnlyWhatARestoreHasLeft(t *testing.T) {
 	require.False(t, samples.LacksCheckpoint(SamplesDir(dir, 0)))
 }
 
-// GT4.
 func TestAStoreThatStartsEndsARestoreThatWasKilled(t *testing.T) {
 	dir, layout := t.TempDir(), layOut(t, 3)
 	require.NoError(t, beginRestore(dir))
@@ -173,7 +171,6 @@ func TestAFolderWithoutItsIdentityIsSetAside(t *testing.T) {
 	require.Empty(t, copiesSetAside(copies[0]))
 }
 
-// BQ4.
 func TestAFolderThatCannotBeMovedLeavesNoEmptyCopy(t *testing.T) {
 	dir := t.TempDir()
 	movable, stuck := filepath.Join(dir, "movable"), filepath.Join(dir, "stuck")

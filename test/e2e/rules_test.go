@@ -478,7 +478,7 @@ func TestAlertsAreRecalledFromOneReplica(t *testing.T) {
 	require.Contains(t, c.Get("/api/v1/alerts").OK().Body, `"firing"`)
 }
 
-// R17. Having heard from no store, the node is not ready, and has only its own disk.
+// Having heard from no store, the node is not ready, and has only its own disk.
 func TestAlertsOutlastARestartWhileAllStoresAreDown(t *testing.T) {
 	t.Parallel()
 	manager := newReceiver(t)

@@ -177,7 +177,6 @@ func TestFoldersOfOtherClustersAreRefused(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(ours.Dir, "cluster.json"))
 }
 
-// LM2.
 func TestAQueryNodeDoesNotStartWhileItCannotReadItsHistories(t *testing.T) {
 	t.Parallel()
 	c := small(t)

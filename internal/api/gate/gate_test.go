@@ -218,7 +218,7 @@ func TestGuessesLockNobodyOut(t *testing.T) {
 	})
 }
 
-// BV3. The check of a client's name is not repeated in a session that is resumed.
+// The check of a client's name is not repeated in a session that is resumed.
 func TestAClientThatIsNoLongerAllowedCannotResumeItsSession(t *testing.T) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)

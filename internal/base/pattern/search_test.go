@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// BV6.
 func TestASearcherFindsWhatTheLibraryFinds(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	draw := func(parts ...string) (text string) {

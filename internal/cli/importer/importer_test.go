@@ -134,7 +134,6 @@ func TestWhatWasRefusedIsNoProgress(t *testing.T) {
 	require.Equal(t, Tally{Sent: 10}, tally)
 }
 
-// IV1.
 func TestWhatAnotherHASenderHasIsSkipped(t *testing.T) {
 	dir := t.TempDir()
 	_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)

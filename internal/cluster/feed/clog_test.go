@@ -15,7 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 )
 
-// AM1. A store that is not polled for 2.5 s gives up the lead.
+// A store that is not polled for 2.5 s gives up the lead.
 func TestAPollDoesNotWaitBehindRepliesToReads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		layout, err := topology.New(3, 1)

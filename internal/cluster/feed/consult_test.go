@@ -54,7 +54,7 @@ func TestANewNodeRefusesWhatAnotherRemembersToBeLost(t *testing.T) {
 	})
 }
 
-// HV1. query-0 reaches only store-0, which misses the writes, and then goes on with two old disks.
+// query-0 reaches only store-0, which misses the writes, and then goes on with two old disks.
 func TestANodeThatHasMissedWritesRefusesWhatAnotherRemembersToBeLost(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := newSplit(t)
@@ -117,7 +117,7 @@ func TestANodeTakesOverOnlyALaterMemory(t *testing.T) {
 	}
 }
 
-// HS1. The node that has seen the loss is younger than the recovery, so it has left no history.
+// The node that has seen the loss is younger than the recovery, so it has left no history.
 func TestAMemoryIsLaterThanThoseOfItsAncestors(t *testing.T) {
 	before := memory{history: 1, root: 1, timeline: Timeline{{1, 3}}}
 	lost := memory{history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}, ancestors: string(binary.LittleEndian.AppendUint64(nil, 1))}
@@ -131,7 +131,7 @@ func TestAMemoryIsLaterThanThoseOfItsAncestors(t *testing.T) {
 	require.False(t, lost.laterThan(undone))
 }
 
-// HS2. The shard was restored twice from one backup. One node has missed the second time, and the other is younger than that.
+// The shard was restored twice from one backup. One node has missed the second time, and the other is younger than that.
 func TestANodeHeedsAMemoryOfASiblingHistory(t *testing.T) {
 	ancestors := string(binary.LittleEndian.AppendUint64(nil, 1))
 	first := memory{history: 3, root: 1, timeline: Timeline{{1, 3}, {4, 1}}, ancestors: ancestors, left: []uint64{1}}
@@ -144,7 +144,7 @@ func TestANodeHeedsAMemoryOfASiblingHistory(t *testing.T) {
 	require.NoError(t, lossAfter(t, first, lost), "nothing is lost")
 }
 
-// HR1. One node has missed the undoing of a rollback, and the one that has seen the loss is younger than that.
+// One node has missed the undoing of a rollback, and the one that has seen the loss is younger than that.
 func TestAMemoryOfADescendantHidesNoLoss(t *testing.T) {
 	undone := memory{history: 3, root: 1, timeline: Timeline{{1, 3}, {4, 1}}, ancestors: string(binary.LittleEndian.AppendUint64(nil, 2))}
 	lost := memory{history: 2, root: 1, timeline: Timeline{{1, 3}, {2, 5}}}
@@ -154,7 +154,7 @@ func TestAMemoryOfADescendantHidesNoLoss(t *testing.T) {
 	require.ErrorContains(t, lossAfter(t, memory{}, undone, lost), wentBack)
 }
 
-// HR1. The node that has missed the undoing asks next.
+// The node that has missed the undoing asks next.
 func TestANodeThatHearsItsHistoryStillTellsOfALoss(t *testing.T) {
 	require.Equal(t, Timeline{{1, 5}}, toldAfterAnUndoneRollback(t, 2))
 	require.Equal(t, Timeline{{1, 5}}, toldAfterAnUndoneRollback(t, 3))
@@ -178,7 +178,7 @@ func toldAfterAnUndoneRollback(t *testing.T, stores int) (told Timeline) {
 	return told
 }
 
-// HS2. The node is running, and first hears once more of the history that it knows.
+// The node is running, and first hears once more of the history that it knows.
 func TestARivalLastsUntilAnotherHistoryCommits(t *testing.T) {
 	for lag, refused := range map[time.Duration]bool{0: false, 2 * liveLag: true} {
 		bubble.Test(t, func(t *testing.T) {
@@ -218,7 +218,7 @@ func lossAfter(t *testing.T, file memory, told ...memory) (loss error) {
 	return loss
 }
 
-// HU1. store-0 serves a fork, with stores that the shard has left, and answers first.
+// store-0 serves a fork, with stores that the shard has left, and answers first.
 func TestANewNodeThatWaitsForAnotherStillHearsTwoStoresFirst(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		own := Replica{History: 1, Root: 1, Timeline: Timeline{{1, 5}}, Progress: Progress{Serving: true, SafeTime: 1000}}
@@ -236,7 +236,7 @@ func TestANewNodeThatWaitsForAnotherStillHearsTwoStoresFirst(t *testing.T) {
 	})
 }
 
-// HU2. query-0 was cut off over the lost writes, and its links to the stores open before that to the other query node.
+// query-0 was cut off over the lost writes, and its links to the stores open before that to the other query node.
 func TestANodeRefusesALossThatAnotherTellsOfLate(t *testing.T) {
 	for name, c := range map[string]struct {
 		fails, silent time.Duration
@@ -273,7 +273,7 @@ func TestANodeRefusesALossThatAnotherTellsOfLate(t *testing.T) {
 	}
 }
 
-// HU2. The node has gone on since it asked.
+// The node has gone on since it asked.
 func TestALateMemoryIsTakenOnlyIfItShowsALoss(t *testing.T) {
 	of := func(history uint64, l Timeline) memory { return memory{history: history, timeline: l} }
 	now := of(2, Timeline{{1, 5}, {3, 1}})
@@ -295,7 +295,7 @@ func TestALateMemoryIsTakenOnlyIfItShowsALoss(t *testing.T) {
 	}
 }
 
-// HT1. One of the others has missed the loss, and goes by the stores' log.
+// One of the others has missed the loss, and goes by the stores' log.
 func TestANewNodeRefusesALossWhicheverMemoryComesFirst(t *testing.T) {
 	lost, since := Timeline{{1, 5}}, Timeline{{1, 4}, {2, 1}}
 	for name, c := range map[string]struct {
@@ -343,7 +343,7 @@ func newNodeThatIsTold(logs ...Timeline) (*Watcher, []*store) {
 	return w, own
 }
 
-// VV1. The old disks are heard before they have a leader, so their log merely lags. The node is then restarted, or asked.
+// The old disks are heard before they have a leader, so their log merely lags. The node is then restarted, or asked.
 func TestALogThatLagsErasesNoMemoryOfItsHistory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		lost := Timeline{{1, 5}}
@@ -362,7 +362,6 @@ func TestALogThatLagsErasesNoMemoryOfItsHistory(t *testing.T) {
 	})
 }
 
-// HR1.
 func TestARestartedNodeHeedsItsMemoriesOfOtherHistories(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		layout, err := topology.New(3, 1)
@@ -380,7 +379,6 @@ func TestARestartedNodeHeedsItsMemoriesOfOtherHistories(t *testing.T) {
 	})
 }
 
-// VV2.
 func TestOneFalseReportIsNotSavedBesideAnotherHistory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own := newNodeThatIsTold()

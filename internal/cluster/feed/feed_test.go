@@ -135,7 +135,7 @@ func TestNoReadFollowsAJumpOfTheClockUnchecked(t *testing.T) {
 	})
 }
 
-// GU4. The store on the node's own machine has jumped with it, and is the first to answer.
+// The store on the node's own machine has jumped with it, and is the first to answer.
 func TestOneStoreDoesNotVouchForAClockThatHasJumped(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var shift atomic.Int64
@@ -153,7 +153,7 @@ func TestOneStoreDoesNotVouchForAClockThatHasJumped(t *testing.T) {
 	})
 }
 
-// GT1. The third store is down, and one of the others shares the node's machine.
+// The third store is down, and one of the others shares the node's machine.
 func TestHalfOfTheStoresDoNotVouchForAClock(t *testing.T) {
 	for _, off := range []time.Duration{-3 * time.Minute, 3 * time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
@@ -186,7 +186,7 @@ func TestKnownMostClocksAreSetBackTogether(t *testing.T) {
 	known.Bug(t, "H9", func(t known.T) { require.Less(t, off, maxSkew) })
 }
 
-// GT2. The clock may be set right before the read is covered.
+// The clock may be set right before the read is covered.
 func TestNoReadTakesItsTimeFromAWrongClock(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var shift atomic.Int64
@@ -202,7 +202,7 @@ func TestNoReadTakesItsTimeFromAWrongClock(t *testing.T) {
 	})
 }
 
-// GT2. The clock is set right before any store is heard, so the read would then be covered.
+// The clock is set right before any store is heard, so the read would then be covered.
 func TestNoReadTakesItsTimeFromAnUncheckedClock(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var shift atomic.Int64

@@ -73,7 +73,6 @@ func TestARestartedNodeHoldsReplicasToWhatItHadHeard(t *testing.T) {
 	}
 }
 
-// LY1.
 func TestOneFalseReportDoesNotOutliveARestart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -96,7 +95,7 @@ func hearLog(w *Watcher, s *store, l Timeline) {
 	w.take(s, report{replicas: []Replica{{History: 1, Root: 1, Timeline: l, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
 }
 
-// VY1. One store is down, and the node is cut off from another.
+// One store is down, and the node is cut off from another.
 func TestTheFileFollowsTheOnlyStoreInReach(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -119,7 +118,6 @@ func TestTheFileFollowsTheOnlyStoreInReach(t *testing.T) {
 	})
 }
 
-// What stays of VY1.
 func TestKnownTheFileHasWritesThatOnlyOneStoreInReachHas(t *testing.T) {
 	var saved uint64
 	bubble.Test(t, func(t *testing.T) {
@@ -155,7 +153,6 @@ func TestANodeIsNotHeldToAForkOfTheOnlyStoreInReach(t *testing.T) {
 	})
 }
 
-// VY2.
 func TestOldReportsDoNotTakeTheFileBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, left := watcherOfFour()
@@ -171,7 +168,7 @@ func TestOldReportsDoNotTakeTheFileBack(t *testing.T) {
 	})
 }
 
-// VY2. The first store that is heard decides the history that the node goes by, but the file waits for the second.
+// The first store that is heard decides the history that the node goes by, but the file waits for the second.
 func TestAHistoryIsSavedAsSoonAsItIsSeconded(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -327,7 +324,7 @@ func hearHistory(w *Watcher, history uint64, ancestors string, stores ...*store)
 	return w.shards[0].history == history
 }
 
-// PW1. Its last report is from before the fork, and says nothing of what it has now.
+// Its last report is from before the fork, and says nothing of what it has now.
 func TestAStoreThatIsOutOfReachHasNotGoneBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -340,7 +337,7 @@ func TestAStoreThatIsOutOfReachHasNotGoneBack(t *testing.T) {
 	})
 }
 
-// PW2. The second fork binds the node to nothing yet, but the first still does.
+// The second fork binds the node to nothing yet, but the first still does.
 func TestALoneForkDoesNotFreeANodeFromAnEarlierOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		for _, back := range []memory{{history: 1}, {history: 2, ancestors: ofFirst}} {
@@ -355,7 +352,7 @@ func TestALoneForkDoesNotFreeANodeFromAnEarlierOne(t *testing.T) {
 	})
 }
 
-// VW1. The second recovery is repeated on another store, so the last fork does not descend from the one that the node goes by.
+// The second recovery is repeated on another store, so the last fork does not descend from the one that the node goes by.
 func TestTwoLoneForksDoNotFreeANodeFromAnEarlierOne(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -372,7 +369,7 @@ func TestTwoLoneForksDoNotFreeANodeFromAnEarlierOne(t *testing.T) {
 	})
 }
 
-// HZ4. Each rollback is from a backup of the first history.
+// Each rollback is from a backup of the first history.
 func TestANodeGoesBackToAnAncestorButToNoOtherHistoryThatItHasLeft(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -397,7 +394,7 @@ func recall(path string, t *topology.Topology) map[int]memory {
 	return recalled
 }
 
-// LM2. A link to itself cannot be read, even by root.
+// A link to itself cannot be read, even by root.
 func TestAFileThatCannotBeReadIsNotReplaced(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		layout, err := topology.New(3, 1)

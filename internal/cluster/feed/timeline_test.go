@@ -112,7 +112,7 @@ func TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt(t *testing.T) {
 	}
 }
 
-// GV6. The leader of era 1 was cut off, and has run all along. With two old disks it is elected again, and goes on in that era.
+// The leader of era 1 was cut off, and has run all along. With two old disks it is elected again, and goes on in that era.
 func TestAnEraThatHasEndedTakesNoMoreWrites(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()

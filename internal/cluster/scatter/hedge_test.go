@@ -71,7 +71,7 @@ func TestStoresThatAreAllStuckAreNotHedgedForThat(t *testing.T) {
 	})
 }
 
-// AZ3. Followers refuse a strong read for as long as they lack the leader's last entry.
+// Followers refuse a strong read for as long as they lack the leader's last entry.
 func TestStoresThatHaveRefusedAreAskedAgainBesideOneThatIsStuck(t *testing.T) {
 	for _, stuckAfter := range []time.Duration{0, time.Second} { // so that it is asked last, or first
 		for _, behindFor := range []time.Duration{time.Millisecond, 1500 * time.Millisecond} {

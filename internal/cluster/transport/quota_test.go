@@ -187,7 +187,7 @@ func TestKnownRaftsMessagesAreBounded(t *testing.T) {
 	known.Bug(t, "BV7", func(t known.T) { require.Zero(t, largest.Load(), "a message of eight times the pool was taken") })
 }
 
-// AS1. The server has not heard that the peer gave up its second link.
+// The server has not heard that the peer gave up its second link.
 func TestANewLinkForWritesDoesNotCloseTheLinkOfReads(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, _ := bounded(t, func(*Server) {})
@@ -204,7 +204,6 @@ func TestANewLinkForWritesDoesNotCloseTheLinkOfReads(t *testing.T) {
 	})
 }
 
-// BP3.
 func TestRefusalsBehindLargeRepliesDoNotHoldUpRaft(t *testing.T) {
 	for calls, heard := range map[int]bool{2000: true, 20_000: false} {
 		bubble.Test(t, func(t *testing.T) {

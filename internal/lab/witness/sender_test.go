@@ -10,7 +10,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/client"
 )
 
-// AY2.
 func TestAHastyWriteSharesNoConnectionWithARead(t *testing.T) {
 	from := make(chan string, 3)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -281,7 +281,7 @@ func TestAFullLaneHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-// BM1. The stores are slow for a while, and a few reads that take for ever stand in a heavy lane.
+// The stores are slow for a while, and a few reads that take for ever stand in a heavy lane.
 func TestLightReadsGiveWayOnlyToHeavyOnesThatCameThroughTheirLane(t *testing.T) {
 	for throughLight, refuses := range map[int]bool{0: false, 1: false, 6: true} {
 		onNode(t, func(t *testing.T, n *node) {
@@ -305,7 +305,7 @@ func TestLightReadsGiveWayOnlyToHeavyOnesThatCameThroughTheirLane(t *testing.T) 
 	}
 }
 
-// BQ5. A heavy read of a new shape, however rare, must get through the light lane in time to be refused in its own.
+// A heavy read of a new shape, however rare, must get through the light lane in time to be refused in its own.
 func TestALightLaneThatRefusesAnywayIsShortBesideAHeavyOneThatStands(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, scatter.Heavier, nil)
@@ -504,7 +504,6 @@ func TestABurstThatEndsByItselfIsNotRefused(t *testing.T) {
 	})
 }
 
-// LY3.
 func TestRepliesThatPiledUpInAPauseAreNotRefusedForTheirPace(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		n.wakeAfter(40 * time.Second)
@@ -519,7 +518,6 @@ func (n *node) wakeAfter(pause time.Duration) {
 	go n.WatchForPauses(n.t.Context())
 }
 
-// BV4.
 func TestAPauseIsNoOverloadInAnyQueue(t *testing.T) {
 	const pause = 40 * time.Second
 	for name, each := range map[string]func(i int) *read{
@@ -540,7 +538,7 @@ func TestAPauseIsNoOverloadInAnyQueue(t *testing.T) {
 	}
 }
 
-// BV4. With no pause, or long after one, the node is itself again 10 s after an excess has ended.
+// With no pause, or long after one, the node is itself again 10 s after an excess has ended.
 func TestASuddenExcessOfRepliesIsSoonOver(t *testing.T) {
 	for pause, since := range map[time.Duration]time.Duration{0: 0, time.Minute: wakingTime} {
 		onNode(t, func(t *testing.T, n *node) {

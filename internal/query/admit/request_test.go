@@ -72,7 +72,6 @@ func TestUnwantedReadsGoLastUntilSomebodyFollowsThem(t *testing.T) {
 	})
 }
 
-// BY2.
 func TestNobodyIsRefusedForAnothersDeadline(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		n.send(from("first", 5*time.Second))

@@ -241,7 +241,6 @@ func TestAFileIsUsedOnlyIfTheLogsHaveWhatWasReadButNotHeardOf(t *testing.T) {
 	}
 }
 
-// BN1.
 func TestANodeThatIsStoppingLeavesItsFilesAlone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, dir := newWorld(), t.TempDir()

@@ -228,7 +228,6 @@ func TestTheCrowdIsThoseWhoFollowAFirstComputationAndIsBounded(t *testing.T) {
 	})
 }
 
-// BY2.
 func TestAReaderThatRevivesAFlightHasItsOwnTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld()

@@ -183,7 +183,7 @@ func TestPrometheusHasTwoAnswersBeforeAndAfterItWritesABlock(t *testing.T) {
 	requireOneOf(t, samples, q, before, said(t, askerOf(db), q))
 }
 
-// QU2: Prometheus rounds towards 0, so a chunk that begins before 1970 goes on for a block more.
+// Prometheus rounds towards 0, so a chunk that begins before 1970 goes on for a block more.
 func TestResetHintsAroundTheEpoch(t *testing.T) {
 	warned := map[bool]int{}
 	times := []int64{-6 * hour, -4*hour - 1, -4 * hour, -2 * hour, -2*hour + 1, -minute, 0, hour, 2*hour - 1, 2 * hour}

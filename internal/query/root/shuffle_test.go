@@ -127,7 +127,6 @@ func TestBudgetsRefuseBeforeTheWorkIsDone(t *testing.T) {
 	}
 }
 
-// CY3.
 func TestSmallStagesCountAgainstTheTransferBudget(t *testing.T) {
 	c := loaded(t, 6, fleet(t, 100, 10))
 	c.Uncached, c.Limits = true, budget.Limits{Transfer: 1 << 10}

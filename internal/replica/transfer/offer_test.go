@@ -30,7 +30,7 @@ func TestAnOfferKeepsItsFilesUntilItsLastReadHasEnded(t *testing.T) {
 			_, err = offers.Read("reader", snapshot.Read{ID: read.ID, Name: "./file"}, nil)
 			require.ErrorContains(t, err, "has no file")
 			_, err = offers.Read("reader", snapshot.Read{ID: read.ID, Name: "file", Offset: -1}, nil)
-			require.Equal(t, failure.BadData, failure.KindOf(err)) // BU2
+			require.Equal(t, failure.BadData, failure.KindOf(err))
 
 			var file string
 			piece, err := offers.Read("reader", read, func(path string) error {

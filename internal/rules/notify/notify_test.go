@@ -76,7 +76,6 @@ func (o *outbox) waiting() (alerts int, bytes int64) {
 	return len(o.queue), o.bytes
 }
 
-// RX4.
 func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 	withManagers(t, 1<<30, func(t *testing.T, n Notifier, hanging, sound *slowManager) {
 		const count = 2000
@@ -120,7 +119,6 @@ func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
 	})
 }
 
-// VX1.
 func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, sound *slowManager) {
 		sound.takes = 100 * time.Millisecond
@@ -137,7 +135,6 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 	})
 }
 
-// VX2.
 func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
 	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		n[0].sending = true // so that the test takes the batch

@@ -57,7 +57,6 @@ func repeated(times int, annotation string) string {
 	return fmt.Sprintf(`groups: [{name: g, rules: [&r {alert: A, expr: absent(vector(1)), annotations: {a: %q}}%s]}]`, annotation, strings.Repeat(", *r", times-1))
 }
 
-// BU4.
 func TestARuleFileThatCannotFitIsRefused(t *testing.T) {
 	const memory, tooLarge = 4 << 20, "parsing it takes over 2.3 MiB"
 	const tooMuchKept = "once parsed, its rules take over"
@@ -122,7 +121,6 @@ func TestASmallNodeLoadsThousandsOfAlerts(t *testing.T) {
 	}
 }
 
-// BU4.
 func TestRuleFilesAreBoundedTogether(t *testing.T) {
 	const pool = 4 << 20
 	f, small, large := newFolder(t, pool), repeated(1, "x"), repeated(3, strings.Repeat("x", 100_000))
@@ -146,7 +144,6 @@ func TestRuleFilesAreBoundedTogether(t *testing.T) {
 	require.Zero(t, f.Pool.Used())
 }
 
-// BU4.
 func TestOnlyALargeFileWaitsForThePool(t *testing.T) {
 	f := newFolder(t, 16<<20)
 	requests := f.Pool.Open()
@@ -176,7 +173,6 @@ func (f folder) crowd() (end func()) {
 	}
 }
 
-// BP1.
 func TestReadsGiveWayToARuleFile(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFolder(t, 16<<20)
@@ -197,7 +193,6 @@ func TestReadsGiveWayToARuleFile(t *testing.T) {
 	})
 }
 
-// BP1.
 func TestReadsDoNotGiveWayToAFileThatAlertsLeaveNoRoom(t *testing.T) {
 	f := newFolder(t, 16<<20)
 	alerts := f.Pool.Lasting().Scope()
@@ -210,7 +205,6 @@ func TestReadsDoNotGiveWayToAFileThatAlertsLeaveNoRoom(t *testing.T) {
 	require.Len(t, cmp.Or(f.load(), f.load()).Groups, 10)
 }
 
-// BP1.
 func TestARenamedFileKeepsItsRulesWhileItWaitsForMemory(t *testing.T) {
 	f := newFolder(t, 16<<20)
 	before := f.load(ordinary(10))
@@ -239,7 +233,6 @@ func (p *countingParser) ParseExpr(text string) (parser.Expr, error) {
 	return p.Parser.ParseExpr(text)
 }
 
-// BP2.
 func TestAFileWithoutRoomIsNotParsedAgainAndAgain(t *testing.T) {
 	f, large := newFolder(t, 4<<20), repeated(5, strings.Repeat("x", 100_000))
 	counter := &countingParser{Parser: f.Parser}
@@ -254,7 +247,7 @@ func TestAFileWithoutRoomIsNotParsedAgainAndAgain(t *testing.T) {
 	require.Equal(t, before, counter.parsed)
 }
 
-// BQ3. Not even root can read through a link to itself.
+// Not even root can read through a link to itself.
 func TestRulesOutliveAFolderThatCannotBeRead(t *testing.T) {
 	f := newFolder(t, 1<<30)
 	require.Len(t, f.load("groups: [{name: a, rules: [{record: a, expr: up}]}]").Groups, 1)
@@ -269,7 +262,6 @@ func TestRulesOutliveAFolderThatCannotBeRead(t *testing.T) {
 	require.Empty(t, f.load().Groups, "but not one that is gone")
 }
 
-// BS1.
 func TestOnlyTheRenamedFileOutlivesItsName(t *testing.T) {
 	f := newFolder(t, 16<<20)
 	require.Len(t, f.load(ordinary(10), "groups: [{name: deleted}]", "groups: [{name: small}]").IDs, 12)
@@ -286,7 +278,6 @@ func TestOnlyTheRenamedFileOutlivesItsName(t *testing.T) {
 	}
 }
 
-// BS2.
 func TestReadsGiveWayToTheLargestFileButNotForEver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFolder(t, 4<<20)

@@ -11,7 +11,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// B21.
 func TestARulePassesAnyNumberOfSlicesThatOverrun(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		hostile := s.sendMany(3*mostOverruns, func(int) *read { return &read{stuck: true} })
@@ -51,7 +50,6 @@ func TestSlicesThatCannotBeStoppedAreNotAllEvicted(t *testing.T) {
 	})
 }
 
-// B21.
 func TestAHeavyRulePassesHeavySlicesThatOverrun(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		hostile := s.sendMany(3, func(int) *read { return &read{class: scatter.Heavier, stuck: true} })
@@ -67,7 +65,7 @@ func TestAHeavyRulePassesHeavySlicesThatOverrun(t *testing.T) {
 	})
 }
 
-// BM3. Whoever gives way to slices that overrun waits until the runtime has preempted each.
+// Whoever gives way to slices that overrun waits until the runtime has preempted each.
 func TestLightReadsDoNotGiveWayToSlicesThatOverrun(t *testing.T) {
 	onStore(t, 1, func(t *testing.T, s store) {
 		hostile := s.sendMany(6, func(int) *read { return &read{class: scatter.LargeRule, stuck: true} })

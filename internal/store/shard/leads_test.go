@@ -58,7 +58,7 @@ func TestAMachineSaysThatItKeepsFilesWhichItCouldNotLoad(t *testing.T) {
 	require.False(t, m.Unloaded())
 }
 
-// GU3. A folder that is in the way of a link stops it where a crash would.
+// A folder that is in the way of a link stops it where a crash would.
 func TestARefillThatIsCutShortLeavesNoDamagedSamples(t *testing.T) {
 	l, snapshot, dir := newLeader(t, testLimits), t.TempDir(), filepath.Join(t.TempDir(), "shard")
 	checkpoint(t, l.Machine)

@@ -103,7 +103,6 @@ func TestLimitsThatAreSetReplaceTheShares(t *testing.T) {
 	requireAdmits(t, 60, 70, samples.ActiveSeries, write.ShardScope, l.write(many("d", "m*", 0, 70, epoch)...))
 }
 
-// RX3.
 func TestTheStateOfRulesHasRoomOfItsOwn(t *testing.T) {
 	s := testLimits
 	s.MaxSeries, s.MaxSeriesPerJob, s.MaxSeriesPerMetric = 800, 800, 20
