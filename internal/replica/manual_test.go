@@ -93,7 +93,7 @@ func (o *operator) requireReplicasAgree() {
 	}
 }
 
-// followManual mends the cluster by the tables of docs/runbooks.md, with the mildest steps first.
+// followManual mends the cluster by the steps of docs/runbooks.md, with the mildest steps first.
 func (o *operator) followManual() {
 	clear(o.cut)
 	o.skewClocks(0)

@@ -16,7 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
-// Each test follows a row of docs/runbooks.md, or a paragraph of docs/backups.md.
+// Each test follows a repair of docs/runbooks.md, or a paragraph of docs/backups.md.
 
 // byHand is the time between an operator's steps: at once, or after a silent store has lost its vote.
 var byHand = map[string]time.Duration{"quickly": time.Second, "slowly": 40 * time.Second}
