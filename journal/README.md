@@ -29,6 +29,9 @@ Add a line here for each new entry; a test checks that.
 | [095](095-elect-a-sender-for-each-series.md) | Elect an HA sender for each series, in its shard |
 | [096](096-list-ha-senders-on-query-nodes.md) | List HA senders on the query nodes, and know a sender by its requests |
 | [113](113-trust-an-interval-only-between-senders-that-keep-to-it.md) | Trust an interval only between HA senders that keep to it, and hold a standby's stale marker |
+| [135](135-rule-on-whole-scrapes.md) | Rule on whole scrapes of an HA group, and sweep |
+| [136](136-find-a-targets-labels.md) | Find a target's labels from its up, or from what one write shows |
+| [137](137-carry-ha-pairs-through-the-upgrade.md) | Carry HA pairs through the upgrade with frozen elections |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
 | [128](128-sweep-with-fresh-seeds.md) | Sweep with fresh seeds: the runs of the fault checker from before the fixes |
 | [178](178-check-the-promises-from-a-record.md) | Check each promise from a record, and keep the verdicts out of the manual |

@@ -1,7 +1,7 @@
 # Electing an HA sender for each series, and why we gave it up
 
 In release 0.1.0, each shard [elected a sender for each series](095-elect-a-sender-for-each-series.md) of an HA group. That lost nothing when a sender lagged and died, as [the design before it](081-divide-sample-time-among-ha-senders.md) had (I14).
-But a query reads whole targets, and a shard sees only a few series of each. These are the fixes with which we tried to make independent elections add up to one sender's scrapes. They never quite did, and since 0.2.0 Fanout [rules on whole scrapes](../docs/ha-pairs.md).
+But a query reads whole targets, and a shard sees only a few series of each. These are the fixes with which we tried to make independent elections add up to one sender's scrapes. They never quite did, and since 0.2.0 Fanout [rules on whole scrapes](135-rule-on-whole-scrapes.md).
 The rules below survive only to replay a log of 0.1.0.
 
 Three words recur. A *tenure* is a stretch of a series' time that one sender holds. A *reach* is how far a sample keeps other senders out, which follows from the scrape interval. A *wait* is the time for which a standby may not start a new series. A *story* is one seeded run of simulated senders and faults.
