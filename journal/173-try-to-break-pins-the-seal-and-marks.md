@@ -34,6 +34,7 @@ Each is one run.
 | Case | Outcome |
 | --- | --- |
 | 14 pairs of equal expressions on the tiny build, beside new series, late samples, histograms, backfills, and stores that were paused, killed and emptied | 18,059 differences and about 890 evaluations of rules were all 0. No query failed or began again |
+| 23 million samples out of order in 70 s, into stores of 128 MiB | All 146 differences were 0, with 5 restarts of a query. Memory peaked at 100 MiB, as in 0.1.0, which got 34 of 242 wrong |
 | A sender 29.9 s late in a window of 30 s, with two stores paused in turn | The header trailed the window by at most 36.3 s |
 | A disk reverted in place after a run under a symbolic link, or without marks; a log without its tail | The store waited for its silent peer. With its own log it did not |
 | 0.1.0 killed under load three times, with about 2 million samples, twice with a store far behind | Each replica by itself counted every acknowledged sample |

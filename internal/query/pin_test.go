@@ -208,6 +208,17 @@ func TestAQueryWhosePinIsForgottenBeginsAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { require.Equal(t, 1.0, askSlowly(t, nil, 30)) })
 }
 
+// writeWithoutAFollower writes m{1} while a follower is cut off from its peers, and returns that store once the pin has the write.
+func writeWithoutAFollower(t *testing.T, c *storetest.Cluster, at time.Time) (lagging int) {
+	for c.Stores[lagging].Shard(shardOf(c, 1)).Status().Leader {
+		lagging++
+	}
+	c.Unreplicated.Store(&c.Layout.Nodes[lagging].Name)
+	writeOne(t, c, 1, at, write.Origin{})
+	time.Sleep(900 * time.Millisecond)
+	return lagging
+}
+
 func TestALaggingReplicaIsEnoughAtOnceWhenTheOthersGo(t *testing.T) {
 	for name, fault := range map[string]func(*storetest.Store){
 		"stopped": func(s *storetest.Store) { s.Stop() },
@@ -221,13 +232,7 @@ func TestALaggingReplicaIsEnoughAtOnceWhenTheOthersGo(t *testing.T) {
 				writeOne(t, c, 0, at, write.Origin{})
 				writeOne(t, c, 0, earlier, write.Origin{})
 				time.Sleep(5 * time.Second)
-				lagging := 0
-				for c.Stores[lagging].Shard(shardOf(c, 1)).Status().Leader {
-					lagging++
-				}
-				c.Unreplicated.Store(&c.Layout.Nodes[lagging].Name)
-				writeOne(t, c, 1, at, write.Origin{})
-				time.Sleep(900 * time.Millisecond)
+				lagging := writeWithoutAFollower(t, c, at)
 				require.Equal(t, 2.0, valueAt(t, n, "count(m)", at, Options{NoStore: true}))
 				require.Zero(t, testutil.ToFloat64(n.repinned), "the other two serve the pin")
 

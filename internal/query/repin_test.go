@@ -31,13 +31,7 @@ func TestAQueryThatBeginsAgainHasItsWholeBudget(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		pool.Limits.Transfer = ask().Stats.NetworkBytes * 5 / 4
 
-		lagging := 0
-		for c.Stores[lagging].Shard(shardOf(c, 1)).Status().Leader {
-			lagging++
-		}
-		c.Unreplicated.Store(&c.Layout.Nodes[lagging].Name)
-		writeOne(t, c, 1, at, write.Origin{})
-		time.Sleep(900 * time.Millisecond)
+		lagging := writeWithoutAFollower(t, c, at)
 		meanwhile(t, 150*time.Millisecond, func() {
 			for i, s := range c.Stores {
 				s.Deaf.Store(i != lagging)
