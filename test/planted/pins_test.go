@@ -12,10 +12,13 @@ var tornRatios = map[string]edit{
 	"a side of a ratio may be stale":      {"query/root/root.go", "reader.Role = r.plan.RoleOf(n)", "reader.Role = plan.Alone"},
 }
 
+// costly is no flaw. It has cheap steps served stale for as long as costly ones.
+var costly = edit{"query/cache/version.go", "stalenessFactor = 200", "stalenessFactor = 200_000"}
+
 func TestTheFaultCheckerCatchesTornRatios(t *testing.T) {
 	for name, flaw := range tornRatios {
 		t.Run(name, func(t *testing.T) {
-			output, err := runFault(t, []edit{flaw, busy}, "--fault=pins", "--late-window=2h", "--hold=20s")
+			output, err := runFault(t, []edit{flaw, busy, costly}, "--fault=pins", "--late-window=2h", "--hold=20s")
 			if !*plant {
 				return
 			}

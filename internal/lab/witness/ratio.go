@@ -27,8 +27,14 @@ func ratioOf(sides [2]string) string {
 // ratioQuestion draws such a ratio, over the places that other questions ask about.
 func (w *Witness) ratioQuestion(random *rand.Rand) Question {
 	q, sides := w.question(random), equalSides[random.IntN(len(equalSides))]
-	if random.IntN(5) == 0 {
+	switch random.IntN(6) {
+	case 0:
 		q.Kind, q.Group, sides = native, allGroups, equalNativeSides
+	case 1, 2, 3: // These share one side, which the cache has from an earlier pin. The other side is new.
+		q = Question{Kind: onTime, Group: allGroups}
+		q.End, q.Step = floor(Now(), 20*second)+20*second, slot
+		q.Start = q.End - 20*second
+		sides = [2]string{equalSides[0][0], fmt.Sprintf(`sum(count_over_time(X[W]) * %d) / %[1]d`, 2+random.IntN(1000))}
 	}
 	q.Form, q.Reach = ratio, 5*second
 	return q.saying(ratioOf(sides))
