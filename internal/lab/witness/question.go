@@ -31,7 +31,7 @@ const (
 	ratio                 // of two equal sides, so it is 1
 )
 
-// In these, X stands for a selector, W for a window and S for a slot.
+// In these, X stands for a selector, W for a window and S for a step.
 var (
 	decodableTexts = []string{
 		`sum by (group) (sum_over_time(X[W]))`,
@@ -80,7 +80,7 @@ func (q Question) saying(text string) Question {
 	if !strings.Contains(text, "W") {
 		q.Reach = lookback
 	}
-	q.Text = strings.NewReplacer("X", q.selector(), "W", fmt.Sprint(q.Reach, "ms"), "S", fmt.Sprint(slot, "ms")).Replace(text)
+	q.Text = strings.NewReplacer("X", q.selector(), "W", fmt.Sprint(q.Reach, "ms"), "S", fmt.Sprint(max(q.Step, slot), "ms")).Replace(text)
 	return q
 }
 
