@@ -82,6 +82,7 @@ Add a line here for each new entry; a test checks that.
 | [021](021-plant-hooks-in-whole-trees.md) | Plant hooks in the trees that the engine gets whole, and raise every rival annotation |
 | [056](056-guess-that-one-to-one-matches-share-a-shard.md) | Guess that series which match one to one share a shard, and check it |
 | [106](106-front-code-and-compress-a-build-side.md) | Front-code and compress a build side, and price the join |
+| [140](140-pin-an-index-of-each-log.md) | Pin an index of each shard's log, and undo what came later |
 
 | | Scanning |
 | --- | --- |
