@@ -206,6 +206,56 @@ func TestOldScrapesThatAreSentQuickly(t *testing.T) {
 	}
 }
 
+func TestASenderThatFailsEveryOtherScrapeIsDeposed(t *testing.T) {
+	for _, interval := range []int64{5, 15, 60} {
+		for _, offset := range []int64{0, 3} {
+			t.Run(fmt.Sprint(interval, "s,", offset), func(t *testing.T) {
+				s := newScene(t)
+				for i := range int64(24) {
+					if i < 4 || i%2 == 0 {
+						s.scrape("a", host, i*interval, "up", "x")
+					} else {
+						s.scrape("a", host, i*interval, "down", "-x")
+					}
+					kept := s.scrape("b", host, i*interval+offset, "up", "x")
+					require.True(t, kept || i*interval < 9*interval+30, "scrape %d", i) // a takeover after the second failure
+				}
+			})
+		}
+	}
+}
+
+// The preferred sender comes back, and dies again while the standby gives way to it. A pod is replaced just then.
+func TestATargetIsSweptThoughItsHeirNeverComes(t *testing.T) {
+	s := newScene(t)
+	for at := range int64(300) {
+		if at < 100 || 150 <= at && at < 160 {
+			s.scrape("a", host, at, "up", "pod_v1")
+		}
+		switch {
+		case at < 175:
+			s.scrape("b", host, at, "up", "pod_v1")
+		case at == 175:
+			require.False(t, s.scrape("b", host, at, "up", "-pod_v1", "pod_v2"))
+		default:
+			s.scrape("b", host, at, "up", "pod_v2")
+		}
+	}
+	require.Equal(t, []string{"pod_v2"}, s.shows(220))
+}
+
+func TestAResentOutageIsNotTakenForTheInterval(t *testing.T) {
+	s := newScene(t)
+	for range 3 {
+		s.scrape("a", host, 0, "up", "x")
+		s.scrape("a", host, 300, "up", "x")
+	}
+	for at := int64(307); at < 400; at += 15 {
+		s.scrape("b", host, at, "up", "x")
+	}
+	require.Equal(t, []string{"a:0-300", "b:337-397"}, s.turns("x@"+host))
+}
+
 // Their first requests race, so that each is the first to bring one of two targets. A third sender is unrelated.
 func TestAPairThatStartsTogetherDoesNotDivideItsTargets(t *testing.T) {
 	t.Parallel()

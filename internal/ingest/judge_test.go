@@ -65,7 +65,7 @@ func (s *story) judge(stored map[string]history) (flaws map[string][]string) {
 		}
 	}
 	// The group's start and its fault are followed by handovers. Elsewhere, every series reads as in one and the same sender.
-	settling, end := 45*second+10*s.interval, s.length-4*s.unit()
+	settling, end := 45*second+6*s.interval, s.length-4*s.unit()
 	if s.fault == "none" {
 		j.checkOneSender(settling, end)
 	} else {
@@ -126,9 +126,6 @@ func (j *judge) checkSeries(name string) {
 	takeover := j.takeover()
 	if _, target, _ := strings.Cut(name, "@"); hasOwnTimestamps(target) {
 		takeover = 30*second + 2*max(j.interval, longestRefresh) + longestRefresh // Its samples may be that much older than their scrapes.
-	}
-	if j.fault == "lags and dies" {
-		takeover += j.interval // The last scrape that was kept may have come only in part.
 	}
 	for _, sender := range j.senders {
 		since, last := int64(0), int64(math.MinInt32)

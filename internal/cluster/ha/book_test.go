@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -102,21 +101,17 @@ type scrapeOf struct {
 	t      int64
 }
 
-// tell delivers a story, and returns the verdicts on each target's scrapes, and the longest interval that was confirmed for it.
-func tell(b *Book, queue []delivery) (fates map[int]map[scrapeOf]Verdict, shown map[int]int64) {
+// tell delivers a story, and returns the verdicts on each target's scrapes.
+func tell(b *Book, queue []delivery) map[int]map[scrapeOf]Verdict {
 	inOrder := func() { slices.SortStableFunc(queue, func(a, b delivery) int { return cmp.Compare(a.at, b.at) }) }
-	fates, shown = map[int]map[scrapeOf]Verdict{}, map[int]int64{}
+	fates := map[int]map[scrapeOf]Verdict{}
 	for inOrder(); len(queue) > 0; {
 		d := queue[0]
 		b.moveTo(d.at)
 		var verdicts []Verdict
 		for _, t := range d.times {
-			claim := upOf(d.target, t)
-			reply, _ := b.Apply(requestOf(d.sender, claim))
+			reply, _ := b.Apply(requestOf(d.sender, upOf(d.target, t)))
 			verdicts = append(verdicts, reply.Rulings[0].Verdicts...)
-			if c := b.state.Families[claim.familyHash()].Targets[0].cadence(t); c.confirmed {
-				shown[d.target] = max(shown[d.target], c.interval)
-			}
 		}
 		if slices.Contains(verdicts, Verdict_PUT_OFF) {
 			for i := range queue {
@@ -134,12 +129,11 @@ func tell(b *Book, queue []delivery) (fates map[int]map[scrapeOf]Verdict, shown 
 			fates[d.target][scrapeOf{d.sender, t}] = verdicts[i]
 		}
 	}
-	return fates, shown
+	return fates
 }
 
 // requirePromise demands one sender's scrapes for all the time that any has delivered, but for a takeover, and a gap between two senders'.
-// It reports whether that holds only by the interval that was shown.
-func requirePromise(t *testing.T, fates map[scrapeOf]Verdict, interval, shown int64) (misled bool) {
+func requirePromise(t *testing.T, fates map[scrapeOf]Verdict, interval int64) {
 	since, last := map[uint64]int64{}, map[uint64]int64{} // each sender's first and last scrape without a break
 	var kept scrapeOf
 	for _, s := range slices.SortedFunc(maps.Keys(fates), func(a, b scrapeOf) int { return cmp.Compare(a.t, b.t) }) {
@@ -148,8 +142,7 @@ func requirePromise(t *testing.T, fates map[scrapeOf]Verdict, interval, shown in
 		}
 		last[s.sender] = s.t
 		from := max(since[s.sender], kept.t)
-		misled = misled || s.t-from > 30*second+2*interval
-		if s.t-from > 30*second+2*max(interval, shown) {
+		if s.t-from > 30*second+2*interval {
 			t.Fatalf("nothing is kept from %d to %d, at an interval of %d", from-epoch, s.t-epoch, interval)
 		}
 		if fates[s] == Verdict_KEEP {
@@ -157,28 +150,37 @@ func requirePromise(t *testing.T, fates map[scrapeOf]Verdict, interval, shown in
 			kept = s
 		}
 	}
-	return misled
 }
 
-// Two outages of one length, with one scrape between them, are the very scrapes of a sender with that interval. A target
-// that has shown such an interval is judged by it, and that must be rare.
 func TestEveryTargetKeepsThePromise(t *testing.T) {
-	var targets, misled atomic.Int64
-	t.Cleanup(func() {
-		t.Logf("%d of %d targets need that", misled.Load(), targets.Load())
-		require.LessOrEqual(t, misled.Load(), targets.Load()/500)
+	requirePromises(t, drawStory)
+}
+
+func TestThePromiseHoldsThoughRequestsAreResentOrReversed(t *testing.T) {
+	requirePromises(t, func(random *rand.Rand) (intervals []int64, all []delivery) {
+		intervals, deliveries := drawStory(random)
+		reversed := random.Uint64() & random.Uint64() & random.Uint64() // a bit for each queue
+		for _, d := range deliveries {
+			if reversed>>(4*int(d.sender)+d.target)&1 != 0 {
+				slices.Reverse(d.times)
+			}
+			all = append(all, d)
+			if random.IntN(10) == 0 {
+				all = append(all, d)
+			}
+		}
+		return intervals, all
 	})
+}
+
+func requirePromises(t *testing.T, draw func(*rand.Rand) ([]int64, []delivery)) {
 	for seed := range uint64(500) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			b := newBook()
-			intervals, deliveries := drawStory(rand.New(rand.NewPCG(seed, 0)))
-			all, shown := tell(b, deliveries)
-			for target, fates := range all {
-				targets.Add(1)
-				if requirePromise(t, fates, intervals[target], shown[target]) {
-					misled.Add(1)
-				}
+			intervals, deliveries := draw(rand.New(rand.NewPCG(seed, 0)))
+			for target, fates := range tell(b, deliveries) {
+				requirePromise(t, fates, intervals[target])
 				for s, verdict := range fates {
 					if reply, _ := b.Lookup(requestOf(s.sender, upOf(target, s.t))); reply != nil {
 						require.Equal(t, verdict, reply.Rulings[0].Verdicts[0], "the verdict at %d has changed", s.t-epoch)

@@ -103,9 +103,11 @@ func (tg *Target) join(sender uint64) *Member {
 func (m *Member) witness(hash uint64, t, patience int64) (step int64) {
 	for _, w := range m.Witnesses {
 		if w.Hash == hash {
+			end := max(t, w.Time)
 			step, w.Time = t-w.Time, t
-			if step != 0 {
+			if step != 0 && !m.hasMade(max(step, -step), end) {
 				m.Steps = newest(append(m.Steps, max(step, -step)), mostSteps)
+				m.StepEnds = newest(append(m.StepEnds, end), mostSteps)
 			}
 			return step
 		}
@@ -116,6 +118,16 @@ func (m *Member) witness(hash uint64, t, patience int64) (step int64) {
 	at, _ := slices.BinarySearchFunc(m.Witnesses, hash, func(w *Witness, hash uint64) int { return cmp.Compare(hash, w.Hash) })
 	m.Witnesses = newest(slices.Insert(m.Witnesses, at, &Witness{Hash: hash, Time: t}), mostWitnesses)
 	return 0
+}
+
+// hasMade reports whether a member's latest steps include one that ended at some time. A resend must not confirm it.
+func (m *Member) hasMade(step, end int64) bool {
+	for i, other := range m.StepEnds {
+		if other == end && m.Steps[i] == step {
+			return true
+		}
+	}
+	return false
 }
 
 // run returns the run that a scrape of some health belongs to.

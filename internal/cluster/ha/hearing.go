@@ -74,6 +74,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 			ruling.Verdicts[i] = h.ruleScrape(f, tg, m, c, i)
 		}
 	}
+	ruling.Contested = h.now.Stamp < f.Contested
 	h.review(tg)
 	tg.Live, tg.Failed = newest(tg.Live, mostTurns), newest(tg.Failed, fewTurns)
 	if !h.roomy() {
@@ -172,6 +173,10 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	}
 	if verdict == Verdict_UNDECIDED {
 		verdict = h.decide(s)
+		// If the two senders have one offset, the other's failed scrape may be stored at this very time.
+		if verdict == Verdict_KEEP && verdictOf(tg.Failed, m.Sender, s.t) == Verdict_DROP {
+			f.Contested = h.now.Stamp + minute
+		}
 	}
 	switch verdict {
 	case Verdict_KEEP:
@@ -188,9 +193,9 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 }
 
 // isLive reports whether a scrape belongs among the live turns. The stale markers of a scrape
-// that succeeded may come before the rest of it, so an unclear one goes by the scrape before.
+// that succeeded may come before the rest of it, so an unclear one goes by the scrape before, unless its up has failed.
 func (s scrape) isLive() bool {
-	return s.health == Health_ALIVE || s.health == Health_UNCLEAR && distance(s.t, s.member.Alive.Through) <= s.reach()
+	return s.health == Health_ALIVE || s.health == Health_UNCLEAR && s.t != s.member.Down && distance(s.t, s.member.Alive.Through) <= s.reach()
 }
 
 // decide rules on a scrape that no turn covers.
@@ -293,6 +298,7 @@ func (h *hearing) keep(s scrape) {
 		if s.health == Health_ALIVE && s.t > lastOf(tg.Live).GetLast() {
 			h.tally.Scrapes++
 		}
+		h.sweepAfterGivingWay(s)
 		turns := len(tg.Live)
 		i := s.extend(&tg.Live, s.health == Health_ALIVE)
 		if i > 0 && tg.Live[i].From == s.t && tg.Live[i-1].rivals(sender) {
@@ -338,20 +344,27 @@ func (s scrape) heirOf(own *Turn) uint64 {
 	if heir == nil || own.Sender != s.member.Sender {
 		return 0
 	}
-	if s.t > min(heir.Heard.Through, own.Last)+s.interval+giveWayFor {
+	if s.t > min(heir.Heard.Through, max(own.Last, own.Ended))+s.interval+giveWayFor {
 		return 0
 	}
 	return own.Heir
 }
 
-// contend makes the sender of a dropped scrape the holder's heir, if it is preferred and has been prompt for three scrapes.
+// outlasts reports whether a sender's scrapes have all succeeded while the holder's have twice begun to fail, in short order.
+// Such a holder would otherwise renew its turn each time before it could be taken over.
+func (s scrape) outlasts(holder *Turn) bool {
+	failures := s.target.member(holder.Sender).GetFailures()
+	return s.health == Health_ALIVE && len(failures) == 2 && failures[0] > max(s.t-4*s.interval, s.member.Alive.PromptFrom+s.interval)
+}
+
+// contend makes the sender of a dropped scrape the holder's heir, if it is preferred or outlasts the holder, and has been prompt for three scrapes.
 // So after a fault all targets return to one sender.
 func (h *hearing) contend(s scrape, isUp bool) {
 	holder, run, sender := lastOf(s.target.Live), s.member.run(s.health), s.member.Sender
 	if s.health != Health_ALIVE {
 		holder = lastOf(s.target.Failed)
 	}
-	if !holder.rivals(sender) || !h.outranks(sender, holder.Sender) {
+	if !holder.rivals(sender) || !h.outranks(sender, holder.Sender) && !s.outlasts(holder) {
 		return
 	}
 	within := int64(promptWithin)

@@ -60,6 +60,10 @@ func (s scrape) followUp() {
 		m.Down, m.Derives = 0, false
 		return
 	}
+	if m.Down == 0 && !slices.Contains(m.Failures, s.t) {
+		m.Failures = newest(append(m.Failures, s.t), 2)
+	}
+	m.Alive.PromptFrom = max(m.Alive.PromptFrom, s.t)
 	// Samples from half an interval later may be of the next scrape, and have overtaken this one.
 	between := m.Down != 0 && m.Down < m.Alive.Through && m.Alive.Through < s.t+s.interval/2
 	m.Down, m.Derives = s.t, m.Derives || between

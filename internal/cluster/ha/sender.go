@@ -9,7 +9,8 @@ const (
 	twinsLast = 10 * minute
 	// introduction is how long a sender that joins just after another waits for targets that neither has had. In that time the two
 	// usually share a series if they are twins. Otherwise a pair that starts together would divide its targets, and then hand them over.
-	introduction = 2 * second
+	// It is how long Prometheus may gather a batch.
+	introduction = 5 * second
 )
 
 // admit returns a report's sender, or nil if it is new and there is no room for it.

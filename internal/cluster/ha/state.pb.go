@@ -362,7 +362,7 @@ type Family struct {
 	Targets       []*Target              `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
 	Inner         [][]byte               `protobuf:"bytes,4,rep,name=inner,proto3" json:"inner,omitempty"`          // names of labels that are known not to tell senders apart, sorted
 	Apart         [][]byte               `protobuf:"bytes,5,rep,name=apart,proto3" json:"apart,omitempty"`          // names of the labels in which the targets' up series differ, sorted
-	Contested     int64                  `protobuf:"varint,6,opt,name=contested,proto3" json:"contested,omitempty"` // until this stamp, a target that is new may turn out to be another
+	Contested     int64                  `protobuf:"varint,6,opt,name=contested,proto3" json:"contested,omitempty"` // until this stamp, a target that is new may turn out to be another, or a scrape meet a failed one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,8 +598,10 @@ type Member struct {
 	Steps         []int64                `protobuf:"varint,5,rep,packed,name=steps,proto3" json:"steps,omitempty"` // the latest between two samples of a witness
 	Barred        []*Span                `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`       // times at which it was dropped though no turn kept it out
 	Trail         *Trail                 `protobuf:"bytes,7,opt,name=trail,proto3" json:"trail,omitempty"`
-	Down          int64                  `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`       // the time of its last up, if that has failed; or 0
-	Derives       bool                   `protobuf:"varint,9,opt,name=derives,proto3" json:"derives,omitempty"` // it has sent samples between two failed scrapes, and no scrape has succeeded since
+	Down          int64                  `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`                                 // the time of its last up, if that has failed; or 0
+	Derives       bool                   `protobuf:"varint,9,opt,name=derives,proto3" json:"derives,omitempty"`                           // it has sent samples between two failed scrapes, and no scrape has succeeded since
+	StepEnds      []int64                `protobuf:"varint,10,rep,packed,name=step_ends,json=stepEnds,proto3" json:"step_ends,omitempty"` // the later time of each step
+	Failures      []int64                `protobuf:"varint,11,rep,packed,name=failures,proto3" json:"failures,omitempty"`                 // the times of the last two ups that failed after one that had not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +697,20 @@ func (x *Member) GetDerives() bool {
 		return x.Derives
 	}
 	return false
+}
+
+func (x *Member) GetStepEnds() []int64 {
+	if x != nil {
+		return x.StepEnds
+	}
+	return nil
+}
+
+func (x *Member) GetFailures() []int64 {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
 }
 
 // A Run is a sender's scrapes of a target, with none missing between them.
@@ -1026,7 +1042,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\awritten\x18\v \x01(\x03R\awritten\x12\x1a\n" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
 	"\x06strays\x18\r \x01(\x03R\x06strays\x12\x16\n" +
-	"\x06colons\x18\x0e \x01(\bR\x06colons\"\xb3\x02\n" +
+	"\x06colons\x18\x0e \x01(\bR\x06colons\"\xec\x02\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1036,7 +1052,10 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12&\n" +
 	"\x05trail\x18\a \x01(\v2\x10.fanout.ha.TrailR\x05trail\x12\x12\n" +
 	"\x04down\x18\b \x01(\x03R\x04down\x12\x18\n" +
-	"\aderives\x18\t \x01(\bR\aderives\"n\n" +
+	"\aderives\x18\t \x01(\bR\aderives\x12\x1b\n" +
+	"\tstep_ends\x18\n" +
+	" \x03(\x03R\bstepEnds\x12\x1a\n" +
+	"\bfailures\x18\v \x03(\x03R\bfailures\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +

@@ -64,6 +64,17 @@ func (h *hearing) sweepAfterRestart(s scrape, step int64) {
 	}
 }
 
+// sweepAfterGivingWay sweeps if a holder goes on because its heir did not come. The scrapes that were dropped meanwhile had its stale markers.
+func (h *hearing) sweepAfterGivingWay(s scrape) {
+	own, _ := around(s.target.Live, s.t)
+	if own.GetSender() != s.member.Sender || s.t <= own.Through {
+		return
+	}
+	if slices.ContainsFunc(s.member.Barred, func(dropped *Span) bool { return own.Through < dropped.Through && dropped.From < s.t }) {
+		h.arm(s.target, s.sweepBefore(s.t, own.Through))
+	}
+}
+
 // sweepStrays sweeps once each series that the holder has must have a sample later than the strays.
 func (h *hearing) sweepStrays(s scrape) {
 	if tg := s.target; tg.Strays != 0 && s.interval > 0 && s.t > tg.Strays+s.reach() {
