@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"math"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -99,6 +100,10 @@ func TestSeparateImportsDoNotMixTenants(t *testing.T) {
 	harness.MustRun(t, importInto(t, c, "--label", "team=b", b)...)
 	require.Equal(t, map[string]float64{`{job="1"}`: 1, `{job="2", team="b"}`: 2}, answer(t, c, "rate(x[2m])", 400))
 	require.Empty(t, c.Strong().Query(`count_over_time({__name__=~".+"}[1h])`, time.Now()).Vector(), "no query sees the records")
+	for _, path := range []string{"labels", "label/__name__/values", "status/tsdb", "series?match[]={__name__=~%22..*%22}", "series?match[]={tenant=%22a%22}"} {
+		require.NotContains(t, c.Strong().Do(http.MethodGet, "/api/v1/"+path, nil).OK().Body, "tenant", path)
+	}
+	require.Contains(t, c.Strong().Get("/api/v1/series", "match[]", "__fanout_imported_tenant__").OK().Body, `"tenant":"a"`)
 
 	server := small(t, "--single-tenant=c")
 	named := server.With("X-Scope-OrgID", "c")

@@ -13,14 +13,15 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/cli/remoteread"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // The cluster itself records whose series were imported with each set of labels, so that every later
-// run knows, and so does a backup. A record is a series with only stale markers, which no query returns.
+// run knows, and so does a backup. A record is a hidden series with only stale markers, which no query returns.
 const (
-	recordName   = "fanout_imported_tenant"
-	recordTenant = "fanout_import_tenant"
-	recordLabels = "fanout_import_labels"
+	recordName   = samples.ImportedTenant
+	recordTenant = "tenant"
+	recordLabels = "labels"
 )
 
 // claim records that the series which get the labels of --label are a tenant's. It refuses if they are another's.

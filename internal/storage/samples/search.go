@@ -18,15 +18,31 @@ import (
 // selection, and no list of labels, has them unless it is a Search that says so.
 const RuleState = "__fanout_rule_state__"
 
+// ImportedTenant names the series in which imports record their tenants. Only a selector that
+// asks for exactly this name has them.
+const ImportedTenant = "__fanout_imported_tenant__"
+
 const nameLabel = "__name__"
 
-var notRuleState = labels.MustNewMatcher(labels.MatchNotEqual, nameLabel, RuleState)
+// notHidden has a matcher that leaves out each hidden metric.
+var notHidden = []*labels.Matcher{
+	labels.MustNewMatcher(labels.MatchNotEqual, nameLabel, RuleState),
+	labels.MustNewMatcher(labels.MatchNotEqual, nameLabel, ImportedTenant),
+}
 
-func withoutRuleState(ms []*labels.Matcher) []*labels.Matcher {
-	if slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return m.Name == nameLabel && !m.Matches(RuleState) }) {
-		return ms
+func isHidden(metric string) bool {
+	return slices.ContainsFunc(notHidden, func(not *labels.Matcher) bool { return not.Value == metric })
+}
+
+func withoutHidden(ms []*labels.Matcher) []*labels.Matcher {
+	for _, not := range notHidden {
+		if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool {
+			return m.Name == nameLabel && (!m.Matches(not.Value) || m.Type == labels.MatchEqual && m.Value == ImportedTenant)
+		}) {
+			ms = append(slices.Clip(ms), not)
+		}
 	}
-	return append(slices.Clip(ms), notRuleState)
+	return ms
 }
 
 // A Search finds the series that match any of some selectors, and their labels.
@@ -37,7 +53,7 @@ func withoutRuleState(ms []*labels.Matcher) []*labels.Matcher {
 // the window. Prometheus may add others, by the accident of where its chunks and
 // blocks end; here that would let replicas disagree.
 type Search struct {
-	RuleState bool // its selectors may match the series of that name
+	RuleState bool // its selectors may match the series of that name, and other hidden ones
 
 	view          *View
 	selectors     [][]*labels.Matcher
@@ -91,7 +107,7 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	scope := s.account.Scope()
 	defer scope.Close()
 	if !s.RuleState {
-		ms = withoutRuleState(ms)
+		ms = withoutHidden(ms)
 	}
 	ids, err := s.view.index().Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
 	if err = cmp.Or(err, s.err); err != nil {
@@ -178,7 +194,7 @@ func (s *Search) collector(ctx context.Context, visit func(string) error) *index
 	const entryBytes, bytesAtOnce = 48, 64 * 48 // in a map that has just grown, beside its string
 	spare, metricOf := 0, s.view.Label(nameLabel)
 	return &index.Collector{Accept: func(text string, id ID) bool {
-		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && metricOf(id) == RuleState {
+		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && isHidden(metricOf(id)) {
 			return false
 		}
 		spare -= entryBytes + len(text)

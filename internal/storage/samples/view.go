@@ -208,7 +208,7 @@ func (v *View) Prefetch(digests []*Digest) {
 // reserved in account.
 func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (ids []ID, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
-	ids, err = v.index().Select(withoutRuleState(ms), index.Bounds{From: from, To: v.next}, account)
+	ids, err = v.index().Select(withoutHidden(ms), index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
