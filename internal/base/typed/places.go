@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -98,6 +99,9 @@ func parseBucket(text string) (l Location, err error) {
 		return l, err
 	}
 	l.Bucket, l.Prefix = u.Host, strings.TrimLeft(strings.TrimRight(u.Path, "/")+"/", "/")
+	if l.Prefix != "" && path.Clean("/"+l.Prefix)+"/" != "/"+l.Prefix {
+		return l, errors.New(`its prefix has "//", "." or "..", which some servers keep in a name and others do not: write it without them`)
+	}
 	params, err := url.ParseQuery(u.RawQuery)
 	if err != nil {
 		return l, err

@@ -98,6 +98,8 @@ func TestPlaces(t *testing.T) {
 		"": "!empty", "-": "!standard input", "$HOME/x": "!shell", "s3:///x": "!empty", "s3://minio:9000/metrics": "!endpoint", "s3://k:secret@metrics": "!AWS_ACCESS_KEY_ID",
 		"s3://metrics?key=secret": "!only endpoint and region", "s3://metrics?endpoint=minio:9000": "!http://", "s3://metrics?endpoint=http://a/b": "!without a path",
 		"s3://metrics/x&endpoint=http://a": "!follow a ?", "s3://metrics?region=a?endpoint=http://b": "!not a region",
+		"s3://metrics/a//b": "!its prefix", "s3://metrics/./a": "!its prefix", "s3://metrics/a/../b": "!its prefix", "s3://metrics/.": "!its prefix", "s3://metrics/%2e%2e/": "!its prefix",
+		"s3://metrics//a/.b..c//": "{ metrics a/.b..c/ <nil> }",
 	})
 	check(t, Glob, map[string]string{"/none/*.yml": "/none/*.yml", "a.yml,b.yml": "!repeat", "[": "!syntax", "s3://rules/*": "!local"})
 }
