@@ -36,6 +36,9 @@ func (n *node) reloadTopology(s *service) error {
 	case next.Version <= old.Version:
 		return errors.New("the file has changed, but its version has not risen")
 	}
+	if err := n.checkRoomFor(next); err != nil {
+		return err
+	}
 	n.peers.SetTopology(next)
 	if err := s.setTopology(next); err != nil {
 		return err

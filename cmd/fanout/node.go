@@ -196,6 +196,14 @@ const leastMemory = 64 << 20
 // leastPerReplica covers the goroutines, buffers and metrics of even an empty replica.
 const leastPerReplica = 256 << 10
 
+// checkRoomFor refuses a topology that gives the node more replicas than its memory can hold.
+func (n *node) checkRoomFor(t *topology.Topology) error {
+	if replicas := len(t.ShardsOn(n.name)); n.memory < size(replicas)*leastPerReplica {
+		return fmt.Errorf("a store with %d replicas cannot stay within %s of memory: give --memory-limit %dMiB or more", replicas, &n.memory, (replicas*leastPerReplica-1)>>20+1)
+	}
+	return nil
+}
+
 func (n *node) limitResources(role topology.Role) error {
 	if n.cpus > 0 {
 		runtime.GOMAXPROCS(n.cpus)
@@ -210,8 +218,8 @@ func (n *node) limitResources(role topology.Role) error {
 	if n.memory < leastMemory {
 		return fmt.Errorf("a node cannot stay within %s of memory: give --memory-limit 64MiB or more", &n.memory)
 	}
-	if replicas := len(n.current.Load().ShardsOn(n.name)); n.memory < size(replicas)*leastPerReplica {
-		return fmt.Errorf("a store with %d replicas cannot stay within %s of memory: give --memory-limit %dMiB or more", replicas, &n.memory, (replicas*leastPerReplica-1)>>20+1)
+	if err := n.checkRoomFor(n.current.Load()); err != nil {
+		return err
 	}
 	// On a query node, requests may hold half of the memory limit, the cache a quarter and connections
 	// a sixteenth. A store needs a quarter for the newest samples and about 7/32 for its caches. The
