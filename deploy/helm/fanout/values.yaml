@@ -76,3 +76,6 @@ rollout:
   enabled: true
   kubectlImage: rancher/kubectl:v1.33.0 # any image that has kubectl on its path
   wait: 30m # the longest that it waits, each time, for the cluster to be whole
+  resources: # A namespace with a quota refuses a pod that states none.
+    requests: {cpu: 100m, memory: 256Mi}
+    limits: {memory: 256Mi}

@@ -6,6 +6,7 @@ It may be run again after any failure, since it leaves current pods alone.
 {{- define "fanout.awaitWhole" -}}
 image: {{ include "fanout.image" . }}
 {{ include "fanout.containerSecurity" . }}
+resources: {{ toJson .Values.rollout.resources }}
 args:
   - status
   - --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
@@ -56,6 +57,7 @@ spec:
         - name: restart-{{ $step }}
           image: {{ quote $.Values.rollout.kubectlImage }}
           {{- include "fanout.containerSecurity" $ | nindent 10 }}
+          resources: {{ toJson $.Values.rollout.resources }}
           command: [kubectl]
           args: [delete, pods, --wait, --selector, {{ quote $pods }}]
         {{- end }}
