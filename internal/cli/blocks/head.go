@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"syscall"
@@ -20,25 +21,37 @@ const walFolder = "wal/"
 // addHead makes blocks of the samples that a data folder has only in its logs. It replays
 // a copy, since Prometheus's library repairs and extends the files that it opens.
 func (s *Survey) addHead(ctx context.Context, in place.Place, beside []*Block) error {
+	running := fmt.Errorf("a running Prometheus is changing %s: stop it, import a snapshot, or read from it with --from URL", in)
 	if folder, local := in.(place.Folder); local && isLocked(folder.Path("lock")) {
-		return fmt.Errorf("a running Prometheus is changing %s: stop it, import a snapshot, or read from it with --from URL", in)
+		return running
 	}
 	dir, err := os.MkdirTemp(s.Scratch, "head")
 	if err != nil {
 		return err
 	}
 	s.Logger.Info("replaying a copy of the WAL", "of", in.String(), "in", dir)
-	digest := xxhash.New()
+	digest, copied := xxhash.New(), map[string]map[string]int64{}
 	for _, folder := range []string{walFolder, "wbl/", "chunks_head/"} {
 		sizes, err := in.List(ctx, folder)
 		if err != nil {
 			return err
 		}
 		fmt.Fprint(digest, in, sizes)
+		copied[folder] = sizes
 		for name := range sizes {
 			if err := fetch(ctx, in, "", name, dir); err != nil {
 				return err
 			}
+		}
+	}
+	// Not every Prometheus has a lock file: Debian's has none by default.
+	for folder, before := range copied {
+		after, err := in.List(ctx, folder)
+		if err != nil {
+			return err
+		}
+		if !maps.Equal(before, after) {
+			return running
 		}
 	}
 	// As in Prometheus, the blocks have the last word on their times: samples may have been deleted from them.
