@@ -174,6 +174,7 @@ Add a line here for each new entry; a test checks that.
 | [157](157-divide-remote-reads.md) | Remote reads are taken whole, and halved until they fit |
 | [158](158-aws-settings-with-minio.md) | AWS's library reads the settings, and minio still makes the requests |
 | [172](172-an-import-stops-at-another-sender.md) | An import stops where it meets another sender |
+| [180](180-recognise-a-snapshot-by-its-scrape-durations.md) | Recognise a snapshot's server by its scrape durations |
 | [160](160-keep-a-misconfigured-senders-samples.md) | A misconfigured sender gets 503 where its protocol allows, and is counted |
 | [161](161-record-the-one-tenant.md) | The cluster records its one tenant |
 | [162](162-notice-otlp-senders-by-their-resource.md) | Two OTLP senders of one series are noticed by their resource |

@@ -88,6 +88,22 @@ func TestImportBesideAnotherSendersSamples(t *testing.T) {
 	})
 }
 
+func TestASnapshotNeedsTheLabelsOfItsLiveWrites(t *testing.T) {
+	t.Parallel()
+	c, live := small(t), t.TempDir()
+	uploaded(t, live, map[string]string{"site": "eu"}, counter(900, 1500, 1, "scrape_duration_seconds", "job", "a"))
+	harness.MustRun(t, importInto(t, c, live)...)
+	own := snapshot(t, counter(0, 1200, 1, "a_first"), counter(0, 1200, 1, "scrape_duration_seconds", "job", "a"))
+	requireImportRefused(t, c, `external labels {site="eu"}`, own)
+	requireImportRefused(t, c, `external labels {site="eu"}`, "--label", "site=EU", own)
+	require.Empty(t, answer(t, c, "count_over_time(a_first[1h])", 1500))
+
+	harness.MustRun(t, importInto(t, c, "--label", `{site="eu"}`, own)...)
+	harness.MustRun(t, importInto(t, c, "--label", "site=us", snapshot(t, counter(0, 1200, 2, "scrape_duration_seconds", "job", "a")))...)
+	harness.MustRun(t, importInto(t, c, "--label", "site=copy", "--overlap=merge", own)...)
+	require.Equal(t, map[string]float64{`{site="eu"}`: 100, `{site="us"}`: 80, `{site="copy"}`: 80}, answer(t, c, "sum by (site) (count_over_time(scrape_duration_seconds[1h]))", 1500))
+}
+
 func TestSeparateImportsDoNotMixTenants(t *testing.T) {
 	t.Parallel()
 	c, dir := small(t), t.TempDir()

@@ -41,6 +41,10 @@ func Run(ctx context.Context, cfg Config, places []string) (Tally, error) {
 				return err
 			}
 			for _, s := range streams {
+				defer s.closeBefore(math.MaxInt64)
+				if err := s.checkLiveLabels(ctx); err != nil {
+					return err
+				}
 				if err := r.claim(ctx, s.tenant()); err != nil {
 					return err
 				}
@@ -163,12 +167,17 @@ func (s *stream) overlapping(within span) []*blocks.Block {
 	return slices.DeleteFunc(slices.Clone(s.blocks), func(b *blocks.Block) bool { return !b.Overlaps(within.start, within.end) })
 }
 
+// whole is the time that is imported of the stream.
+func (s *stream) whole() span {
+	newest := slices.MaxFunc(s.blocks, func(a, b *blocks.Block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
+	return span{max(s.Since, s.blocks[0].MinTime), min(s.Until, newest.MaxTime)}
+}
+
 // copyAll copies the stream day by day. total is the weight of all streams.
 func (s *stream) copyAll(ctx context.Context, total float64) error {
 	defer s.closeBefore(math.MaxInt64)
 	s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks), "replicas", len(slices.Compact(slices.Sorted(maps.Values(s.replicas)))))
-	newest := slices.MaxFunc(s.blocks, func(a, b *blocks.Block) int { return cmp.Compare(a.MaxTime, b.MaxTime) })
-	for _, d := range (span{max(s.Since, s.blocks[0].MinTime), min(s.Until, newest.MaxTime)}).days() {
+	for _, d := range s.whole().days() {
 		var ids []string
 		for _, b := range s.overlapping(d) {
 			ids = append(ids, b.ID)
