@@ -39,6 +39,12 @@ Each is one run.
 | A disk reverted in place after a run under a symbolic link, or without marks; a log without its tail | The store waited for its silent peer. With its own log it did not |
 | 0.1.0 killed under load three times, with about 2 million samples, twice with a store far behind | Each replica by itself counted every acknowledged sample |
 
+## What is left
+
+A query can outlast the undo list at all four of its pins. That took stores of 128 MiB, 380,000 samples a second out of order, and `quantile_over_time` over all of them
+at 241 steps: 2 of 53 got 503, and one 429. At 1 GiB none began again, though one ran for 16 s. Beside a backlog or a backfill in order, none of about 1,300 queries began again, at 128 or 512 MiB.
+The error names the flag, so we left it.
+
 ## Wrong guesses
 
 We expected the holes in the undo list and the cache. All of them were where two parts meet.
