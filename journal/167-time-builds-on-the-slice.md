@@ -34,7 +34,7 @@ In a minute's run, the seconds after the pause are over 1% of the writes, so the
 | `f3fbc21` | 3.3, 0.5, 2.2% | 116, 70, 105 | 23, 7, 22% | 15, 4, 14% | 822, 578, 1,208 |
 | `8511c9c` | 4.4, 5.9, 3.9% | 264, 312, 173 | 26, 31, 28% | 12, 17, 14% | 1,245, 1,149, 977 |
 
-The later build failed more queries in every run. The seeds differed, and the cause was not traced.
+The later build failed more queries in every run. The seeds differed, and [with equal seeds](176-compare-builds-with-the-same-seeds.md) the gap did not recur.
 
 ## Wrong guesses
 
