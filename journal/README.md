@@ -75,6 +75,7 @@ Add a line here for each new entry; a test checks that.
 | --- | --- |
 | [005](005-sum-exactly.md) | Sum exactly, so that order cannot reach the result |
 | [170](170-round-alike-on-arm64.md) | Build arm64 to round as amd64 does |
+| [171](171-run-each-test-as-a-process.md) | Run each test as a process, and give it cores by what it uses |
 | [006](006-one-operator-at-a-time.md) | Plan and evaluate one operator at a time, and doubt instead of proving |
 | [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
 | [053](053-judge-on-prometheus-storage.md) | Give the fuzzer's judge Prometheus's own storage, and its cluster the real cache |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -36,9 +37,9 @@ func readCosts() (map[string]cost, error) {
 func loadCosts(jobs []*job) error {
 	costs, err := readCosts()
 	for _, j := range jobs {
-		if c, known := costs[j.String()]; known {
-			j.expected = c
-		} else if j.cluster {
+		// The file is from a thorough run, which costs more than a plain one.
+		j.expected = cmp.Or(costs[j.String()], costs[j.String()+"(race)"])
+		if j.cluster && j.expected == (cost{}) {
 			j.expected = unknownCluster
 		}
 	}

@@ -26,7 +26,8 @@ var (
 		`^test/(overload|planted|suite)/`,
 		`^internal/(replica|promql/kernel|storage/chunk|lab/(dataset|load|oracle|seed|workload))/\w+\.go `,
 		// These long ones are in packages whose other tests have the detector.
-		` Test(AgainstPrometheus|APairReadsAsOneSenderWhileNodesFail|AlertsAreAtThePresentTenMinutesAfterTheBacklog)$`,
+		` (TestAgainstPrometheus|TestAPairReadsAsOneSenderWhileNodesFail|FuzzEnds)$`,
+		` (TestAlertsAreAtThePresentTenMinutesAfterTheBacklog|TestAlertmanagerHearsOfEachChangeOnce)$`,
 	}, "|"))
 
 	// concurrent has the exceptions to deterministic.
@@ -36,9 +37,6 @@ var (
 	// A thorough run repeats them without it, and then they may not skip.
 	alsoPlain = regexp.MustCompile(` (TestAGreedyClientHurtsOnlyItself|TestRequestsHold|TestTheScaleFinds|TestRequestsThatAreScaledTwoWays)`)
 )
-
-// floods has the faults that work their nodes as hard as they can for a while, so that their average says little.
-var floods = regexp.MustCompile(`/(series-burst|huge-samples|runaway)$`)
 
 // faultsTest is the one test whose subtests are jobs.
 const faultsTest = "TestPromisesHold"

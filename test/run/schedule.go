@@ -3,32 +3,40 @@ package main
 import (
 	"cmp"
 	"context"
+	"math"
+	"path"
 	"slices"
 )
 
 const (
 	// coresAlone are set apart for the jobs that must be alone, one at a time. Other jobs run beside them only if as many are left.
 	coresAlone = 6
-	// A cluster is given headroom times the cores that it uses on average, and at least leastForCluster.
-	headroom        = 1.3
-	leastForCluster = 1
-	coresForFlood   = 8
+	// A cluster is given headroom times the cores that it uses on a full machine, and at least one.
+	headroom = 1.15
 )
+
+// floods has the cores for faults that work their nodes as hard as they can for a while, so that their average says little.
+var floods = map[string]float64{"series-burst": 14, "huge-samples": 8, "runaway": 7}
 
 // share is the number of cores that are counted as taken while the job runs.
 func (j *job) share() float64 {
-	switch {
-	case floods.MatchString(j.test):
-		return coresForFlood
-	case j.cluster:
-		return max(leastForCluster, headroom*j.expected.cores)
+	if j.cluster {
+		return max(1, headroom*j.expected.cores, floods[path.Base(j.test)])
 	}
 	return max(1, j.expected.cores)
 }
 
-// schedule calls run for each job, the longest first, on a goroutine of its own and with the cores that the job may use.
+// urgency puts long jobs first. One that needs a third of the machine comes before all, since cores would stand idle while it waited for more.
+func (j *job) urgency(cores int) float64 {
+	if j.share() > float64(cores)/3 {
+		return math.Inf(1)
+	}
+	return j.expected.seconds
+}
+
+// schedule calls run for each job, the most urgent first, on a goroutine of its own and with the cores that the job may use.
 func schedule(ctx context.Context, cores []int, jobs []*job, run func(*job, []int)) {
-	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.expected.seconds, a.expected.seconds) })
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.urgency(len(cores)), a.urgency(len(cores))) })
 	alone := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.alone })
 	sharing := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.alone })
 	apart := cores
