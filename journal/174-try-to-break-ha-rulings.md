@@ -40,6 +40,16 @@ Rules gave nothing: some 340 values behind the real senders, and 329 through a s
 
 Until two senders share a series, a pair and two unrelated senders send the very same requests. So no choice is right for both, and we lose no samples.
 
+A standby that had never been heard was taken for unrelated if its backlog ran four scrapes ahead of its `up`, since "overdue" was measured in sample time.
+Without an `up`, so was one whose request lacked the target's four least hashes. Both were stored beside the elected sender.
+
+| For a new sender's series that come without their `up` | Cost (argued) |
+| --- | --- |
+| Drop them until the `up` is overdue by the clock | An unrelated sender loses its whole backlog |
+| Only answer 503 until then | A sender whose queues wait for each other is still doubled |
+| A Bloom filter of each target's series | It fills up on large targets, and a false match drops an unrelated sender |
+| **Keep 16 hashes, with an `up` too, and answer 503 while they prove nothing** | 384 bytes for a target with an `up`. A standby that sends only other series for 30 s is still doubled |
+
 ## What failed
 
 - Counting a step once by its end alone left reversed batches without their short steps: 7 of 1,258 targets had a long takeover. By its end and its length, none has.

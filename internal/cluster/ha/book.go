@@ -169,11 +169,12 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 		return nil, nil
 	}
 	m := tg.member(report.Sender)
-	if m == nil {
+	if m == nil || tg.provesKin(m, c) {
 		return nil, nil
 	}
 	ruling = b.newRuling(f, c)
-	isNews := c.Up || !tg.HasUp
+	newSeries := slices.ContainsFunc(c.Sketch, func(hash uint64) bool { return tg.sketchTakes(m, c, hash) })
+	isNews := c.Up || !tg.HasUp || newSeries
 	for i := range c.Times {
 		t, health := b.scrapeOf(tg, m, c, i)
 		verdict := tg.ruled(m, t, health)
@@ -188,7 +189,7 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 	}
 	if isNews {
 		note = &Claim{FamilyHash: hash, Target: tg.Id, Up: c.Up, Times: c.Times, Healths: c.Healths, Witnesses: c.Witnesses}
-		if !tg.HasUp {
+		if newSeries {
 			note.Sketch = c.Sketch
 		}
 	}
@@ -248,7 +249,7 @@ func (b *Book) account(hash uint64, f *Family, had int64) {
 }
 
 // What each part of a book takes in bytes, with its copies while a checkpoint is cut.
-const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3072, 288, 384, 512, 160, 3
+const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3072, 288, 384, 560, 160, 3
 
 func (f *Family) bytes() int64 {
 	n := familyBytes + copies*len(f.Key)

@@ -86,10 +86,10 @@ func (tg *Target) member(sender uint64) *Member {
 }
 
 // join returns a sender's member. A new one may take the place of the member that has been silent for longest.
-func (tg *Target) join(sender uint64) *Member {
+func (tg *Target) join(sender uint64, stamp int64) *Member {
 	m := tg.member(sender)
 	if m == nil {
-		m = &Member{Sender: sender, Heard: &Run{}, Alive: &Run{}}
+		m = &Member{Sender: sender, Joined: stamp, Heard: &Run{}, Alive: &Run{}}
 		slices.SortStableFunc(tg.Members, func(a, b *Member) int { return cmp.Compare(a.Heard.Through, b.Heard.Through) })
 		tg.Members = newest(append(tg.Members, m), mostMembers)
 	}

@@ -18,8 +18,6 @@ import (
 const (
 	// mostTargets bounds a family, since a claim is compared with each of its targets.
 	mostTargets = 1024
-	// SketchSize is how many hashes a claim's sketch should have.
-	SketchSize = 4
 	// AlertsPrefix begins the names of the series of alerting rules.
 	AlertsPrefix = "ALERTS"
 )
@@ -148,14 +146,16 @@ func (f *Family) nearestUp(c *Claim) (best *Target) {
 }
 
 // isStranger reports whether a claim is from a sender that has nothing to do with a target's up. A twin's
-// series may arrive before its own first up does, so it has the benefit of the doubt until that is overdue.
+// series may arrive before its own first up does, so it has the benefit of the doubt until that is overdue,
+// and for good once it has sent one of the target's series. See also hearing.awaitsKin.
 func (b *Book) isStranger(tg *Target, sender uint64, c *Claim) bool {
 	m := tg.member(sender)
 	if len(m.GetWitnesses()) > 0 || b.hasTwinIn(tg, sender, c) {
 		return false
 	}
 	t := c.Times[len(c.Times)-1]
-	return disagreements(tg.Labels, c.Labels, c.Varying) > 0 || m != nil && t > m.Heard.From+tg.cadence(t).patience()
+	overdue := m != nil && !m.Shares && !tg.shares(c) && t > m.Heard.From+tg.cadence(t).patience()
+	return overdue || disagreements(tg.Labels, c.Labels, c.Varying) > 0
 }
 
 func (b *Book) hasTwinIn(tg *Target, sender uint64, c *Claim) bool {
@@ -173,19 +173,6 @@ func (b *Book) withoutUp(f *Family, sender uint64, c *Claim) []*Target {
 		}
 		return tg.member(sender) != nil || b.hasTwinIn(tg, sender, c) || tg.shares(c)
 	})
-}
-
-// shares reports whether a target without an up has lately had one of a claim's series.
-func (tg *Target) shares(c *Claim) bool {
-	return slices.ContainsFunc(c.Sketch, func(hash uint64) bool { return slices.Contains(tg.Sketch, hash) })
-}
-
-func (tg *Target) addToSketch(c *Claim) {
-	for _, hash := range c.Sketch {
-		if !tg.HasUp && !slices.Contains(tg.Sketch, hash) {
-			tg.Sketch = newest(append(tg.Sketch, hash), 4*SketchSize)
-		}
-	}
 }
 
 // newInner returns the names that a claim shows to be inner, and that the family does not know as such.

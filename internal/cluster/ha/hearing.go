@@ -53,6 +53,9 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		return &Ruling{Split: f.Apart}
 	}
 	if !settled && c.Target == 0 {
+		if h.awaitsKin(f, c) {
+			return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_PUT_OFF}, len(c.Times))}
+		}
 		tg = h.identify(f, c)
 	}
 	if tg == nil {
@@ -64,8 +67,9 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	tg.Written = h.now.Stamp
 	tg.Colons = tg.Colons || c.Colons
 	h.sender.HasUp = h.sender.HasUp || c.Up
-	tg.addToSketch(c)
-	m := tg.join(h.report.Sender)
+	m := tg.join(h.report.Sender, h.now.Stamp)
+	m.Shares = m.Shares || tg.provesKin(m, c)
+	tg.addToSketch(m, c)
 	ruling := h.newRuling(f, c)
 	for i := range c.Times {
 		if h.backfill {

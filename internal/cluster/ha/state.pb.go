@@ -447,7 +447,7 @@ type Target struct {
 	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"` // those of its up, or else those of its series that are not inner; less the family's
 	Mark          []byte                 `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`     // those of the labels that are named in Family.apart
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	Sketch        []uint64               `protobuf:"fixed64,6,rep,packed,name=sketch,proto3" json:"sketch,omitempty"` // hashes of series that it has lately had, if it has no up
+	Sketch        []uint64               `protobuf:"fixed64,6,rep,packed,name=sketch,proto3" json:"sketch,omitempty"` // hashes of series: those that it has lately had, or with an up the least that it has had, sorted
 	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`              // of scrapes that succeeded
 	Failed        []*Turn                `protobuf:"bytes,8,rep,name=failed,proto3" json:"failed,omitempty"`          // of scrapes that failed, which count only outside the live turns
 	Sweeps        []*Sweep               `protobuf:"bytes,9,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
@@ -602,6 +602,8 @@ type Member struct {
 	Derives       bool                   `protobuf:"varint,9,opt,name=derives,proto3" json:"derives,omitempty"`                           // it has sent samples between two failed scrapes, and no scrape has succeeded since
 	StepEnds      []int64                `protobuf:"varint,10,rep,packed,name=step_ends,json=stepEnds,proto3" json:"step_ends,omitempty"` // the later time of each step
 	Failures      []int64                `protobuf:"varint,11,rep,packed,name=failures,proto3" json:"failures,omitempty"`                 // the times of the last two ups that failed after one that had not
+	Joined        int64                  `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                            // the stamp of its first claim
+	Shares        bool                   `protobuf:"varint,13,opt,name=shares,proto3" json:"shares,omitempty"`                            // before its first up, it sent one of the target's series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,20 @@ func (x *Member) GetFailures() []int64 {
 		return x.Failures
 	}
 	return nil
+}
+
+func (x *Member) GetJoined() int64 {
+	if x != nil {
+		return x.Joined
+	}
+	return 0
+}
+
+func (x *Member) GetShares() bool {
+	if x != nil {
+		return x.Shares
+	}
+	return false
 }
 
 // A Run is a sender's scrapes of a target, with none missing between them.
@@ -1042,7 +1058,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\awritten\x18\v \x01(\x03R\awritten\x12\x1a\n" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
 	"\x06strays\x18\r \x01(\x03R\x06strays\x12\x16\n" +
-	"\x06colons\x18\x0e \x01(\bR\x06colons\"\xec\x02\n" +
+	"\x06colons\x18\x0e \x01(\bR\x06colons\"\x9c\x03\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1055,7 +1071,9 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\aderives\x18\t \x01(\bR\aderives\x12\x1b\n" +
 	"\tstep_ends\x18\n" +
 	" \x03(\x03R\bstepEnds\x12\x1a\n" +
-	"\bfailures\x18\v \x03(\x03R\bfailures\"n\n" +
+	"\bfailures\x18\v \x03(\x03R\bfailures\x12\x16\n" +
+	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x16\n" +
+	"\x06shares\x18\r \x01(\bR\x06shares\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +

@@ -1,0 +1,68 @@
+package ingest
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// In this file, a sender that has never been heard delivers a backlog.
+
+// scrapedByA returns a scene in which a has scraped some series of a target for ten minutes, and the names of those series.
+func scrapedByA(t *testing.T, series int, withUp bool) (s scene, target string, names []string) {
+	s, target = newScene(t), bare+"/0"
+	for i := range series {
+		names = append(names, fmt.Sprint("x", i))
+	}
+	if withUp {
+		target, names = host, append(names, "up")
+	}
+	for at := int64(0); at <= 600; at += 15 {
+		s.scrape("a", target, at, names...)
+	}
+	return s, target, names
+}
+
+func TestANewStandbyIsKnownByAnySeriesOfASmallTarget(t *testing.T) {
+	for i := range 16 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			s, target, names := scrapedByA(t, 8, i < 8)
+			for at := int64(7); at < 600; at += 15 {
+				require.Equal(t, http.StatusAccepted, s.try("b", target, at, names[i%8]), "at %d", at)
+			}
+		})
+	}
+}
+
+func TestANewStandbysQueueWaitsForTheRestOfALargeTarget(t *testing.T) {
+	for _, withUp := range []bool{true, false} {
+		t.Run(fmt.Sprint("up=", withUp), func(t *testing.T) {
+			s, target, names := scrapedByA(t, 400, withUp)
+			at := int64(7)
+			for range 20 {
+				for at < 600 && s.try("b", target, at, "x1") != http.StatusServiceUnavailable {
+					at += 15
+				}
+				s.wait(second)
+			}
+			require.False(t, s.scrape("b", target, 7, names[2:]...))
+			for ; at < 600; at += 15 {
+				require.Equal(t, http.StatusAccepted, s.try("b", target, at, "x1"))
+			}
+			require.Equal(t, []string{"a:0-600"}, s.turns("x1@"+target))
+		})
+	}
+}
+
+func TestAnUnrelatedSendersBacklogIsStoredBesideALargeTarget(t *testing.T) {
+	for _, withUp := range []bool{true, false} {
+		t.Run(fmt.Sprint("up=", withUp), func(t *testing.T) {
+			s, target, _ := scrapedByA(t, 400, withUp)
+			for at := int64(7); at < 600; at += 15 { // Beside an up, it counts as a standby until its own is overdue.
+				require.True(t, s.scrape("c", target, at, "other") || withUp && at < 45, "at %d", at)
+			}
+		})
+	}
+}
