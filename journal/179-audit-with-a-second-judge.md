@@ -11,10 +11,11 @@ No acknowledged sample was lost. One wrong answer was found, and is mended but f
 | --- | --- | --- | --- |
 | `fanout-lab faults`: every seam, the 15 subtle faults that CI leaves out, and `upgrade`. Seeds 179001 to 179031, both late windows, some with `--herd 600` or the tiny build | `f6136ad` | 31 runs, 583,302 answers, 17,394,178 acknowledged samples | 28 passed |
 | A recorder and judge outside this repository, with default flags | `cd872af` once, `f6136ad` twice | 38 faults, 35,811 answers, 426,764 acknowledged samples | One late seal header |
+| The same, after the fix to HA | `586205f` | 8 faults, 8,036 answers, 97,454 acknowledged samples | No breach |
 | The scripts that first showed earlier bugs | 97 at `cd872af`, 64 at `f6136ad` | 161 scripts | 147 show nothing. N1 and N4 are open, and 12 are outdated |
 
 The second recorder mixed kills, pauses, empty disks and a lost shard with timely, late and impatient senders, senders at the seal, and an HA pair whose deciding leader failed around each handover.
-It judged 580,685 steps of ratios, 1,021 recorded values, 100 handovers (the longest gap was 23 s) and 1,345 sealed answers by their bytes. At the end, each zone answered alone.
+In its first three runs it judged 580,685 steps of ratios, 1,021 recorded values, 100 handovers (the longest gap was 23 s) and 1,345 sealed answers by their bytes. At the end, each zone answered alone.
 It covers P1 to P3, P11, P13, P17 to P20, P22, P25, P26, P38 to P40, P42, P43, P45, P55 and P56. Its judge caught three forged records: early acknowledgements, an early seal and changed values.
 
 **Not checked:** promise 5's latencies, promise 8's rates, a loss of power, and several machines.
