@@ -25,6 +25,7 @@ The clusters take 355 core-minutes, which is 11 minutes of 32 cores with none id
 - **Giving a flood its average.** Three floods on eight cores all failed, with writes of 5 to 9 s. With eight cores of a machine that was three quarters busy, `series-burst` failed once more, by one write of 5.16 s against a limit of 5.
   Its senders wait in a closed loop, so its latency is its CPU time. It was no regression: without the detector, on four noisy cores, this build took 76 and 245 of the flood's requests where 0.1.0 took 23 and 198, in turn. It now gets 14 cores.
 - **A new question of the checker** had a subquery of 500 ms over three days. It timed out in 15 faults of one run, and starved the rules in two. The subquery now uses the query's own step.
+- **Counting on chance for ratios to meet writes.** Without the detector, a short `kill-all` judged 19 such steps where it must judge 20. The checker now also asks one with every fourth timely write.
 - **The tests of `lab/load` under the detector.** Prometheus's engine stands in for the server there, and outlasted the timeout on a full machine.
 
 ## Wrong guesses

@@ -40,6 +40,15 @@ func (w *Witness) ratioQuestion(random *rand.Rand) Question {
 	return q.saying(ratioOf(sides))
 }
 
+// askRatioBesideWrite asks for a ratio around a time whose samples are being sent just now. Where writes
+// take a few milliseconds, a question that comes at random seldom meets one.
+func (w *Witness) askRatioBesideWrite(t int64) {
+	q := Question{Kind: onTime, Group: allGroups, Form: ratio, Reach: 5 * second}
+	q.Start, q.End, q.Step, q.Stats = t-2*second, t+2*second, slot, true
+	node := w.nodes[t/(2*second)%int64(len(w.nodes))]
+	w.running.Go(func() { w.read(node, q.saying(ratioOf(equalSides[0])), false) })
+}
+
 // checkRatio holds every step to 1, under any fault. doubts has the times of the samples that were not yet due.
 func (j *judge) checkRatio(r *Read, doubts []int64) {
 	series, steps := j.decode(r), 1+(r.End-r.Start)/max(r.Step, 1)

@@ -107,6 +107,9 @@ func (s *sender) run(ctx context.Context) {
 		for n := 0; n < mostSlots && next <= Now(); n, next = n+1, next+slot {
 			samples = append(samples, s.due(ctx, next)...)
 		}
+		if s.kind == onTime && next%(2*second) == 0 {
+			s.askRatioBesideWrite(next)
+		}
 		if len(samples) > 0 {
 			s.send(ctx, samples)
 		}
