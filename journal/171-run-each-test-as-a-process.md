@@ -26,6 +26,7 @@ The clusters take 355 core-minutes, which is 11 minutes of 32 cores with none id
   Its senders wait in a closed loop, so its latency is its CPU time. It was no regression: without the detector, on four noisy cores, this build took 76 and 245 of the flood's requests where 0.1.0 took 23 and 198, in turn. It now gets 14 cores.
 - **A new question of the checker** had a subquery of 500 ms over three days. It timed out in 15 faults of one run, and starved the rules in two. The subquery now uses the query's own step.
 - **Counting on chance for ratios to meet writes.** Without the detector, a short `kill-all` judged 19 such steps where it must judge 20. The checker now also asks one with every fourth timely write.
+- **A test that raced with a cluster's start** failed in 81 of 329 runs: shard 0 committed an entry just after the test had taken its read index. It now waits for that entry, and passed 128 of 128. Up to 16 runs each of 643 other quick tests showed no second such test.
 - **The tests of `lab/load` under the detector.** Prometheus's engine stands in for the server there, and outlasted the timeout on a full machine.
 
 ## Wrong guesses

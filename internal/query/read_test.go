@@ -33,6 +33,7 @@ func start(t *testing.T) (*storetest.Cluster, *Node) {
 // beginStrong starts a cluster, and returns a strong read that has got its read indexes.
 func beginStrong(t *testing.T) (*storetest.Cluster, *Node, *dispatch.Read) {
 	c, n := start(t)
+	time.Sleep(30 * time.Millisecond) // Shard 0 may be committing the last entry of the cluster's start.
 	read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{Strong: true}, nil)
 	require.NoError(t, err)
 	return c, n, read

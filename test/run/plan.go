@@ -26,7 +26,7 @@ var (
 		`^test/(overload|planted|suite)/`,
 		`^internal/(replica|promql/kernel|storage/chunk|lab/(dataset|load|oracle|seed|workload))/\w+\.go `,
 		// These long ones are in packages whose other tests have the detector.
-		` (TestAgainstPrometheus|TestAPairReadsAsOneSenderWhileNodesFail|FuzzEnds)$`,
+		` (TestAPairReadsAsOneSenderWhileNodesFail|FuzzEnds)$`,
 		` (TestAlertsAreAtThePresentTenMinutesAfterTheBacklog|TestAlertmanagerHearsOfEachChangeOnce)$`,
 	}, "|"))
 
