@@ -27,6 +27,9 @@ The clusters take 355 core-minutes, which is 11 minutes of 32 cores with none id
 - **A new question of the checker** had a subquery of 500 ms over three days. It timed out in 15 faults of one run, and starved the rules in two. The subquery now uses the query's own step.
 - **Counting on chance for ratios to meet writes.** Without the detector, a short `kill-all` judged 19 such steps where it must judge 20. The checker now also asks one with every fourth timely write.
 - **A test that raced with a cluster's start** failed in 81 of 329 runs: shard 0 committed an entry just after the test had taken its read index. It now waits for that entry, and passed 128 of 128. Up to 16 runs each of 643 other quick tests showed no second such test.
+- **Giving the fault `rules` its average.** On a machine that was four fifths busy it failed in one run of three: its groups caught up at about 2.5 evaluations a second, and were up to 3 short at the audit.
+  Strong reads have added a round to each batch of an evaluation, and the seal's longer wait leaves more to catch up. A rule that selects no series now skips that round, and the fault gets 9 cores. Neither gain was measured by itself. An evaluation still makes four writes in a row.
+- **Weighing requests among the tests that fill the machine.** One run of four found 11 MiB of heap where it allows 10. The cause was not traced; a hedge or a late flush would explain it. Those tests have quiet cores again, as they had before.
 - **The tests of `lab/load` under the detector.** Prometheus's engine stands in for the server there, and outlasted the timeout on a full machine.
 
 ## Wrong guesses

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -35,6 +36,7 @@ type rule struct {
 	text       *rulefile.Rule
 	key        string                     // names it in the stored state
 	readsAhead bool                       // it may read what it or a later rule of its group wrote at the evaluation before
+	selects    bool                       // it reads series, so it needs the round to the leaders that a strong read begins with
 	listing    bool                       // its stored state has members
 	listingIn  weak.Pointer[rulefile.Set] // by which that was decided
 
@@ -75,6 +77,7 @@ func newRule(config *Config, text *rulefile.Rule) *rule {
 		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templates.Of(own), templates.Of(r.alerting.Annotations())
 	}
 	r.shown.Store(&alerts{})
+	r.selects = len(parser.ExtractSelectors(expr)) > 0
 	r.footprint = footprintOf(r.Rule)
 	return r
 }
@@ -302,7 +305,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		if e.hurry {
 			wait = 0
 		}
-		vector, account, err := e.query(ctx, text, at, wait)
+		vector, account, err := e.queryWith(ctx, text, at, query.Options{Rule: true, Strong: r.selects, NoStore: !r.selects, Linger: wait})
 		if err != nil {
 			return nil, err
 		}
@@ -342,12 +345,15 @@ func (g *group) safely(work func() error) (err error) {
 }
 
 // query returns a result, and the account that holds it. It sees every sample that has been acknowledged, since what it misses is missed for good.
-func (e *evaluation) query(ctx context.Context, text string, at time.Time, wait time.Duration) (vector promql.Vector, held *budget.Account, err error) {
+func (e *evaluation) query(ctx context.Context, text string, at time.Time, wait time.Duration) (promql.Vector, *budget.Account, error) {
+	return e.queryWith(ctx, text, at, query.Options{Rule: true, Strong: true, Linger: wait})
+}
+
+func (e *evaluation) queryWith(ctx context.Context, text string, at time.Time, options query.Options) (vector promql.Vector, held *budget.Account, err error) {
 	r := e.group.ruler
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
-	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: query.Options{Rule: true, Strong: true}}
-	request.Linger = wait
+	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: options}
 	var cpuSeconds float64
 	err = retry(ctx, func() error {
 		return r.queries.do(ctx, func() (err error) {

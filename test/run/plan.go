@@ -17,8 +17,8 @@ const module = "github.com/fanoutdb/fanout/"
 
 // These match a test's file and name, such as "internal/replica/node_test.go TestAReplicaMoves".
 var (
-	// startsClusters has the tests that hold real processes to deadlines.
-	startsClusters = regexp.MustCompile(`^test/(e2e|faults|release|upgrade)/`)
+	// startsClusters has the tests that hold real nodes to deadlines, or weigh them.
+	startsClusters = regexp.MustCompile(`^(test/(e2e|faults|release|upgrade)/|cmd/fanout/scaled?_)`)
 
 	// deterministic has the simulations, the pure computations and the lab's tools. The race detector would make them up to ten times
 	// as slow. The tests of real clusters run the product's part of that code under it.

@@ -16,7 +16,8 @@ const (
 )
 
 // floods has the cores for faults that work their nodes as hard as they can for a while, so that their average says little.
-var floods = map[string]float64{"series-burst": 14, "huge-samples": 8, "runaway": 7}
+// Rules do that while they catch up.
+var floods = map[string]float64{"series-burst": 14, "huge-samples": 8, "runaway": 7, "rules": 9, "rules-behind": 7}
 
 // share is the number of cores that are counted as taken while the job runs.
 func (j *job) share() float64 {
