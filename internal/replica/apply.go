@@ -110,7 +110,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, results []any, err error) {
 		if !g.yields() {
 			g.giveWay(err.Error(), configuration{})
 		}
-		g.yielding.apart = g.applied < g.log.commit
+		g.yield.apart = g.applied < g.log.commit
 	} else if err != nil && !g.noteCorruption(err) {
 		g.machineErr, g.retryAt = err, g.core.ticks+retryTicks
 		g.avoidLeading()

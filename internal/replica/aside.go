@@ -10,9 +10,9 @@ import (
 // A replica that gives way never erases what it has. It first sets aside a copy of its log and its machine, which
 // only an operator deletes, and then starts again as an empty disk would.
 
-// A yielding is a replica's decision to give way. It stands until the copy has been made.
-type yielding struct {
-	reason  string        // empty if there is none
+// A yield is a replica's decision to give way. It stands until the copy has been made.
+type yield struct {
+	reason  string
 	next    configuration // of the history to join, if that is known
 	apart   bool          // the machine has refused an entry of the log, which is a copy of a peer's
 	copied  bool
@@ -26,24 +26,24 @@ func (g *Group) giveWay(reason string, next configuration) {
 		g.endRecovery(errors.New(reason))
 	}
 	g.pollAgain()
-	g.yielding = yielding{reason: reason, next: next}
+	g.phase, g.yield = yielding, yield{reason: reason, next: next}
 	g.abandon(g.unavailable(reason))
 	g.publish()
 }
 
-func (g *Group) yields() bool { return g.yielding.reason != "" }
+func (g *Group) yields() bool { return g.phase == yielding }
 
 func (g *Group) whyYielding() string {
-	if err := g.yielding.copyErr; err != nil {
-		return g.yielding.reason + ", but it cannot set its data aside (" + err.Error() + "): free some space or replace the disk"
+	if err := g.yield.copyErr; err != nil {
+		return g.yield.reason + ", but it cannot set its data aside (" + err.Error() + "): free some space or replace the disk"
 	}
-	return g.yielding.reason + ", so it is setting its data aside"
+	return g.yield.reason + ", so it is setting its data aside"
 }
 
 // steerYielding makes the copy once the machine is idle, and puts a new Group in this one's place, so that
 // nothing that was learnt in one history is used in the next.
 func (g *Group) steerYielding() {
-	c, l, y := g.core, g.log, &g.yielding
+	c, l, y := g.core, g.log, &g.yield
 	if g.working || g.activity != idle || c.ticks < y.copyAt {
 		return
 	}
@@ -73,7 +73,7 @@ func (g *Group) steerYielding() {
 func (g *Group) setAside() error {
 	own := g.log.configurationAt(g.log.last().index)
 	unused := g.log.exists() && own.isFounding() && g.machine.Durable() <= FoundingIndex
-	if g.yielding.copied || (unused || !g.log.exists() && g.machine.Durable() == 0) && !g.machine.Unloaded() {
+	if g.yield.copied || (unused || !g.log.exists() && g.machine.Durable() == 0) && !g.machine.Unloaded() {
 		return nil
 	}
 	path, err := g.core.host.setAside(g.shard, func(disk wal.Disk, machineDir string) (err error) {
@@ -86,9 +86,9 @@ func (g *Group) setAside() error {
 		return g.copyLog(disk, saved)
 	})
 	if err == nil {
-		g.yielding.copied = true
+		g.yield.copied = true
 		g.logger.Error("the replica may have writes that the shard now lacks, so its data has been set aside; see \"Copies that were set aside\" in the manual",
-			"reason", g.yielding.reason, "keptIn", path, "lastIndex", max(g.log.last().index, g.applied))
+			"reason", g.yield.reason, "keptIn", path, "lastIndex", max(g.log.last().index, g.applied))
 	}
 	return err
 }
@@ -108,7 +108,7 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	l := g.log
 	start, last := l.base, l.base.position
-	if saved > 0 && saved < start.index && !g.yielding.apart {
+	if saved > 0 && saved < start.index && !g.yield.apart {
 		if start, err = g.copyArchive(file, saved); err != nil {
 			return err
 		}
@@ -132,7 +132,7 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 	}
 	r = configuration{holders: r.holders, voters: r.holders, version: r.version, identity: g.core.rand.Uint64() | 1, fork: r.fork}
 	s := state{term: max(l.term, last.term, foundingTerm) + 1, base: start}
-	if saved > last.index || saved > 0 && (saved < start.index || g.yielding.apart) { // the log does not go on from the machine
+	if saved > last.index || saved > 0 && (saved < start.index || g.yield.apart) { // the log does not go on from the machine
 		r.index = saved
 		s.base, s.commit = base{position{s.term, saved}, 0, r}, saved
 		_, err = file.Append((&log{state: s}).records(g.shard))

@@ -179,7 +179,7 @@ func (g *Group) fetchSnapshot(sources []string) {
 	g.core.host.fetchSnapshot(g.shard, sources, g.goal(), func(from, dir string, at base, err error) {
 		if g.yields() {
 			err = errors.New(g.whyYielding())
-		} else if err == nil && !g.mayStartFrom(from, at) { // a copy resumes when its source is back, on whatever folder
+		} else if err == nil && !g.survey().mayStartFrom(from, at) { // a copy resumes when its source is back, on whatever folder
 			g.core.host.discard(g.shard)
 			err = errOtherHistory
 		} else if err == nil && g.wouldDropWrites(dir, at) {

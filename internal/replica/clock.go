@@ -267,7 +267,7 @@ func agreedOrigin(walls []time.Duration) time.Duration {
 func (g *Group) wallOrigins() (origins, silent []time.Duration) {
 	c := g.core
 	for _, name := range g.newestConfiguration().holders {
-		switch i, met := c.findPeer(name); {
+		switch i, met := findPeer(c.peers, name); {
 		case name == c.name:
 			origins = append(origins, originOf(c.host.now(), c.host.uptime()))
 		case !met || !c.peers[i].clock.known:

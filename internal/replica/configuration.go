@@ -243,7 +243,7 @@ func (g *Group) newestConfiguration() configuration {
 		g.heardOf = r
 	}
 	for _, p := range g.core.peers {
-		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.configuration) && !g.isVoid(r.configuration) {
+		if r := p.reports[g.shard]; r != nil && g.heardOf.before(r.configuration) && !g.reports().isVoid(r.configuration, g.log.last()) {
 			g.heardOf = r.configuration
 		}
 	}

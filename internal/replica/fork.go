@@ -40,25 +40,25 @@ func (l *log) endsAtFork() bool {
 }
 
 // mayLackFork reports whether the replica has saved a fork's term, as a pledge does, and does not know what came of it.
-func (g *Group) mayLackFork() bool {
-	l := g.log
-	return l.exists() && eraOf(l.term) > eraOf(max(l.last().term, g.newestConfiguration().fork.term))
+func (s survey) mayLackFork() bool {
+	l := s.log
+	return l.exists() && eraOf(l.term) > eraOf(max(l.last().term, s.newest.fork.term))
 }
 
-// mayHaveBeenLeftOut reports whether the topology has changed twice since a configuration. One change may have removed a voter for
+// mayHaveBeenLeftOut reports whether the topology has changed twice since the newest configuration. One change may have removed a voter for
 // a fork, and the next have listed it again. Neither it nor a peer whose disk has gone back would know, so they ask the other holders.
-func (g *Group) mayHaveBeenLeftOut(r configuration) bool {
-	return r.index > 0 && g.core.topology.Version >= r.version+2
+func (s survey) mayHaveBeenLeftOut() bool {
+	return s.newest.index > 0 && s.topology.Version >= s.newest.version+2
 }
 
 // witnesses returns the stores that a replica asks if it is about to found or fork its shard: all of the cluster's. The topology
 // says only where the shard should be, and it may still be running on any of the rest.
-func (g *Group) witnesses() (names []string) {
-	if g.recovery.term == 0 && !g.founds() && (g.log.seed.term == 0 || len(g.notRestored()) > 0) {
+func (s survey) witnesses() (names []string) {
+	if !s.recovers && !s.founds() && (s.log.seed.term == 0 || len(s.notRestored()) > 0) {
 		return nil
 	}
-	for _, n := range g.core.topology.WithRole(topology.Store) {
-		if n.Name != g.core.name {
+	for _, n := range s.topology.WithRole(topology.Store) {
+		if n.Name != s.self {
 			names = append(names, n.Name)
 		}
 	}
@@ -68,8 +68,8 @@ func (g *Group) witnesses() (names []string) {
 // leaderless reports whether neither this replica nor any in reach, of whatever history, knows of a leader.
 func (g *Group) leaderless() bool {
 	return g.leader == 0 && !slices.ContainsFunc(g.core.peers, func(p *peer) bool {
-		r := g.recentWord(p.name)
-		return r != nil && r.leading
+		r := p.anyReport(g.shard)
+		return r != nil && r.leading && g.core.hears(p)
 	})
 }
 
@@ -77,10 +77,10 @@ func (g *Group) leaderless() bool {
 // none. It tries each configuration that may be in force, and the topology, in case all of those are old.
 // Two of four voters are enough, since they may not know that the fourth has been added. A holder counts
 // as a voter, since it may have got its vote back after an old disk's time.
-func (g *Group) quorumWithout(names []string) []string {
-	newest := g.newestConfiguration()
-	candidates := [][]string{with(newest.holders, newest.outgoing), g.wanted}
-	for _, r := range g.proposedOn(names) {
+func (s survey) quorumWithout(names []string) []string {
+	newest := s.newest
+	candidates := [][]string{with(newest.holders, newest.outgoing), s.wanted}
+	for _, r := range s.proposedOn(names) {
 		candidates = append(candidates, r.voters)
 	}
 	for _, voters := range candidates {
@@ -93,13 +93,13 @@ func (g *Group) quorumWithout(names []string) []string {
 }
 
 // proposedOn returns the configurations in the named stores' logs that may have followed the newest.
-func (g *Group) proposedOn(names []string) (proposed []configuration) {
+func (s survey) proposedOn(names []string) (proposed []configuration) {
 	for _, name := range names {
-		r := g.reportOf(name)
-		if name == g.core.name {
-			r = g.report()
+		r := s.of(name)
+		if name == s.self {
+			r = s.log.report(s.phase)
 		}
-		if r != nil && g.newestConfiguration().before(r.proposed) {
+		if r != nil && s.newest.before(r.proposed) {
 			proposed = append(proposed, r.proposed)
 		}
 	}
@@ -108,13 +108,13 @@ func (g *Group) proposedOn(names []string) (proposed []configuration) {
 
 // isVoid reports whether the old history has gone on past a fork, and the new one has not. That happens if the
 // store that forked was lost before its partner had the entry. Nothing was acknowledged under such a fork.
-func (g *Group) isVoid(forked configuration) (void bool) {
-	l, f := g.log, forked.fork
-	if f.term == 0 || forked.identity == 0 || l.last().term > f.term {
+func (rs reports) isVoid(forked configuration, ownEnd position) (void bool) {
+	f := forked.fork
+	if f.term == 0 || forked.identity == 0 || ownEnd.term > f.term {
 		return false
 	}
-	for _, p := range g.core.peers {
-		switch r := p.anyReport(g.shard); {
+	for _, p := range rs.peers {
+		switch r := p.anyReport(rs.shard); {
 		case r == nil || r.last.term <= f.term:
 		case r.configuration.sameHistory(forked) || r.proposed.identity == forked.identity:
 			return false
@@ -128,7 +128,7 @@ func (g *Group) isVoid(forked configuration) (void bool) {
 // dropVoidFork goes back to the old history.
 func (g *Group) dropVoidFork() {
 	r := g.newestConfiguration()
-	if !g.isVoid(r) {
+	if !g.reports().isVoid(r, g.log.last()) {
 		return
 	}
 	if g.log.knownConfiguration().fork == r.fork {
@@ -172,12 +172,12 @@ func (g *Group) whyStuck() string {
 		return ""
 	}
 	if g.log.seed.term != 0 && g.phase == polling && slices.Contains(g.wanted, g.core.name) {
-		return g.whyNotRolledBack()
+		return g.survey().whyNotRolledBack()
 	}
 	if backs := g.log.backs; backs.term != 0 {
 		return fmt.Sprintf("shard %d waits for %s to finish `fanout recover`: keep that store running, or start it, even on an empty disk", g.shard, backs.store)
 	}
-	if g.showsLoss(g.poll()) {
+	if g.survey().poll().showsLoss(g.knownCommit) {
 		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
 			"put one back, or accept that and run `fanout recover --shard %[1]d` on the store that still has its data", g.shard)
 	}

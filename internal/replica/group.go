@@ -34,7 +34,7 @@ type Group struct {
 	removalAcks      map[string]removalAck // the latest, by store
 
 	recovery recovery
-	yielding yielding
+	yield    yield
 	// askedAgain says that rollBack has asked for new reports, after all had offered its seed.
 	askedAgain bool
 	// awaitsSuccessor says that retire lacked only a successor's report.
@@ -106,7 +106,7 @@ func (g *Group) meetPeers() {
 			p := g.core.peer(name)
 			// The first tries may have found no connection, and word that a leader's disk
 			// has failed may have been overtaken by the entry that it failed on.
-			p.owed = p.owed || g.phase == polling || g.core.writeErr != nil
+			p.owed = p.owed || g.phase.awaitsPoll() || g.core.writeErr != nil
 		}
 	}
 	for _, l := range g.newestConfiguration().removals {
@@ -114,7 +114,7 @@ func (g *Group) meetPeers() {
 			g.core.peer(l.name) // so that it is sent reports
 		}
 	}
-	for _, name := range with(g.witnesses(), g.log.backs.store) {
+	for _, name := range with(g.survey().witnesses(), g.log.backs.store) {
 		g.core.peer(name)
 	}
 }
@@ -129,7 +129,8 @@ func (g *Group) steer() {
 		g.publish()
 		g.corruption.Store(nil)
 	}
-	if g.steerHistory(); g.yields() {
+	g.steerHistory()
+	if g.yields() {
 		g.steerYielding()
 		return
 	}
@@ -144,7 +145,7 @@ func (g *Group) steer() {
 	if !g.clock.set() {
 		g.keepTime()
 	}
-	if g.rival() != "" {
+	if g.survey().rival() != "" {
 		g.stopRaft()
 	} else if g.raft == nil && g.phase == joined && g.log.backs.term == 0 && g.core.writeErr == nil && g.log.damage == nil {
 		g.startRaft()
@@ -161,7 +162,7 @@ func (g *Group) steerHistory() {
 		g.rollBack()
 	}
 	g.sortReports()
-	if reason, next := g.whyGiveWay(); reason != "" {
+	if reason, next := g.reports().whyGiveWay(g.log, g.log.history(g.heardOf), g.phase); reason != "" {
 		g.giveWay(reason, next)
 	} else if g.dropVoidFork(); !g.yields() {
 		g.obeyFork()
@@ -351,10 +352,10 @@ func (g *Group) whyNotServing() string {
 		return g.whyYielding()
 	case g.phase == retired:
 		return "the shard has moved to another store"
-	case g.rival() != "":
-		return g.whyRivalStops()
+	case g.survey().rival() != "":
+		return g.survey().whyRivalStops()
 	case g.phase == polling:
-		return g.whyNotPolled()
+		return g.survey().whyNotPolled()
 	case !g.sound() && g.noSoundCopy():
 		return g.whyNoSoundCopy()
 	case !g.sound():

@@ -42,8 +42,8 @@ func (r configuration) packedAncestors() string {
 func (r configuration) isFounding() bool { return r.index > 0 && r.identity == 0 && r.fork.term == 0 }
 
 // founds reports whether the replica is about to begin its shard, for all that it has heard.
-func (g *Group) founds() bool {
-	return g.phase == polling && g.log.exists() && g.log.history(g.heardOf).isFounding()
+func (s survey) founds() bool {
+	return s.phase == polling && s.log.exists() && s.history().isFounding()
 }
 
 func (r configuration) descendsFrom(s configuration) bool {
@@ -62,9 +62,9 @@ var errOtherHistory = errors.New("it has changed to another history of the shard
 
 // mayStartFrom reports whether a peer's snapshot is of this replica's history. One from before the last fork
 // is, if the fork has kept it, and the peer is not apart.
-func (g *Group) mayStartFrom(peer string, b base) bool {
-	r := g.newestConfiguration()
-	return r.sameHistory(b.configuration) || !r.fork.drops(b.position) && g.reportOf(peer) != nil
+func (s survey) mayStartFrom(peer string, b base) bool {
+	r := s.newest
+	return r.sameHistory(b.configuration) || !r.fork.drops(b.position) && s.of(peer) != nil
 }
 
 // follows reports whether a replica belongs to the history of another that has forked, and has only to catch up with it.
@@ -142,13 +142,11 @@ func (g *Group) sortReports() {
 	}
 }
 
-// whyGiveWay returns the reason, if there is one, for this replica to leave its history, and the configuration of the
+// whyGiveWay returns the reason, if there is one, for a replica with the log l to leave the history own, and the configuration of the
 // one that it joins. One store's word is never enough to end a history that has taken writes, since that store may have the bad disk.
-func (g *Group) whyGiveWay() (reason string, next configuration) {
-	l := g.log
-	own := l.history(g.heardOf)
-	for _, p := range g.core.peers {
-		r := p.foreign[g.shard]
+func (rs reports) whyGiveWay(l *log, own configuration, at phase) (reason string, next configuration) {
+	for _, p := range rs.peers {
+		r := p.foreign[rs.shard]
 		if r == nil {
 			continue
 		}
@@ -161,11 +159,11 @@ func (g *Group) whyGiveWay() (reason string, next configuration) {
 			return "`fanout recover` on " + l.backs.store + " has chosen another history", other
 		case own.isFounding():
 			return "the shard had begun before this store's `fanout init`", other
-		case descends(r) && g.foreignHolders(own, descends) >= 2:
+		case descends(r) && rs.foreignHolders(own, descends) >= 2:
 			return "`fanout recover` or `fanout restore` has ended its history", other
 		case !l.exists() && own.identity == other.identity:
 			// Two logs of one history have parted. It would hear of this one again at once, and so give way for ever.
-		case akin && other.identity != 0 && g.phase != joined && (g.foreignHolders(own, runs) >= 2 || !l.exists() && g.foreignHolders(other, runs) >= 2):
+		case akin && other.identity != 0 && at != joined && (rs.foreignHolders(own, runs) >= 2 || !l.exists() && rs.foreignHolders(other, runs) >= 2):
 			return "two of the shard's stores run another history", other
 		}
 	}
@@ -173,9 +171,9 @@ func (g *Group) whyGiveWay() (reason string, next configuration) {
 }
 
 // foreignHolders counts the holders in own that are apart from this replica, and whose report is of some kind.
-func (g *Group) foreignHolders(own configuration, is func(*report) bool) (n int) {
-	for _, p := range g.core.peers {
-		if r := p.foreign[g.shard]; r != nil && own.holds(p.name) && is(r) {
+func (rs reports) foreignHolders(own configuration, is func(*report) bool) (n int) {
+	for _, p := range rs.peers {
+		if r := p.foreign[rs.shard]; r != nil && own.holds(p.name) && is(r) {
 			n++
 		}
 	}
@@ -184,20 +182,20 @@ func (g *Group) foreignHolders(own configuration, is func(*report) bool) (n int)
 
 // rival returns a store that is apart from this replica, and stops it. It does if it has joined its history, since
 // either then lacks what the other acknowledges. A replica that has yet to join may also be waiting for it.
-func (g *Group) rival() string {
-	for _, p := range g.core.peers {
-		r := p.foreign[g.shard]
-		if r == nil || !g.core.lists(p.name) {
+func (s survey) rival() string {
+	for _, p := range s.peers {
+		r := p.foreign[s.shard]
+		if r == nil || !s.lists(p.name) {
 			continue
 		}
-		if r.phase == joined || g.phase == polling && slices.Contains(g.poll().silent, p.name) {
+		if r.phase == joined || s.phase == polling && slices.Contains(s.poll().silent, p.name) {
 			return p.name
 		}
 	}
 	return ""
 }
 
-func (g *Group) whyRivalStops() string {
+func (s survey) whyRivalStops() string {
 	return fmt.Sprintf("shard %d has a second history on %s, and both are kept: some folders are from before a `fanout recover` or `restore`, or from a second `fanout init`; "+
-		"run `fanout recover --shard %[1]d` on a store that has the history that you want, or stop the stores that have the other, and move their folders aside", g.shard, g.rival())
+		"run `fanout recover --shard %[1]d` on a store that has the history that you want, or stop the stores that have the other, and move their folders aside", s.shard, s.rival())
 }

@@ -15,6 +15,8 @@ import (
 //	any        -> recovering   steerRecovery: an operator has asked, and every replica has given a pledge
 //	recovering -> joined       fork: it has the best log in reach
 //	any        -> polling      pollAgain: its log is damaged, a fork has ended its history, or its recovery is refused
+//	any        -> yielding     giveWay: its history has lost to another
+//	yielding   -> retired      steerYielding: its files are set aside, and a new Group has taken its place
 //	any        -> retired      retire: neither the topology nor the group wants it
 type phase uint8
 
@@ -24,7 +26,11 @@ const (
 	recovering
 	joined // Raft runs, unless the disk fails or the replica has given a pledge
 	retired
+	yielding
 )
+
+// awaitsPoll reports whether the replica has yet to hear from its peers. One that yields is about to start over.
+func (p phase) awaitsPoll() bool { return p == polling || p == yielding }
 
 // A rejoin is the state of a replica's repair of its disk, which it goes through at every start,
 // before it runs Raft.
@@ -63,11 +69,11 @@ type poll struct {
 }
 
 // poll asks everyone who may have led the group, or stood for election, with this replica's help.
-func (g *Group) poll() poll {
-	newest, own := g.newestConfiguration(), g.report()
+func (s survey) poll() poll {
+	newest, own := s.newest, s.log.report(s.phase)
 	asked := newest.electorate()
 	if newest.index == 0 {
-		asked = slices.Clone(g.wanted) // only to learn that none of them has a log
+		asked = slices.Clone(s.wanted) // only to learn that none of them has a log
 	}
 	p := poll{term: own.term, best: own.last}
 	ask := func(names []string) {
@@ -77,13 +83,13 @@ func (g *Group) poll() poll {
 			}
 		}
 	}
-	if g.mayLackFork() || g.log.endsAtFork() && own.configuration.fork == newest.fork {
+	if s.mayLackFork() || s.log.endsAtFork() && own.configuration.fork == newest.fork {
 		// Only one store may know whether the fork or the old history went on, and it need not be a voter of either.
-		ask(slices.DeleteFunc(slices.Concat(newest.members(), g.wanted), func(name string) bool { return !g.core.lists(name) }))
+		ask(s.listedStores())
 	}
 	for i := 0; i < len(asked); i++ {
-		r := g.reportOf(asked[i])
-		if asked[i] == g.core.name {
+		r := s.of(asked[i])
+		if asked[i] == s.self {
 			r = own
 		} else if r == nil {
 			p.silent = append(p.silent, asked[i])
@@ -98,18 +104,18 @@ func (g *Group) poll() poll {
 			ask(r.proposed.voters)
 		}
 	}
-	if g.founds() {
+	if s.founds() {
 		voters := p.silent
-		for _, name := range g.witnesses() {
-			r := g.reportOf(name)
+		for _, name := range s.witnesses() {
+			r := s.of(name)
 			if (r == nil || r.configuration.isFounding() && !slices.Equal(r.configuration.holders, newest.holders)) && !slices.Contains(voters, name) {
 				p.silent = append(p.silent, name)
 			}
 		}
 	}
-	if g.mayHaveBeenLeftOut(newest) {
-		for _, name := range slices.Concat(newest.members(), g.wanted) {
-			if name != g.core.name && g.core.lists(name) && g.reportOf(name) == nil {
+	if s.mayHaveBeenLeftOut() {
+		for _, name := range s.listedStores() {
+			if name != s.self && s.of(name) == nil {
 				p.silent = with(p.silent, name)
 			}
 		}
@@ -117,8 +123,8 @@ func (g *Group) poll() poll {
 	if p.lost > 0 && !p.anyJoined {
 		// The configuration may come from an old disk, and the empty store may have left the group
 		// long ago. The topology then names its successor, which the configuration lacks.
-		for _, name := range g.wanted {
-			if name != g.core.name && !newest.holds(name) && !slices.Contains(asked, name) && g.reportOf(name) == nil {
+		for _, name := range s.wanted {
+			if name != s.self && !newest.holds(name) && !slices.Contains(asked, name) && s.of(name) == nil {
 				p.silent = with(p.silent, name)
 			}
 		}
@@ -126,9 +132,9 @@ func (g *Group) poll() poll {
 	return p
 }
 
-// showsLoss reports whether, by a poll, a committed entry may be on no disk that is left.
-func (g *Group) showsLoss(p poll) bool {
-	return p.lost > 1 || len(p.silent) == 0 && p.best.before(g.knownCommit)
+// showsLoss reports whether a committed entry may be on no disk that is left.
+func (p poll) showsLoss(knownCommit position) bool {
+	return p.lost > 1 || len(p.silent) == 0 && p.best.before(knownCommit)
 }
 
 // noteCommit takes in a peer's report of how far the log is committed. Replicas pass such reports on
@@ -143,30 +149,30 @@ func (g *Group) noteCommit(from *peer, r *report) {
 	case r.configuration.fork.term < g.knownFork:
 	case g.leads():
 		g.knownCommit = position{}
-	case g.leader == from.id, g.leader == raft.None && g.isFollowed(r):
+	case g.leader == from.id, g.leader == raft.None && g.reports().isFollowed(r):
 		g.knownCommit = r.knownCommit
-	case g.leader == raft.None && !g.hearsLeader():
+	case g.leader == raft.None && !g.reports().hearsLeader():
 		g.knownCommit = later(g.knownCommit, r.knownCommit)
 	}
 }
 
 // hearsLeader reports whether a store of this history says that it leads. Raft would not tell a replica that has yet to join.
-func (g *Group) hearsLeader() bool {
-	return slices.ContainsFunc(g.core.peers, func(p *peer) bool {
-		r := p.reports[g.shard]
-		return r != nil && g.isFollowed(r) && g.core.hears(p)
+func (rs reports) hearsLeader() bool {
+	return slices.ContainsFunc(rs.peers, func(p *peer) bool {
+		r := p.reports[rs.shard]
+		return r != nil && rs.isFollowed(r) && p.isHeard(rs.now)
 	})
 }
 
 // isFollowed reports whether a report is a leader's, and a quorum says that it runs Raft in that term. A
 // leader that has been deposed may not know it yet, and lacks what has been committed since.
-func (g *Group) isFollowed(leader *report) bool {
+func (rs reports) isFollowed(leader *report) bool {
 	if !leader.leading {
 		return false
 	}
 	voters, with := leader.configuration.voters, 0
 	for _, name := range voters {
-		if r := g.recentReport(name); r != nil && r.phase == joined && r.term == leader.term {
+		if r := rs.recent(name); r != nil && r.phase == joined && r.term == leader.term {
 			with++
 		}
 	}
@@ -178,14 +184,14 @@ const termSpread = 256
 
 // join takes the steps from polling to joined, as far as their guards allow.
 func (g *Group) join() {
-	p := g.poll()
+	p := g.survey().poll()
 	if g.phase == polling && g.maySpare(p) {
 		g.logger.Info("its mark proves the log current, so it joins without a silent store", "silent", p.silent[0])
 		g.rejoinAt, g.answerAfter = g.log.last(), p.best
 		g.enter()
 		return
 	}
-	if len(p.silent) == 0 && !g.showsLoss(p) && (g.phase == polling || p.best.before(g.rejoinAt)) {
+	if len(p.silent) == 0 && !p.showsLoss(g.knownCommit) && (g.phase == polling || p.best.before(g.rejoinAt)) {
 		if g.phase == polling && !p.anyJoined && p.best.term > foundingTerm {
 			// Were two disks old copies, the next term could be one that the shard has had already, and
 			// the logs of the two would pass for the same when the latest disk is found.
@@ -242,9 +248,9 @@ func (g *Group) caughtUp() bool {
 
 func (g *Group) noSoundCopy() bool {
 	isSound := func(p *peer) bool { return p.reports[g.shard] != nil && p.reports[g.shard].sound }
-	return g.activity != installing && len(g.poll().silent) == 0 && !slices.ContainsFunc(g.core.peers, isSound)
+	return g.activity != installing && len(g.survey().poll().silent) == 0 && !slices.ContainsFunc(g.core.peers, isSound)
 }
 
-func (g *Group) whyNotPolled() string {
-	return "waiting to compare logs with " + strings.Join(g.poll().silent, " and ")
+func (s survey) whyNotPolled() string {
+	return "waiting to compare logs with " + strings.Join(s.poll().silent, " and ")
 }

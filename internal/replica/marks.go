@@ -97,9 +97,9 @@ func (g *Group) maySpare(p poll) bool {
 	if len(p.silent) != 1 || !g.isCurrent() || p.best.before(g.knownCommit) {
 		return false
 	}
-	l, newest, silent := g.log, g.newestConfiguration(), p.silent[0]
+	l, s, silent := g.log, g.survey(), p.silent[0]
 	last := l.configurationAt(l.last().index)
-	if last.before(newest) || g.mayLackFork() || l.endsAtFork() || g.mayHaveBeenLeftOut(newest) {
+	if last.before(s.newest) || s.mayLackFork() || l.endsAtFork() || s.mayHaveBeenLeftOut() {
 		return false
 	}
 	others := without(without(last.voters, g.core.name), silent)
@@ -107,5 +107,5 @@ func (g *Group) maySpare(p poll) bool {
 		r := g.reportOf(name)
 		return r == nil || !r.current || last.before(r.proposed)
 	}
-	return len(others) > 0 && !slices.ContainsFunc(others, cannotVouch) && g.lastWord(silent) == nil && g.core.unheardFor(silent) >= silence
+	return len(others) > 0 && !slices.ContainsFunc(others, cannotVouch) && s.lastWord(silent) == nil && g.core.unheardFor(silent) >= silence
 }

@@ -193,12 +193,12 @@ type peer struct {
 	owed       bool // our reports should be sent to it at once
 }
 
-func (c *core) findPeer(name string) (int, bool) {
-	return slices.BinarySearchFunc(c.peers, name, func(p *peer, name string) int { return strings.Compare(p.name, name) })
+func findPeer(peers []*peer, name string) (int, bool) {
+	return slices.BinarySearchFunc(peers, name, func(p *peer, name string) int { return strings.Compare(p.name, name) })
 }
 
 func (c *core) peer(name string) *peer {
-	i, ok := c.findPeer(name)
+	i, ok := findPeer(c.peers, name)
 	if !ok {
 		c.peers = slices.Insert(c.peers, i, &peer{name: name, id: idOf(name), spokeAt: c.ticks, owed: true})
 	}
@@ -247,7 +247,9 @@ func (c *core) peerByID(id uint64) *peer {
 	return nil
 }
 
-func (c *core) hears(p *peer) bool { return p.reports != nil && c.host.uptime()-p.heardAt < silence }
+func (p *peer) isHeard(now time.Duration) bool { return p.reports != nil && now-p.heardAt < silence }
+
+func (c *core) hears(p *peer) bool { return p.isHeard(c.host.uptime()) }
 
 // inTouch reports whether the links to and from a store both work.
 func (c *core) inTouch(name string) bool { return c.peer(name).hearsUs && c.hears(c.peer(name)) }
@@ -259,7 +261,7 @@ func (c *core) lossy(p *peer) bool { return c.ticks < p.lossyTill }
 
 // reportOf returns what another store last said about this shard, if anything.
 func (g *Group) reportOf(name string) *report {
-	if i, ok := g.core.findPeer(name); ok {
+	if i, ok := findPeer(g.core.peers, name); ok {
 		return g.core.peers[i].reports[g.shard]
 	}
 	return nil
@@ -272,28 +274,13 @@ func (g *Group) recentReport(name string) *report {
 	return nil
 }
 
-// lastWord and recentWord are reportOf and recentReport for a store that may have another history.
-func (g *Group) lastWord(name string) *report {
-	if i, ok := g.core.findPeer(name); ok {
-		return g.core.peers[i].anyReport(g.shard)
-	}
-	return nil
-}
-
-func (g *Group) recentWord(name string) *report {
-	if r := g.lastWord(name); r != nil && g.core.hears(g.core.peer(name)) {
-		return r
-	}
-	return nil
-}
-
 // receive returns an error for whatever in the envelope no sound peer would have sent, and ignores that part.
 func (c *core) receive(from string, v *envelope) (err error) {
 	if from == c.name {
 		return errors.New("it has this store's name")
 	}
 	empty := len(v.reports)+len(v.messages) == 0
-	if _, met := c.findPeer(from); empty && !met {
+	if _, met := findPeer(c.peers, from); empty && !met {
 		return nil // or two strangers could keep reminding each other
 	}
 	c.hearWitness(from, v.witness)
@@ -418,7 +405,7 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 // awaitsWordOf reports whether the replica must hear from a store even if that has no part in the shard:
 // before it founds or forks the shard, to end a pledge, or to learn that a second history is gone.
 func (g *Group) awaitsWordOf(p *peer) bool {
-	return g.founds() || g.log.seed.term != 0 || g.recovery.term != 0 || g.log.backs.store == p.name || p.foreign[g.shard] != nil
+	return g.survey().founds() || g.log.seed.term != 0 || g.recovery.term != 0 || g.log.backs.store == p.name || p.foreign[g.shard] != nil
 }
 
 func (c *core) asked(p *peer, shard int) bool {
@@ -426,13 +413,21 @@ func (c *core) asked(p *peer, shard int) bool {
 	return r != nil && !r.gone && c.hears(p)
 }
 
+// report returns the part of a replica's report that a poll counts.
+func (l *log) report(p phase) *report {
+	return &report{
+		summary: summary{term: l.term, lost: l.lacksEntries(), phase: p}, last: l.last(), commit: l.commit,
+		configuration: l.knownConfiguration(), proposed: l.proposedConfiguration(), seed: l.seed.fork, founder: l.founder,
+	}
+}
+
+func (l *log) lacksEntries() bool { return l.lost || l.damage != nil }
+
 func (g *Group) report() *report {
 	l := g.log
-	r := &report{
-		summary: g.summary(), last: l.last(), found: g.found, commit: l.commit, knownCommit: later(g.ownCommit(), g.knownCommit),
-		applied: g.applied, configuration: l.knownConfiguration(), proposed: l.proposedConfiguration(), placement: placementOf(g.wanted),
-		need: g.need(), writeRate: uint64(g.writes.perSecond), clock: g.clock.get(), seed: l.seed.fork, founder: l.founder,
-	}
+	r := l.report(g.phase)
+	r.summary, r.found, r.knownCommit, r.applied = g.summary(), g.found, later(g.ownCommit(), g.knownCommit), g.applied
+	r.placement, r.need, r.writeRate, r.clock = placementOf(g.wanted), g.need(), uint64(g.writes.perSecond), g.clock.get()
 	r.syncTime, r.slowestSync, r.listing = g.core.syncs.slow, g.core.syncs.slowest, g.core.listing
 	if l.machineUnfit() {
 		r.applied = 0
@@ -442,7 +437,7 @@ func (g *Group) report() *report {
 
 func (g *Group) summary() summary {
 	h := summary{
-		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lost || g.log.damage != nil, phase: g.phase,
+		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lacksEntries(), phase: g.phase,
 		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
 		hearsAll: g.hearsAll(), current: g.isCurrent(),
 		prompt: g.core.holdUps.calmFor(promptFor), standsIn: g.standsIn(),

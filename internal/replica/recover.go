@@ -80,9 +80,9 @@ func (g *Group) endRecovery(refusal error) {
 
 // steerRecovery takes the attempt's next step, if its guards allow any.
 func (g *Group) steerRecovery() {
-	partners, best, err := g.partners()
+	m, err := g.checkRecovery()
 	if err == nil {
-		g.recovery.pledging, err = true, g.awaitPledges()
+		g.recovery.pledging, err = true, g.survey().awaitPledges(g.recovery.term)
 	}
 	if errors.Is(err, errLed) || err != nil && g.core.ticks >= g.recovery.lapsesAt {
 		g.endRecovery(err)
@@ -92,7 +92,7 @@ func (g *Group) steerRecovery() {
 	}
 	g.recovery.lapsesAt = g.core.ticks + steadyTicks
 	if g.stalled() {
-		g.endRecovery(fmt.Errorf("this store cannot copy the best log: run the command on %s", partners[0]))
+		g.endRecovery(fmt.Errorf("this store cannot copy the best log: run the command on %s", m.partners[0]))
 		return
 	}
 	if g.phase != recovering {
@@ -100,10 +100,10 @@ func (g *Group) steerRecovery() {
 		// The fork commits all of the log without a quorum, so no write that waits here may be acknowledged.
 		g.abandon(g.unavailable("it is being recovered"))
 	}
-	g.phase, g.rejoinAt = recovering, best
-	if g.log.last().before(best) {
+	g.phase, g.rejoinAt = recovering, m.best
+	if g.log.last().before(m.best) {
 		g.askForExcerpt()
-	} else if g.fork(partners[0]) {
+	} else if g.fork(m.partners[0]) {
 		g.logger.Warn("went on from the replicas in reach, as an operator asked; acknowledged writes may be lost")
 		g.endRecovery(nil)
 	}
@@ -119,71 +119,93 @@ func (g *Group) stalled() bool {
 }
 
 // endOf returns the end of a store's log, as far as it is of this replica's history.
-func (g *Group) endOf(name string) position {
-	if r := g.reportOf(name); r != nil {
+func (rs reports) endOf(name string) position {
+	if r := rs.of(name); r != nil {
 		return r.last
 	}
 	return position{}
 }
 
-// partners returns the shard's other replicas, best log first, and the end of the best log of all.
-// Its error says why there can be no fork now, whatever they pledge.
-func (g *Group) partners() (names []string, best position, err error) {
-	if !g.leaderless() {
-		return nil, best, errLed
-	}
-	var silent, differing []string
-	latestTerm, newest, rivalled := g.log.term, g.newestConfiguration(), false
-	for _, name := range g.witnesses() {
-		r := g.recentWord(name)
+// A muster is what the witnesses of a recovery have said.
+type muster struct {
+	partners  []string // the shard's other replicas, best log first
+	best      position // the end of the best log, this replica's included
+	term      uint64   // the latest in this history
+	silent    []string
+	differing []string // their topology lists other stores
+	rivalled  bool     // one has another history
+}
+
+func (s survey) muster(listing int64) muster {
+	m := muster{best: s.log.last(), term: s.log.term}
+	for _, name := range s.witnesses() {
+		r := s.recentWord(name)
 		if r == nil {
-			silent = append(silent, name)
+			m.silent = append(m.silent, name)
 		}
 		if r == nil || r.gone {
 			continue
 		}
-		if g.reportOf(name) == nil {
-			rivalled = true
+		if s.of(name) == nil {
+			m.rivalled = true
 		} else {
-			latestTerm = max(latestTerm, r.term)
+			m.term = max(m.term, r.term)
 		}
-		if r.listing != g.core.listing {
-			differing = append(differing, name)
+		if r.listing != listing {
+			m.differing = append(m.differing, name)
 		}
-		if newest.has(name) || slices.Contains(g.wanted, name) {
-			names, best = append(names, name), later(best, g.endOf(name))
+		if s.newest.has(name) || slices.Contains(s.wanted, name) {
+			m.partners, m.best = append(m.partners, name), later(m.best, s.endOf(name))
 		}
 	}
-	if latestTerm > g.recovery.term {
-		g.drawForkTerm(max(latestTerm, g.recovery.term))
-	}
-	switch rest := g.quorumWithout(with(names, g.core.name)); {
-	case len(names) == 0:
-		err = errors.New("no other store of the shard is in reach: start one, on an empty folder if need be")
+	slices.SortStableFunc(m.partners, func(a, b string) int { return s.endOf(b).compare(s.endOf(a)) })
+	return m
+}
+
+// whyNoFork says why there can be no fork now, whatever the witnesses pledge.
+func (s survey) whyNoFork(m muster) error {
+	switch rest := s.quorumWithout(with(m.partners, s.self)); {
+	case len(m.partners) == 0:
+		return errors.New("no other store of the shard is in reach: start one, on an empty folder if need be")
 	case rest != nil:
-		err = fmt.Errorf("%s are out of reach, and may be going on by themselves: start one of them, on an empty folder if need be", strings.Join(rest, " and "))
-	case len(silent) > 0:
-		err = fmt.Errorf("there is no answer from %s, and a store that knows nothing of a recovery could revive the old history: start every store, on an empty folder if need be; "+
-			"or take those that have stopped for good out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", strings.Join(silent, " or "))
-	case len(differing) > 0:
-		err = fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", strings.Join(differing, " and "))
-	case !g.log.exists() && rivalled:
-		err = errors.New("the shard has two histories, and this store has neither: run the command on a store that has the one that you want")
-	case newest.index > 0 && !newest.has(g.core.name):
-		err = fmt.Errorf("the shard has yet to move to this store: run the command on one of %s", strings.Join(newest.holders, ", "))
-	case !g.hasDataFor(best, names):
+		return fmt.Errorf("%s are out of reach, and may be going on by themselves: start one of them, on an empty folder if need be", strings.Join(rest, " and "))
+	case len(m.silent) > 0:
+		return fmt.Errorf("there is no answer from %s, and a store that knows nothing of a recovery could revive the old history: start every store, on an empty folder if need be; "+
+			"or take those that have stopped for good out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", strings.Join(m.silent, " or "))
+	case len(m.differing) > 0:
+		return fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", strings.Join(m.differing, " and "))
+	case !s.log.exists() && m.rivalled:
+		return errors.New("the shard has two histories, and this store has neither: run the command on a store that has the one that you want")
+	case s.newest.index > 0 && !s.newest.has(s.self):
+		return fmt.Errorf("the shard has yet to move to this store: run the command on one of %s", strings.Join(s.newest.holders, ", "))
+	}
+	return nil
+}
+
+// checkRecovery musters the witnesses, and fails unless only their pledges are lacking.
+func (g *Group) checkRecovery() (muster, error) {
+	if !g.leaderless() {
+		return muster{}, errLed
+	}
+	s := g.survey()
+	m := s.muster(g.core.listing)
+	if m.term > g.recovery.term {
+		g.drawForkTerm(m.term)
+	}
+	err := s.whyNoFork(m)
+	if err == nil && !g.hasDataFor(m.best, m.partners) {
 		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
 			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return g.endOf(b).compare(g.endOf(a)) })
-	return names, later(best, g.log.last()), err
+	return m, err
 }
 
 // awaitPledges fails until every replica backs the recovery. All witnesses must have reported.
-func (g *Group) awaitPledges() error {
-	unwilling := slices.DeleteFunc(g.witnesses(), func(name string) bool {
-		r := g.lastWord(name)
-		return r.gone || r.backs == g.recovery.term && g.core.peer(name).hearsUs
+func (s survey) awaitPledges(term uint64) error {
+	unwilling := slices.DeleteFunc(s.witnesses(), func(name string) bool {
+		r := s.lastWord(name)
+		i, _ := findPeer(s.peers, name)
+		return r.gone || r.backs == term && s.peers[i].hearsUs
 	})
 	if len(unwilling) > 0 {
 		return fmt.Errorf("%s did not agree: it has a leader, another recovery to wait for, or a disk that cannot be written", strings.Join(unwilling, " and "))
@@ -218,9 +240,9 @@ func (g *Group) hasDataFor(best position, names []string) bool {
 // steerPledge backs a peer's recovery, or takes that back once the peer reports that the attempt has ended.
 func (g *Group) steerPledge() {
 	l := g.log
-	if r := g.lastWord(l.backs.store); r != nil && r.recovers != l.backs.term {
+	if r := g.reports().lastWord(l.backs.store); r != nil && r.recovers != l.backs.term {
 		l.backs, l.dirty = pledge{}, true
-		if g.mayLackFork() { // the peer may have forked, and lost its disk since
+		if g.survey().mayLackFork() { // the peer may have forked, and lost its disk since
 			g.pollAgain()
 			g.core.newIncarnation()
 		}
@@ -228,7 +250,7 @@ func (g *Group) steerPledge() {
 	for _, p := range g.core.peers {
 		r, akin := p.anyReport(g.shard), p.reports[g.shard] != nil
 		if r == nil || r.recovers <= max(l.backs.term, g.recovery.term, onlyAsking) || !g.core.hears(p) || akin && r.recovers < l.term ||
-			l.backs.term != 0 && g.recentWord(l.backs.store) != nil || !g.leaderless() {
+			l.backs.term != 0 && g.reports().recentWord(l.backs.store) != nil || !g.leaderless() {
 			continue
 		}
 		if g.recovery.term != 0 {

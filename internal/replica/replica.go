@@ -16,6 +16,7 @@
 //	core.go               one turn of all groups, and their one write to disk
 //	peer.go, clock.go     what stores tell each other, and what time it is
 //	group.go              one replica; the files below each hold a part of it
+//	survey.go             what it knows when it decides whom to wait for, and which history to follow
 //	join.go, repair.go    its phases: whom it must hear, and what it must copy, before it runs Raft
 //	marks.go              how it proves its log current, and so can join without a silent voter
 //	excerpt.go            how entries are copied outside Raft

@@ -86,7 +86,7 @@ func (g *Group) founders(r configuration) (marks []uint64) {
 
 // patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
 func (g *Group) patienceBeforeDemoting(r configuration) time.Duration {
-	if rep := g.recentReport(r.incoming); rep != nil && rep.phase == polling {
+	if rep := g.recentReport(r.incoming); rep != nil && rep.phase.awaitsPoll() {
 		return steadyFor
 	}
 	return demoteAfter
@@ -169,19 +169,19 @@ func (g *Group) disputed() bool {
 
 // isRevived reports whether the replica has gone on without the newest configuration: it has committed past that one's
 // index, or in a term that one of its holders has not reached, or is in touch with a leader that it has dropped. One whose own log has dropped it has handed on all that it had.
-func (g *Group) isRevived() bool {
-	own, newest := g.log.configuration(), g.newestConfiguration()
-	if !g.log.exists() || !own.before(newest) || !own.holds(g.core.name) {
+func (s survey) isRevived(leads bool) bool {
+	own, newest := s.log.configuration(), s.newest
+	if !s.log.exists() || !own.before(newest) || !own.holds(s.self) {
 		return false
 	}
-	committed := g.log.baseAt(g.log.commit).position
+	committed := s.log.baseAt(s.log.commit).position
 	lacksIt := func(name string) bool {
-		r := g.reportOf(name)
+		r := s.of(name)
 		return r != nil && r.commit >= committed.index && r.last.term < committed.term
 	}
 	return committed.index >= newest.index || slices.ContainsFunc(newest.holders, lacksIt) || slices.ContainsFunc(own.voters, func(name string) bool {
-		r := g.recentReport(name)
-		return r != nil && r.phase == joined && r.configuration.before(newest) && !newest.has(name) && (r.leading || g.leads())
+		r := s.recent(name)
+		return r != nil && r.phase == joined && r.configuration.before(newest) && !newest.has(name) && (r.leading || leads)
 	})
 }
 
@@ -207,7 +207,7 @@ func (g *Group) retire(reporter string) {
 	}
 	hasData := g.log.exists() || g.isTraced() || g.machine.Unloaded()
 	switch {
-	case g.isRevived():
+	case g.survey().isRevived(g.leads()):
 		g.giveWay("the shard had moved away, and has gone on here too, from old disks", g.newestConfiguration())
 		return
 	case g.sound() && g.applied < g.log.commit && g.machineErr == nil && g.log.damage == nil:

@@ -36,8 +36,8 @@ func restoredState(b base) state {
 
 // rollBack begins the log at the seed, if the shard's other stores have done so or are about to.
 func (g *Group) rollBack() {
-	l := g.log
-	if len(g.notRestored()) > 0 || len(g.unheardWitnesses()) > 0 || g.quorumWithout(g.wanted) != nil {
+	l, s := g.log, g.survey()
+	if len(s.notRestored()) > 0 || len(s.unheardWitnesses()) > 0 || s.quorumWithout(g.wanted) != nil {
 		return
 	}
 	if !g.askedAgain {
@@ -56,8 +56,8 @@ func (g *Group) rollBack() {
 }
 
 // offerOf returns the fork that a store's seed offers, or the one that it has made and not yet gone beyond.
-func (g *Group) offerOf(name string) fork {
-	switch r := g.lastWord(name); {
+func (rs reports) offerOf(name string) fork {
+	switch r := rs.lastWord(name); {
 	case r == nil:
 		return fork{}
 	case r.seed == fork{} && r.last == position{r.configuration.fork.term, r.configuration.fork.kept.index}:
@@ -68,23 +68,23 @@ func (g *Group) offerOf(name string) fork {
 }
 
 // notRestored returns the shard's other stores that are not known to have the same backup.
-func (g *Group) notRestored() []string {
-	return slices.DeleteFunc(without(g.wanted, g.core.name), func(name string) bool { return g.offerOf(name) == g.log.seed.fork })
+func (s survey) notRestored() []string {
+	return slices.DeleteFunc(without(s.wanted, s.self), func(name string) bool { return s.offerOf(name) == s.log.seed.fork })
 }
 
-func (g *Group) unheardWitnesses() []string {
-	return slices.DeleteFunc(g.witnesses(), func(name string) bool { return g.lastWord(name) != nil })
+func (s survey) unheardWitnesses() []string {
+	return slices.DeleteFunc(s.witnesses(), func(name string) bool { return s.lastWord(name) != nil })
 }
 
-func (g *Group) whyNotRolledBack() string {
-	if others := g.notRestored(); len(others) > 0 {
+func (s survey) whyNotRolledBack() string {
+	if others := s.notRestored(); len(others) > 0 {
 		return fmt.Sprintf("shard %d was restored here, and waits for %s: to go back to that backup, restore it on every store; "+
-			"to keep later writes, start the stores that have them, or see `fanout recover --help`", g.shard, strings.Join(others, " and "))
+			"to keep later writes, start the stores that have them, or see `fanout recover --help`", s.shard, strings.Join(others, " and "))
 	}
-	if rest := g.quorumWithout(g.wanted); rest != nil {
+	if rest := s.quorumWithout(s.wanted); rest != nil {
 		return fmt.Sprintf("shard %d was restored here, but %s hold it: give every store the current topology; "+
-			"to go back to that backup, restore those too", g.shard, strings.Join(rest, " and "))
+			"to go back to that backup, restore those too", s.shard, strings.Join(rest, " and "))
 	}
 	return fmt.Sprintf("shard %d was restored here, and waits to hear that it is not on %s: start every store, or take those that are gone out of the topology",
-		g.shard, strings.Join(g.unheardWitnesses(), " or "))
+		s.shard, strings.Join(s.unheardWitnesses(), " or "))
 }

@@ -157,5 +157,5 @@ func TestTwoQuickMovesAreNoRevival(t *testing.T) {
 	require.True(t, a.process.group(0).leads())
 	g.heardOf = g.log.configuration().withVoter("e").withoutHolder("a")
 	g.heardOf.index += 100
-	require.False(t, g.isRevived())
+	require.False(t, g.survey().isRevived(g.leads()))
 }

@@ -556,7 +556,7 @@ func TestTwoDisksThatGoBackInTurnAreNoticed(t *testing.T) {
 			c.restartWith(c.disk) // ends the strong reads that wait for what is about to be written off
 			w.run(tick)
 			for shard, book := range w.books {
-				book.forgetAfter(b.process.group(shard).poll().best.index)
+				book.forgetAfter(b.process.group(shard).survey().poll().best.index)
 				b.excuses = append(b.excuses, shard)
 			}
 			for _, s := range w.stores {

@@ -170,7 +170,7 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	}
 	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.skew, h.topology.Version, to.disk.key), h.topology
 	to.observe(h.group(0))
-	to.marks, to.spared = h.savedMarks, to.joined && (from.spared || from.polling && len(h.group(0).poll().silent) > 0)
+	to.marks, to.spared = h.savedMarks, to.joined && (from.spared || from.polling && len(h.group(0).survey().poll().silent) > 0)
 	if h.aside != nil {
 		to.aside = r.imageOf(h.aside, true)
 	}

@@ -70,7 +70,7 @@ var flaws = map[string]flaw{
 		unheardStoresIgnored,
 	}},
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
-		{"replica/restore.go", "if len(g.notRestored()) > 0 || ", "if "},
+		{"replica/restore.go", "if len(s.notRestored()) > 0 || ", "if "},
 	}},
 	"a rollback goes on in the backup's term": {"steady", "1,0,0,heal+rollback", lostEntry, []edit{
 		{"replica/restore.go", "	l.cut(base{", "	r.fork.term = 1\n	l.cut(base{"},
@@ -78,7 +78,7 @@ var flaws = map[string]flaw{
 	}},
 
 	"a replica that gives way keeps no copy": {"steady", "2,0,0,rest", "erases", []edit{
-		{"replica/aside.go", "if g.yielding.copied || ", "if true || "},
+		{"replica/aside.go", "if g.yield.copied || ", "if true || "},
 	}},
 	"a folder from before a second init is overwritten": {"steady", "2,0,0,rest", "neither served nor reported", []edit{
 		{"replica/history.go", "	case own.sameHistory(other):", "	case own.fork == other.fork:"},
@@ -90,7 +90,7 @@ var flaws = map[string]flaw{
 
 	// These are the two ways to give each disk a member id of its own; see journal 038.
 	"a disk that has a member id is trusted": {"steady", "1,0,0,heal", lostEntry, append([]edit{
-		{"replica/join.go", "	if p.lost > 0 && !p.anyJoined {", "	if !g.log.lost { return poll{term: g.log.term, best: g.log.last()} }\n	if p.lost > 0 && !p.anyJoined {"},
+		{"replica/join.go", "	if p.lost > 0 && !p.anyJoined {", "	if !s.log.lost { return poll{term: s.log.term, best: s.log.last()} }\n	if p.lost > 0 && !p.anyJoined {"},
 	}, newMember...)},
 	"an empty disk is a new member": {"two-voters", "1,0,0,heal", stuck, newMember},
 }
@@ -129,4 +129,4 @@ func TestTheSearchRefutesFlawedProtocols(t *testing.T) {
 }
 
 // unheardStoresIgnored has a recovery ask only the stores in reach.
-var unheardStoresIgnored = edit{"replica/fork.go", "if n.Name != g.core.name {", "if n.Name != g.core.name && (g.recovery.term == 0 || g.recentReport(n.Name) != nil) {"}
+var unheardStoresIgnored = edit{"replica/fork.go", "if n.Name != s.self {", "if n.Name != s.self && (!s.recovers || s.recent(n.Name) != nil) {"}
