@@ -2,7 +2,6 @@ package samples
 
 import (
 	"cmp"
-	"math"
 	"runtime/debug"
 	"slices"
 	"sort"
@@ -363,43 +362,4 @@ func (r *byTime) Less(i, j int) bool { return r.T[i] < r.T[j] }
 func (r *byTime) Swap(i, j int) {
 	r.T[i], r.T[j] = r.T[j], r.T[i]
 	r.V[i], r.V[j] = r.V[j], r.V[i]
-}
-
-// copyTo writes everything that r holds of a series to w, a few MiB at a time.
-func (r *Reader) copyTo(w *blockWriter, id ID) error {
-	r.wantsRuns = true
-	mint, maxt := r.MinT, r.MaxT
-	defer func() { r.MinT, r.MaxT = mint, maxt }()
-	for {
-		r.MaxT = min(r.sliceEnd(id), maxt)
-		if err := r.Read(id); err != nil {
-			return err
-		}
-		r.decodeFrom(0)
-		w.addFloats(id, r.T, r.V)
-		if w.copyHistograms(id, r); r.MaxT == maxt {
-			return nil
-		}
-		r.MinT = r.MaxT + 1
-	}
-}
-
-// sliceEnd returns the earliest time from MinT on by which some block has its
-// part of ordinaryBytes of a series, or the greatest time if none has.
-func (r *Reader) sliceEnd(id ID) int64 {
-	end := int64(math.MaxInt64)
-	for i := range r.cursors {
-		c := &r.cursors[i]
-		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
-		for at := c.first(id); at >= 0; at = c.nextEntry(at) {
-			e := c.entries.At(at)
-			if _, maxt := e.times(c.day); maxt >= r.MinT {
-				kind := e.maxT / histogramRun
-				if bytes[kind] += max(e.decodedBytes(), int64(len(c.unchecked(at, at)))); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {
-					end = min(end, maxt)
-				}
-			}
-		}
-	}
-	return end
 }

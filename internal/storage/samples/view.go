@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -281,90 +280,4 @@ func (v *View) Label(name string) func(ID) string { return v.index().Label(name)
 // these names. It calls f about once for each combination of their values.
 func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) []T {
 	return index.Tabulate(dst, v.index(), ids, names, f)
-}
-
-// A Volume is how much some series have in a window.
-type Volume struct {
-	Samples    float64
-	Bytes      float64 // of their chunks
-	Histograms float64 // the series that have native histograms
-	Tabled     float64 // the samples for which there are tables of cells
-	// Lived is the sum, over the series that have histograms, of the share of the window between their first and last samples.
-	Lived float64
-}
-
-// Looks returns how many of some series are worth a look, to estimate their volume in a window: one
-// for each day of all their windows together. For a rule, a look at each would cost as much as the scan.
-func Looks(series float64, mint, maxt int64) int {
-	const most = 16
-	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, most-1))
-}
-
-// Volume estimates that from the entries of a few of the series, and reads no chunk.
-func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
-	mint = max(mint, v.floor)
-	looked := min(len(ids), Looks(float64(len(ids)), mint, maxt))
-	for i := range looked {
-		id := ids[(2*i+1)*len(ids)/(2*looked)]
-		var one Volume
-		for b := range v.blocksIn(mint, maxt) {
-			own := *b
-			own.estimate(&one, id, mint, maxt)
-		}
-		for _, h := range v.heads {
-			h.estimate(&one, id, mint, maxt)
-		}
-		if first, last, alive := v.spans.get(id); alive && one.Histograms > 0 {
-			one.Lived = share(mint, maxt, first, last)
-		}
-		all.Add(one, float64(len(ids))/float64(looked))
-	}
-	return all
-}
-
-// Add takes in another volume so many times.
-func (v *Volume) Add(other Volume, times float64) {
-	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled, v.Lived + times*other.Lived}
-}
-
-func (b *leasedBlock) estimate(v *Volume, id ID, mint, maxt int64) {
-	for at := b.find(id, new(int)); at >= 0; at = b.nextEntry(at) {
-		entry, each := b.entries.At(at), floatBytes
-		if entry.maxT&histogramRun != 0 {
-			each, v.Histograms = native.RunBytes, 1
-		}
-		first, last := entry.times(b.day)
-		whole := Volume{Samples: entry.estimatedBytes() / float64(each), Bytes: float64(len(b.unchecked(at, at)))}
-		if b.uncheckedCells(at).Suit(0) {
-			whole.Tabled = whole.Samples
-		}
-		v.Add(whole, share(first, last, mint, maxt))
-	}
-}
-
-func (h *head) estimate(v *Volume, id ID, mint, maxt int64) {
-	s := h.slot(id)
-	if s == nil || !h.overlaps(mint, maxt) {
-		return
-	}
-	for s := range h.chain(s) {
-		lo, hi, _, _ := s.clip(s.load(), mint, maxt)
-		v.Samples += float64(hi - lo + 1)
-	}
-	if s.spilled() {
-		h.mu.RLock()
-		defer h.mu.RUnlock()
-		spill := h.spills[id]
-		if v.Add(Volume{Samples: float64(spill.floats.len + spill.histograms.len), Bytes: float64(spill.bytes)}, 1); spill.histograms.len > 0 {
-			v.Histograms = 1
-		}
-	}
-}
-
-// share returns how much of [first, last] lies in [mint, maxt].
-func share(first, last, mint, maxt int64) float64 {
-	if from, to := max(first, mint), min(last, maxt); from <= to {
-		return (float64(to) - float64(from) + 1) / (float64(last) - float64(first) + 1)
-	}
-	return 0
 }

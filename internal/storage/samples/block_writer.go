@@ -1,0 +1,254 @@
+package samples
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+// A blockWriter takes one series after another and writes their samples
+// to one new block for each day.
+type blockWriter struct {
+	dir     string
+	days    map[int64]*dayWriter
+	tables  *mapped.Scratch // holds each day's ids, entries and directory
+	encoded []byte
+	cells   chunk.Tables
+
+	encoder      native.Encoder
+	histogramDay int64 // of the run that encoder has under way
+	cursor       native.Cursor
+	histogram    histogram.FloatHistogram
+}
+
+type dayWriter struct {
+	*mapped.Writer
+	blockHeader
+	ids         []ID
+	entries     []entry
+	cellEntries []cellEntry
+	cells       mapped.Spool
+	sum         tableSum
+}
+
+// A tableSum stands for what was added to a block's ids, entries and cellEntries. A change of any one value changes it.
+type tableSum uint64
+
+func (s *tableSum) add(id ID, e entry, cells cellEntry) {
+	for _, v := range [...]uint64{uint64(id), e.end, uint64(e.minT)<<32 | uint64(e.maxT), uint64(cells)} {
+		*s = tableSum(bits.RotateLeft64(uint64(*s)^v, 29) * 0x9e3779b97f4a7c15)
+	}
+}
+
+func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
+	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}, tables: tables}
+}
+
+// writeBlocks copies to new blocks what r holds of some series, in their order.
+func writeBlocks(ctx context.Context, dir string, r *Reader, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
+	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
+		w := newBlockWriter(dir, scratch)
+		defer w.abort()
+		for id := range ids {
+			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
+				return err
+			}
+		}
+		blocks, err = w.finish(files)
+		return err
+	})
+	return blocks, err
+}
+
+// addFloats takes a series' next floats, in time order.
+func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
+	for len(ts) > 0 {
+		n := sameDay(min(len(ts), chunkFloats), func(i int) int64 { return ts[i] })
+		w.encoded = chunk.Encode(w.encoded[:0], ts[:n], vs[:n])
+		if w.cells.Reset(); needsCells(ts[0], ts[n-1]) {
+			w.cells.Encode(ts[:n], vs[:n])
+		}
+		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, w.cells, n, n*floatBytes, 0)
+		ts, vs = ts[n:], vs[n:]
+	}
+}
+
+// sameDay returns how many of n ascending times fall on the day of the first.
+func sameDay(n int, at func(int) int64) int {
+	day := floorTo(at(0), dayMillis)
+	if floorTo(at(n-1), dayMillis) == day {
+		return n
+	}
+	return sort.Search(n, func(i int) bool { return floorTo(at(i), dayMillis) > day })
+}
+
+func (w *blockWriter) add(id ID, c chunk.Chunk, cells chunk.Tables, samples, decodedBytes int, kind uint32) {
+	day := floorTo(c.MinT, dayMillis)
+	d := w.day(blockHeader{day: day, minT: c.MinT, maxT: c.MaxT})
+	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
+	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | sizeOffset(decodedBytes) | kind}, c.Data, cells)
+}
+
+// day returns the writer of a header's day. A new one starts with that header.
+func (w *blockWriter) day(h blockHeader) *dayWriter {
+	d := w.days[h.day]
+	if d == nil {
+		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h, cells: mapped.Spool{Dir: w.dir}}
+		w.days[h.day] = d
+	}
+	return d
+}
+
+func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte, cells chunk.Tables) {
+	d.ids = mapped.Append(tables, d.ids, id)
+	e.end = uint64(d.Append(data))
+	d.entries = mapped.Append(tables, d.entries, e)
+	var c cellEntry
+	if end := d.cells.Append(cells.Data); end > 0 {
+		for len(d.cellEntries) < len(d.entries)-1 { // those before the first that has tables
+			d.cellEntries = mapped.Append(tables, d.cellEntries, 0)
+		}
+		c = newCellEntry(end, cells.Reach)
+		d.cellEntries = mapped.Append(tables, d.cellEntries, c)
+	}
+	d.sum.add(id, e, c)
+}
+
+// check reports whether the finished block's tables have come through scratch unchanged. The
+// directory is made again from the others, which would not be misread in the same way.
+// It reads the file in place, since a misread can only make it fail.
+func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) error {
+	if err := finished.Keep(); err != nil {
+		return err
+	}
+	defer finished.Idle()
+	ids, entries, cellEntries := mapped.Cast[ID](finished.Section(6)), mapped.Cast[entry](finished.Section(1)), mapped.Cast[cellEntry](finished.Section(7))
+	var sum tableSum
+	for i := range ids {
+		var c cellEntry
+		if len(cellEntries) > 0 {
+			c = cellEntries[i]
+		}
+		sum.add(ids[i], entries[i], c)
+	}
+	if sum != d.sum {
+		return mapped.ErrMisread
+	}
+	bases, pages, firsts := newDirectory(scratch, ids, entries)
+	if !holds(finished.Section(2), bases) || !holds(finished.Section(3), pages) || !holds(finished.Section(4), firsts) {
+		return mapped.ErrMisread
+	}
+	sums := finished.Section(9)
+	for _, section := range [...]int{1, 2, 3, 4, 6, 7} {
+		if !finished.HasLineSums(finished.Section(section), &sums) {
+			return mapped.ErrMisread
+		}
+	}
+	return nil
+}
+
+func holds[T comparable](section []byte, items []T) bool {
+	return slices.Equal(mapped.Cast[T](section), items)
+}
+
+// finish completes the blocks and hands them to files, which on an error must be discarded.
+func (w *blockWriter) finish(files *draft) ([]*block, error) {
+	defer w.abort()
+	var blocks []*block
+	for _, day := range slices.Sorted(maps.Keys(w.days)) {
+		d := w.days[day]
+		d.EndSection(nil)
+		d.EndSection(mapped.Cast[byte](d.entries))
+		bases, pages, firsts := newDirectory(w.tables, d.ids, d.entries)
+		d.EndSection(mapped.Cast[byte](bases))
+		d.EndSection(mapped.Cast[byte](pages))
+		d.EndSection(mapped.Cast[byte](firsts))
+		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
+		d.EndSection(mapped.Cast[byte](d.ids))
+		d.EndSection(mapped.Cast[byte](d.cellEntries))
+		d.cells.MoveTo(d.Writer)
+		d.EndSection(make([]byte, chunk.Slack))
+		for _, table := range [...][]byte{
+			mapped.Cast[byte](d.entries), mapped.Cast[byte](bases), mapped.Cast[byte](pages),
+			mapped.Cast[byte](firsts), mapped.Cast[byte](d.ids), mapped.Cast[byte](d.cellEntries),
+		} {
+			d.AppendLineSums(table)
+		}
+		d.EndSection(nil)
+		if err := d.Finish(); err != nil {
+			return nil, err
+		}
+		b, err := openBlock(d.Path())
+		if err != nil {
+			return nil, err
+		}
+		delete(w.days, day)
+		files.adopt(b.File)
+		if w.tables.OnDisk() {
+			if err := d.check(b, w.tables); err != nil {
+				return nil, err
+			}
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}
+
+// abort removes the blocks that are not finished.
+func (w *blockWriter) abort() {
+	for _, d := range w.days {
+		d.Abort()
+		d.cells.Close()
+	}
+	clear(w.days)
+}
+
+// copyTo writes everything that r holds of a series to w, a few MiB at a time.
+func (r *Reader) copyTo(w *blockWriter, id ID) error {
+	r.wantsRuns = true
+	mint, maxt := r.MinT, r.MaxT
+	defer func() { r.MinT, r.MaxT = mint, maxt }()
+	for {
+		r.MaxT = min(r.sliceEnd(id), maxt)
+		if err := r.Read(id); err != nil {
+			return err
+		}
+		r.decodeFrom(0)
+		w.addFloats(id, r.T, r.V)
+		if w.copyHistograms(id, r); r.MaxT == maxt {
+			return nil
+		}
+		r.MinT = r.MaxT + 1
+	}
+}
+
+// sliceEnd returns the earliest time from MinT on by which some block has its
+// part of ordinaryBytes of a series, or the greatest time if none has.
+func (r *Reader) sliceEnd(id ID) int64 {
+	end := int64(math.MaxInt64)
+	for i := range r.cursors {
+		c := &r.cursors[i]
+		var bytes [2]int64 // of floats and of histograms: each kind ascends in time
+		for at := c.first(id); at >= 0; at = c.nextEntry(at) {
+			e := c.entries.At(at)
+			if _, maxt := e.times(c.day); maxt >= r.MinT {
+				kind := e.maxT / histogramRun
+				if bytes[kind] += max(e.decodedBytes(), int64(len(c.unchecked(at, at)))); bytes[kind] > ordinaryBytes/int64(len(r.cursors)) {
+					end = min(end, maxt)
+				}
+			}
+		}
+	}
+	return end
+}
