@@ -1,0 +1,122 @@
+package scan_test
+
+import (
+	"cmp"
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/seed"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+var seeded = flag.String("seeded", "", "a folder in which BenchmarkPanels keeps its shards for the next run")
+
+// seededCluster has six of the 30 shards of the lab's `medium`, which are too many for the processor's caches.
+func seededCluster(b *testing.B, name string, spec dataset.Spec) cluster {
+	spec.Size, spec.Seed, spec.End, spec.ShortHistory = "medium", 1, benchEnd, 5*minute
+	fleet, err := dataset.New(spec)
+	require.NoError(b, err)
+	t, err := topology.New(30, 1)
+	require.NoError(b, err)
+	dir, stores := filepath.Join(cmp.Or(*seeded, b.TempDir()), name), []string{"store-0", "store-3"}
+	if _, err := os.Stat(dir); err != nil {
+		_, err = seed.Seeder{Dir: dir, Fleet: fleet, Through: ledger.At(benchEnd), Progress: io.Discard}.Stores(b.Context(), t, stores)
+		require.NoError(b, err)
+	}
+	c, selections := newCluster(b, 0, 1), scan.NewSelections(1<<30)
+	for _, name := range stores {
+		for _, id := range t.ShardsOn(name) {
+			db, err := samples.Open(store.SamplesDir(filepath.Join(dir, name), id), samples.Options{})
+			require.NoError(b, err)
+			c.Shards = append(c.Shards, scan.Shard{ID: id, Samples: db, Selections: selections})
+		}
+	}
+	return c
+}
+
+// BenchmarkPanels times what a store does for panels that no cache has. One operation is the
+// query's fragments on one store, from their bytes to the replies'.
+func BenchmarkPanels(b *testing.B) {
+	const hour, day = 60 * minute, 24 * 60 * minute
+	const flagship, memory = `sum by (region) (rate(http_requests_total[5m]))`, `container_memory_working_set_bytes`
+	type panel struct {
+		name, text        string
+		length, step, ago int64
+	}
+	run := func(name string, spec dataset.Spec, panels ...panel) {
+		b.Run(name, func(b *testing.B) {
+			c := seededCluster(b, name, spec)
+			for _, p := range panels {
+				b.Run(p.name, func(b *testing.B) {
+					timeFragments(b, c, suite.Query{Text: p.text, Start: benchEnd - p.ago - p.length, End: benchEnd - p.ago, Step: p.step})
+				})
+			}
+		})
+	}
+	run("week", dataset.Spec{},
+		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
+		panel{"twin", `sum by (region) (rate(http_requests_total[10m15s]))`, 7 * day, 10 * minute, 0},
+		panel{"twin_20m", `sum by (region) (rate(http_requests_total[20m15s]))`, 7 * day, 20 * minute, 0},
+		panel{"one_cluster", `sum by (status) (rate(http_requests_total{cluster="eu-west-1"}[5m]))`, 7 * day, 10 * minute, 0},
+		panel{"unaligned", flagship, 7 * day, 10 * minute, 277_123},
+		panel{"window_1d", `sum by (region) (rate(http_requests_total[1d]))`, 6 * day, 10 * minute, 0},
+		panel{"instant_6d", `sum by (region) (increase(http_requests_total[6d]))`, 0, 0, 277_123},
+		panel{"fractions", `sum by (region) (rate(container_cpu_usage_seconds_total[5m]))`, 7 * day, 10 * minute, 0},
+		panel{"join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 7 * day, 10 * minute, 0},
+		panel{"gauge", `avg by (region) (` + memory + `)`, 7 * day, 10 * minute, 0},
+		panel{"gauge_max", `max by (region) (max_over_time(` + memory + `[1h]))`, 7 * day, 10 * minute, 0},
+		panel{"hour", `sum by (region) (rate(http_requests_total[1m]))`, hour, minute / 4, 0},
+		panel{"hour_irate", `sum by (region) (irate(http_requests_total[1m]))`, hour, minute / 4, 0},
+		panel{"six_hours", flagship, 6 * hour, minute / 2, 0},
+		panel{"day", `sum by (region) (rate(http_requests_total[2m15s]))`, day, 2 * minute, 0},
+	)
+	run("aged", dataset.Spec{Aged: true},
+		panel{"month", flagship, 30 * day, 10 * minute, 0},
+		panel{"month_1h", `sum by (region) (rate(http_requests_total[1h15s]))`, 30 * day, hour, 0},
+		panel{"instant_30d", `sum by (region) (increase(http_requests_total[30d]))`, 0, 0, 277_123},
+		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
+		panel{"hour", `sum by (region) (rate(http_requests_total[1m]))`, hour, minute / 4, 0},
+		panel{"now", flagship, 0, 0, 0},
+	)
+}
+
+func timeFragments(b *testing.B, c cluster, q suite.Query) {
+	_, err := c.Query(q)
+	require.NoError(b, err)
+	var requests [][]byte
+	for _, sent := range c.Sent {
+		var request wire.Encoder
+		plan.NewFragment(sent.Program, sent.Grid, sent.Inputs).Encode(&request)
+		requests = append(requests, request.B)
+	}
+	var reply []byte
+	began, series := cpuTime(b), int64(0)
+	for i := 0; b.Loop(); i++ {
+		for _, request := range requests {
+			f, err := plan.DecodeFragment(request)
+			if err != nil {
+				b.Fatal(err)
+			}
+			out, err := scan.Answer(b.Context(), f, c.Shards[i*topology.Replicas%len(c.Shards):][:topology.Replicas], nil, scan.Inline)
+			if err != nil {
+				b.Fatal(err)
+			}
+			reply, series = out.Partial.Encode(reply[:0]), series+out.Partial.Series
+		}
+	}
+	b.ReportMetric(float64(cpuTime(b)-began)/1e6/float64(b.N), "cpu-ms")
+	b.ReportMetric(float64(series)/float64(b.N), "series")
+}
