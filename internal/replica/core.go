@@ -251,24 +251,6 @@ func (c *core) missesAny() bool {
 	return false
 }
 
-// preferredLeadersOf ranks each shard's stores by their claim to lead, the same way on
-// every node. Neighbouring shards on the same stores get one leader, so that
-// their entries share envelopes and syncs. Beyond that, the lead is spread.
-func preferredLeadersOf(shards [][]string) [][]string {
-	preferredLeaders, led, turn := make([][]string, len(shards)), map[string]int{}, 0
-	var order []string
-	for shard, stores := range shards {
-		if shard == 0 || !slices.Equal(stores, shards[shard-1]) {
-			order = slices.Concat(stores[turn%len(stores):], stores[:turn%len(stores)])
-			slices.SortStableFunc(order, func(a, b string) int { return cmp.Compare(led[a], led[b]) })
-			turn++
-		}
-		preferredLeaders[shard] = order
-		led[order[0]]++
-	}
-	return preferredLeaders
-}
-
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
 	c.topology, c.listing = t, listingOf(t)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -44,42 +43,27 @@ func (g *Group) leads() bool {
 	return g.raft != nil && g.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
-// fitToLead reports whether this replica should lead. One that is not may still win
-// an election, since its log may be the only complete one; it then hands over.
-func (g *Group) fitToLead() bool { return g.ableToLead() && g.core.ticks >= g.avoidLeadTill }
-
-func (g *Group) ableToLead() bool {
-	return g.raft != nil && g.sound() && !g.core.leaving && !g.core.unreached() && g.clock.set() && g.cutFrom(steadyFor) == ""
-}
-
-// standsIn reports whether this replica is well now, and so would lead better than one that crawls, whatever was wrong with it before.
-func (g *Group) standsIn() bool {
-	return g.ableToLead() && g.core.holdUps.calmFor(steadyFor) && g.machineErr == nil && !g.hasGrayFailure()
-}
-
-func (g *Group) avoidLeading() { g.avoidLeadTill = max(g.avoidLeadTill, g.core.ticks+steadyTicks) }
-
-// hasGrayFailure reports whether the links to all other holders are slow, in which case the fault is likely here.
-func (g *Group) hasGrayFailure() bool {
-	holders := g.log.configuration().holders
-	return len(holders) > 0 && !slices.ContainsFunc(holders, func(name string) bool {
-		return name != g.core.name && g.core.ticks >= g.core.peer(name).slowTill
-	})
-}
-
 // campaignIn schedules this replica's next campaign: after so many ticks, and after the turn of every
 // better candidate.
 func (g *Group) campaignIn(ticks int) {
-	rank := slices.Index(g.preferredLeaders, g.core.name)
-	if rank < 0 || !g.fitToLead() {
-		rank = len(g.preferredLeaders)
+	turn := slices.Index(g.preferredLeaders, g.core.name)
+	if turn < 0 || !g.fitToLead() {
+		turn = len(g.preferredLeaders)
 	}
-	g.campaignAt = g.quiet + ticks + 1 + rankTicks*rank + g.core.rand.IntN(2)
+	g.campaignAt = g.quiet + ticks + 1 + rankTicks*turn + g.core.rand.IntN(2)
 }
 
 func (g *Group) heardLeader(age int) {
 	g.quiet = min(g.quiet, age)
 	g.campaignIn(silenceTicks + 1 - g.quiet) // by then the other follower has given up on it too
+}
+
+func (g *Group) tickElection() {
+	if g.leadsThisTerm() {
+		g.tickLeader()
+	} else if g.raft != nil && !g.leads() {
+		g.tickFollower()
+	}
 }
 
 func (g *Group) tickFollower() {
@@ -111,7 +95,7 @@ func (g *Group) noteLeaderGone(p *peer, r *report) {
 	}
 	_ = g.raft.ForgetLeader()
 	g.campaignIn(0)
-	if !r.fitToLead && slices.Index(g.preferredLeaders, p.name) < slices.Index(g.preferredLeaders, g.core.name) {
+	if !r.rank.fit() && slices.Index(g.preferredLeaders, p.name) < slices.Index(g.preferredLeaders, g.core.name) {
 		g.campaignAt -= rankTicks
 	}
 }
@@ -175,64 +159,6 @@ func (g *Group) isRejoining(name string) bool {
 	return r != nil && r.phase != joined
 }
 
-// A follower is a process of another store, as the leader of one term knows it.
-//
-// One that has started since the election may have an old disk, and so have forgotten that it helped to elect a later leader, while
-// this one was paused. So its answers count only once the others have confirmed the lead without it. If they cannot, the term ends, and
-// only that tells the writes that follow from those that a deposed leader has left unfinished, which are dropped (showsAll).
-type follower struct {
-	run     uint32
-	awaits  uint64 // the id of the read index that is to confirm the lead; 0 once it has
-	askedAt int    // the value of led when that was asked for
-}
-
-// counts reports whether a leader takes a peer's answers. Of two voters, the other can elect nobody alone.
-func (g *Group) counts(p *peer) bool {
-	return g.followers[p.id] == follower{run: runOf(p.incarnation)} || len(g.log.configuration().voters) == 2
-}
-
-// noteRestart has a leader ask for that confirmation, if a member's process is new to it.
-func (g *Group) noteRestart(p *peer) {
-	if g.followers[p.id].run != runOf(p.incarnation) && g.leadsThisTerm() && g.log.configuration().has(p.name) {
-		g.nextID++
-		g.followers[p.id] = follower{runOf(p.incarnation), g.nextID, g.led}
-		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.nextID))
-	}
-}
-
-// endTermIfAlone does not wait for a confirmation that too few are left to give.
-func (g *Group) endTermIfAlone() {
-	if voters := len(g.log.configuration().voters); g.leadsThisTerm() && voters-g.unconfirmedVoters() < quorumOf(voters) {
-		g.logger.Info("stepping down, since its followers have restarted")
-		g.stopRaft()
-	}
-}
-
-// endTermIfOverdue is called for an answer that does not count. If a voter is ready and the confirmation is late, an election is quicker.
-func (g *Group) endTermIfOverdue(from *peer) {
-	if g.leadsThisTerm() && g.led-g.followers[from.id].askedAt >= heartbeatTicks && g.log.configuration().votes(from.name) {
-		g.logger.Info("stepping down, since a follower has restarted, and the others do not answer")
-		g.stopRaft()
-	}
-}
-
-func (g *Group) confirmFollower(read raft.ReadState) {
-	for id, f := range g.followers {
-		if f.awaits == binary.LittleEndian.Uint64(read.RequestCtx) {
-			g.followers[id] = follower{run: f.run}
-		}
-	}
-}
-
-func (g *Group) unconfirmedVoters() (n int) {
-	for _, name := range g.log.configuration().voters {
-		if name != g.core.name && !g.counts(g.core.peer(name)) {
-			n++
-		}
-	}
-	return n
-}
-
 // lostQuorum reports whether a leader has waited long enough for a quorum.
 func (g *Group) lostQuorum() bool {
 	voters, with := g.log.configuration().voters, 0
@@ -281,60 +207,4 @@ func (g *Group) electionTicks() int {
 		return silenceTicks
 	}
 	return silenceTicks + slices.Min(waits)
-}
-
-// handOver passes the lead to a better store, if there is one.
-func (g *Group) handOver() {
-	r := g.log.configuration()
-	urgent := !g.fitToLead() || len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
-	if g.led == g.handOverAt-steadyTicks {
-		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover
-	}
-	if g.led < g.handOverAt {
-		return
-	}
-	for _, name := range slices.Concat(g.preferredLeaders, r.voters) {
-		if name == g.core.name && !urgent {
-			return
-		}
-		rep := g.recentReport(name)
-		if rep == nil || !r.votes(name) || !g.keepsUp(name) {
-			continue
-		}
-		// The seal stands still under a leader that no query node reaches, so any store that is well now is better.
-		if !rep.fitToLead && !(rep.standsIn && g.core.unreached()) {
-			continue
-		}
-		if urgent || rep.caughtUp && !g.disputed() && g.core.host.uptime()-g.core.peer(name).steadySince >= steadyFor {
-			g.raft.TransferLeader(idOf(name))
-			// Writes pause during a handover, so a failed one is not repeated at once.
-			g.handOverAt = g.led + silenceTicks + steadyTicks
-			return
-		}
-	}
-}
-
-// leave readies the node to stop, by handing over every lead.
-func (c *core) leave() {
-	if c.leaving {
-		return
-	}
-	c.leaving = true
-	for _, g := range c.held() {
-		if g.handOverAt = 0; g.leads() {
-			g.handOver()
-		}
-	}
-}
-
-// handingOver reports whether a fit peer could lead, and none does yet. A
-// store that is stopping waits for that.
-func (g *Group) handingOver() bool {
-	if g.raft == nil || g.leader != raft.None && !g.leads() {
-		return false
-	}
-	return slices.ContainsFunc(g.log.configuration().voters, func(name string) bool {
-		r := g.recentReport(name)
-		return r != nil && r.fitToLead
-	})
 }

@@ -81,14 +81,8 @@ func (g *Group) tick() {
 	g.keepTime()
 	g.expireCallers()
 	g.measure()
-	if g.hasGrayFailure() || g.hasSlowDisk() {
-		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
-	}
-	if g.leadsThisTerm() {
-		g.tickLeader()
-	} else if g.raft != nil && !g.leads() {
-		g.tickFollower()
-	}
+	g.judgeHealth()
+	g.tickElection()
 	if g.core.ticks%heartbeatTicks == 0 {
 		if g.core.host.recoveryAsked(g.shard) {
 			g.beginRecovery()

@@ -92,7 +92,7 @@ func (g *Group) wouldNotLimp(name string) bool {
 	if r == nil || !r.caughtUp || g.core.unheardFor(name) >= longHoldUp { // What held this store up may since have reached that one too.
 		return false
 	}
-	if better := r.prompt && r.fitToLead || r.standsIn && g.crawls() && g.core.holdUps.stutters(); !better {
+	if better := r.rank == rankPrompt || r.rank.calm() && g.crawls() && g.core.holdUps.stutters(); !better {
 		return false
 	}
 	// One that has not answered this leader may lack the end of its log. Then only this store can be
@@ -104,7 +104,7 @@ func (g *Group) wouldNotLimp(name string) bool {
 func (g *Group) couldLead(better func(name string, r *report) bool) bool {
 	return slices.ContainsFunc(g.log.configuration().voters, func(name string) bool {
 		r := g.reportOf(name) // this store's own stalls would make a recent one come and go
-		return r != nil && g.core.unheardFor(name) < steadyFor && r.fitToLead && r.caughtUp && better(name, r)
+		return r != nil && g.core.unheardFor(name) < steadyFor && r.rank.fit() && r.caughtUp && better(name, r)
 	})
 }
 

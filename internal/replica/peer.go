@@ -38,30 +38,29 @@ type report struct {
 }
 
 type summary struct {
-	term      uint64
-	changes   uint64 // the configuration's index; not sent, since the configuration is
-	recovers  uint64 // the term of its recovery, if it has one, or onlyAsking
-	backs     uint64 // the term of the recovery that it backs
-	lost      bool   // its log is known to lack entries that it once had, or cannot be read
-	gone      bool   // it has moved away or never was there, and only answers those who ask
-	phase     phase
-	leading   bool
-	sound     bool // it can give a snapshot
-	fitToLead bool // it would make a good leader
-	caughtUp  bool
-	hearsAll  bool // its links to and from every other holder work
-	prompt    bool // its event loop has been calm for a long while
-	standsIn  bool // see Group.standsIn
-	current   bool // see Group.isCurrent
+	term     uint64
+	changes  uint64 // the configuration's index; not sent, since the configuration is
+	recovers uint64 // the term of its recovery, if it has one, or onlyAsking
+	backs    uint64 // the term of the recovery that it backs
+	lost     bool   // its log is known to lack entries that it once had, or cannot be read
+	gone     bool   // it has moved away or never was there, and only answers those who ask
+	phase    phase
+	leading  bool
+	sound    bool // it can give a snapshot
+	rank     rank
+	caughtUp bool
+	hearsAll bool // its links to and from every other holder work
+	current  bool // see Group.isCurrent
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.fitToLead, &r.caughtUp, &r.hearsAll, &r.prompt, &r.standsIn, &r.current}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.caughtUp, &r.hearsAll, &r.current}
 }
 
 func (r *report) encode(e *wire.Encoder) {
 	e.Uvarint(r.term)
 	e.Byte(byte(r.phase))
+	e.Byte(byte(r.rank))
 	e.Uvarint(r.recovers)
 	e.Uvarint(r.backs)
 	r.seed.encode(e)
@@ -87,7 +86,7 @@ func (r *report) encode(e *wire.Encoder) {
 }
 
 func decodeReport(d *wire.Decoder) *report {
-	r := &report{summary: summary{term: decodeNumber(d), phase: phase(d.Byte()), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d), founder: d.Uvarint()}
+	r := &report{summary: summary{term: decodeNumber(d), phase: phase(d.Byte()), rank: rank(d.Byte()), recovers: decodeNumber(d), backs: decodeNumber(d)}, seed: decodeFork(d), founder: d.Uvarint()}
 	for _, flag := range r.flags() {
 		*flag = d.Bool()
 	}
@@ -438,9 +437,8 @@ func (g *Group) report() *report {
 func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lacksEntries(), phase: g.phase,
-		leading: g.leads(), sound: g.sound(), fitToLead: g.fitToLead(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
+		leading: g.leads(), sound: g.sound(), rank: g.rank(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
 		hearsAll: g.hearsAll(), current: g.isCurrent(),
-		prompt: g.core.holdUps.calmFor(promptFor), standsIn: g.standsIn(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved
 		h.backs = g.log.backs.term

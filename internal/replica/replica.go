@@ -27,9 +27,10 @@
 //	recover.go            `fanout recover`; request.go carries the command to the store
 //	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer
-//	election.go           when it campaigns, steps down or hands over
+//	rank.go               how well it would lead; health.go and disk.go measure that
+//	election.go           when it campaigns or steps down; follower.go says whose answers a leader counts
+//	handover.go           when it passes the lead on, and to whom
 //	damage.go             what it does when its log or its machine cannot be read
-//	disk.go               whether its disk is too slow to lead
 //	propose.go            writes, and read indexes for strong reads
 //	apply.go              feeding and saving its machine
 //	catchup.go            fetching what the leader's log no longer has; measure.go says how fast

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A follower is a process of another store, as the leader of one term knows it.
+//
+// One that has started since the election may have an old disk, and so have forgotten that it helped to elect a later leader, while
+// this one was paused. So its answers count only once the others have confirmed the lead without it. If they cannot, the term ends, and
+// only that tells the writes that follow from those that a deposed leader has left unfinished, which are dropped (showsAll).
+type follower struct {
+	run     uint32
+	awaits  uint64 // the id of the read index that is to confirm the lead; 0 once it has
+	askedAt int    // the value of led when that was asked for
+}
+
+// counts reports whether a leader takes a peer's answers. Of two voters, the other can elect nobody alone.
+func (g *Group) counts(p *peer) bool {
+	return g.followers[p.id] == follower{run: runOf(p.incarnation)} || len(g.log.configuration().voters) == 2
+}
+
+// noteRestart has a leader ask for that confirmation, if a member's process is new to it.
+func (g *Group) noteRestart(p *peer) {
+	if g.followers[p.id].run != runOf(p.incarnation) && g.leadsThisTerm() && g.log.configuration().has(p.name) {
+		g.nextID++
+		g.followers[p.id] = follower{runOf(p.incarnation), g.nextID, g.led}
+		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, g.nextID))
+	}
+}
+
+// endTermIfAlone does not wait for a confirmation that too few are left to give.
+func (g *Group) endTermIfAlone() {
+	if voters := len(g.log.configuration().voters); g.leadsThisTerm() && voters-g.unconfirmedVoters() < quorumOf(voters) {
+		g.logger.Info("stepping down, since its followers have restarted")
+		g.stopRaft()
+	}
+}
+
+// endTermIfOverdue is called for an answer that does not count. If a voter is ready and the confirmation is late, an election is quicker.
+func (g *Group) endTermIfOverdue(from *peer) {
+	if g.leadsThisTerm() && g.led-g.followers[from.id].askedAt >= heartbeatTicks && g.log.configuration().votes(from.name) {
+		g.logger.Info("stepping down, since a follower has restarted, and the others do not answer")
+		g.stopRaft()
+	}
+}
+
+func (g *Group) confirmFollower(read raft.ReadState) {
+	for id, f := range g.followers {
+		if f.awaits == binary.LittleEndian.Uint64(read.RequestCtx) {
+			g.followers[id] = follower{run: f.run}
+		}
+	}
+}
+
+func (g *Group) unconfirmedVoters() (n int) {
+	for _, name := range g.log.configuration().voters {
+		if name != g.core.name && !g.counts(g.core.peer(name)) {
+			n++
+		}
+	}
+	return n
+}
