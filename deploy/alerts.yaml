@@ -58,6 +58,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Reads of class {{ $labels.class }} nearly always have to wait for room. Some are slow, or get 429."}
 
+      - alert: FanoutWritesFailing
+        expr: |
+          sum by (job, instance) (rate(fanout_ingest_request_duration_seconds_count{code="503"}[5m]))
+            / sum by (job, instance) (rate(fanout_ingest_request_duration_seconds_count[5m])) > 0.9
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} gives its senders only 503s. If it is cut off from all other nodes, the seal does not wait for them."}
+
       - alert: FanoutSamplesRefused
         expr: sum by (job, reason) (rate(fanout_ingest_samples_refused_total[5m])) > 0
         for: 15m

@@ -27,7 +27,7 @@ A 503 holds the seal unless its cause is an `ingest.sendersFault`. That is the s
 
 - While 503s keep coming, the seal does not move at all. After a long run of them, one every 75 s is enough.
 - A request that waits 8 s for a busy shard is refused only then. So a sample must be about 10 s inside the window when it is first sent.
-- A query node that reaches no store cannot tell of its refusals. To the others it is dead, and the seal must move beside a dead node.
+- A query node that reaches no store cannot tell of its refusals. To the others it is dead, and the seal must move beside a dead node. [189](189-carry-refusals-between-query-nodes.md) narrows this.
 - Refusals before a password has passed, and by the web configuration's rate limit, hold nothing.
 
 ## What failed

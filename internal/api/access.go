@@ -84,6 +84,9 @@ func (s *server) guard(p permission, h http.HandlerFunc) http.HandlerFunc {
 		if p == reading {
 			s.Access.shareAcrossOrigins(w.Header(), r)
 		}
+		if p == writing && s.Query.ShedsSenders() {
+			w.Header().Set("Connection", "close")
+		}
 		r.URL.RawQuery = strings.ReplaceAll(r.URL.RawQuery, semicolon, escapedSemicolon)
 		switch reason, err := s.objection(p, r); {
 		case err == nil:

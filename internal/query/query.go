@@ -82,6 +82,7 @@ type Node struct {
 	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
 
 	readiness     atomic.Pointer[error]
+	missesShard   atomic.Bool
 	warnOfVersion sync.Once
 	stopChecks    context.CancelFunc
 }
@@ -111,6 +112,7 @@ func New(config Config) *Node {
 	n.spent.fit(config.Topology)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
 	config.Server.InTurn(feed.MemoryMethod)
+	config.Server.Handle(feed.RelayMethod, n.ServeRelay)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
 	config.Server.Handle(transport.MethodEcho, n.serveEcho)

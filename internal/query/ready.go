@@ -38,6 +38,10 @@ var errNotHeard = errors.New("some shards have not been heard from yet; `fanout 
 // Readiness returns nil if this node should be sent requests, or else says why not.
 func (n *Node) Readiness() error { return *n.readiness.Load() }
 
+// ShedsSenders reports whether a sender had better connect anew. A balancer moves only new connections, and a sender
+// keeps one for ever. A node that is ready may be cut off too, with most of the query nodes, and cannot tell that from an outage.
+func (n *Node) ShedsSenders() bool { return n.Readiness() != nil || n.missesShard.Load() }
+
 func (n *Node) startChecks() {
 	n.config.Server.Handle(methodHorizon, n.serveHorizon)
 	n.readiness.Store(&errNotHeard)
@@ -77,11 +81,13 @@ func (n *Node) watchReadiness(ctx context.Context) {
 func (n *Node) ownFault(ctx context.Context) error {
 	s := survey{clockIsOff: n.View().ClockIsOff()}
 	if s.horizon, s.trouble = n.horizon(ctx); s.trouble == nil {
-		lag := n.View().Present - s.horizon
-		if lag <= behindAfter {
-			return nil
+		if lag := n.View().Present - s.horizon; lag > behindAfter {
+			s.trouble = fmt.Errorf("no replica within reach has the last %d s of some shard", lag/1000)
 		}
-		s.trouble = fmt.Errorf("no replica within reach has the last %d s of some shard", lag/1000)
+	}
+	n.missesShard.Store(s.trouble != nil)
+	if s.trouble == nil {
+		return nil
 	}
 	for _, store := range n.Stores() {
 		if s.stores++; store.Reachable {

@@ -1,20 +1,24 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -110,6 +114,52 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 
 	c.Restart("store-1", "store-2")
 	awaitSeal(t, c.Client, missed)
+}
+
+// The sender knows only query-1, whose topology has wrong addresses for all stores.
+func TestTheSealWaitsForTheSenderOfANodeThatReachesNoStore(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--queries", "2")
+	layout, err := topology.Load(filepath.Join(c.Dir, "topology.yaml"))
+	require.NoError(t, err)
+	for i := range 3 {
+		layout.Nodes[i].RPC = harness.FreeAddress(t)
+	}
+	own, node := file(t, ""), c.Node("query-1")
+	require.NoError(t, layout.Save(own))
+	node.Argv[slices.Index(node.Argv, "--topology")+1] = own
+	c.Signal(syscall.SIGKILL, node.Name)
+	harness.Start(t, node.Argv...)
+	awaitUnready(t, c, node.Name, "not been heard from")
+
+	message, err := (&prompb.WriteRequest{Timeseries: onEveryShard(time.Now())}).Marshal()
+	require.NoError(t, err)
+	send := func(to harness.Client) *http.Response {
+		r, err := http.Post(to.URL+"/api/v1/write", "application/x-protobuf", bytes.NewReader(snappy.Encode(nil, message)))
+		require.NoError(t, err)
+		require.NoError(t, r.Body.Close())
+		return r
+	}
+	var stood time.Time
+	since := time.Now()
+	harness.EventuallyWithin(t, 2*time.Minute, func() error {
+		r := send(c.Via(node.Name))
+		require.Equal(t, http.StatusServiceUnavailable, r.StatusCode)
+		require.True(t, r.Close, "a balancer moves only new connections")
+		if seal := sealOf(t, countAt(c.Client, time.Now())); !seal.Equal(stood) {
+			stood, since = seal, time.Now()
+		}
+		if time.Since(since) < 7*time.Second {
+			return errors.New("the seal moves on")
+		}
+		return nil
+	})
+	harness.Eventually(t, func() error {
+		if send(c.Client).Close {
+			return errors.New("a node that is well ends its senders' connections")
+		}
+		return nil
+	})
 }
 
 func TestALastingCorrectionOfTheClocks(t *testing.T) {

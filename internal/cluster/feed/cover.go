@@ -41,7 +41,7 @@ func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Dema
 		demand := v.raise(plain, mint)
 		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
 		missing, waited := v.uncovered(demand, now), now.Sub(began)
-		if started && !v.skewUnknown && len(missing) == 0 {
+		if started && !v.skewUnknown && len(missing) == 0 && (waited >= Lease || !w.awaitsSeal(v, now)) {
 			return v, demand, nil
 		}
 		missing = slices.DeleteFunc(missing, func(shard int) bool {

@@ -38,6 +38,8 @@ type fakeStore struct {
 	clocks   Clocks
 	history  uint64
 	timeline Timeline
+
+	muteUntil time.Time // no report leaves before then
 }
 
 func (s *fakeStore) HearClocks(_ string, c Clocks) { s.change(func() { s.clocks = c }) }
@@ -55,6 +57,9 @@ func (s *fakeStore) LearnSettings(settings.Settings) {}
 func (s *fakeStore) Settings() (settings.Settings, []string) { return settings.Settings{}, nil }
 
 func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
+	var mute time.Duration
+	s.change(func() { mute = time.Until(s.muteUntil) })
+	time.Sleep(mute)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {

@@ -14,6 +14,9 @@ import (
 // the most that two replicas' copies of their shard's clock may differ.
 const SettleTime = MostBehind + Lease + maxSkew
 
+// oldSealLag is how far a replica may lag before its seal, with SettleTime and the age of a report, is over the promised 40 s late.
+const oldSealLag = 3 * time.Second
+
 // commonSeal returns the seal that all fit holders have reached, and the two best live ones unless a
 // follower is fit. holders are sorted best first. The leader's own seal is always ahead of its
 // followers'. If clients were told that one, then a follower that was left alone would soon refuse a window that
@@ -29,4 +32,27 @@ func commonSeal(holders []Holder, now time.Time) int64 {
 		return math.MinInt64
 	}
 	return seal
+}
+
+// sealIsOld reports whether a shard's commonSeal goes by a replica that is too far behind to keep it in step with the clock.
+func sealIsOld(holders []Holder, now time.Time) (old bool) {
+	for i := range holders {
+		switch h := &holders[i]; {
+		case !h.serves(now):
+		case h.Lag > oldSealLag.Milliseconds():
+			old = true
+		case h.Fit && !h.leads:
+			return false
+		}
+	}
+	return old
+}
+
+// awaitsSeal reports whether a report is on its way that may bring a much newer seal. A node that wakes with its
+// zone hears that zone's stores first, and those can vouch for sealed history, although their seal is as old as the pause.
+func (w *Watcher) awaitsSeal(v *View, now time.Time) (awaits bool) {
+	for _, shard := range v.oldSeals {
+		awaits = w.awaited(v.Shards[shard], time.Time{}, now) || awaits
+	}
+	return awaits
 }

@@ -64,6 +64,7 @@ func (s *split) start(name, address string, reaches map[string]string) *Watcher 
 	peers.Dial = s.network.Dial
 	w, server := Watch(name, "", &layout, peers, time.Now), s.serve(name)
 	server.Handle(MemoryMethod, w.ServeMemory)
+	server.Handle(RelayMethod, w.ServeRelay)
 	go server.Serve(s.network.Listen(address))
 	s.Cleanup(func() { w.Close(); peers.Close() })
 	return w
@@ -168,6 +169,36 @@ func TestAQueryIsNotToldASealThatIsKnownToBeLongPast(t *testing.T) {
 		require.Equal(t, current.Seal, v.SealedThrough)
 		require.Zero(t, time.Since(began))
 	})
+}
+
+// The node's whole zone was paused. On waking it hears its own store first, which is as far behind as the node.
+func TestANodeThatWakesReportsNoOldSeal(t *testing.T) {
+	for _, othersAnswer := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			at := func(now int64) Progress {
+				return Progress{Serving: true, SafeTime: now, Seal: now - hour, Settled: now - hour}
+			}
+			old := at(time.Now().UnixMilli())
+			w, stores := watch(t, time.Now, old, old, old)
+			const pause = 36 * time.Second
+			woken, current := time.Now().Add(pause), at(old.SafeTime+pause.Milliseconds())
+			old.Lag = pause.Milliseconds()
+			apart, want := 300*time.Millisecond, current.Seal
+			if !othersAnswer { // One replica is enough for sealed history.
+				apart, want = time.Minute, old.Seal
+			}
+			for i, p := range []Progress{old, current, current} {
+				s := stores[i]
+				s.change(func() { s.progress, s.leader, s.muteUntil = p, i == 1, woken.Add(time.Duration(i)*apart) })
+			}
+			defer time.Sleep(2 * apart)
+			time.Sleep(pause)
+			v, _, err := w.Cover(t.Context(), 0, 0, 0)
+			require.NoError(t, err)
+			require.Less(t, time.Since(woken), 2*time.Second)
+			require.Equal(t, want, v.SealedThrough)
+		})
+	}
 }
 
 func TestANegativeLagIsRefused(t *testing.T) {

@@ -34,6 +34,7 @@ type View struct {
 	Shards [][]Holder
 
 	historyOf   []uint64 // by shard
+	oldSeals    []int    // the shards of which sealIsOld
 	pin         *Pin
 	pinnedBy    []*Holder // by shard: a replica that is no further than pin, or nil if none serves
 	built       time.Time

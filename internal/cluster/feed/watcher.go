@@ -74,6 +74,9 @@ type Watcher struct {
 
 	impatientUntil time.Time // no round waits for replicas to apply a write before then
 
+	unstamped    time.Time // of a refusal that is not yet in turnedAway, if any
+	relayedClock clockCopy // another query node's copy of the shards' clock
+
 	settings heardSettings
 }
 
@@ -253,6 +256,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.askedAt = monotonic.Now()
+	w.stampRefusal()
 	p := poll{
 		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
 		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, pinAge: w.held.age(),
@@ -487,6 +491,9 @@ func (w *Watcher) build(now time.Time) *View {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
 		w.shards[shard].seal = max(w.shards[shard].seal, commonSeal(holders, now))
+		if sealIsOld(holders, now) {
+			v.oldSeals = append(v.oldSeals, shard)
+		}
 		v.Seal = min(v.Seal, w.shards[shard].seal)
 		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))

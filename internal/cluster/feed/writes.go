@@ -40,13 +40,6 @@ func (c *clockCopy) hear(r *Replica, now time.Time) {
 	*c = clockCopy{shows, now, r.ClockTrusted || c.trusted && same}
 }
 
-// TurnedAway notes that a sender has been asked to send its samples again, for a cause of the cluster's. The seal then waits for it.
-func (w *Watcher) TurnedAway() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.turnedAway = max(w.turnedAway, w.shardsClock())
-}
-
 // Delivered notes the newest sample time in a sender's write, which the shards have taken. It must agree with the time that
 // a shard's seal would go by: the earlier of the shard's clock and its stores' wall clocks. This node's own clock proves nothing.
 func (w *Watcher) Delivered(newest int64) {

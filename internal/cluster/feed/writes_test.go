@@ -29,6 +29,46 @@ func TestARefusalReachesAStoreThatTheRefusingNodeDoesNot(t *testing.T) {
 	})
 }
 
+// query-0 has never heard a store, so it does not even have the shards' clock.
+func TestARefusalReachesTheStoresFromANodeThatReachesNone(t *testing.T) {
+	for name, addresses := range map[string]struct{ of0, of1 string }{
+		"each dials the other": {"query-0", "query-1"},
+		"it can only dial":     {"", "query-1"},
+		"it is only dialled":   {"query-0", ""},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			s := newSplit(t)
+			w := s.start("query-0", "query-0", map[string]string{"query-1": addresses.of1})
+			w.TurnedAway()
+			s.start("query-1", "query-1", map[string]string{"query-0": addresses.of0, "store-2": "store-2"})
+			time.Sleep(2 * Lease)
+			first := s.stores[2].heardWrites().TurnedAway
+			require.InDelta(t, s.stores[2].progress.SafeTime, first, float64(maxSkew.Milliseconds()), name)
+
+			time.Sleep(time.Minute)
+			require.Equal(t, first, s.stores[2].heardWrites().TurnedAway, "%s: passing a refusal back and forth must not renew it", name)
+
+			s.stores[2].change(func() { s.stores[2].progress.SafeTime += 60_000 })
+			time.Sleep(Lease)
+			w.TurnedAway()
+			require.InDelta(t, first+60_000, s.stores[2].heardWrites().TurnedAway, float64(maxSkew.Milliseconds()), name)
+		})
+	}
+}
+
+// Only query-0 reaches store-0, which has lost its peers.
+func TestARefusalPassesBetweenNodesThatShareNoStore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSplit(t)
+		w := s.start("query-0", "query-0", map[string]string{"query-1": "query-1", "store-0": "store-0"})
+		s.start("query-1", "query-1", map[string]string{"query-0": "query-0", "store-1": "store-1", "store-2": "store-2"})
+		time.Sleep(2 * Lease)
+		require.Zero(t, s.stores[2].heardWrites().TurnedAway)
+		w.TurnedAway()
+		require.InDelta(t, s.stores[2].progress.SafeTime, s.stores[2].heardWrites().TurnedAway, 1000)
+	})
+}
+
 func TestOnlyATimelyWriteMakesTheShardsClocksTrusted(t *testing.T) {
 	for age, trusted := range map[time.Duration]bool{3 * time.Hour: false, 2 * time.Minute: false, 20 * time.Second: true, 0: true, -time.Hour: false} {
 		bubble.Test(t, func(t *testing.T) {

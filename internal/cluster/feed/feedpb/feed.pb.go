@@ -793,6 +793,59 @@ func (x *Pin) GetIndex() []uint64 {
 	return nil
 }
 
+// A Relay goes both ways between two query nodes that share no store.
+type Relay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TurnedAway    int64                  `protobuf:"varint,1,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`
+	ShardsClock   int64                  `protobuf:"varint,2,opt,name=shards_clock,json=shardsClock,proto3" json:"shards_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Relay) GetTurnedAway() int64 {
+	if x != nil {
+		return x.TurnedAway
+	}
+	return 0
+}
+
+func (x *Relay) GetShardsClock() int64 {
+	if x != nil {
+		return x.ShardsClock
+	}
+	return 0
+}
+
 var File_internal_cluster_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
@@ -874,7 +927,11 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x03Pin\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x03R\x04asOf\x12\x14\n" +
 	"\x05least\x18\x02 \x03(\x04R\x05least\x12\x14\n" +
-	"\x05index\x18\x03 \x03(\x04R\x05indexB9Z7github.com/fanoutdb/fanout/internal/cluster/feed/feedpbb\x06proto3"
+	"\x05index\x18\x03 \x03(\x04R\x05index\"K\n" +
+	"\x05Relay\x12\x1f\n" +
+	"\vturned_away\x18\x01 \x01(\x03R\n" +
+	"turnedAway\x12!\n" +
+	"\fshards_clock\x18\x02 \x01(\x03R\vshardsClockB9Z7github.com/fanoutdb/fanout/internal/cluster/feed/feedpbb\x06proto3"
 
 var (
 	file_internal_cluster_feed_feedpb_feed_proto_rawDescOnce sync.Once
@@ -888,7 +945,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_feed_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Poll)(nil),                // 0: fanout.feed.Poll
 	(*ShardPoll)(nil),           // 1: fanout.feed.ShardPoll
@@ -898,23 +955,24 @@ var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Uptime)(nil),              // 5: fanout.feed.Uptime
 	(*Change)(nil),              // 6: fanout.feed.Change
 	(*Pin)(nil),                 // 7: fanout.feed.Pin
-	nil,                         // 8: fanout.feed.Report.PollersEntry
-	(*settingspb.Settings)(nil), // 9: fanout.settings.Settings
+	(*Relay)(nil),               // 8: fanout.feed.Relay
+	nil,                         // 9: fanout.feed.Report.PollersEntry
+	(*settingspb.Settings)(nil), // 10: fanout.settings.Settings
 }
 var file_internal_cluster_feed_feedpb_feed_proto_depIdxs = []int32{
-	9, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
-	1, // 1: fanout.feed.Poll.shards:type_name -> fanout.feed.ShardPoll
-	8, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
-	3, // 3: fanout.feed.Report.replicas:type_name -> fanout.feed.Replica
-	9, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
-	4, // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
-	5, // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
-	6, // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	10, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
+	1,  // 1: fanout.feed.Poll.shards:type_name -> fanout.feed.ShardPoll
+	9,  // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
+	3,  // 3: fanout.feed.Report.replicas:type_name -> fanout.feed.Replica
+	10, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
+	4,  // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
+	5,  // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
+	6,  // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_feed_feedpb_feed_proto_init() }
@@ -928,7 +986,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_feed_feedpb_feed_proto_rawDesc), len(file_internal_cluster_feed_feedpb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
