@@ -21,3 +21,5 @@ At first a read claimed too, so that no later read had to ask. But one stray rea
 Now a read claims nothing. While a cluster has no tenant and the flag has no name, each read that names one asks shard 0 whether a write has just claimed.
 
 A request that names no tenant is still served, since Fanout's own commands send none.
+
+[192](192-show-no-tenant-series-of-unknown-owner.md) closes the time before the first write.

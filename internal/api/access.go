@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
@@ -91,6 +92,9 @@ func (s *server) guard(p permission, h http.HandlerFunc) http.HandlerFunc {
 		switch reason, err := s.objection(p, r); {
 		case err == nil:
 			h(w, r)
+		case p == writing && reason == turnaway.Tenant && failure.KindOf(err) != failure.BadData: // The stores could not be asked.
+			s.Query.TurnedAway()
+			turnaway.Reply(w, r, http.StatusServiceUnavailable, err.Error())
 		case p == writing:
 			s.TurnedAway.Refuse(w, r, reason, err.Error())
 		case reason == turnaway.Permission:

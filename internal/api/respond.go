@@ -156,6 +156,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	s.costs.note(s.Now(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
 	switch {
 	case err == nil:
+		err = s.checkTenant(c.Request, false) // Another may have claimed the cluster since the read was let in.
 	case errors.Is(context.Cause(ctx), cache.ErrUnwanted):
 		err = cache.ErrUnwanted
 	case failure.KindOf(err) == failure.Timeout && s.Query.Overloaded(began):

@@ -15,6 +15,7 @@ import (
 
 // A cluster holds one set of series, so it must never serve two tenants. The first tenant that
 // writes is recorded in the cluster's settings, and every node refuses any other.
+// Until then, a tenant sees series only if an operator's flag or an import says that they are its own.
 
 // FirstTenant is the value of Access.SingleTenant that accepts whichever tenant writes first.
 const FirstTenant = "*"
@@ -71,10 +72,10 @@ func (s *server) checkTenant(r *http.Request, writes bool) error {
 	owner := s.knownOwner()
 	switch {
 	case owner != "":
+	case s.Access.SingleTenant == FirstTenant:
+		owner, err = s.findOwner(r.Context(), tenant, writes)
 	case writes:
 		owner, err = s.claim(tenant)
-	case s.Access.SingleTenant == FirstTenant: // Another tenant may just have written through another node.
-		owner, err = s.claim("")
 	}
 	if err == nil && owner != "" && owner != tenant {
 		return failure.New(failure.BadData, "a header names the tenant %q, but this cluster holds the series of another: each tenant needs a cluster of its own. "+

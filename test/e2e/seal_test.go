@@ -119,7 +119,13 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 // The sender knows only query-1, whose topology has wrong addresses for all stores.
 func TestTheSealWaitsForTheSenderOfANodeThatReachesNoStore(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--stores", "3", "--queries", "2")
+	t.Run("plain", func(t *testing.T) { sendThroughANodeThatReachesNoStore(t, "") })
+	t.Run("with a tenant", func(t *testing.T) { sendThroughANodeThatReachesNoStore(t, "a") })
+}
+
+func sendThroughANodeThatReachesNoStore(t *testing.T, tenant string) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--queries", "2", "--single-tenant")
 	layout, err := topology.Load(filepath.Join(c.Dir, "topology.yaml"))
 	require.NoError(t, err)
 	for i := range 3 {
@@ -135,7 +141,10 @@ func TestTheSealWaitsForTheSenderOfANodeThatReachesNoStore(t *testing.T) {
 	message, err := (&prompb.WriteRequest{Timeseries: onEveryShard(time.Now())}).Marshal()
 	require.NoError(t, err)
 	send := func(to harness.Client) *http.Response {
-		r, err := http.Post(to.URL+"/api/v1/write", "application/x-protobuf", bytes.NewReader(snappy.Encode(nil, message)))
+		request, err := http.NewRequest(http.MethodPost, to.URL+"/api/v1/write", bytes.NewReader(snappy.Encode(nil, message)))
+		require.NoError(t, err)
+		request.Header.Set("X-Scope-OrgID", tenant)
+		r, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, r.Body.Close())
 		return r

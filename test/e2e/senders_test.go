@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"bufio"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
+	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -189,6 +193,58 @@ func TestTwoTenantsAreNeverMixed(t *testing.T) {
 
 	require.Contains(t, changeSettings(t, c.Client, "--single-tenant", "renamed"), "renamed")
 	requireOnly("renamed", winner)
+}
+
+// Release 0.1.0 recorded no tenant, and neither does a write that names none.
+func TestNoTenantReadsSeriesWhoseOwnerIsUnknown(t *testing.T) {
+	t.Parallel()
+	c, now := small(t, "--single-tenant"), time.Now()
+	c.Write(harness.Sample(now, 1, "x")).OK()
+	a, b := c.With("X-Scope-OrgID", "a"), c.With("X-Scope-OrgID", "b")
+	for _, tenant := range []harness.Client{a, b} {
+		for _, r := range []harness.Response{tenant.Query("x", now), tenant.Get("/api/v1/labels"), tenant.Get("/api/v1/metadata"), tenant.Get("/federate", "match[]", "x")} {
+			requireRefusal(t, r, http.StatusBadRequest, "fanout settings --single-tenant=")
+		}
+	}
+	awaitValue(t, c.Client, "x", 1)
+	changeSettings(t, c.Client, "--single-tenant=a")
+	awaitValue(t, a, "x", 1)
+	requireRefusal(t, b.Query("x", now), http.StatusBadRequest, "the series of another")
+}
+
+// The node asks for the body only once it has let the request in.
+func TestAReadOfAnEmptyClusterSeesNoLaterTenant(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--single-tenant")
+	conn, err := net.Dial("tcp", c.Node("query-0").HTTP)
+	require.NoError(t, err)
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	send := func(text string) *http.Response {
+		_, err := io.WriteString(conn, text)
+		require.NoError(t, err)
+		r, err := http.ReadResponse(replies, nil)
+		require.NoError(t, err)
+		return r
+	}
+	require.Equal(t, http.StatusContinue, send("POST /api/v1/query HTTP/1.1\r\nHost: fanout\r\nX-Scope-OrgID: b\r\nX-Read-Consistency: strong\r\n"+
+		"Content-Type: application/x-www-form-urlencoded\r\nContent-Length: 7\r\nExpect: 100-continue\r\n\r\n").StatusCode)
+	c.With("X-Scope-OrgID", "a").Write(harness.Sample(time.Now(), 1, "x")).OK()
+	body, err := io.ReadAll(send("query=x").Body)
+	require.NoError(t, err)
+	require.Contains(t, string(body), "the series of another")
+}
+
+func TestAnImportedTenantKeepsTheCluster(t *testing.T) {
+	t.Parallel()
+	c, dir := small(t, "--single-tenant"), filepath.Join(t.TempDir(), "a")
+	uploaded(t, dir, nil, counter(0, 600, 1, "x"))
+	harness.MustRun(t, importInto(t, c, dir)...)
+	a, b := c.With("X-Scope-OrgID", "a"), c.With("X-Scope-OrgID", "b")
+	requireRefusal(t, b.Write(harness.Sample(time.Now(), 1, "x")), http.StatusServiceUnavailable, "the series of another")
+	requireRefusal(t, b.Query("x", origin), http.StatusBadRequest, "the series of another")
+	require.Len(t, a.Query("x", origin).Vector(), 1)
+	a.Write(harness.Sample(time.Now(), 1, "x")).OK()
 }
 
 func TestLargeInputsThatUsersSendAreTaken(t *testing.T) {

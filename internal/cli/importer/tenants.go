@@ -12,17 +12,11 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
-	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // The cluster itself records whose series were imported with each set of labels, so that every later
 // run knows, and so does a backup. A record is a hidden series with only stale markers, which no query returns.
-const (
-	recordName   = samples.ImportedTenant
-	recordTenant = "tenant"
-	recordLabels = "labels"
-)
 
 // claim records that the series which get the labels of --label are a tenant's. It refuses if they are another's.
 func (r *run) claim(ctx context.Context, tenant string) error {
@@ -33,20 +27,18 @@ func (r *run) claim(ctx context.Context, tenant string) error {
 	if len(r.Labels) == 0 && r.LiveTenant != "" && r.LiveTenant != tenant {
 		return fmt.Errorf("the series of %q would be mixed with those of %q, the cluster's tenant: %s", tenant, r.LiveTenant, advice)
 	}
-	added, now := labels.FromMap(r.Labels).String(), time.Now()
-	records, err := r.read(ctx, r.Stored, part{span: span{max(0, r.horizon(now)), now.Add(ahead).UnixMilli()}, selector: remoteread.Selector{
-		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, recordName), labels.MustNewMatcher(labels.MatchEqual, recordLabels, added),
-	}}, labels.EmptyLabels())
+	added, now := labels.FromMap(r.Labels), time.Now()
+	records, err := r.read(ctx, r.Stored, part{span: span{max(0, r.horizon(now)), now.Add(ahead).UnixMilli()}, selector: samples.ImportsWith(added)}, labels.EmptyLabels())
 	if err != nil {
 		return fmt.Errorf("read which tenants the cluster has: %w", err)
 	}
 	for _, record := range records {
-		if earlier := record.Labels().Get(recordTenant); earlier != tenant {
+		if earlier := record.Labels().Get(samples.ImportedTenantLabel); earlier != tenant {
 			return fmt.Errorf("the series of %q would be mixed with those of %q, which were imported earlier: %s", tenant, earlier, advice)
 		}
 	}
 	var request remotewrite.Request
-	request.Series(labels.FromStrings(model.MetricNameLabel, recordName, recordTenant, tenant, recordLabels, added))
+	request.Series(labels.FromStrings(model.MetricNameLabel, samples.ImportedTenant, samples.ImportedTenantLabel, tenant, samples.ImportedWithLabel, added.String()))
 	request.Float(now.UnixMilli(), math.Float64frombits(value.StaleNaN)) // At this time it outlasts the history.
 	if err := r.retry(ctx, func() error { return r.Send(ctx, s2.EncodeSnappy(nil, request.Bytes())) }); err != nil {
 		return fmt.Errorf("record the tenant in the cluster: %w", err)

@@ -22,6 +22,17 @@ const RuleState = "__fanout_rule_state__"
 // asks for exactly this name has them.
 const ImportedTenant = "__fanout_imported_tenant__"
 
+// Such a record has the tenant, and the labels that the import added.
+const ImportedTenantLabel, ImportedWithLabel = "tenant", "labels"
+
+// ImportsWith selects the records of the imports that added just these labels.
+func ImportsWith(added labels.Labels) []*labels.Matcher {
+	return []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchEqual, nameLabel, ImportedTenant),
+		labels.MustNewMatcher(labels.MatchEqual, ImportedWithLabel, added.String()),
+	}
+}
+
 const nameLabel = "__name__"
 
 // notHidden has a matcher that leaves out each hidden metric.
