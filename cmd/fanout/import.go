@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
 
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/client"
@@ -41,6 +42,7 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("until", "Leave out samples from this time on.").PlaceHolder("TIME").SetValue(parsed(&f.Until, milliseconds))
 	cmd.Flag("label", "Labels for series that lack them. Repeat a Prometheus's external labels here: its own blocks do not have them.").
 		PlaceHolder("NAME=VALUE,...").SetValue(each(func(text string) error { return typed.Labels(text, f.Labels) }))
+	cmd.Flag("exact-labels", "Say that a Prometheus has no external labels, or none but those of --label, where the cluster does not show it.").BoolVar(&f.ExactLabels)
 	cmd.Flag("replica-label", "A label that tells HA replicas apart, beside the usual ones. It is dropped, and one replica's samples are kept at a time.").
 		PlaceHolder("NAME,...").SetValue(list(&f.ReplicaLabels, typed.List(typed.LabelName)))
 	cmd.Flag("tenant-label", "Put the name of each block's tenant, which is that of its folder, in this label.").PlaceHolder("NAME").SetValue(optional(&f.TenantLabel, typed.LabelName))
@@ -77,12 +79,26 @@ func (f *importFlags) check() error {
 
 // progressBar returns a function that shows a share of the work, from its first call on.
 func progressBar() func(share float64) {
+	if !term.IsTerminal(int(os.Stderr.Fd())) {
+		return progressLines()
+	}
 	const steps = 10_000
 	bar := sync.OnceValue(func() *progressbar.ProgressBar {
 		return progressbar.NewOptions(steps, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionThrottle(time.Second/4),
 			progressbar.OptionOnCompletion(func() { fmt.Fprintln(os.Stderr) }))
 	})
 	return func(share float64) { _ = bar().Set(int(share * steps)) } // The import matters more than its picture.
+}
+
+// progressLines is progressBar for a log, which gets at most a line for each percent.
+func progressLines() func(share float64) {
+	logged := 0
+	return func(share float64) {
+		if percent := int(share * 100); percent > logged {
+			logged = percent
+			slog.Info("importing", "done", fmt.Sprint(percent, "%"))
+		}
+	}
 }
 
 func (f *importFlags) run(ctx context.Context, c *client.Client) (err error) {

@@ -104,6 +104,41 @@ func TestASnapshotNeedsTheLabelsOfItsLiveWrites(t *testing.T) {
 	require.Equal(t, map[string]float64{`{site="eu"}`: 100, `{site="us"}`: 80, `{site="copy"}`: 80}, answer(t, c, "sum by (site) (count_over_time(scrape_duration_seconds[1h]))", 1500))
 }
 
+func TestAForgottenLabelImportsNothing(t *testing.T) {
+	t.Parallel()
+	const scrapes = "scrape_duration_seconds"
+	c, live := small(t), t.TempDir()
+	uploaded(t, live, map[string]string{"site": "eu", "env": "prod"}, counter(900, 1500, 1, scrapes, "job", "a"), counter(900, 1500, 1, "kept", "job", "b"))
+	intoEmpty := importInto(t, c, snapshot(t, counter(0, 600, 1, "start"), counter(900, 1500, 1, scrapes, "job", "plain")))
+	harness.MustRun(t, append(intoEmpty, "--until", origin.Add(10*time.Minute).Format(time.RFC3339))...)
+	harness.MustRun(t, intoEmpty...) // What it has sent itself is no other server's.
+	harness.MustRun(t, importInto(t, c, live)...)
+	of := func(series ...storage.Series) string {
+		return snapshot(t, append(series, counter(0, 600, 1, "a_first"))...)
+	}
+	early := of(counter(0, 600, 1, scrapes, "job", "a"))
+	for name, dir := range map[string]string{
+		"it predates remote write":             early,
+		"it is the standby's":                  of(counter(7, 1200, 1, scrapes, "job", "a")),
+		"the sender drops the witness":         of(counter(0, 1200, 1, scrapes, "job", "b"), counter(0, 1200, 1, "kept", "job", "b")),
+		"the sender renames a label":           of(counter(0, 1200, 1, scrapes, "service", "a")),
+		"it has no scrapes":                    of(),
+		"another server has the same target":   of(counter(7, 1200, 2, scrapes, "job", "plain")),
+		"an earlier server shares some target": of(counter(0, 600, 2, scrapes, "job", "plain"), counter(0, 600, 2, scrapes, "job", "other")),
+	} {
+		t.Run(name, func(t *testing.T) { requireImportRefused(t, c, "--exact-labels", dir) })
+	}
+	requireImportRefused(t, c, `{env="prod", site="eu"}`, "--label", "site=eu", early)
+	require.Empty(t, answer(t, c, "count_over_time(a_first[1h])", 1500))
+
+	harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 600, 1, scrapes, "job", "plain")))...)
+	harness.MustRun(t, importInto(t, c, "--label", "site=eu,env=prod", early)...)
+	output := harness.MustRun(t, importInto(t, c, "--exact-labels", early)...)
+	require.Equal(t, map[string]float64{`{env="prod", site="eu"}`: 40, "{}": 40}, answer(t, c, "count_over_time(a_first[1h])", 1500))
+	require.Contains(t, output, "100%")
+	require.NotContains(t, output, "\r", "a log is no terminal")
+}
+
 func TestSeparateImportsDoNotMixTenants(t *testing.T) {
 	t.Parallel()
 	c, dir := small(t), t.TempDir()

@@ -25,6 +25,8 @@ type Config struct {
 	State        string            // the file that records progress
 	Since, Until int64             // samples before Since, and from Until on, are left out
 	Labels       map[string]string // added to series that lack them, as external labels are
+	// ExactLabels is the user's word that Labels, which may be empty, lacks none of the source's external labels.
+	ExactLabels bool
 	// ReplicaLabels tell the replicas of an HA group apart, beside those that are known to.
 	ReplicaLabels []string
 	// TenantLabel, if it is set, gets the name of each block's tenant.

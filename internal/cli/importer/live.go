@@ -9,37 +9,96 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 
 	"github.com/fanoutdb/fanout/internal/cli/blocks"
 	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 )
 
-// Every target has the metric witness, and no two servers have one of its values at one time. So a few
-// of its series are enough to recognise a server's own live writes, whatever labels those have.
+// Prometheus's own blocks lack its external labels, which are easily forgotten. So they are imported only if the user
+// has said which those are, or the cluster shows that none is missing. For that, a few of their series are compared with the cluster's.
 const (
+	// Every target has the metric witness, and no two servers have one of its values at one time.
 	witness       = "scrape_duration_seconds"
 	witnesses     = 16
 	witnessWindow = time.Hour
+	// mostNamesakes bounds the cluster's series that are listed for one of the source's.
+	mostNamesakes = 1000
 )
 
-// checkLiveLabels refuses Prometheus's own blocks if the cluster has their last scrapes under other labels than the
-// import would give them. Such blocks lack the server's external labels, which are easily forgotten.
+const labelAdvice = "give all of the server's external labels in --label, with its replica label if it has one. If none is missing, give --exact-labels"
+
+// testimony is what the cluster has of the series that were compared.
+type testimony struct {
+	compared int
+	known    int // it has them under the labels that the import would give them
+	own      int // and with some of the same samples
+	foreign  int // or with only other samples for the same time
+
+	// These are external labels under which it has a series that is not its own: with the same samples, and with more labels than the import's.
+	sameSamples, moreLabels *labels.Labels
+}
+
+// verdict says why the import must not begin. stated says that the user has given labels.
+func (t *testimony) verdict(stated bool) error {
+	switch {
+	case t.sameSamples != nil:
+		return fmt.Errorf("the cluster has this server's scrapes with the external labels %s, so with other labels they would count twice: %s", t.sameSamples, labelAdvice)
+	case t.own > 0 && t.foreign == 0:
+		return nil
+	case t.moreLabels != nil:
+		return fmt.Errorf("the cluster has these blocks' series with the external labels %s, which the history would not join: %s", t.moreLabels, labelAdvice)
+	case stated || t.compared > 0 && t.known == t.compared && t.foreign == 0:
+		return nil
+	case t.foreign > 0:
+		return fmt.Errorf("the cluster has these blocks' series from another sender, and some sample lies between that sender's or is in conflict with a stored sample. "+
+			"If the source is that sender's HA replica, give --overlap=fill. Otherwise %s", labelAdvice)
+	}
+	return fmt.Errorf("these blocks record no external labels, and the cluster has other series, from which theirs could never be told apart: %s", labelAdvice)
+}
+
+// checkLiveLabels refuses Prometheus's own blocks if one of its external labels may have been forgotten.
 func (s *stream) checkLiveLabels(ctx context.Context) error {
-	if s.blocks[0].Thanos.Source != "" || s.Overlap == Merge {
+	if s.blocks[0].Thanos.Source != "" || s.ExactLabels {
 		return nil
 	}
+	// An import that was cut short would otherwise take what it has sent for another server's series.
+	key := digest(s.id(), s.blocks[0].Folder, s.blocks[0].ID)
+	if get(s.state, &s.state.LabelsChecked, key) {
+		return nil
+	}
+	var empty bool
+	err := s.retry(ctx, func() (err error) {
+		empty, err = s.Stored.IsEmpty(ctx)
+		return err
+	})
+	if err == nil && !empty {
+		err = s.compareLastHour(ctx)
+	}
+	set(s.state, &s.state.LabelsChecked, key, err == nil)
+	return errors.Join(err, s.state.save())
+}
+
+func (s *stream) compareLastHour(ctx context.Context) error {
+	var t testimony
 	last := s.whole()
 	last.start = max(last.start, last.end-witnessWindow.Milliseconds())
 	for _, b := range s.overlapping(last) {
-		if err := s.checkWitnesses(ctx, b, last); err != nil {
-			return err
+		if err := s.compareBlock(ctx, b, last, &t); err != nil {
+			return fmt.Errorf("compare %s with what the cluster already has: %w", b.Folder, err)
 		}
 	}
-	return nil
+	if s.Overlap == Fill || s.Overlap == Merge { // The user expects another sender in the same series.
+		t.foreign = 0
+	}
+	if s.Overlap == Merge && len(s.Labels) > 0 {
+		t.sameSamples = nil
+	}
+	return t.verdict(len(s.Labels) > 0 || s.TenantLabel != "")
 }
 
-func (s *stream) checkWitnesses(ctx context.Context, b *blocks.Block, within span) error {
+func (s *stream) compareBlock(ctx context.Context, b *blocks.Block, within span, t *testimony) error {
 	o, err := s.opened(ctx, b)
 	if err != nil {
 		return err
@@ -49,43 +108,100 @@ func (s *stream) checkWitnesses(ctx context.Context, b *blocks.Block, within spa
 		return err
 	}
 	defer q.Close()
-	set := q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, witness))
-	for i := 0; i < witnesses && set.Next(); i++ {
-		if err := s.checkWitness(ctx, s.newPiece(set.At(), s.external, ""), within); err != nil {
-			return err
-		}
+	chosen, err := spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, witness)))
+	if err == nil && len(chosen) == 0 { // as in the blocks that promtool makes
+		chosen, err = spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")))
 	}
-	return set.Err()
+	for i := 0; i < len(chosen) && err == nil; i++ {
+		err = s.compareSeries(ctx, s.newPiece(chosen[i], s.external, ""), within, t)
+	}
+	return err
 }
 
-func (r *run) checkWitness(ctx context.Context, own piece, within span) error {
+// spread picks the witnesses of a set by their hashes, so that they are not all of its first job.
+func spread(set storage.SeriesSet) ([]storage.Series, error) {
+	chosen := make([]storage.Series, 0, witnesses+1)
+	var hashes []uint64
+	for set.Next() {
+		series := set.At()
+		hash := series.Labels().Hash()
+		if i, _ := slices.BinarySearch(hashes, hash); i < witnesses {
+			n := min(len(chosen)+1, witnesses)
+			chosen, hashes = slices.Insert(chosen, i, series)[:n], slices.Insert(hashes, i, hash)[:n]
+		}
+	}
+	return chosen, set.Err()
+}
+
+func (r *run) compareSeries(ctx context.Context, own piece, within span, t *testimony) error {
 	var selector remoteread.Selector
 	own.Labels().Range(func(l labels.Label) {
 		selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, own.name.Get(l.Name)))
 	})
-	stored, err := r.read(ctx, r.Stored, part{span: within, selector: selector}, labels.EmptyLabels())
+	var namesakes []labels.Labels
+	err := r.retry(ctx, func() (err error) {
+		namesakes, err = r.Stored.Series(ctx, selector, mostNamesakes)
+		return err
+	})
 	if err != nil {
-		return fmt.Errorf("read what the cluster already has: %w", err)
+		return err
 	}
-	var refusal error
+	same, other, err := r.sortBySender(ctx, own, part{span: within, selector: selector})
+	if err != nil {
+		return err
+	}
+	isOwn := func(name labels.Labels) bool { return labels.Equal(name, own.name) }
+	t.compared++
+	if slices.ContainsFunc(namesakes, isOwn) {
+		t.known++
+	}
+	switch {
+	case slices.ContainsFunc(same, isOwn):
+		t.own++
+		return nil
+	case len(same) > 0 && own.name.Get(model.MetricNameLabel) == witness:
+		t.sameSamples = externalOf(same[0], own)
+	case slices.ContainsFunc(other, isOwn):
+		t.foreign++
+	}
+	for _, name := range namesakes {
+		more := name.Len() > own.name.Len()
+		own.name.Range(func(l labels.Label) { more = more && name.Get(l.Name) == l.Value })
+		if more {
+			t.moreLabels = externalOf(name, own)
+		}
+	}
+	return nil
+}
+
+// externalOf returns the labels that a series of the cluster has beyond those of the source's.
+func externalOf(name labels.Labels, own piece) *labels.Labels {
+	external := labels.NewBuilder(name)
+	own.Labels().Range(func(l labels.Label) { external.Del(l.Name) })
+	return new(external.Labels())
+}
+
+// sortBySender names the cluster's series in a part that share samples with own, and those that have another sender's for its time.
+func (r *run) sortBySender(ctx context.Context, own piece, p part) (same, other []labels.Labels, _ error) {
+	stored, err := r.read(ctx, r.Stored, p, labels.EmptyLabels())
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, live := range stored {
 		var w writer
 		offered, ownErr := w.decode([]piece{own}, false)
 		has, liveErr := w.decode([]piece{{Series: live}}, true)
 		if err := errors.Join(ownErr, liveErr); err != nil {
-			return err
+			return nil, nil, err
 		}
 		offered = slices.DeleteFunc(offered, sample.stale)
-		if lacking, conflicting := compare(offered, has); len(conflicting) > 0 || len(lacking) == len(offered) {
-			continue
+		lacking, conflicting := compare(offered, has)
+		switch _, alternate := takeTurns(offered, has); {
+		case len(conflicting) == 0 && len(lacking) < len(offered):
+			same = append(same, live.Labels())
+		case len(conflicting) > 0 && !r.SkipRefused || alternate:
+			other = append(other, live.Labels())
 		}
-		if labels.Equal(live.Labels(), own.name) {
-			return nil
-		}
-		external := labels.NewBuilder(live.Labels())
-		own.Labels().Range(func(l labels.Label) { external.Del(l.Name) })
-		refusal = fmt.Errorf("the cluster has this server's scrapes with the external labels %s, so with other labels they would count twice: "+
-			"give exactly those in --label, with the server's replica label if it has one. To store both all the same, give --overlap=merge", external.Labels())
 	}
-	return refusal
+	return same, other, nil
 }

@@ -51,7 +51,11 @@ func prometheusHandler(t *testing.T, sampleLimit int) http.Handler {
 
 // emptyServer answers every remote read with no series.
 func emptyServer(t *testing.T) *remoteread.Server {
-	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v1/labels" {
+			fmt.Fprint(w, `{"status": "success", "data": []}`)
+			return
+		}
 		w.Header().Set("Content-Type", "application/x-streamed-protobuf")
 	}))
 	t.Cleanup(empty.Close)

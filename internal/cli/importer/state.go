@@ -33,6 +33,8 @@ type state struct {
 	Began map[string]int64
 	// EmptyUntil has, for each unfinished import from a server, the time before which the server had nothing.
 	EmptyUntil map[string]int64
+	// LabelsChecked has the folders of Prometheus whose labels have passed checkLiveLabels.
+	LabelsChecked map[string]bool
 }
 
 // allSeries is the count of a part that is finished.
