@@ -28,7 +28,7 @@ It covers P1 to P3, P11, P13, P17 to P20, P22, P25, P26, P38 to P40, P42, P43, P
 | P37 | `hostile-rules`, seed 179026: the last large read got 429, "other requests hold the memory". The run's other answers were therefore not judged. A slow rule whose file had been removed two minutes earlier ran on that node until its deadline, 13 ms after the 429 | Open. That rule is the likely cause, which is not proven |
 | P26 | `subtle-medley`, tiny build with a herd, seed 179003: one query had no answer in 10 s beside pausing stores, and over a hundred took more than 5 s | Open. The cause is unknown |
 | P22 | `medley`, tiny build with a herd, seed 179001: 17 reads got their 503 over 2 s after their shards were lost, the last after 2.105 s | Open. Entry 178 saw the same on starved cores |
-| P20 | A query node that woke from a pause of 36 s gave two answers whose seal trailed the late window by 69 s, where 40 s is promised. Such a header claims too little, so no answer was wrong | Open |
+| P20 | A query node that woke from a pause of 36 s gave two answers whose seal trailed the late window by 69 s, where 40 s is promised. Such a header claims too little, so no answer was wrong | Mended in [190](190-wait-for-a-current-seal-after-a-pause.md) |
 
 ## The outdated scripts
 

@@ -59,6 +59,7 @@ Add a line here for each new entry; a test checks that.
 | [145](145-report-only-a-settled-seal.md) | Report only a seal that covers no young write |
 | [146](146-hold-the-seal-for-refused-senders.md) | Hold the seal still for every sender that got a 503 |
 | [189](189-carry-refusals-between-query-nodes.md) | Carry refusals between query nodes, and do not wait for one that has vanished |
+| [190](190-wait-for-a-current-seal-after-a-pause.md) | After a pause, wait for the reports that bring a current seal |
 | [173](173-try-to-break-pins-the-seal-and-marks.md) | Go by what the seal goes by, and report it with its index |
 | [043](043-give-each-shard-a-clock.md) | Give each shard a clock that runs on monotonic time |
 | [147](147-trust-a-clock-once-a-sender-agrees.md) | After a cold start, trust the clock once a sender agrees with it |
@@ -176,11 +177,13 @@ Add a line here for each new entry; a test checks that.
 | [155](155-one-parser-for-each-kind-of-value.md) | One parser for each kind of value, which refuses what has two readings |
 | [156](156-merge-replicas-in-the-importer.md) | The importer merges HA replicas itself |
 | [157](157-divide-remote-reads.md) | Remote reads are taken whole, and halved until they fit |
+| [191](191-import-only-with-stated-or-shown-labels.md) | Import a Prometheus's blocks only if its labels are stated, or the cluster shows them |
 | [158](158-aws-settings-with-minio.md) | AWS's library reads the settings, and minio still makes the requests |
 | [172](172-an-import-stops-at-another-sender.md) | An import stops where it meets another sender |
 | [180](180-recognise-a-snapshot-by-its-scrape-durations.md) | Recognise a snapshot's server by its scrape durations |
 | [160](160-keep-a-misconfigured-senders-samples.md) | A misconfigured sender gets 503 where its protocol allows, and is counted |
 | [161](161-record-the-one-tenant.md) | The cluster records its one tenant |
+| [192](192-show-no-tenant-series-of-unknown-owner.md) | Show no tenant the series of an unknown owner |
 | [162](162-notice-otlp-senders-by-their-resource.md) | Two OTLP senders of one series are noticed by their resource |
 | [165](165-follow-people-through-grafana.md) | Follow people through Grafana |
 
