@@ -23,9 +23,10 @@ const (
 // An alert is Prometheus's, with what it takes to expand its annotations again. Once its rule has it, only LastSentAt changes.
 type alert struct {
 	prom.Alert
-	source    labels.Labels // of its sample
-	seenAt    time.Time     // the last evaluation whose result had that
-	delayedTo time.Time     // if its `for` counts from a later time than ActiveAt; see followOffset
+	source      labels.Labels // of its sample
+	seenAt      time.Time     // the last evaluation whose result had that
+	annotatedAt time.Time     // the evaluation that its annotations are of; zero if a template was cut short
+	delayedTo   time.Time     // if its `for` counts from a later time than ActiveAt; see followOffset
 }
 
 // countsFrom returns when the alert's `for` began.
@@ -106,6 +107,11 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 	for i, a := range seen {
 		x.annotate(forAnnotations, a, result[i])
 	}
+	for hash, a := range next {
+		if a != before[hash] && !a.seenAt.Equal(e.at) { // It is kept firing, or has just ended.
+			x.complete(forAnnotations, a)
+		}
+	}
 	return next, nil
 }
 
@@ -156,6 +162,7 @@ func (g *group) tell(ctx context.Context, r *rule, chosen func(*alert) bool) {
 	}
 	g.bequeath(ctx, r)
 	var batch []*prom.Alert
+	var told []*alert
 	for _, a := range r.alerts() {
 		if a.State == prom.StatePending || !chosen(a) {
 			continue
@@ -164,23 +171,32 @@ func (g *group) tell(ctx context.Context, r *rule, chosen func(*alert) bool) {
 		if r.untold(a) {
 			sent.State, sent.ResolvedAt = prom.StateFiring, time.Time{}
 		} else {
-			a.LastSentAt = time.Now()
+			told = append(told, a)
 		}
 		batch = append(batch, &sent)
 	}
-	g.notify(ctx, r, batch)
+	if g.notify(ctx, r, batch) {
+		for _, a := range told {
+			a.LastSentAt = time.Now()
+		}
+	}
 }
 
-// notify sends alerts. They are valid from now, since their evaluation may be long past.
-func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) {
-	if len(batch) == 0 || ctx.Err() != nil || !g.ruler.awake() {
-		return
+// notify sends alerts, and reports whether it has. They are valid from now, since their evaluation may be long past.
+func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) (sent bool) {
+	if len(batch) == 0 {
+		return false
 	}
 	_, later := g.ruler.cluster.Clocks()
 	for _, a := range batch {
 		a.ValidUntil = later.Add(g.validity())
 	}
-	g.ruler.cluster.notify(r.Query().String(), batch, g.validity())
+	expr := r.Query().String()
+	if ctx.Err() != nil || !g.ruler.awake() { // This comes last, since the node may stand still anywhere.
+		return false
+	}
+	g.ruler.cluster.notify(expr, batch, g.validity())
+	return true
 }
 
 // validity is how long Alertmanager takes an alert to fire without hearing of it again.

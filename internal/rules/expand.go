@@ -49,14 +49,25 @@ func (x *expander) labelsOf(ctx context.Context, sample promql.Sample, at time.T
 // annotate expands an alert's annotations. One whose template is cut short stays as it was, if it was at all.
 func (x *expander) annotate(ctx context.Context, a *alert, sample promql.Sample) {
 	b := labels.NewScratchBuilder(len(x.rule.annotationTemplates))
+	a.annotatedAt = a.seenAt
 	for _, t := range x.rule.annotationTemplates {
 		text, cut := x.Expand(ctx, t, sample, a.seenAt)
+		if cut != nil {
+			a.annotatedAt = time.Time{}
+		}
 		if cut != nil && a.Annotations.Has(t.Name) {
 			text = a.Annotations.Get(t.Name)
 		}
 		b.Add(t.Name, text)
 	}
 	a.Annotations = b.Labels()
+}
+
+// complete expands an alert's annotations for its last sample, unless it has those already.
+func (x *expander) complete(ctx context.Context, a *alert) {
+	if !a.annotatedAt.Equal(a.seenAt) {
+		x.annotate(ctx, a, promql.Sample{Metric: a.source, F: a.Value})
+	}
 }
 
 // forAnnotations bounds the time that a rule's annotations take.

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -188,11 +187,9 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 			continue
 		}
 		if old != nil {
-			a.Annotations = old.Annotations
+			a.Annotations, a.annotatedAt = old.Annotations, old.annotatedAt
 		}
-		if old == nil || !old.seenAt.Equal(a.seenAt) {
-			x.annotate(forAnnotations, a, promql.Sample{Metric: a.source, F: a.Value})
-		}
+		x.complete(forAnnotations, a)
 	}
 	for hash, old := range known {
 		switch {
