@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // put stores a sample, as a client would.
@@ -421,5 +424,30 @@ func TestANewOwnerTellsAtOnceWhatTheLastHadOnlyStored(t *testing.T) {
 		w.start("b")
 		time.Sleep(5 * time.Second)
 		require.True(t, w.firing("A"))
+	})
+}
+
+// The new owner cannot run the annotation's query when it takes the alert over, and never sees the alert's sample.
+func TestAnAlertThatIsKeptFiringGetsTheAnnotationsThatWereCutShort(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: vector(time()) < %d, keep_firing_for: 2m,
+			annotations: {a: '{{ query "vector(7)" | first | value }}'}}]}]`, time.Now().Unix()+30)
+		var refuses atomic.Bool
+		w.fails = func(r query.Request) error {
+			if refuses.Load() && r.Text == "vector(7)" {
+				return errNoQuorum
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.kill("a")
+		refuses.Store(true)
+		w.start("b")
+		time.Sleep(30 * time.Second)
+		refuses.Store(false)
+		time.Sleep(2 * time.Minute)
+		require.False(w, w.firing("A"))
+		require.Equal(w, "7", w.lastHeard("A").Annotations.Get("a"))
 	})
 }

@@ -53,6 +53,7 @@ type world struct {
 	memory int64         // of each node's pool
 	offset time.Duration // the default query offset of the nodes that start
 	log    journal       // of all nodes
+	story  journal       // what the test has done to them
 	// These make queries cost what they do in a cluster.
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
@@ -152,6 +153,16 @@ func inWorld(t *testing.T, test func(w *world)) {
 		defer w.killAll()
 		test(w)
 	})
+}
+
+// Log adds to the story, which only a failure prints. So the check that failed ends a test's output, however many stories follow.
+func (w *world) Log(args ...any) { fmt.Fprintln(&w.story, args...) }
+
+func (w *world) Logf(format string, args ...any) { w.Log(fmt.Sprintf(format, args...)) }
+
+func (w *world) Errorf(format string, args ...any) {
+	w.Helper()
+	w.T.Errorf("\n%s%s", &w.story, fmt.Sprintf(format, args...))
 }
 
 func (w *world) set(change func()) {
