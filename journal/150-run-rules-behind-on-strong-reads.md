@@ -26,7 +26,7 @@ The aim: a recorded value equals its query asked later, while no sender is over 
 ## Choice
 
 The two bold rows. Rules without a subquery no longer use the cache, which could only have shared an equal subexpression within one tick.
-Groups that read each other and are due within 5 s still race. No order of whole groups is right for them; waiting rule by rule would reopen this.
+Groups that read each other and are due within 5 s still race. No order of whole groups is right for them; waiting rule by rule would reopen this. [186](186-stagger-groups-that-record-from-each-other.md) changes that.
 
 `TestEachRecordedValueIsWhatItsQueryGivesLater` runs a real Prometheus with four queues, a sender that is 29.4 s late, a chain of three groups and a subquery. No value differed.
 The fault checker now demands every sample that was acknowledged before an evaluation was due, where it allowed 5 s, or 30 s under a fault.

@@ -161,6 +161,8 @@ Add a line here for each new entry; a test checks that.
 | [126](126-fuse-rules-that-differ-in-one-matcher.md) | Fuse the aggregations of rules that differ in one matcher, in ticks of 4 s |
 | [150](150-run-rules-behind-on-strong-reads.md) | Run rules 30 s behind, on strong reads, after the groups that they read |
 | [151](151-bound-catching-up-by-the-backlogs-end.md) | Bound catching up by the end of the backlog, and name a group's phases |
+| [185](185-expand-cut-annotations-again.md) | Expand annotations again that were cut short, and sweep the rules' simulations |
+| [186](186-stagger-groups-that-record-from-each-other.md) | Stagger groups that record from each other by a millisecond |
 | [152](152-index-what-each-rule-writes.md) | Find which groups read which by an inverted index, while the files load |
 | [153](153-skip-clear-of-the-seal.md) | Skip clear of the seal, and give the fault `rules` its cores |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |

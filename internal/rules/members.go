@@ -55,6 +55,9 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	if len(request) > longestRequest || wire.Unmarshal(request, &known) != nil {
 		return nil, errMalformed
 	}
+	if len(known.Ids) > 0 {
+		return wire.Marshal(r.progressOf(known.Ids)), nil
+	}
 	reply := &rulespb.Hello{
 		Ready: r.cluster.Readiness() == nil, Backlog: r.backlog.news(), Sightings: r.sightings.news(),
 		Progress: map[uint64]*rulespb.Progress{}, Holes: map[uint64]*rulespb.Hole{},
@@ -63,12 +66,12 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 		reply.Problems = append(reply.Problems, strings.ToValidUTF8(problem, "\uFFFD"))
 	}
 	r.mu.Lock()
-	reply.Version = r.loaded.Version
+	reply.Version = r.ruleSet().Version
 	for id, h := range r.holes {
 		reply.Holes[id] = &rulespb.Hole{From: h.From, To: h.To, Recipe: h.Recipe, Bridged: h.Bridged}
 	}
 	if known.Version != reply.Version {
-		reply.Ids = r.loaded.IDs
+		reply.Ids = r.ruleSet().IDs
 	}
 	for id, a := range r.groups {
 		reply.Progress[id] = a.group.shown.Load().progress
@@ -135,7 +138,7 @@ func (r *Ruler) assign(ctx context.Context) {
 	live, oldest := r.live(), now
 	r.noteProgress(live)
 	for id, a := range r.groups {
-		s := r.loaded.Groups[id]
+		s := r.ruleSet().Groups[id]
 		if s != nil {
 			a.dropped = time.Time{}
 			a.give(s)
@@ -164,7 +167,7 @@ func (r *Ruler) assign(ctx context.Context) {
 	}
 	// A node that starts while a shard is lost does not get ready. If no other is, it must still keep the alerts firing that it knew of.
 	stranded := !r.startedAt.IsZero() && time.Since(r.startedAt) > deadAfter
-	for id, s := range r.loaded.Groups {
+	for id, s := range r.ruleSet().Groups {
 		if r.groups[id] != nil {
 			continue
 		}
@@ -235,8 +238,8 @@ func (r *Ruler) noteProgress(live map[string]member) {
 			r.began[id] = b
 		}
 	}
-	maps.DeleteFunc(r.reached, func(id uint64, _ standing) bool { return r.loaded.Groups[id] == nil })
-	maps.DeleteFunc(r.began, func(id uint64, _ beginning) bool { return r.loaded.Groups[id] == nil })
+	maps.DeleteFunc(r.reached, func(id uint64, _ standing) bool { return r.ruleSet().Groups[id] == nil })
+	maps.DeleteFunc(r.began, func(id uint64, _ beginning) bool { return r.ruleSet().Groups[id] == nil })
 }
 
 // owner returns the node that should evaluate a group, or "" if none can. It counts this node if self is set.

@@ -28,9 +28,9 @@ func defaultOffset(asked, lateWindow time.Duration) time.Duration {
 
 func (r *Ruler) offsetOf(s *rulefile.Group) time.Duration {
 	if s.QueryOffset != nil {
-		return *s.QueryOffset
+		return *s.QueryOffset + r.stagger(s.ID)
 	}
-	return defaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow)
+	return defaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow) + r.stagger(s.ID)
 }
 
 // wouldReadAgain reports whether the evaluation that is due has a sample time that the group has already passed under a smaller offset.

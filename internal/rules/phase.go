@@ -77,9 +77,11 @@ func (s situation) mayEvaluate() bool { return !s.now.Before(s.due) && !s.due.Af
 
 // isOutdated reports whether another node may have evaluated the group since this one did.
 func (s situation) isOutdated() bool {
-	idle := min(s.now.Sub(s.due), s.sinceWork)
-	return s.outdated || s.standby || s.mayEvaluate() && (idle > deadAfter/2 || !s.resumed)
+	return s.outdated || s.standby || s.mayEvaluate() && (s.idle() > deadAfter/2 || !s.resumed)
 }
+
+// idle returns for how long the group has done nothing though an evaluation was due.
+func (s situation) idle() time.Duration { return min(s.now.Sub(s.due), s.sinceWork) }
 
 // resumesEarly reports whether it is worth reading the state before an evaluation needs it.
 func (s situation) resumesEarly() bool {

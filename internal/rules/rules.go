@@ -22,6 +22,7 @@
 //	step.go      the work of each phase
 //	offset.go    how far behind the clock a group reads
 //	sources.go   waiting for the groups that it reads
+//	circle.go    groups that record from each other
 //	catchup.go   how late it may be, and when it skips
 //	evaluate.go  one evaluation
 //	edits.go     alerting rules that are added or edited while their group is late
@@ -115,16 +116,16 @@ type Ruler struct {
 	backlog             backlog
 	sightings           sightings
 	copies              *copies
-	seenAt, wokeAt      atomic.Pointer[time.Time] // see awake
-	files               *rulefile.Loader          // only reload uses it
-	startedAt           time.Time                 // only run uses it; zero once the node has been ready
+	seenAt, wokeAt      atomic.Pointer[time.Time]    // see awake
+	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
+	files               *rulefile.Loader             // only reload uses it
+	startedAt           time.Time                    // only run uses it; zero once the node has been ready
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	parsing sync.Mutex
 
 	mu      sync.Mutex
-	loaded  *rulefile.Set
 	members map[string]member // the other query nodes
 	groups  map[uint64]*assignment
 	reached map[uint64]standing  // by group, as last heard from any node that had it
@@ -268,7 +269,7 @@ func (r *Ruler) reload() {
 		}
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.loaded = set
+		r.loaded.Store(set)
 	}
 }
 
@@ -276,11 +277,7 @@ func (r *Ruler) intervalOf(s *rulefile.Group) time.Duration {
 	return cmp.Or(s.Interval, r.config.Interval)
 }
 
-func (r *Ruler) ruleSet() *rulefile.Set {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.loaded
-}
+func (r *Ruler) ruleSet() *rulefile.Set { return r.loaded.Load() }
 
 // horizon returns the latest evaluation that a group with some query offset may make, and why it may not make a later one.
 func (r *Ruler) horizon(offset time.Duration) (time.Time, error) {

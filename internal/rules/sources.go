@@ -2,6 +2,7 @@ package rules
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/rules/rulespb"
@@ -11,8 +12,8 @@ import (
 // record what the same query no longer gives a moment later. It waits for a source that is on time for up to
 // slack, and for one that is catching up after an outage for as long as that may take.
 //
-// Groups that read each other cannot all wait. Each may be up to deadAfter ahead of the others. But if only
-// an alerting rule closes the circle, the recording rules still wait their turn.
+// Groups that read each other cannot all wait for the same sample time. If only an alerting rule leads back, that
+// one may be up to deadAfter ahead. Groups that record from each other take turns; see circle.go.
 
 var (
 	errTurn    = errors.New("the rule waits for another group, whose results it reads, to make its evaluation")
@@ -30,19 +31,23 @@ func (g *group) horizon(now time.Time) (time.Time, error) {
 	r := g.ruler
 	horizon, why := r.horizon(g.offset)
 	v, awaitedUntil := r.cluster.View(), g.awaitedUntil(now)
+	circle := r.circleOf(g.spec.ID)
 	for s := range r.ruleSet().SourcesOf(g.spec.ID) {
-		source := r.standingOf(s.ID)
+		source, takesTurns := r.standingOf(s.ID), slices.Contains(circle, s.Group)
 		recorded := source.due.Add(-r.offsetOf(s.Group) - time.Millisecond) // the sample time up to which its results are whole
+		if takesTurns && s.ID < g.spec.ID {                                 // Offsets or intervals in milliseconds may undo the stagger, and then one must go first.
+			recorded = recorded.Add(time.Millisecond)
+		}
 		var limit time.Time
 		var cause error
 		switch h, awaited := r.awaitedHole(s, now); {
 		case awaited && !source.due.After(timeOf(h.To)), source.due.Before(awaitedUntil):
-			if s.Mutual {
+			if s.Mutual && !takesTurns {
 				recorded = recorded.Add(deadAfter)
 			}
 			limit, cause = latest(recorded, urgent(v, r.cluster.Settings().LateWindow)).Add(g.offset), errSources
 		case g.awaitsTurn(source, now):
-			if !s.GoesFirst {
+			if !s.GoesFirst && !takesTurns {
 				recorded = recorded.Add(deadAfter)
 			}
 			limit, cause = latest(recorded, timeOf(v.Seal).Add(sealMargin)).Add(g.offset), errTurn

@@ -171,7 +171,7 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	}
 	r.mu.Lock()
 	groups := slices.Collect(maps.Values(r.groups))
-	for _, err := range r.loaded.Refused {
+	for _, err := range r.ruleSet().Refused {
 		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused a rule file, and goes on with any rules that it had from it: %v", r.config.Name, err))
 	}
 	r.mu.Unlock()

@@ -49,6 +49,9 @@ func (g *group) enter(ctx context.Context, p phase, s situation) (wait time.Dura
 		return g.useSpareTime(ctx, s)
 	case waiting:
 		g.wait(ctx, s)
+		if errors.Is(s.why, errTurn) || errors.Is(s.why, errSources) {
+			return g.followCircle(ctx, s)
+		}
 	case passing:
 		g.due = g.due.Add(g.interval)
 		g.hold(ctx, nil)

@@ -116,6 +116,7 @@ type Set struct {
 	writers    Writers
 	vertices   map[uint64]*vertex // by group
 	recording  map[uint64]*vertex // the same, for what recording rules alone read
+	circles    map[int][]*Group   // by component of the latter, in the order of their ids
 }
 
 // newSet returns the groups of some files. last is the set before it, or nil.

@@ -51,6 +51,15 @@ func (set *Set) SourcesOf(id uint64) iter.Seq[Source] {
 	}
 }
 
+// CircleOf returns the groups that record from a group's results, and it from theirs, directly or not.
+// They are in the order of their ids, and it is among them.
+func (set *Set) CircleOf(id uint64) []*Group {
+	if v := set.recording[id]; v != nil {
+		return set.circles[v.component]
+	}
+	return nil
+}
+
 // FeedsAlerts reports whether a group has alerting rules, or whether a group that has some may read it, directly or not.
 func (set *Set) FeedsAlerts(id uint64) bool {
 	v := set.vertices[id]
@@ -61,6 +70,11 @@ func (set *Set) FeedsAlerts(id uint64) bool {
 func (set *Set) link() {
 	set.vertices = set.graphOf(func(*Rule) bool { return true })
 	set.recording = set.graphOf(func(r *Rule) bool { return r.Alert == "" })
+	set.circles = map[int][]*Group{}
+	for _, id := range set.IDs {
+		v := set.recording[id]
+		set.circles[v.component] = append(set.circles[v.component], v.group)
+	}
 	for _, v := range set.vertices {
 		if slices.ContainsFunc(v.group.Rules, func(r *Rule) bool { return r.Alert != "" }) {
 			v.markFeedsAlerts()

@@ -23,6 +23,7 @@ const (
 
 // A Hello is what one query node tells another about its rules each second. The request is a Hello
 // too, with only the version that the caller knows. Times are Unix milliseconds, and maps are by group.
+// A request that has ids asks only for the progress of those groups.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"` // of the set of groups in the node's files
