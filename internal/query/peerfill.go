@@ -58,7 +58,7 @@ var errLeftToOwner = errors.New("nobody here waited for the steps, so their owne
 
 // whileWanted ends a call to the owner once nobody waits for q. That tells the owner, where the computation goes on.
 func (q *prepared) whileWanted(ctx context.Context) (_ context.Context, stop func()) {
-	return cancelWhen(ctx, 250*time.Millisecond, func() error {
+	return CancelWhen(ctx, 250*time.Millisecond, func() error {
 		if q.read.Request.Unwanted() {
 			return errLeftToOwner
 		}

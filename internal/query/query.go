@@ -274,7 +274,7 @@ func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pi
 // nodes it has waited for. It is for those whose computations go on without them.
 func (n *Node) withPatience(ctx context.Context) (_ context.Context, stop func()) {
 	began := time.Now()
-	return cancelWhen(ctx, time.Second, func() error {
+	return CancelWhen(ctx, time.Second, func() error {
 		if waited := time.Since(began); waited >= admit.GiveUpAfter && n.queue.PressedWithin(admit.OverloadMemory) {
 			return failure.New(failure.Shed, "the cluster is too busy to answer this query within %s, but its computation goes on: try again", waited.Round(time.Second))
 		}
@@ -282,8 +282,8 @@ func (n *Node) withPatience(ctx context.Context) (_ context.Context, stop func()
 	})
 }
 
-// cancelWhen returns a context that ends with the first error of cause, which it calls every so often.
-func cancelWhen(ctx context.Context, every time.Duration, cause func() error) (_ context.Context, stop func()) {
+// CancelWhen returns a context that ends with the first error of cause, which it calls every so often.
+func CancelWhen(ctx context.Context, every time.Duration, cause func() error) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var check func()
 	check = func() {

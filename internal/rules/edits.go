@@ -10,6 +10,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -25,6 +28,26 @@ func (g *group) inForceAt(r *rule, at time.Time) bool {
 	now, _ := g.ruler.cluster.Clocks()
 	loaded, has := g.ruler.ruleSet().Arrival(r.text.Edition)
 	return has && now.Sub(at) <= time.Since(loaded) // Ages outlast a jump of the clock.
+}
+
+// errReplaced ends an evaluation, which is then made again with the rules that the group has now.
+var errReplaced = failure.New(failure.Canceled, "the rule has been removed or changed")
+
+// whileWanted runs a rule's queries and templates. A group takes a change only between two evaluations,
+// so they are stopped if a change is waiting and the rule is no longer in the files.
+func (g *group) whileWanted(ctx context.Context, r *rule, work func(context.Context) error) error {
+	ctx, stop := query.CancelWhen(ctx, helloPeriod, func() error {
+		if len(g.changes) > 0 && !g.ruler.ruleSet().HasEdition(r.text.Edition) {
+			return cache.ErrUnwanted // With any other cause, the cache would go on with a subquery.
+		}
+		return nil
+	})
+	defer stop()
+	err := g.safely(func() error { return work(ctx) })
+	if context.Cause(ctx) == cache.ErrUnwanted {
+		return errReplaced
+	}
+	return err
 }
 
 // definitionSample says that an alerting rule was in force at an evaluation. It is written with the group's mark.

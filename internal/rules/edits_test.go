@@ -19,6 +19,8 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -235,4 +237,44 @@ func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
 		return took
 	}
 	require.Less(t, cpu(50_000, 5_000), time.Second+20*(cpu(50_000, 0)+cpu(0, 5_000)))
+}
+
+// The query has run for 5 s of its 50 when the file changes.
+func TestARuleThatIsGoneStopsItsQuery(t *testing.T) {
+	const file = `groups: [{name: g, interval: 1m, rules: [{record: before, expr: vector(1)}, %s {record: after, expr: before or slow}]}]`
+	const slow = `{record: slow, expr: vector(50)},`
+	for name, c := range map[string]struct {
+		text  string
+		stops bool
+	}{
+		"its group is removed": {"groups: []", true},
+		"it is removed":        {fmt.Sprintf(file, ""), true},
+		"it is edited":         {fmt.Sprintf(file, `{record: slow, expr: vector(2)},`), true},
+		"another is added":     {fmt.Sprintf(file, slow+`{record: more, expr: vector(2)},`), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				began, running := time.Now(), make(chan context.Context, 10)
+				w.takes = func(ctx context.Context, r query.Request) time.Duration {
+					if r.Text != "vector(50)" {
+						return 0
+					}
+					running <- ctx
+					return 50 * time.Second
+				}
+				w.save("rules", file, slow)
+				w.start("a")
+				ctx := <-running
+				time.Sleep(5 * time.Second)
+				w.save("rules", "%s", c.text)
+				time.Sleep(3 * time.Second)
+				require.Equal(w, c.stops, context.Cause(ctx) == cache.ErrUnwanted)
+				time.Sleep(3 * time.Minute)
+				require.NotContains(w, w.log.String(), "a rule fails")
+				if c.text != "groups: []" {
+					require.Equal(w, w.points("before", began.Add(-handover))[:3], w.points("after", began.Add(-handover))[:3])
+				}
+			})
+		})
+	}
 }

@@ -167,7 +167,7 @@ type evaluation struct {
 	cpuSeconds float64
 }
 
-// run evaluates the rules. Each keeps its own error. The one returned says that the cluster was out of reach.
+// run evaluates the rules. Each keeps its own error. The one returned says that the cluster was out of reach, or is errReplaced.
 func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g := e.group
 	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
@@ -190,17 +190,20 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 		if ctx.Err() != nil { // Whatever the rules' errors say, the next owner must make this evaluation.
 			return ctx.Err()
 		}
-		if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
-			if unreachable = errs[i]; e.insist {
-				break
-			}
+		if slices.Contains(errs, errReplaced) {
+			unreachable = errReplaced
+		} else if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
+			unreachable = errs[i]
+		}
+		if e.stopsAt(unreachable) {
+			break
 		}
 	}
 	for _, r := range g.rules {
 		g.orphans.remove(r.series)
 	}
 	last := e.marks
-	whole := unreachable == nil || !e.insist
+	whole := !e.stopsAt(unreachable)
 	if whole {
 		last = slices.Concat(last, promql.Vector{g.groupMark(e.at)}, definitions, g.orphans.staleMarkers(e.at.Add(-g.offset)))
 	}
@@ -217,6 +220,11 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	return unreachable
 }
 
+// stopsAt reports whether an error ends the evaluation, so that it must be made again.
+func (e *evaluation) stopsAt(err error) bool {
+	return err == errReplaced || e.insist && outOfReach(err)
+}
+
 // evaluate runs one rule, stores the result and the rule's state, and then tells Alertmanager.
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
@@ -227,7 +235,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		compute = e.carry
 	}
 	result, next, failed := compute(ctx, r)
-	if failed != nil && (r.alerting == nil || e.insist && outOfReach(failed)) || ctx.Err() != nil {
+	if failed != nil && (r.alerting == nil || e.stopsAt(failed)) || ctx.Err() != nil {
 		return cmp.Or(failed, ctx.Err())
 	}
 	var vanished seriesSet
@@ -318,7 +326,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		e.accounts = append(e.accounts, account)
 		return vector, nil
 	}
-	err = g.safely(func() (err error) {
+	err = g.whileWanted(ctx, r, func(ctx context.Context) (err error) {
 		if r.alerting == nil {
 			result, err = r.Eval(ctx, g.offset, e.at, own, g.ruler.config.ExternalURL, g.spec.Limit)
 			return err
@@ -386,7 +394,7 @@ func (e *evaluation) release() (cpuSeconds float64) {
 
 // conclude shows how an evaluation of a rule went, unless it was cut short.
 func (g *group) conclude(ctx context.Context, r *rule, began time.Time, err error) {
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && err != errReplaced {
 		g.judge(r, err)
 		r.SetEvaluationTimestamp(began)
 		r.SetEvaluationDuration(time.Since(began))

@@ -25,7 +25,7 @@
 //	circle.go    groups that record from each other
 //	catchup.go   how late it may be, and when it skips
 //	evaluate.go  one evaluation
-//	edits.go     alerting rules that are added or edited while their group is late
+//	edits.go     rules that are added, edited or removed while their group is late or at work
 //	holes.go     evaluations that a group has left out
 //	meanwhile.go alerts while the wall clock is behind the last evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears

@@ -129,6 +129,9 @@ func (g *group) attempt(ctx context.Context) (wait time.Duration) {
 	} else if !e.hurry {
 		g.pace.farWork = 0
 	}
+	if err == errReplaced {
+		return 0
+	}
 	if err != nil && e.insist {
 		g.repeats++
 		return g.repeat(ctx, err)

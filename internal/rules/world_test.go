@@ -80,6 +80,7 @@ type world struct {
 	recordedAt   map[string]time.Time // by series and time, while readLag is set
 	beforeState  func(group string)   // is called before each read of a group's state, with its id
 	fails        func(query.Request) error
+	takes        func(context.Context, query.Request) time.Duration // unless it is canceled
 	failsToRead  func(labels.Selector) error
 	heard        []prom.Alert // by Alertmanager
 	lateWindow   time.Duration
@@ -474,6 +475,9 @@ func (n fakeNode) query(ctx context.Context, r query.Request, account *budget.Ac
 	}
 	if n.panics != nil && n.panics(r.Text) {
 		panic("planted")
+	}
+	if n.takes != nil && !sleep(ctx, n.takes(ctx, r)) {
+		return nil, 0, ctx.Err()
 	}
 	if n.fails != nil {
 		if err := n.fails(r); err != nil {

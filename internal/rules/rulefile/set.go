@@ -111,7 +111,7 @@ type Set struct {
 	Bytes   int64    // about what the rules take on a node that evaluates them all
 	Refused []error  // one for each file that is not loaded as it is on disk
 
-	identities map[string]bool
+	identities map[string][]uint64   // the definitions that each has
 	arrivals   map[Edition]time.Time // of the alerting rules
 	writers    Writers
 	vertices   map[uint64]*vertex // by group
@@ -121,7 +121,7 @@ type Set struct {
 
 // newSet returns the groups of some files. last is the set before it, or nil.
 func newSet(byPath map[string]file, last *Set) *Set {
-	set := &Set{Groups: map[uint64]*Group{}, identities: map[string]bool{}, arrivals: map[Edition]time.Time{}}
+	set := &Set{Groups: map[uint64]*Group{}, identities: map[string][]uint64{}, arrivals: map[Edition]time.Time{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 	}
@@ -142,7 +142,7 @@ func (set *Set) add(f file) {
 	for _, g := range f.groups {
 		set.Groups[g.ID] = g
 		for _, r := range g.Rules {
-			set.identities[r.Identity] = true
+			set.identities[r.Identity] = append(set.identities[r.Identity], r.Definition)
 			set.writers.Add(g, r)
 			if r.Alert != "" {
 				set.arrivals[r.Edition] = time.Now()
@@ -165,7 +165,12 @@ func (set *Set) keepArrivals(before map[Edition]time.Time) {
 }
 
 // Has reports whether some group has a rule with this identity.
-func (set *Set) Has(identity string) bool { return set.identities[identity] }
+func (set *Set) Has(identity string) bool { return set.identities[identity] != nil }
+
+// HasEdition reports whether some group has a rule with this identity and definition.
+func (set *Set) HasEdition(e Edition) bool {
+	return slices.Contains(set.identities[e.Identity], e.Definition)
+}
 
 // HasAlerts reports whether there is any alerting rule.
 func (set *Set) HasAlerts() bool { return len(set.arrivals) > 0 }
