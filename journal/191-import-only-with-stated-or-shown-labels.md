@@ -21,5 +21,10 @@ Only the last was built.
 [The manual](../docs/moving-in.md#external-labels) has the table. `--label` counts as a statement, unless the cluster has the same series with still more labels. `--exact-labels` is always believed.
 The verdict is kept in the state file, or an interrupted import into an empty cluster would take its own series for another server's.
 
-Three mistakes still pass, since the cluster looks just as it would without them: a label forgotten while the cluster is empty, a wrong value with no scrape in common,
+Three mistakes still pass, since the cluster looks just as it would without them: a label forgotten while the cluster has none of the server's metrics, a wrong value with no scrape in common,
 and a second unlabelled server that has the first one's targets and only earlier samples.
+
+## What failed
+
+At first only an empty cluster counted as harmless. An old bug's script then failed: it imports two of promtool's blocks in turn, each with a metric of its own, as 0.1.0 allowed.
+Blocks that share no metric with the cluster can neither join its series nor count twice, so they now pass too.

@@ -90,13 +90,13 @@ func progressBar() func(share float64) {
 	return func(share float64) { _ = bar().Set(int(share * steps)) } // The import matters more than its picture.
 }
 
-// progressLines is progressBar for a log, which gets at most a line for each percent.
+// progressLines is progressBar for a log, which gets a line every ten seconds, and one at the end.
 func progressLines() func(share float64) {
-	logged := 0
+	logged := time.Now()
 	return func(share float64) {
-		if percent := int(share * 100); percent > logged {
-			logged = percent
-			slog.Info("importing", "done", fmt.Sprint(percent, "%"))
+		if share == 1 || time.Since(logged) >= 10*time.Second {
+			logged = time.Now()
+			slog.Info("importing", "done", fmt.Sprint(int(share*100), "%"))
 		}
 	}
 }

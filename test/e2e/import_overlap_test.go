@@ -122,7 +122,7 @@ func TestAForgottenLabelImportsNothing(t *testing.T) {
 		"it is the standby's":                  of(counter(7, 1200, 1, scrapes, "job", "a")),
 		"the sender drops the witness":         of(counter(0, 1200, 1, scrapes, "job", "b"), counter(0, 1200, 1, "kept", "job", "b")),
 		"the sender renames a label":           of(counter(0, 1200, 1, scrapes, "service", "a")),
-		"it has no scrapes":                    of(),
+		"it has no scrapes":                    of(counter(0, 600, 1, "kept", "job", "c")),
 		"another server has the same target":   of(counter(7, 1200, 2, scrapes, "job", "plain")),
 		"an earlier server shares some target": of(counter(0, 600, 2, scrapes, "job", "plain"), counter(0, 600, 2, scrapes, "job", "other")),
 	} {
@@ -132,6 +132,7 @@ func TestAForgottenLabelImportsNothing(t *testing.T) {
 	require.Empty(t, answer(t, c, "count_over_time(a_first[1h])", 1500))
 
 	harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 600, 1, scrapes, "job", "plain")))...)
+	harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 600, 1, "a_metric_of_its_own")))...)
 	harness.MustRun(t, importInto(t, c, "--label", "site=eu,env=prod", early)...)
 	output := harness.MustRun(t, importInto(t, c, "--exact-labels", early)...)
 	require.Equal(t, map[string]float64{`{env="prod", site="eu"}`: 40, "{}": 40}, answer(t, c, "count_over_time(a_first[1h])", 1500))

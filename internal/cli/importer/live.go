@@ -31,6 +31,9 @@ const labelAdvice = "give all of the server's external labels in --label, with i
 
 // testimony is what the cluster has of the series that were compared.
 type testimony struct {
+	metrics      []string // all of the cluster's, sorted
+	sharesMetric bool     // the blocks have one of those
+
 	compared int
 	known    int // it has them under the labels that the import would give them
 	own      int // and with some of the same samples
@@ -43,6 +46,8 @@ type testimony struct {
 // verdict says why the import must not begin. stated says that the user has given labels.
 func (t *testimony) verdict(stated bool) error {
 	switch {
+	case !t.sharesMetric:
+		return nil
 	case t.sameSamples != nil:
 		return fmt.Errorf("the cluster has this server's scrapes with the external labels %s, so with other labels they would count twice: %s", t.sameSamples, labelAdvice)
 	case t.own > 0 && t.foreign == 0:
@@ -55,7 +60,7 @@ func (t *testimony) verdict(stated bool) error {
 		return fmt.Errorf("the cluster has these blocks' series from another sender, and some sample lies between that sender's or is in conflict with a stored sample. "+
 			"If the source is that sender's HA replica, give --overlap=fill. Otherwise %s", labelAdvice)
 	}
-	return fmt.Errorf("these blocks record no external labels, and the cluster has other series, from which theirs could never be told apart: %s", labelAdvice)
+	return fmt.Errorf("these blocks record no external labels, and the cluster has their metrics from a sender that cannot be shown to be the same: %s", labelAdvice)
 }
 
 // checkLiveLabels refuses Prometheus's own blocks if one of its external labels may have been forgotten.
@@ -68,24 +73,23 @@ func (s *stream) checkLiveLabels(ctx context.Context) error {
 	if get(s.state, &s.state.LabelsChecked, key) {
 		return nil
 	}
-	var empty bool
+	var t testimony
 	err := s.retry(ctx, func() (err error) {
-		empty, err = s.Stored.IsEmpty(ctx)
+		t.metrics, err = s.Stored.Metrics(ctx)
 		return err
 	})
-	if err == nil && !empty {
-		err = s.compareLastHour(ctx)
+	if err == nil && len(t.metrics) > 0 {
+		err = s.compareLastHour(ctx, &t)
 	}
 	set(s.state, &s.state.LabelsChecked, key, err == nil)
 	return errors.Join(err, s.state.save())
 }
 
-func (s *stream) compareLastHour(ctx context.Context) error {
-	var t testimony
+func (s *stream) compareLastHour(ctx context.Context, t *testimony) error {
 	last := s.whole()
 	last.start = max(last.start, last.end-witnessWindow.Milliseconds())
 	for _, b := range s.overlapping(last) {
-		if err := s.compareBlock(ctx, b, last, &t); err != nil {
+		if err := s.compareBlock(ctx, b, last, t); err != nil {
 			return fmt.Errorf("compare %s with what the cluster already has: %w", b.Folder, err)
 		}
 	}
@@ -108,6 +112,14 @@ func (s *stream) compareBlock(ctx context.Context, b *blocks.Block, within span,
 		return err
 	}
 	defer q.Close()
+	names, _, err := q.LabelValues(ctx, model.MetricNameLabel, nil)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		_, shared := slices.BinarySearch(t.metrics, name)
+		t.sharesMetric = t.sharesMetric || shared
+	}
 	chosen, err := spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, witness)))
 	if err == nil && len(chosen) == 0 { // as in the blocks that promtool makes
 		chosen, err = spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")))

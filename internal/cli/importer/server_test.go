@@ -52,7 +52,7 @@ func prometheusHandler(t *testing.T, sampleLimit int) http.Handler {
 // emptyServer answers every remote read with no series.
 func emptyServer(t *testing.T) *remoteread.Server {
 	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/api/v1/labels" {
+		if r.URL.Path == "/api/v1/label/__name__/values" {
 			fmt.Fprint(w, `{"status": "success", "data": []}`)
 			return
 		}

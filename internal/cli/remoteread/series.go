@@ -3,16 +3,17 @@ package remoteread
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
 
-// IsEmpty reports whether the server has no series at all.
-func (s *Server) IsEmpty(ctx context.Context) (bool, error) {
-	var names []string
-	_, err := s.api.Get(ctx, "labels", url.Values{"limit": {"1"}}, &names)
-	return len(names) == 0, err
+// Metrics returns the names of all the server's metrics, sorted.
+func (s *Server) Metrics(ctx context.Context) (names []string, err error) {
+	_, err = s.api.Get(ctx, "label/__name__/values", nil, &names)
+	slices.Sort(names)
+	return names, err
 }
 
 // Series lists at most so many of the series that a selector has, at any time.
