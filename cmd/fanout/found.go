@@ -65,6 +65,7 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err := cmp.Or(t.Validate(), checkAddressesDiffer(t.Nodes)); err != nil {
 			return err
 		}
+		t.Record(nil)
 		return yaml.NewEncoder(os.Stdout).Encode(t)
 	}
 }

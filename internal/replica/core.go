@@ -103,9 +103,11 @@ type core struct {
 	peers       []*peer                  // by name
 	groups      atomic.Pointer[[]*Group] // by shard; replaced, not changed
 
-	topology *topology.Topology
-	listing  int64 // of the topology
-	unplaced bool  // a shard that it wants here could not be opened
+	topology   *topology.Topology
+	listing    int64  // of the topology
+	recorded   uint64 // see topology.Recorded
+	bystanders int    // in each panel; see witness.go
+	unplaced   bool   // a shard that it wants here could not be opened
 
 	marks replicapb.Marks
 
@@ -253,14 +255,14 @@ func (c *core) missesAny() bool {
 
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
-	c.topology, c.listing = t, listingOf(t)
+	c.topology, c.listing, c.recorded = t, listingOf(t), t.Recorded()
 	preferredLeaders := preferredLeadersOf(t.Shards)
 	for shard, stores := range t.Shards {
 		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
 			err = errors.Join(err, c.add(shard))
 		}
 		if g := c.group(shard); g != nil {
-			g.wanted, g.preferredLeaders = stores, preferredLeaders[shard]
+			g.wanted, g.preferredLeaders, g.panel = stores, preferredLeaders[shard], c.panelOf(shard)
 		}
 	}
 	return err

@@ -3,8 +3,6 @@ package replica
 import (
 	"fmt"
 	"slices"
-
-	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // Terms are counted in eras of forkTerms each, and every fork begins in a later era than the history that it ends.
@@ -18,8 +16,8 @@ func forkTerm(after, salt uint64) uint64 { return (eraOf(after) + 2 + salt%forkT
 
 // A fork is where an operator began a new history of a shard, by `fanout recover` (recover.go) or by
 // restoring all of its stores (restore.go).
-// It is the one step that can leave acknowledged writes behind, so it is refused until every store of the
-// topology has been heard, and while those that are not listed there could be a quorum.
+// It is the one step that can leave acknowledged writes behind, so it is refused until every witness
+// (witness.go) has been heard, and while stores that the topology does not list could be a quorum.
 type fork struct {
 	term uint64   // the first of the new history; 0 if there has been no fork
 	kept position // the end of what it kept of the old; of term 0 if it kept a machine's state and no log
@@ -49,20 +47,6 @@ func (s survey) mayLackFork() bool {
 // a fork, and the next have listed it again. Neither it nor a peer whose disk has gone back would know, so they ask the other holders.
 func (s survey) mayHaveBeenLeftOut() bool {
 	return s.newest.index > 0 && s.topology.Version >= s.newest.version+2
-}
-
-// witnesses returns the stores that a replica asks if it is about to found or fork its shard: all of the cluster's. The topology
-// says only where the shard should be, and it may still be running on any of the rest.
-func (s survey) witnesses() (names []string) {
-	if !s.recovers && !s.founds() && (s.log.seed.term == 0 || len(s.notRestored()) > 0) {
-		return nil
-	}
-	for _, n := range s.topology.WithRole(topology.Store) {
-		if n.Name != s.self {
-			names = append(names, n.Name)
-		}
-	}
-	return names
 }
 
 // leaderless reports whether neither this replica nor any in reach, of whatever history, knows of a leader.

@@ -28,6 +28,7 @@ type Group struct {
 	raft             *raft.RawNode // nil until it has joined and has a log, and while the disk fails
 	wanted           []string      // the stores that the topology names
 	preferredLeaders []string      // the same, by their claim to lead
+	panel            []string      // see core.panelOf
 	clock            shardClock
 	announced        summary
 	acked            position              // the term and index of the last acknowledgement sent

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3"
 )
@@ -252,5 +251,5 @@ func (g *Group) noSoundCopy() bool {
 }
 
 func (s survey) whyNotPolled() string {
-	return "waiting to compare logs with " + strings.Join(s.poll().silent, " and ")
+	return "waiting to compare logs with " + someOf(s.poll().silent, "and")
 }

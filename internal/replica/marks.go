@@ -66,7 +66,7 @@ func (c *core) peerMark(name string) *replicapb.PeerMark {
 }
 
 func (c *core) witnessFor(name string) *replicapb.Witness {
-	return &replicapb.Witness{Id: c.marks.Id, Changes: c.peerMark(name).Changes}
+	return &replicapb.Witness{Id: c.marks.Id, Changes: c.peerMark(name).Changes, Topology: c.recorded}
 }
 
 // hearWitness takes in what an envelope says of marks, before anything is sent in reply. A peer that

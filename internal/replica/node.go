@@ -82,7 +82,7 @@ func Found(dir, name string, shards [][]string) error {
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize)}
-	n.core = &core{name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	n.core = &core{name: cfg.Name, host: n, bystanders: bystanders, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
 	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
 	n.downloads = transfer.NewDownloads(cfg.Dir, n.pacer)

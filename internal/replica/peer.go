@@ -176,6 +176,7 @@ type peer struct {
 
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
+	recorded    uint64          // its core's, when it wrote those
 	heardAt     time.Duration
 	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
 	hearsUs     bool          // according to its last envelope
@@ -312,12 +313,13 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	if !c.hears(p) || age >= silenceTicks {
 		p.steadySince = now
 	}
-	p.owed = p.owed || !c.hears(p) // so that a store that is back has its vote again within a round trip
+	// A store that is back has its vote again within a round trip. Two that have nothing to say must not answer each other for ever.
+	p.owed = p.owed || !c.hears(p) && !empty
 	if p.heardAt, p.hearsUs = now, v.hears; v.hears {
 		p.inTouchAt = now
 	}
 	if v.reports != nil {
-		p.reports, p.foreign = v.reports, nil
+		p.reports, p.foreign, p.recorded = v.reports, nil, v.witness.GetTopology()
 		for shard, l := range c.tombstones {
 			p.sortReport(shard, l, configuration{})
 		}

@@ -13,7 +13,7 @@ import (
 
 // A recovery is a replica's attempt, at an operator's word, to fork the shard's history from the logs in reach.
 //
-// It first hears from every store of the topology, since any may be a voter that the disks in reach have
+// It first hears from its witnesses (witness.go), since any may be a voter that the disks in reach have
 // forgotten. Then it asks every replica to back the fork's term. One that knows of no leader does: it saves that
 // pledge, and runs no Raft until the attempt has ended. The old history can then commit nothing more, so
 // the best log in reach has all that was committed, if the disks are good. The replica copies that log, and forks.
@@ -170,10 +170,10 @@ func (s survey) whyNoFork(m muster) error {
 	case rest != nil:
 		return fmt.Errorf("%s are out of reach, and may be going on by themselves: start one of them, on an empty folder if need be", strings.Join(rest, " and "))
 	case len(m.silent) > 0:
-		return fmt.Errorf("there is no answer from %s, and a store that knows nothing of a recovery could revive the old history: start every store, on an empty folder if need be; "+
-			"or take those that have stopped for good out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", strings.Join(m.silent, " or "))
+		return fmt.Errorf("there is no answer from %s, and a store that knows nothing of a recovery could revive the old history: start those, on an empty folder if need be; "+
+			"or take those that have stopped for good out of every store's topology with `fanout rebalance --retire` and `--remove`, and ask again", someOf(m.silent, "or"))
 	case len(m.differing) > 0:
-		return fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", strings.Join(m.differing, " and "))
+		return fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", someOf(m.differing, "and"))
 	case !s.log.exists() && m.rivalled:
 		return errors.New("the shard has two histories, and this store has neither: run the command on a store that has the one that you want")
 	case s.newest.index > 0 && !s.newest.has(s.self):
@@ -215,12 +215,7 @@ func (s survey) awaitPledges(term uint64) error {
 
 // listingOf digests the stores that a topology lists, so that stores can tell whether they send to the same ones.
 func listingOf(t *topology.Topology) int64 {
-	var names []string
-	for _, n := range t.WithRole(topology.Store) {
-		names = append(names, n.Name)
-	}
-	slices.Sort(names)
-	return int64(placementOf(names))
+	return int64(placementOf(slices.Sorted(slices.Values(t.Stores()))))
 }
 
 // hasDataFor reports whether a machine, here or on one of the named stores, can go on with the log that ends at best.

@@ -85,6 +85,6 @@ func (s survey) whyNotRolledBack() string {
 		return fmt.Sprintf("shard %d was restored here, but %s hold it: give every store the current topology; "+
 			"to go back to that backup, restore those too", s.shard, strings.Join(rest, " and "))
 	}
-	return fmt.Sprintf("shard %d was restored here, and waits to hear that it is not on %s: start every store, or take those that are gone out of the topology",
-		s.shard, strings.Join(s.unheardWitnesses(), " or "))
+	return fmt.Sprintf("shard %d was restored here, and waits to hear that it is not on %s: start those stores, or take those that are gone out of the topology",
+		s.shard, someOf(s.unheardWitnesses(), "or"))
 }

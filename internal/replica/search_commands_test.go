@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
@@ -30,17 +31,22 @@ var commandBounds = flag.String("commands", "", "search within each of these bou
 
 // In these bounds, restarts counts the operator's acts. With "rest", an act or a split comes only at the end of a routine, and
 // with "timers" before any timer. With "+skew", the stores that an act starts have clocks that are hours off, each time the other way.
+// With "+stale", those of a, b and c have the first version of the topology. No replica could tell if the bystanders had it too.
 func TestSearchOfCommands(t *testing.T) {
 	for _, p := range []scenario{
 		{name: "steady", stores: 3, brief: "2,0,0,rest+skew"},
 		{name: "two-voters", stores: 3, cutOff: 0b100, brief: "1,0,0,timers"},
 		{name: "move", stores: 4, moveTo: "abd", brief: "1,0,0,rest"},
 		{name: "move-two", stores: 5, moveTo: "dec", brief: "1,0,0,rest"},
+		// In these three, no disk that an act leaves on a, b and c need know of the store that has the shard.
+		{name: "move-back", stores: 4, movedTo: "dbc", moveTo: "abc", apart: 0b1000, brief: "1,0,0,rest"},
+		{name: "move-back-by-hand", stores: 4, movedTo: "dbc", moveTo: "abc", apart: 0b1000, byHand: true, brief: "1,0,0,rest"},
+		{name: "moved", stores: 5, movedTo: "ebc", moveTo: "ebc", apart: 0b10000, bystanders: 1, brief: "1,0,0,rest+stale"},
 	} {
 		for _, text := range strings.Fields(cmp.Or(*commandBounds, p.brief)) {
 			t.Run(p.name+"/"+text, func(t *testing.T) {
 				b := parseBounds(t, text)
-				require.Contains(t, []string{"", "skew"}, b.command)
+				require.Contains(t, []string{"", "skew", "stale"}, b.command)
 				require.Contains(t, []string{"rest", "timers"}, b.until)
 				p.search(t, b, func(e *explorer, at clusterState) {
 					at.ledger = &ledger{owed: at.committed}
@@ -155,7 +161,7 @@ func (e *explorer) exploreCommands(at clusterState) {
 	next, busy := e.deliver(at)
 	over := at.timer == len(routine)
 	switch {
-	case busy && at.path.rounds() > 200:
+	case busy && at.path.rounds() > mostRounds:
 		e.fail(&at, "messages never cease")
 	case busy:
 		next.note("round")
@@ -225,7 +231,7 @@ func (e *explorer) dealActs(before clusterState) {
 		}
 		for stores := set(1); stores <= possible; stores++ {
 			if stores&^possible == 0 {
-				e.branch(at.restartedOn(stores, disks), fmt.Sprint(stores, " ", folder.name))
+				e.branch(e.restartedOn(at, stores, disks), fmt.Sprint(stores, " ", folder.name))
 			}
 		}
 	}
@@ -243,7 +249,7 @@ func (e *explorer) initialized(store, act int) *diskImage {
 	return e.imageOf(disk, true)
 }
 
-func (at clusterState) restartedOn(stores set, disks [mostStores]*diskImage) clusterState {
+func (e *explorer) restartedOn(at clusterState, stores set, disks [mostStores]*diskImage) clusterState {
 	l, act, moved := at.editLedger(), at.left.restarts+1, false
 	for i, m := range at.stores {
 		if !stores.has(i) {
@@ -252,7 +258,11 @@ func (at clusterState) restartedOn(stores set, disks [mostStores]*diskImage) clu
 		if disks[i] != m.disk {
 			l.shelf[i], moved = m.disk, true
 		}
-		next := started(i, act, disks[i], m.layout).withMarks(m.marks)
+		layout := m.layout
+		if at.left.command == "stale" && i < topology.Replicas {
+			layout = e.first
+		}
+		next := started(i, act, disks[i], layout).withMarks(m.marks)
 		if at.left.command == "skew" {
 			next.skew = time.Duration(act*(1-act%2*2)) * time.Hour
 		}

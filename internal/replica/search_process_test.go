@@ -112,6 +112,8 @@ type processState struct {
 	dropped            bool // which it knows to have been replaced
 	polling, repairing bool
 	rejoinAt           position
+	mayFound, mayFork  bool // the shard, if its witnesses let it
+	heard              set  // the stores that have reported on the shard to this process
 	joined             bool
 	leads              bool
 	term, vote         uint64
@@ -141,14 +143,15 @@ type transition struct {
 
 // A runner finds where stimuli lead, for one goroutine.
 type runner struct {
-	layouts     []*topology.Topology   // what newTopology brings
+	layouts     []*topology.Topology // what newTopology brings
+	bystanders  int
 	transitions map[uint64]transition  // the latest many, by state and stimulus
 	running     map[uint64]*searchHost // the latest few, by state: these need no replay
 	fields      map[reflect.Type][]int // those that a fingerprint takes in
 }
 
-func newRunner(layouts []*topology.Topology) *runner {
-	return &runner{layouts, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
+func newRunner(layouts []*topology.Topology, bystanders int) *runner {
+	return &runner{layouts, bystanders, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
 }
 
 func (r *runner) after(from *processState, s stimulus) transition {
@@ -169,6 +172,7 @@ func (r *runner) after(from *processState, s stimulus) transition {
 		to.disk = r.imageOf(h.disk, h.hasMachine)
 	}
 	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.skew, h.topology.Version, to.disk.key), h.topology
+	to.heard = from.heard
 	to.observe(h.group(0))
 	to.marks, to.spared = h.savedMarks, to.joined && (from.spared || from.polling && len(h.group(0).survey().poll().silent) > 0)
 	if h.aside != nil {
@@ -211,6 +215,13 @@ func (m *processState) observe(g *Group) {
 	if p := g.core.peerByID(g.leader); p != nil {
 		m.leader = p.name
 	}
+	m.mayFork = g.log.seed.term != 0 || g.recovery.term != 0
+	m.mayFound = m.polling && g.log.exists() && g.log.history(g.heardOf).isFounding()
+	for _, p := range g.core.peers {
+		if p.anyReport(g.shard) != nil {
+			m.heard |= 1 << storeNamed(p.name)
+		}
+	}
 }
 
 func (r *runner) replay(m *processState) *searchHost {
@@ -220,7 +231,7 @@ func (r *runner) replay(m *processState) *searchHost {
 		return h
 	}
 	h := &searchHost{store: m.store, starts: m.incarnation, skew: m.skew, disk: m.disk.log.Clone(), hasMachine: m.disk.machine, savedMarks: m.marks}
-	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), logger: slog.New(slog.DiscardHandler)}
+	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), bystanders: r.bystanders, logger: slog.New(slog.DiscardHandler)}
 	h.archive.disk = &waltest.Disk{}
 	if err := h.core.start(h.disk, defaultLogBytes, m.marks, m.layout); err != nil {
 		panic(err)

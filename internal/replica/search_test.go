@@ -53,6 +53,7 @@ type scenario struct {
 	mended  bool   // the network is whole again as the search begins
 	lagging set    // cut off for one write, before the search begins
 	suspect set    // the leader gives it up as the search begins, just when its link works again
+	apart   set    // cut off as the search begins
 	movedTo string // where the shard has moved before the search begins
 	moveTo  string // the topology that all stores read as the search begins
 	brief   string // the bounds that apply without -search
@@ -60,6 +61,8 @@ type scenario struct {
 	// unversioned topologies differ from the first, but are no newer. A newer one has the leader
 	// commit at once, and a leap of two has polls ask more stores. Either can hide a flaw of a move.
 	unversioned bool
+	byHand      bool // the topologies are edited by hand, and so do not record where the shard has been
+	bystanders  int  // see witness.go. With the real number, so few stores would all be asked
 }
 
 var searchScenarios = []scenario{
@@ -218,6 +221,24 @@ func (at *clusterState) record(m *processState) error {
 	return nil
 }
 
+// checkWitnesses fails if a replica is the first to have founded or forked the shard, and has not heard from a store that has its log.
+// That is all that asking every store would ensure.
+func (at *clusterState) checkWitnesses(from, to *processState) error {
+	founded := from.mayFound && !to.polling && to.rejoinAt == firstBase.position
+	forked := from.mayFork && to.configuration.fork.term > from.configuration.fork.term && !slices.ContainsFunc(at.stores[:], func(m *processState) bool {
+		return m != nil && m != to && m.configuration.fork == to.configuration.fork
+	})
+	if !founded && !forked {
+		return nil
+	}
+	for i, m := range at.stores {
+		if m != nil && m != to && len(m.disk.entries) > 0 && !to.heard.has(i) {
+			return fmt.Errorf("begins a history without a word from %s, which has the shard", storeName(i))
+		}
+	}
+	return nil
+}
+
 // quorumHolds reports whether two disks have a committed entry.
 func (at *clusterState) quorumHolds(entry int) bool {
 	disks := 0
@@ -241,6 +262,7 @@ func (at *clusterState) links(from, to int) bool { return at.side.has(from) == a
 // A search is what its explorers share.
 type search struct {
 	stores            int
+	first             *topology.Topology
 	wanted            []string
 	founding          [mostStores]*diskImage
 	empty             *diskImage
@@ -286,8 +308,18 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 	case p.movedTo == "":
 		layouts[1].Version = 2
 	}
+	first.Record(nil)
+	s.first, layouts[0].Past, layouts[1].Past = first, first.Past, first.Past
+	switch {
+	case p.byHand:
+	case p.movedTo == "":
+		layouts[1].Record(first)
+	default:
+		layouts[0].Record(first)
+		layouts[1].Record(layouts[0])
+	}
 	for range cap(s.idle) {
-		s.idle <- &explorer{s, newRunner(layouts)}
+		s.idle <- &explorer{s, newRunner(layouts, p.bystanders)}
 	}
 	e := <-s.idle
 	s.empty = e.imageOf(&waltest.Disk{}, false)
@@ -337,6 +369,7 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 		e.fire(&at, 0, stimulus{kind: longTimer, stores: p.suspect})
 		require.Greater(t, len(at.stores[0].disk.entries), at.stores[0].commit, "the demotion is proposed")
 	}
+	at.side |= p.apart
 	if p.moveTo != "" {
 		e.fireAll(&at, stimulus{kind: newTopology, layout: 1})
 	}
@@ -389,7 +422,7 @@ func (e *explorer) fire(at *clusterState, store int, cause stimulus) {
 	} else {
 		err = at.record(t.to)
 	}
-	if err != nil {
+	if err = cmp.Or(err, at.checkWitnesses(from, t.to)); err != nil {
 		e.fail(at, fmt.Sprint(storeName(store), " ", err))
 	}
 }
@@ -464,8 +497,15 @@ func (e *explorer) advance(at clusterState) (next []clusterState) {
 	return append(next, at)
 }
 
+// mostRounds is far more than follow any one timer or fault.
+const mostRounds = 200
+
 func (e *explorer) settle(at clusterState) clusterState {
-	for moved := true; moved; {
+	for moved, rounds := true, 0; moved; rounds++ {
+		if rounds > mostRounds {
+			e.fail(&at, "messages never cease")
+			break
+		}
 		at, moved = e.deliver(at)
 	}
 	return at

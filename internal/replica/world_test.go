@@ -106,7 +106,7 @@ func newWorld(t *testing.T, seed uint64, spares ...string) *world {
 
 // latest returns the topology, whose version rises with each edit of shards or removed.
 func (w *world) latest() *topology.Topology {
-	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards}
+	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards, Past: w.issued.Past}
 	for _, s := range w.stores {
 		if !slices.Contains(w.removed, s.name) {
 			t.Nodes = append(t.Nodes, topology.Node{Name: s.name, Role: topology.Store})
@@ -114,6 +114,7 @@ func (w *world) latest() *topology.Topology {
 	}
 	if !reflect.DeepEqual(t, w.issued) {
 		t.Version++
+		t.Record(w.issued)
 		w.issued = t
 	}
 	return w.issued

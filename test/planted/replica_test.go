@@ -18,6 +18,7 @@ type flaw struct {
 
 const (
 	lostEntry = "has lost a committed entry"
+	unheard   = "begins a history without a word"
 	stuck     = "does not heal"
 )
 
@@ -77,6 +78,19 @@ var flaws = map[string]flaw{
 		{"replica/restore.go", "	l.seed, l.lost,", "	l.base.configuration.fork = fork{}\n	l.seed, l.lost,"},
 	}},
 
+	"the topology forgets the stores that a shard has left": {"move-back", "1,0,0,rest", unheard, []edit{
+		{"base/topology/past.go", "if len(left) == 0 {", "if true {"},
+	}},
+	"a topology that was edited by hand is believed": {"move-back-by-hand", "1,0,0,rest", unheard, []edit{
+		{"base/topology/past.go", "t.Past.Checksum == strconv.FormatUint(sum, 16)", "true"},
+	}},
+	"a witness with another topology raises no doubt": {"moved", "1,0,0,rest+stale", unheard, []edit{
+		{"replica/witness.go", "p.recorded != s.recorded || ", ""},
+	}},
+	"no bystander is asked": {"moved", "1,0,0,rest+stale", unheard, []edit{
+		{"replica/witness.go", " + c.bystanders", ""},
+	}},
+
 	"a replica that gives way keeps no copy": {"steady", "2,0,0,rest", "erases", []edit{
 		{"replica/aside.go", "if g.yield.copied || ", "if true || "},
 	}},
@@ -129,4 +143,5 @@ func TestTheSearchRefutesFlawedProtocols(t *testing.T) {
 }
 
 // unheardStoresIgnored has a recovery ask only the stores in reach.
-var unheardStoresIgnored = edit{"replica/fork.go", "if n.Name != s.self {", "if n.Name != s.self && (!s.recovers || s.recent(n.Name) != nil) {"}
+var unheardStoresIgnored = edit{"replica/witness.go", "	return without(asked, s.self)",
+	"	return slices.DeleteFunc(without(asked, s.self), func(name string) bool { return s.recovers && s.recent(name) == nil })"}

@@ -12,10 +12,7 @@ import (
 // take one. It moves as few replicas as that takes, and none between zones.
 // Zones that are alike get the same moves, so that triples stay together.
 func (t *Topology) Rebalanced() (*Topology, error) {
-	next := &Topology{Cluster: t.Cluster, Version: t.Version + 1, Nodes: slices.Clone(t.Nodes)}
-	for _, holders := range t.Shards {
-		next.Shards = append(next.Shards, slices.Clone(holders))
-	}
+	next := t.next()
 	zones := map[string][]Node{}
 	for _, n := range t.WithRole(Store) {
 		zones[n.Zone] = append(zones[n.Zone], n)
@@ -25,6 +22,7 @@ func (t *Topology) Rebalanced() (*Topology, error) {
 			return nil, err
 		}
 	}
+	next.Record(t)
 	return next, next.Validate()
 }
 

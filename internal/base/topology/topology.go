@@ -56,6 +56,9 @@ type Topology struct {
 	Version int        `yaml:"version"` // raised by every edit
 	Nodes   []Node     `yaml:"nodes"`
 	Shards  [][]string `yaml:"shards,flow"` // for each shard, its stores
+	// Splits make the last of the Shards, in order (ranges.go). No file has any, since stores cannot yet divide their samples.
+	Splits []Split `yaml:"-"`
+	Past   Past    `yaml:"past,omitempty"`
 }
 
 // New lays out a cluster with one shard for each store. The caller fills in
@@ -82,7 +85,25 @@ func New(stores, queries int) (*Topology, error) {
 		}
 		t.Shards = append(t.Shards, holders)
 	}
+	t.Record(nil)
 	return t, nil
+}
+
+// next returns a copy of t with the next version, for the caller to change and Record.
+func (t *Topology) next() *Topology {
+	next := &Topology{Cluster: t.Cluster, Version: t.Version + 1, Nodes: slices.Clone(t.Nodes), Splits: slices.Clone(t.Splits)}
+	for _, holders := range t.Shards {
+		next.Shards = append(next.Shards, slices.Clone(holders))
+	}
+	return next
+}
+
+// WithNodes returns the next version of t, which lists other nodes.
+func (t *Topology) WithNodes(nodes []Node) *Topology {
+	next := t.next()
+	next.Nodes = nodes
+	next.Record(t)
+	return next
 }
 
 // Placement digests which stores should hold each shard.
@@ -190,6 +211,16 @@ func (t *Topology) Node(name string) (Node, bool) {
 // WithRole returns the nodes of one role, in the file's order.
 func (t *Topology) WithRole(role Role) []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.Role != role })
+}
+
+// Stores returns the names of the stores, in the file's order.
+func (t *Topology) Stores() (names []string) {
+	for _, n := range t.Nodes {
+		if n.Role == Store {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // ShardsOn returns the shards that a store should hold.

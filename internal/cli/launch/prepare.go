@@ -46,9 +46,8 @@ func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 	if slices.Equal(nodes, t.Nodes) {
 		return c, nil
 	}
-	t.Nodes = nodes
-	t.Version++
-	return c, t.Save(f.topologyPath())
+	f.Topology = t.WithNodes(nodes)
+	return c, f.Topology.Save(f.topologyPath())
 }
 
 // checkIdle finds a node that somebody started by hand, and left running.

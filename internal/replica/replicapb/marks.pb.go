@@ -247,8 +247,9 @@ func (x *PeerMark) GetOwnChanges() uint64 {
 // A Witness is part of every envelope between two stores.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`          // of the sender's marks
-	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"` // how often the sender has seen the id of the receiver's marks change
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`             // of the sender's marks
+	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`    // how often the sender has seen the id of the receiver's marks change
+	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"` // the checksum of the sender's topology, or 0 if that has been edited by hand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +298,13 @@ func (x *Witness) GetChanges() uint64 {
 	return 0
 }
 
+func (x *Witness) GetTopology() uint64 {
+	if x != nil {
+		return x.Topology
+	}
+	return 0
+}
+
 var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
@@ -320,10 +328,11 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x1f\n" +
 	"\vown_changes\x18\x04 \x01(\x04R\n" +
-	"ownChanges\"3\n" +
+	"ownChanges\"O\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\achanges\x18\x02 \x01(\x04R\achangesB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
+	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
+	"\btopology\x18\x03 \x01(\x06R\btopologyB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_marks_proto_rawDescOnce sync.Once
