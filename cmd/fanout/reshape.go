@@ -103,7 +103,7 @@ const recoverAftercare = "If a store was taken out of the topology for this, emp
 	"that folder knows nothing of the recovery."
 
 func recoverCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	data := localPath(cmd.Flag("data", "The data folder of the store that has the most of the shard. Every store of the topology must be running.").PlaceHolder("DIR").Required())
+	data := localPath(cmd.Flag("data", "The data folder of the store that has the most of the shard. Every store that the shard has ever been on must be running, and a few others that a refusal names.").PlaceHolder("DIR").Required())
 	var shards []uint64
 	cmd.Flag("shard", "A shard that has stopped. Repeat it for each.").PlaceHolder("N").Required().SetValue(list(&shards, typed.List(shardNumber)))
 	return func(ctx context.Context) error {

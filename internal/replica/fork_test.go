@@ -1072,17 +1072,46 @@ func TestRecoverIsRefusedUntilThePartnerHasTheSameTopology(t *testing.T) {
 // The disks in reach could be from before the shard moved to d.
 func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
 	t.Parallel()
-	w, a, b, c := busyWorld(t, 1, "d")
-	d := w.store("d")
-	a.kill()
-	d.kill()
-	w.listAllBut("a")
-	b.reboot()
-	w.run(3 * time.Second)
-	c.recoverAll()
-	c.requireRefused("no answer from d")
-	require.Zero(t, eraOf(b.process.group(0).log.term), "b gave no pledge")
-	d.start()
+	for name, involve := range map[string]func(*world){
+		"it stands by":                   func(w *world) { w.store("c").process.bystanders = 1 },
+		"the topology is edited by hand": func(w *world) { w.byHand = true },
+		"a topology that no store in reach has read gave it the shards": func(w *world) {
+			shards := w.shards
+			w.shards = slices.Repeat([][]string{{"d", "b", "c"}}, 3)
+			w.latest()
+			w.shards = shards
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := busyWorld(t, 1, "d")
+			involve(w)
+			d := w.store("d")
+			a.kill()
+			d.kill()
+			w.listAllBut("a")
+			b.reboot()
+			w.run(3 * time.Second)
+			c.recoverAll()
+			c.requireRefused("no answer from d")
+			require.Zero(t, eraOf(b.process.group(0).log.term), "b gave no pledge")
+			d.start()
+			c.recoverAll()
+			c.requireRecovered()
+		})
+	}
+}
+
+func TestFoundingAndRecoveryDoWithoutAStoreThatNeverHadAPart(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, "d")
+	a, b, c := w.store("a"), w.store("b"), w.store("c")
+	w.store("d").kill()
+	w.load()
+	w.untilBack(5*time.Second, a, b, c)
+	a.restartWith(emptyDisk())
+	b.restartWith(emptyDisk())
+	w.manyHistories = true // the last writes may be lost
+	w.run(5 * time.Second)
 	c.recoverAll()
 	c.requireRecovered()
 }

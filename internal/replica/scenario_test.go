@@ -401,6 +401,7 @@ func TestAStoreThatLosesItsLogBeforeAMoveStaysInTheGroup(t *testing.T) {
 func TestAnEmptyDiskDoesNotTakeTheWordOfNewStores(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d", "e")
+	w.slowCopy = map[int]time.Duration{0: 4 * time.Second} // so that none arrives while a and b are down
 	w.moveShard0("d", "e", "c")
 	waiting := func(name string) bool {
 		g := w.store(name).process.group(0)

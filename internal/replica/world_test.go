@@ -49,8 +49,9 @@ type world struct {
 	sent    int
 	// diskBytes is the size of each store's disk. An archive takes up to a tenth of it.
 	diskBytes int64
-	logBytes  int // if set, in place of simLogBytes
-	snapshots int // that stores have asked for
+	logBytes  int  // if set, in place of simLogBytes
+	byHand    bool // the topology is from now on edited by hand
+	snapshots int  // that stores have asked for
 	// slowCopy is, by shard, how much longer a snapshot takes to arrive. slowCopies counts those.
 	slowCopy   map[int]time.Duration
 	slowCopies int
@@ -114,7 +115,9 @@ func (w *world) latest() *topology.Topology {
 	}
 	if !reflect.DeepEqual(t, w.issued) {
 		t.Version++
-		t.Record(w.issued)
+		if !w.byHand {
+			t.Record(w.issued)
+		}
 		w.issued = t
 	}
 	return w.issued
@@ -238,7 +241,7 @@ func (s *store) start() {
 	if *replay != 0 {
 		logger = slog.New(slog.NewTextHandler(s.Output(), &slog.HandlerOptions{ReplaceAttr: s.simulatedTime})).With("store", s.name)
 	}
-	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger}
+	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger} // with no bystanders, or so few stores would all be asked
 	p.archive.disk = s.disk.archive
 	s.disk.log.OnSync = func() {
 		if s.syncTime != nil {
