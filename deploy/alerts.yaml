@@ -100,6 +100,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.sender }} is one of three or more senders in the HA group {{ $labels.group }}. If they are unrelated, series with equal labels keep only one's samples."}
 
+      - alert: FanoutHASendersCollide
+        expr: max by (job, group, sender) (fanout_ingest_ha_sender_collides) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.sender }} and an unrelated sender in the HA group {{ $labels.group }} write some of the same series, which keep only one's samples. Give each an external label of its own."}
+
       - alert: FanoutHASenderInTwoGroups
         expr: max by (job, group, sender) (fanout_ingest_ha_sender_mixed) > 0
         for: 10m

@@ -18,17 +18,28 @@ import (
 // mostLabelNames bounds the names that a piece follows, since each of its series is compared with all of them.
 const mostLabelNames = 2 * maxLabels
 
+// mostInPiece bounds the series of a piece, since its claim has a hash for each.
+const mostInPiece = 16 << 10
+
 // A piece is the series of a request that have one HA sender and one family. An up series is a piece by itself.
 type piece struct {
 	sender  int32 // see senderOf
 	kind    seriesKind
 	series  int
-	labels  []pieceLabel // sorted
-	sketch  []uint64     // see ha.Claim
-	scrapes []scrape     // in order, once all samples are in
-	split   [][]byte     // names of labels by which the deciding shard wants it divided
+	labels  []pieceLabel     // sorted
+	hashes  []uint64         // of its series
+	ended   map[uint64]int64 // see ha.Claim
+	scrapes []scrape         // in order, once all samples are in
+	split   [][]byte         // names of labels by which the deciding shard wants it divided
 
-	contested, fromRules bool // see ha.Ruling
+	// See ha.Ruling.
+	contested, fromRules bool
+	probe                *ha.Span
+	taken                map[uint64]*ha.Span
+
+	// See ha.Claim.
+	probed bool
+	held   []uint64
 }
 
 // A pieceLabel is a label that some of a piece's series have.
@@ -71,15 +82,16 @@ func (r *request) cut() (pieces []*piece) {
 				series.kind, series.family = ruleSeries, 0
 			}
 			k := key{series.sender, series.family + whole.partOf(r.at(series.key))}
-			if p = byKey[k]; p == nil {
+			if p = byKey[k]; p == nil || len(p.hashes) == mostInPiece {
 				p = &piece{sender: series.sender, kind: series.kind}
 				byKey[k], pieces = p, append(pieces, p)
 			}
-			r.pieceOf[current], hash = p, xxhash.Sum64(r.at(series.key))
+			r.pieceOf[current], hash = p, ha.SeriesHash(r.at(series.key))
 			p.addSeries(r.at(series.key), hash)
 		}
 		if p != nil {
 			p.addScrape(scrape{t: s.t, witness: hash, health: r.healthOf(s, series.kind)})
+			p.followEnd(hash, s.t, r.isStale(s))
 		}
 	}
 	for _, p := range pieces {
@@ -127,8 +139,20 @@ func (p *piece) addSeries(key []byte, hash uint64) {
 			at++
 		}
 	}
-	if at, found := slices.BinarySearch(p.sketch, hash); !found && at < ha.SketchSize {
-		p.sketch = slices.Insert(p.sketch[:min(len(p.sketch), ha.SketchSize-1)], at, hash)
+	if p.kind != upSeries {
+		p.hashes = append(p.hashes, hash)
+	}
+}
+
+// followEnd notes whether a series' last sample so far is a stale marker.
+func (p *piece) followEnd(hash uint64, t int64, stale bool) {
+	switch {
+	case !stale:
+		delete(p.ended, hash)
+	case p.ended == nil:
+		p.ended = map[uint64]int64{hash: t}
+	default:
+		p.ended[hash] = t
 	}
 }
 
@@ -149,10 +173,14 @@ func (p *piece) verdictAt(t int64) ha.Verdict {
 // staleSum is the field that makes an encoded native histogram a stale marker.
 var staleSum = binary.LittleEndian.AppendUint64([]byte{3<<3 | 1}, value.StaleNaN)
 
+func (r *request) isStale(s *sample) bool {
+	return value.IsStaleNaN(s.f) || s.histogram != span{} && bytes.Contains(r.at(s.histogram), staleSum)
+}
+
 // healthOf returns what a sample shows of its scrape.
 func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
 	isFloat := s.histogram == span{}
-	stale := value.IsStaleNaN(s.f) || !isFloat && bytes.Contains(r.at(s.histogram), staleSum)
+	stale := r.isStale(s)
 	switch {
 	case kind == upSeries && (stale || isFloat && s.f == 0):
 		return ha.Health_FAILED
@@ -164,7 +192,7 @@ func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
 
 // claim asks for verdicts on some of the piece's scrapes. groupLabel names the label of its sender's group.
 func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
-	c := &ha.Claim{Up: p.kind == upSeries, Colons: p.kind == colonSeries, Sketch: p.sketch}
+	c := &ha.Claim{Up: p.kind == upSeries, Colons: p.kind == colonSeries, Series: p.hashes, Ended: p.ended, Probed: p.probed, Held: p.held}
 	namedBy := model.InstanceLabel
 	if p.kind == ruleSeries {
 		namedBy = model.MetricNameLabel
@@ -200,6 +228,7 @@ func (r *request) notePartial(pieces []*piece) {
 			continue
 		}
 		s := &r.senders[p.sender-1]
+		s.lone = all == 1
 		for _, name := range slices.Sorted(maps.Keys(having)) {
 			if having[name] < all {
 				s.partial = append(s.partial, []byte(name))

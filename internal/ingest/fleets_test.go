@@ -81,6 +81,9 @@ func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
 		} else {
 			f.write("a", at+1, 0, "up job=llm instance=2")
 		}
+		if at == 0 { // Until its first up, a sender with a series of its own may be unrelated.
+			f.write("b", at+7, 1, "up job=llm instance=1")
+		}
 		f.write("b", at+7, 2, "vllm:running job=llm instance=1", "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=b")
 		f.write("b", at+7, 1, "up job=llm instance=1", "up job=llm instance=2")
 	}

@@ -21,7 +21,7 @@ const (
 	scrapeBytes = 2 * int64(unsafe.Sizeof(scrape{}))
 )
 
-var errTakeoverWaits = errors.New("the elected sender of this HA group is silent, and may have been cut off as this one was: send these samples again")
+var errTakeoverWaits = errors.New("another sender of this HA group may be about to deliver the same targets, since one of the two has just started or come back: send these samples again")
 
 // A sender is one member of an HA group, as far as one request tells of it.
 type sender struct {
@@ -30,7 +30,9 @@ type sender struct {
 	groupLabel      string
 	groupHash       topology.Hash // of that label; it picks the deciding shard
 	partial         [][]byte      // see ha.Report
+	lone            bool          // likewise
 	stored, dropped int           // samples, once the request is tallied
+	collides        bool          // see ha.Ruling
 }
 
 // chargeHA returns the bytes to reserve for the sender and the piece of an HA series.
@@ -39,7 +41,7 @@ func (c *count) chargeHA(s *series) (bytes int64) {
 	if !c.inGroup {
 		return 0
 	}
-	const pointerBytes, pieceBytes, labelBytes = 8, 320, 2 * int64(unsafe.Sizeof(pieceLabel{}))
+	const seriesBytes, pieceBytes, labelBytes = 48, 384, 2 * int64(unsafe.Sizeof(pieceLabel{}))
 	if !c.recall(s.senderHash) {
 		bytes += senderBytes
 	}
@@ -49,7 +51,7 @@ func (c *count) chargeHA(s *series) (bytes int64) {
 	if s.kind == colonSeries && !c.recall(s.senderHash+s.ruleFamily) {
 		bytes += pieceBytes + labelBytes*int64(s.count)
 	}
-	return bytes + pointerBytes
+	return bytes + seriesBytes
 }
 
 // recall reports whether a hash has been met before. A request that only counts has no memory

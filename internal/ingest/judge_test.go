@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 )
 
 // A history is one series' samples and stale markers, in order.
@@ -64,12 +66,16 @@ func (s *story) judge(stored map[string]history) (flaws map[string][]string) {
 			j.checkSeries(name)
 		}
 	}
-	// The group's start and its fault are followed by handovers. Elsewhere, every series reads as in one and the same sender.
+	// A fault is followed by handovers, and so may a slow group's start be. Elsewhere, every series reads as in one and the same sender.
 	settling, end := 45*second+6*s.interval, s.length-4*s.unit()
+	start := settling
+	if s.interval+5*second < ha.LongestHold && !s.heldTogether { // No sender is then silent for so long that the other starts without it.
+		start = s.interval + 5*second
+	}
 	if s.fault == "none" {
-		j.checkOneSender(settling, end)
+		j.checkOneSender(start, end)
 	} else {
-		j.checkOneSender(settling, s.from-2*s.unit())
+		j.checkOneSender(start, s.from-2*s.unit())
 		j.checkOneSender(s.to+max(settling, 5*minute), end) // A target that only a dead sender saw shows for 5 minutes, as it does in Prometheus.
 	}
 	return j.flaws

@@ -60,9 +60,42 @@ func TestAnUnrelatedSendersBacklogIsStoredBesideALargeTarget(t *testing.T) {
 	for _, withUp := range []bool{true, false} {
 		t.Run(fmt.Sprint("up=", withUp), func(t *testing.T) {
 			s, target, _ := scrapedByA(t, 400, withUp)
-			for at := int64(7); at < 600; at += 15 { // Beside an up, it counts as a standby until its own is overdue.
-				require.True(t, s.scrape("c", target, at, "other") || withUp && at < 45, "at %d", at)
+			for at := int64(7); at < 600; at += 15 {
+				require.True(t, s.scrape("c", target, at, "other"), "at %d", at)
 			}
 		})
+	}
+}
+
+func TestAStandbyThatSendsOneSeriesOfALargeTargetIsNotStoredBesideIt(t *testing.T) {
+	for _, withUp := range []bool{true, false} {
+		t.Run(fmt.Sprint("up=", withUp), func(t *testing.T) {
+			s, target, names := scrapedByA(t, 400, withUp)
+			for at := int64(0); at < 1500; at += 15 {
+				if 600 < at && at <= 900 {
+					require.True(t, s.scrape("a", target, at, names...))
+				}
+				s.scrape("b", target, at+7, "x1")
+			}
+			require.Equal(t, []string{"a:0-900", "b:937-1492"}, s.turns("x1@"+target))
+		})
+	}
+}
+
+// Each sender reaches some of three targets long before the other does.
+func TestANewPairWithOffsetsFarApartReadsAsOneSender(t *testing.T) {
+	s := newScene(t)
+	next := map[string]int64{"a": 0, "b": 10}
+	for now := range int64(300) {
+		for i, sender := range []string{"a", "b"} {
+			at := next[sender]
+			if at <= now && s.try(sender, fmt.Sprint(exporter, "/", (int(at/20)+2*i)%3), at, "up", "x") != http.StatusServiceUnavailable {
+				next[sender] += 20
+			}
+		}
+		s.wait(second)
+	}
+	for i := range 3 {
+		require.Equal(t, []string{fmt.Sprint("a:", 20*i, "-", 240+20*i)}, s.turns(fmt.Sprint("x@", exporter, "/", i)))
 	}
 }

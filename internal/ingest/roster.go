@@ -23,6 +23,8 @@ type SenderReport struct {
 	// Mixed is when one request had this sender in another group too. Members of different groups may well have
 	// the same name, but they do not share requests. So that is one sender, with series that have their own group label.
 	Mixed time.Time
+	// Collided is when it sent a series that an unrelated sender of its group has too.
+	Collided time.Time
 }
 
 // Merge adds what another request, or another node, tells of the same sender.
@@ -35,6 +37,7 @@ func (r *SenderReport) Merge(other SenderReport) {
 	}
 	r.Heard, r.Stored = later(r.Heard, other.Heard), later(r.Stored, other.Stored)
 	r.Dropped, r.Mixed = later(r.Dropped, other.Dropped), later(r.Mixed, other.Mixed)
+	r.Collided = later(r.Collided, other.Collided)
 }
 
 // A roster lists the senders of HA groups that have written through this node. It decides nothing.
@@ -65,7 +68,7 @@ func (r *roster) note(senders []sender) {
 	for _, s := range senders {
 		key := [2]string{s.group, s.name}
 		if before, known := r.reports[key]; known || len(r.reports) < mostListed {
-			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1)}
+			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1), nowIf(s.collides)}
 			report.Merge(before)
 			r.reports[key] = report
 		}
@@ -90,20 +93,32 @@ func (r *roster) list() []SenderReport {
 // Senders returns the members of HA groups that have written through this node in the last hour, in no order.
 func (r *Router) Senders() []SenderReport { return r.roster.list() }
 
-var senderDesc = prometheus.NewDesc("fanout_ingest_ha_sender_mixed",
-	"For each sender of an HA group that wrote in the last 5 minutes: 1 if a request had it in another group too, and otherwise 0.",
-	[]string{"group", "sender"}, nil)
+func describeSenders(name, condition string) *prometheus.Desc {
+	help := "For each sender of an HA group that wrote in the last 5 minutes: 1 if " + condition + ", and otherwise 0."
+	return prometheus.NewDesc(name, help, []string{"group", "sender"}, nil)
+}
 
-func (r *roster) Describe(descs chan<- *prometheus.Desc) { descs <- senderDesc }
+var (
+	mixedDesc    = describeSenders("fanout_ingest_ha_sender_mixed", "a request had it in another group too")
+	collidesDesc = describeSenders("fanout_ingest_ha_sender_collides", "an unrelated sender of the group has one of its series too")
+)
+
+func (r *roster) Describe(descs chan<- *prometheus.Desc) {
+	descs <- mixedDesc
+	descs <- collidesDesc
+}
 
 func (r *roster) Collect(metrics chan<- prometheus.Metric) {
 	for _, s := range r.list() {
-		mixed := 0.0
-		if time.Since(s.Mixed) < SenderSilentAfter {
-			mixed = 1
+		if time.Since(s.Heard) >= SenderSilentAfter {
+			continue
 		}
-		if time.Since(s.Heard) < SenderSilentAfter {
-			metrics <- prometheus.MustNewConstMetric(senderDesc, prometheus.GaugeValue, mixed, s.Group, s.Name)
+		for desc, happened := range map[*prometheus.Desc]time.Time{mixedDesc: s.Mixed, collidesDesc: s.Collided} {
+			lately := 0.0
+			if time.Since(happened) < SenderSilentAfter {
+				lately = 1
+			}
+			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, lately, s.Group, s.Name)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
@@ -62,26 +63,105 @@ func (r *Router) prepare(samples *request) error {
 func (r *Router) rule(samples *request) error {
 	r.waiting.Add(samples.reserved)
 	defer r.waiting.Add(-samples.reserved)
-	ctx, cancel := context.WithTimeout(r.ctx, writeTimeout)
-	defer cancel()
-	pieces := samples.cut()
-	samples.notePartial(pieces)
-	for {
+	// A new sender's request is held while it is put off, and that time does not count towards its timeout.
+	start := time.Now()
+	var held atomic.Int64
+	ask := func(shard int, method string, request proto.Message) (*ha.Reply, error) {
+		ctx, cancel := context.WithDeadline(r.ctx, start.Add(writeTimeout+time.Duration(held.Load())*time.Millisecond))
+		defer cancel()
+		return r.callLeader(ctx, shard, method, request)
+	}
+	return samples.settle(len(r.writeQueues), func(shard int, method string, request proto.Message) (*ha.Reply, error) {
+		reply, err := ask(shard, method, request)
+		for reply.GetAskAgainAfter() > 0 && held.Load() <= ha.LongestHold && !r.crowded() {
+			held.Add(reply.AskAgainAfter)
+			sleep(r.ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
+			reply, err = ask(shard, method, request)
+		}
+		if reply.GetSweepsPending() && r.deciders.of(shard).sweeping.CompareAndSwap(false, true) {
+			go r.sweepFor(shard)
+		}
+		return reply, err
+	})
+}
+
+// A leaderCall makes a call of package ha to a shard's leader.
+type leaderCall func(shard int, method string, request proto.Message) (*ha.Reply, error)
+
+// settle asks for rulings until every piece has its verdicts. In between, it divides and probes the pieces as it is told to.
+func (r *request) settle(shards int, call leaderCall) error {
+	pieces := r.cut()
+	r.notePartial(pieces)
+	for len(pieces) > 0 {
 		byShard := map[int][]*piece{}
 		for _, p := range pieces {
-			shard := samples.senders[p.sender-1].groupHash.Shard(len(r.writeQueues))
+			shard := r.senders[p.sender-1].groupHash.Shard(shards)
 			byShard[shard] = append(byShard[shard], p)
 		}
-		var calls errgroup.Group
-		calls.SetLimit(callsAtOnce)
-		for shard, own := range byShard {
-			calls.Go(func() error { return r.petition(ctx, shard, samples, own) })
-		}
-		if err := calls.Wait(); err != nil || !slices.ContainsFunc(pieces, func(p *piece) bool { return p.split != nil }) {
+		if err := forShards(byShard, func(shard int, own []*piece) error { return r.petition(shard, own, call) }); err != nil {
 			return err
 		}
-		pieces = samples.cut()
+		splits := slices.ContainsFunc(pieces, func(p *piece) bool { return p.split != nil })
+		pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return p.probe == nil || p.split != nil })
+		if err := r.probe(pieces, call); err != nil {
+			return err
+		}
+		if splits {
+			pieces = append(pieces, r.cut()...)
+		}
 	}
+	return nil
+}
+
+// forShards does each shard's work, for callsAtOnce shards at a time.
+func forShards[T any](work map[int]T, do func(shard int, own T) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	for shard, own := range work {
+		calls.Go(func() error { return do(shard, own) })
+	}
+	return calls.Wait()
+}
+
+// probe asks the shards of some pieces' series which of those they have.
+func (r *request) probe(pieces []*piece, call leaderCall) error {
+	const seriesAtOnce = petitionBytes / 32
+	if len(pieces) == 0 {
+		return nil
+	}
+	byShard, held := map[int][]int{}, make([]bool, len(r.series))
+	for i, p := range r.pieceOf {
+		if p != nil && p.probe != nil {
+			byShard[int(r.series[i].shard)] = append(byShard[int(r.series[i].shard)], i)
+		}
+	}
+	err := forShards(byShard, func(shard int, own []int) error {
+		for some := range slices.Chunk(own, seriesAtOnce) {
+			var probe ha.Probe
+			for _, i := range some {
+				digest := samples.DigestOf(r.at(r.series[i].key))
+				probe.Digests, probe.Spans = append(probe.Digests, digest[:]), append(probe.Spans, r.pieceOf[i].probe)
+			}
+			reply, err := call(shard, ha.MethodProbe, &probe)
+			if err != nil || len(reply.Held) != len(some) {
+				return cmp.Or(err, errRulingsDoNotFit)
+			}
+			for j, i := range some {
+				held[i] = reply.Held[j]
+			}
+		}
+		return nil
+	})
+	for i, p := range r.pieceOf {
+		if held[i] {
+			p.held = append(p.held, ha.SeriesHash(r.at(r.series[i].key)))
+		}
+	}
+	for _, p := range pieces {
+		slices.Sort(p.held)
+		p.probe, p.probed = nil, true
+	}
+	return err
 }
 
 // A petition is one call's worth of claims.
@@ -97,22 +177,14 @@ type pieceOfTime struct {
 }
 
 // petition has a shard rule on pieces of the groups that it decides for.
-func (r *Router) petition(ctx context.Context, shard int, samples *request, pieces []*piece) error {
+func (r *request) petition(shard int, pieces []*piece, callLeader leaderCall) error {
 	var call petition
 	send := func() error {
-		request := &ha.Request{Reports: call.reports, Backfill: samples.backfill}
-		reply, err := r.callLeader(ctx, shard, ha.MethodRule, request)
-		for reply.GetAskAgainAfter() > 0 {
-			sleep(ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
-			reply, err = r.callLeader(ctx, shard, ha.MethodRule, request)
-		}
+		reply, err := callLeader(shard, ha.MethodRule, &ha.Request{Reports: call.reports, Backfill: r.backfill})
 		if err != nil {
 			return err
 		}
-		if reply.SweepsPending && r.deciders.of(shard).sweeping.CompareAndSwap(false, true) {
-			go r.sweepFor(shard)
-		}
-		return call.take(reply.Rulings)
+		return call.take(reply.Rulings, r.senders)
 	}
 	for _, p := range pieces {
 		for scrapes := range slices.Chunk(p.scrapes, scrapesPerClaim) {
@@ -122,7 +194,7 @@ func (r *Router) petition(ctx context.Context, shard int, samples *request, piec
 				}
 				call = petition{}
 			}
-			call.add(&samples.senders[p.sender-1], p, scrapes)
+			call.add(&r.senders[p.sender-1], p, scrapes)
 		}
 	}
 	return send()
@@ -131,7 +203,7 @@ func (r *Router) petition(ctx context.Context, shard int, samples *request, piec
 func (c *petition) add(s *sender, p *piece, scrapes []scrape) {
 	const claimBytes = 256 // of its struct
 	if len(c.asked) == 0 || c.asked[len(c.asked)-1].piece.sender != p.sender {
-		report := &ha.Report{Sender: uint64(s.id), Group: uint64(s.groupHash), Partial: s.partial}
+		report := &ha.Report{Sender: uint64(s.id), Group: uint64(s.groupHash), Partial: s.partial, Lone: s.lone}
 		c.reports, c.bytes = append(c.reports, report), c.bytes+proto.Size(report)
 	}
 	report, claim := c.reports[len(c.reports)-1], p.claim(s.groupLabel, scrapes)
@@ -145,7 +217,7 @@ var errRulingsDoNotFit = errors.New("the rulings do not fit the claims")
 var ruleFamilyLabels = [][]byte{[]byte(model.MetricNameLabel), []byte(model.JobLabel)}
 
 // take gives the pieces their rulings.
-func (c *petition) take(rulings []*ha.Ruling) error {
+func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 	if len(rulings) != len(c.asked) {
 		return errRulingsDoNotFit
 	}
@@ -155,10 +227,15 @@ func (c *petition) take(rulings []*ha.Ruling) error {
 			asked.piece.fromRules, asked.piece.split = true, ruleFamilyLabels
 		case len(ruling.Split) > 0:
 			asked.piece.split = ruling.Split
+		case ruling.Probe != nil:
+			asked.piece.probe = ruling.Probe
 		case len(ruling.Verdicts) != len(asked.scrapes):
 			return errRulingsDoNotFit
 		default:
-			asked.piece.contested = ruling.Contested
+			asked.piece.contested, asked.piece.taken = ruling.Contested, ruling.Taken
+			if ruling.Collides {
+				senders[asked.piece.sender-1].collides = true
+			}
 			for j, verdict := range ruling.Verdicts {
 				asked.scrapes[j].verdict = verdict
 			}
@@ -172,8 +249,12 @@ var verdictReasons = map[ha.Verdict]write.Reason{ha.Verdict_PUT_OFF: write.Takeo
 
 // ruledOut returns why a sample of an HA sender is not to be stored, or write.Accepted.
 func (r *request) ruledOut(s *sample) write.Reason {
-	switch verdict := r.pieceOf[s.series].verdictAt(s.t); verdict {
+	p := r.pieceOf[s.series]
+	switch verdict := p.verdictAt(s.t); verdict {
 	case ha.Verdict_KEEP:
+		if len(p.taken) > 0 && p.taken[ha.SeriesHash(r.at(r.series[s.series].key))].Has(s.t) {
+			return write.Standby
+		}
 		return write.Accepted
 	case ha.Verdict_DROP:
 		return write.Standby

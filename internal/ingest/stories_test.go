@@ -35,12 +35,14 @@ type quickStage struct {
 	news           []*ha.Report
 	nameOf         func(labels.Labels) string
 	series         map[string]labels.Labels
+	names          map[samples.Digest]string
 	samples        map[string]history
 	waits          []int64 // when requests had to wait for the log
 }
 
 func newQuickStage(t *testing.T) *quickStage {
 	s := &quickStage{t: t, clock: 1_700_000_000_000, room: 1 << 30, nameOf: nameOf, series: map[string]labels.Labels{}, samples: map[string]history{}}
+	s.names = map[samples.Digest]string{}
 	s.book.Load(nil)
 	s.follower.Load(nil)
 	s.commit(&ha.Request{})
@@ -76,7 +78,7 @@ func (s *quickStage) wait(millis int64) {
 func (s *quickStage) sweep(order *ha.Order) {
 	matchers := order.Matchers()
 	for name, series := range s.series {
-		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(series.Get(m.Name)) }) {
+		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(series.Get(m.Name)) }) || order.Spares(samples.AppendKey(nil, series)) {
 			continue
 		}
 		if p := s.samples[name].last(order.Sweep.Until); order.Sweep.After-ha.Lookback <= p.t && p.t <= order.Sweep.After && !math.IsNaN(p.f) {
@@ -103,20 +105,20 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	d := &decoder{out: r}
 	d.series.ha = defaultHALabels
 	require.NoError(s.t, r.fill(func() error { return d.version1(message) }))
-	pieces := r.cut()
-	for r.notePartial(pieces); len(pieces) > 0; pieces = r.cut() {
-		var call petition
-		for _, p := range pieces {
-			call.add(&r.senders[p.sender-1], p, p.scrapes)
+	require.NoError(s.t, r.settle(1, func(_ int, _ string, request proto.Message) (*ha.Reply, error) {
+		if probe, ok := request.(*ha.Probe); ok {
+			return s.holds(probe), nil
 		}
-		require.NoError(s.t, call.take(s.rule(&ha.Request{Reports: call.reports}).Rulings))
-	}
+		return s.rule(request.(*ha.Request)), nil
+	}))
 	for i := range r.samples {
 		sample := &r.samples[i]
 		reason := r.ruledOut(sample)
 		if reason == write.Accepted {
 			stored := samples.KeyLabels(r.at(r.series[sample.series].key))
-			s.series[s.nameOf(stored)] = stored
+			if _, known := s.series[s.nameOf(stored)]; !known {
+				s.series[s.nameOf(stored)], s.names[samples.DigestOf(samples.AppendKey(nil, stored))] = stored, s.nameOf(stored)
+			}
 			if !s.store(s.nameOf(stored), timedValue{sample.t, sample.f}) {
 				reason = write.Conflict
 			}
@@ -134,6 +136,16 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 		return http.StatusAccepted
 	}
 	return http.StatusNoContent
+}
+
+// holds is a plain twin of what a shard does with a probe.
+func (s *quickStage) holds(probe *ha.Probe) *ha.Reply {
+	reply := &ha.Reply{}
+	for i, digest := range probe.Digests {
+		h := s.samples[s.names[samples.Digest(digest)]]
+		reply.Held = append(reply.Held, len(h) > 0 && h[0].t <= probe.Spans[i].Through && h[len(h)-1].t >= probe.Spans[i].From)
+	}
+	return reply
 }
 
 func (s *quickStage) rule(request *ha.Request) *ha.Reply {
@@ -224,6 +236,7 @@ func TestAPairReadsAsOneSenderWhileNodesFail(t *testing.T) {
 	forStories(t, []int64{15 * second}, []string{"none", "restart"}, func(t *testing.T, seed uint64, interval int64, fault string) {
 		bubble.Test(t, func(t *testing.T) {
 			s := newStory(seed, interval, 2, fault).addFleet()
+			s.heldTogether = true
 			s.requireNoFlaws(t, &troubledStage{realStage: newRealStage(t), random: s.random, next: time.Now().UnixMilli() + s.from - minute})
 		})
 	})

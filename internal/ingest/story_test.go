@@ -41,6 +41,7 @@ type story struct {
 	fault, victim    string
 	from, to         int64 // of the fault
 	readings         []reading
+	heldTogether     bool // the stage may hold a request, and all queues then wait, since they are told in turn
 }
 
 var senderFaults = []string{

@@ -16,6 +16,11 @@ func (n *Node) handleRule(ctx context.Context, body []byte) ([]byte, error) {
 	return n.asLeader(body, &request, func(r *shard.Replica) (*ha.Reply, error) { return r.Rule(ctx, &request) })
 }
 
+func (n *Node) handleProbe(ctx context.Context, body []byte) ([]byte, error) {
+	var probe ha.Probe
+	return n.asLeader(body, &probe, func(r *shard.Replica) (*ha.Reply, error) { return r.Holds(ctx, &probe) })
+}
+
 func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {
 	var orders ha.Orders
 	return n.asLeader(body, &orders, func(r *shard.Replica) (*ha.Reply, error) {

@@ -26,7 +26,8 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
 	n.config.Server.Handle(ha.MethodRule, n.handleRule)
 	n.config.Server.Handle(ha.MethodSweep, n.handleSweep)
-	n.config.Server.Share(ha.MethodRule, ha.MethodSweep)
+	n.config.Server.Handle(ha.MethodProbe, n.handleProbe)
+	n.config.Server.Share(ha.MethodRule, ha.MethodSweep, ha.MethodProbe)
 	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings)
 }
 
@@ -56,7 +57,7 @@ func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) 
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
-	if method != write.MethodCommit && method != ha.MethodRule && method != ha.MethodSweep { // Others may be for stores alone.
+	if method != write.MethodCommit && method != ha.MethodRule && method != ha.MethodSweep && method != ha.MethodProbe { // Others may be for stores alone.
 		return nil, failure.New(failure.BadData, "the method %q cannot be relayed", method)
 	}
 	return n.config.Peers.Get(leader).Call(ctx, method, d.B)

@@ -35,10 +35,11 @@ func TestDashboardAndAlerts(t *testing.T) {
 	prometheus, promtool := harness.Need(t, "prometheus"), harness.Need(t, "promtool")
 	harness.MustRun(t, promtool, "check", "rules", filepath.Join(root, "deploy/alerts.yaml"))
 	c, addr := small(t, "--alertmanager-url", newReceiver(t).URL), harness.FreeAddress(t)
+	at := time.Now().Add(-65 * time.Second) // A new sender is held until the first has had a minute to bring its targets.
 	member := func(metric, group, sender string) prompb.TimeSeries {
-		return harness.Sample(time.Now(), 1, metric, "cluster", group, "__replica__", sender)
+		return harness.Sample(at, 1, metric, "instance", "i", "cluster", group, "__replica__", sender)
 	}
-	c.Write(member("x", "pair", "a"), member("y", "pair", "b")).OK()
+	c.Write(member("x", "pair", "a"), member("both", "pair", "a"), member("y", "pair", "b"), member("both", "pair", "b")).OK()
 	c.Write(member("x", "crowd", "a"), member("y", "crowd", "b"), member("z", "crowd", "c"), member("x", "own", "c")).OK()
 	c.QueryRange("sum(x)", time.Now().Add(-time.Hour), time.Now(), time.Minute).OK()
 	for _, n := range c.Nodes {
@@ -82,6 +83,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 
 	for alert, want := range map[string][]string{
 		"FanoutHAGroupCrowded":      {"crowd a", "crowd b", "crowd c"},
+		"FanoutHASendersCollide":    {"pair a", "pair b"},
 		"FanoutHASenderInTwoGroups": {"crowd c", "own c"},
 	} {
 		awaitValue(t, monitor, "count("+alerts[alert]+")", float64(len(want)))

@@ -134,7 +134,7 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 
 func TestHAGroupsAreListed(t *testing.T) {
 	t.Parallel()
-	c, now := harness.Up(t, "--stores", "3", "--queries", "2"), time.Now()
+	c, now := harness.Up(t, "--stores", "3", "--queries", "2"), time.Now().Add(-65*time.Second) // A new sender is held until the first has had a minute to bring its targets.
 	member := func(metric, group, sender string) prompb.TimeSeries {
 		return harness.Sample(now, 1, metric, "cluster", group, "__replica__", sender)
 	}

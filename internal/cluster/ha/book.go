@@ -64,6 +64,9 @@ func (b *Book) Load(s *State) {
 	if s.Families == nil {
 		s.Families = map[uint64]*Family{}
 	}
+	if s.Groups == nil {
+		s.Groups = map[uint64]*Group{}
+	}
 	b.state = s
 	b.recount()
 }
@@ -112,6 +115,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
 			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill, tally: &tally, reply: reply}
+			h.learnPartial()
 			for _, claim := range report.Claims {
 				rulings = append(rulings, h.rule(claim))
 			}
@@ -119,6 +123,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 		return rulings
 	}
 	hear(request.News, false)
+	reply.AskAgainAfter = 0
 	reply.Rulings = hear(request.Reports, request.Backfill)
 	reply.SweepsPending = len(b.busy) > 0
 	return reply, tally
@@ -134,9 +139,10 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 	}
 	reply = &Reply{SweepsPending: len(b.busy) > 0}
 	for _, report := range request.Reports {
-		heard := &Report{Sender: report.Sender, Group: report.Group}
+		h := hearing{Book: b, report: report, sender: b.state.Senders[report.Sender]}
+		heard := &Report{Sender: report.Sender, Group: report.Group, Partial: h.newPartial()}
 		for _, claim := range report.Claims {
-			ruling, note := b.lookUp(report, claim)
+			ruling, note := h.lookUp(claim)
 			if ruling == nil {
 				return nil, nil
 			}
@@ -145,38 +151,42 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 				heard.Claims = append(heard.Claims, note)
 			}
 		}
-		if len(heard.Claims) > 0 {
+		if len(heard.Claims)+len(heard.Partial) > 0 {
 			news = append(news, heard)
 		}
 	}
 	return reply, news
 }
 
-func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
+func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 	hash := c.familyHash()
-	f := b.state.Families[hash]
-	if c.Colons && !f.scrapesColons(report.Sender, c) {
+	f := h.state.Families[hash]
+	if c.Colons && !f.scrapesColons(h.report.Sender, c) {
 		return &Ruling{FromRules: true}, nil
 	}
 	if f == nil {
 		return nil, nil
 	}
-	tg, split, settled := b.find(f, report, c)
+	home, split, settled := h.find(f, c)
 	if split {
 		return &Ruling{Split: f.Apart}, nil
 	}
-	if !settled || c.Colons && !tg.Colons {
+	if !settled {
 		return nil, nil
 	}
-	m := tg.member(report.Sender)
-	if m == nil || tg.provesKin(m, c) {
+	p := h.place(f, home, c)
+	if span := p.probe(); span != nil {
+		return &Ruling{Probe: span}, nil
+	}
+	tg, unlisted := p.judge(), p.unlisted()
+	m := tg.member(h.report.Sender)
+	if m == nil || c.Colons && !tg.Colons || p.alike() != nil || tg == home && p.startsSeries() {
 		return nil, nil
 	}
-	ruling = b.newRuling(f, c)
-	newSeries := slices.ContainsFunc(c.Sketch, func(hash uint64) bool { return tg.sketchTakes(m, c, hash) })
-	isNews := c.Up || !tg.HasUp || newSeries
+	ruling = p.newRuling(tg)
+	isNews := c.Up || !tg.HasUp || len(unlisted) > 0
 	for i := range c.Times {
-		t, health := b.scrapeOf(tg, m, c, i)
+		t, health := h.scrapeOf(tg, m, c, i)
 		verdict := tg.ruled(m, t, health)
 		switch {
 		case verdict == Verdict_UNDECIDED, verdict == Verdict_KEEP && tg.successorAt(m.Sender, t) > 0:
@@ -187,17 +197,21 @@ func (b *Book) lookUp(report *Report, c *Claim) (ruling *Ruling, note *Claim) {
 		ruling.Verdicts[i] = verdict
 		isNews = isNews || t > m.run(health).Through || m.extendsTrail(t)
 	}
-	if isNews {
-		note = &Claim{FamilyHash: hash, Target: tg.Id, Up: c.Up, Times: c.Times, Healths: c.Healths, Witnesses: c.Witnesses}
-		if newSeries {
-			note.Sketch = c.Sketch
-		}
+	switch {
+	case len(p.rivals) > 0 && isNews: // It is placed again when it is logged, which takes all of its series.
+		note = c.note(hash, home, c.Series)
+	case isNews:
+		note = c.note(hash, home, unlisted)
 	}
 	return ruling, note
 }
 
-func (b *Book) newRuling(f *Family, c *Claim) *Ruling {
-	return &Ruling{Verdicts: make([]Verdict, len(c.Times)), Contested: b.state.Stamp < f.Contested}
+// note returns what the log is told of a claim that has been answered.
+func (c *Claim) note(family uint64, home *Target, series []uint64) *Claim {
+	return &Claim{
+		FamilyHash: family, Target: home.Id, Up: c.Up, Series: series, Ended: c.Ended, Probed: true, Held: c.Held,
+		Times: c.Times, Healths: c.Healths, Witnesses: c.Witnesses,
+	}
 }
 
 // Valid reports whether Lookup and Apply can take a request.
@@ -222,6 +236,12 @@ func (b *Book) forget() {
 		if len(f.Targets) < before {
 			f.tellApart()
 		}
+		for _, tg := range f.Targets {
+			tg.Census.prune(b.now.Seal)
+			if tg.HasUp && len(f.Targets) == 1 {
+				tg.Census = nil
+			}
+		}
 		return len(f.Targets) == 0
 	})
 	b.recount()
@@ -232,6 +252,13 @@ func (b *Book) recount() {
 	b.joined = map[uint64]int64{}
 	for _, s := range b.state.Senders {
 		b.joined[s.Group] = max(b.joined[s.Group], s.Joined)
+	}
+	for hash, g := range b.state.Groups {
+		if _, hasSenders := b.joined[hash]; hasSenders {
+			b.bytes += g.bytes()
+		} else {
+			delete(b.state.Groups, hash)
+		}
 	}
 	for hash, f := range b.state.Families {
 		b.account(hash, f, 0)
@@ -257,7 +284,7 @@ func (f *Family) bytes() int64 {
 		n += itemBytes/2 + copies*len(name)
 	}
 	for _, tg := range f.Targets {
-		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)+8*len(tg.Sketch)) + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
+		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)) + tg.Census.bytes() + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
 		for _, m := range tg.Members {
 			n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred))
 		}

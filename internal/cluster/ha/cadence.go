@@ -158,5 +158,5 @@ func (r *Run) add(t int64, c cadence) {
 
 // isYoung reports whether t is in a run that is too short to show that no other sender has the target.
 func (r *Run) isYoung(t int64, c cadence) bool {
-	return t >= r.From && (r.Scrapes <= 2 || r.Through-r.From <= c.reach()+leastSlack)
+	return t >= r.From && (r.Scrapes <= 2 || c.interval == 0 || r.Through-r.From <= c.reach()+leastSlack)
 }

@@ -2,6 +2,7 @@ package ha
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 // target's, and a job and an instance are not enough: the endpoints of a kubelet share both, and so may two
 // Kubernetes clusters. Where there are up series, each is a target, and the labels in which they differ
 // assign the other series. Elsewhere every label tells targets apart, until one sender's write shows that it does not.
+// A target is also only for senders that are known to scrape the same thing. See rivals.go for the others.
 
 const (
 	// mostTargets bounds a family, since a claim is compared with each of its targets.
@@ -35,50 +37,76 @@ func (c *Claim) familyHash() uint64 {
 	return xxhash.Sum64(c.Family)
 }
 
+func (c *Claim) last() int64 { return c.Times[len(c.Times)-1] }
+
 // find returns a claim's target, if it has one, or else whether the claim spans several. It changes nothing.
 // Unless settled, the family must first learn from the claim: see hearing.identify.
-func (b *Book) find(f *Family, report *Report, c *Claim) (tg *Target, split, settled bool) {
-	switch {
-	case c.Target != 0:
+func (h *hearing) find(f *Family, c *Claim) (tg *Target, split, settled bool) {
+	if c.Target != 0 {
 		tg = f.target(func(tg *Target) bool { return tg.Id == c.Target })
 		return tg, false, tg != nil
-	case c.Up:
-		tg = f.target(func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Labels, c.Labels) })
-		return tg, false, tg != nil
-	case slices.ContainsFunc(c.Varying, func(name []byte) bool { return named(f.Apart, string(name)) }):
+	}
+	if slices.ContainsFunc(c.Varying, func(name []byte) bool { return named(f.Apart, string(name)) }) {
 		return nil, true, false
 	}
-	if tg = f.nearestUp(c); tg != nil && !b.isStranger(tg, report.Sender, c) {
-		return tg, false, true
-	}
-	matches := b.withoutUp(f, report.Sender, c)
-	if len(matches) != 1 || len(f.newInner(report, c)) > 0 {
+	homes := h.homes(f, c)
+	if len(homes) != 1 || c.Up && !homes[0].HasUp || len(h.newInner(f, c, homes[0].HasUp)) > 0 {
 		return nil, false, false
 	}
-	return matches[0], false, true
+	return homes[0], false, true
+}
+
+// homes returns the sender's own targets that a claim belongs to. If there are several, they have turned out to be the same.
+func (h *hearing) homes(f *Family, c *Claim) []*Target {
+	var up *Target
+	upLabels := c.Labels
+	if c.Up {
+		up = f.target(func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Labels, c.Labels) })
+	} else if up = f.nearestUp(c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
+		upLabels = up.Labels
+	} else {
+		return h.homesWithoutUp(f, c)
+	}
+	// The other series of a first scrape may have come before their up.
+	return f.targets(func(tg *Target) bool {
+		return tg == up || !tg.HasUp && h.isOwn(tg, c) && h.fits(f, upLabels, tg.Labels, nil)
+	})
+}
+
+// homesWithoutUp is homes for a claim that fits no up. A request of one series starts no target merely by having more labels than an up.
+func (h *hearing) homesWithoutUp(f *Family, c *Claim) []*Target {
+	outer := f.outer(c.Labels)
+	homes := f.targets(func(tg *Target) bool { return !tg.HasUp && bytes.Equal(tg.Labels, outer) && h.isOwn(tg, c) })
+	if len(homes) == 0 && h.report.Lone {
+		if up := f.nearestUp(c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
+			return []*Target{up}
+		}
+	}
+	return homes
+}
+
+// isOwn reports whether a target is known to be one that the sender of a claim scrapes.
+func (h *hearing) isOwn(tg *Target, c *Claim) bool {
+	m := tg.member(h.report.Sender)
+	if _, sentUp := tg.lastUp(m); sentUp || tg.Owner == h.report.Sender {
+		return true
+	}
+	kinship := h.kinship(tg.Owner, c.last())
+	return kinship == sharesUp || kinship == unproven && m != nil && !m.Guest
 }
 
 // identify is find for a claim that is not settled. It returns nil if the claim needs a new target, and there is no room.
 func (h *hearing) identify(f *Family, c *Claim) *Target {
-	fresh := &Target{HasUp: c.Up, Labels: bytes.Clone(c.Labels)}
-	var same []*Target
-	if c.Up { // The other series of its first scrape may have come before it.
-		own := f.outer(c.Labels)
-		same = f.targets(func(tg *Target) bool { return !tg.HasUp && disagreements(own, tg.Labels, nil) == 0 })
-	} else {
-		if h.roomy() {
-			f.learn(f.newInner(h.report, c))
-		}
-		same, fresh.Labels = h.withoutUp(f, h.report.Sender, c), f.outer(c.Labels)
+	if h.roomy() {
+		f.learn(h.newInner(f, c, c.Up || slices.ContainsFunc(h.homes(f, c), (*Target).GetHasUp)))
 	}
-	tg := fresh
-	switch {
+	var tg *Target
+	switch same := h.homes(f, c); {
 	case len(same) > 0:
 		tg = h.merge(f, same)
-		tg.HasUp, tg.Labels = fresh.HasUp, fresh.Labels
 	case h.roomy() && len(f.Targets) < mostTargets:
 		h.state.Serial++
-		tg.Id = h.state.Serial
+		tg = &Target{Id: h.state.Serial, Owner: h.report.Sender, Labels: f.outer(c.Labels)}
 		if c.Up && f.target(func(other *Target) bool { return other.Written > h.now.Stamp-minute }) != nil {
 			tg.Strays = min(c.Times[0], h.now.Newest) + gap
 		}
@@ -88,32 +116,46 @@ func (h *hearing) identify(f *Family, c *Claim) *Target {
 	default:
 		return nil
 	}
-	if c.Up {
-		tg.Sketch = nil
-		for _, m := range tg.Members {
-			m.Witnesses = nil
-		}
+	if c.Up && !tg.HasUp {
+		tg.gainUp(bytes.Clone(c.Labels))
 		f.tellApart()
+	}
+	if tg.HasUp && len(f.Targets) == 1 {
+		tg.Census = nil
 	}
 	return tg
 }
 
-// merge makes one of several targets that have turned out to be the same. The turns of the preferred holder
-// stand, and a sweep ends what only another holder had.
+// gainUp gives a target the up with those labels, which is then its only witness.
+func (tg *Target) gainUp(labels []byte) {
+	if tg.HasUp {
+		return
+	}
+	tg.HasUp, tg.Labels = true, labels
+	for _, m := range tg.Members {
+		m.Witnesses = nil
+	}
+}
+
+// merge makes one of several targets that have turned out to be the same. The turns of the oldest
+// stand, since its series were stored by them, and a sweep ends what only another holder had.
 func (h *hearing) merge(f *Family, same []*Target) *Target {
-	best := same[0]
-	for _, tg := range same[1:] {
-		ours, theirs := lastOf(best.Live), lastOf(tg.Live)
-		if h.outranks(theirs.GetSender(), ours.GetSender()) || theirs.GetSender() == ours.GetSender() && theirs.GetLast() > ours.GetLast() {
-			best = tg
+	slices.SortFunc(same, func(a, b *Target) int { return cmp.Compare(a.Id, b.Id) })
+	best := same[max(slices.IndexFunc(same, func(tg *Target) bool { return len(tg.Live) > 0 }), 0)]
+	if up := slices.IndexFunc(same, (*Target).GetHasUp); up >= 0 {
+		for _, tg := range same {
+			tg.gainUp(same[up].Labels)
 		}
+		best.Mark, best.Colons = same[up].Mark, same[up].Colons
 	}
 	for _, tg := range same {
 		if tg == best {
 			continue
 		}
 		for _, m := range tg.Members {
-			if best.member(m.Sender) == nil {
+			if known := best.member(m.Sender); known != nil {
+				known.Guest = known.Guest && m.Guest
+			} else {
 				best.Members = newest(append(best.Members, m), mostMembers)
 			}
 		}
@@ -121,69 +163,44 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 		best.Sweeps = newest(append(best.Sweeps, tg.Sweeps...), mostSweeps)
 		if lost := lastOf(tg.Live); lost != nil && lost.Sender != lastOf(best.Live).GetSender() {
 			best.Strays = max(best.Strays, lost.Last)
+			f.Contested = h.now.Stamp + minute
 		}
 	}
 	f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return tg != best && slices.Contains(same, tg) })
 	return best
 }
 
-// nearestUp returns the target whose up agrees best with a claim. With honor_labels, a series may agree with none in full.
-func (f *Family) nearestUp(c *Claim) (best *Target) {
-	mark := f.mark(c.Labels)
-	if tg := f.target(func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) }); tg != nil {
+// nearestUp returns the eligible target whose up agrees best with some labels. With honor_labels, a series may agree with none in full.
+func (f *Family) nearestUp(labels []byte, eligible func(*Target) bool) (best *Target) {
+	mark := f.mark(labels)
+	if tg := f.target(func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
 		return tg
 	}
 	least := 0
 	for _, tg := range f.Targets {
-		if !tg.HasUp {
+		if !tg.HasUp || !eligible(tg) {
 			continue
 		}
-		if n := disagreements(tg.Mark, mark, nil) + disagreements(mark, tg.Mark, nil); best == nil || n <= least {
+		if n := disagreements(tg.Mark, mark) + disagreements(mark, tg.Mark); best == nil || n <= least {
 			best, least = tg, n // Of equals the newest wins, since it may have replaced the others.
 		}
 	}
 	return best
 }
 
-// isStranger reports whether a claim is from a sender that has nothing to do with a target's up. A twin's
-// series may arrive before its own first up does, so it has the benefit of the doubt until that is overdue,
-// and for good once it has sent one of the target's series. See also hearing.awaitsKin.
-func (b *Book) isStranger(tg *Target, sender uint64, c *Claim) bool {
-	m := tg.member(sender)
-	if len(m.GetWitnesses()) > 0 || b.hasTwinIn(tg, sender, c) {
-		return false
-	}
-	t := c.Times[len(c.Times)-1]
-	overdue := m != nil && !m.Shares && !tg.shares(c) && t > m.Heard.From+tg.cadence(t).patience()
-	return overdue || disagreements(tg.Labels, c.Labels, c.Varying) > 0
-}
-
-func (b *Book) hasTwinIn(tg *Target, sender uint64, c *Claim) bool {
-	s := b.state.Senders[sender]
-	return slices.ContainsFunc(tg.Members, func(m *Member) bool { return len(m.Witnesses) > 0 && b.isTwin(s, s.twin(m.Sender), c.Times[0]) })
-}
-
-// withoutUp returns the targets that have no up, and have a claim's labels and something in common with its sender.
-// Senders that share no series are unrelated, so each has a target of its own.
-func (b *Book) withoutUp(f *Family, sender uint64, c *Claim) []*Target {
-	outer := f.outer(c.Labels)
-	return f.targets(func(tg *Target) bool {
-		if tg.HasUp || !bytes.Equal(tg.Labels, outer) {
-			return false
-		}
-		return tg.member(sender) != nil || b.hasTwinIn(tg, sender, c) || tg.shares(c)
-	})
-}
-
 // newInner returns the names that a claim shows to be inner, and that the family does not know as such.
-func (f *Family) newInner(report *Report, c *Claim) (names [][]byte) {
+// Beside an up it is enough that the group knows them.
+func (h *hearing) newInner(f *Family, c *Claim, besideUp bool) (names [][]byte) {
 	for _, name := range c.Varying {
-		if !named(f.Inner, string(name)) {
+		if !named(f.Inner, string(name)) && !(besideUp && h.isPartial(string(name))) {
 			names = append(names, bytes.Clone(name))
 		}
 	}
+	if besideUp {
+		return names
+	}
 	for name := range samples.KeyPairs(c.Labels) {
-		if named(report.Partial, name) && !named(f.Inner, name) {
+		if !named(f.Inner, name) && named(h.report.Partial, name) {
 			names = append(names, []byte(name))
 		}
 	}
@@ -264,10 +281,10 @@ func filter(key []byte, keep func(name string) bool) (kept []byte) {
 	return kept
 }
 
-// disagreements counts the labels of a key that another key lacks or has another value for. It skips some sorted names.
-func disagreements(key, other []byte, except [][]byte) (n int) {
+// disagreements counts the labels of a key that another key lacks or has another value for.
+func disagreements(key, other []byte) (n int) {
 	for name, value := range samples.KeyPairs(key) {
-		if samples.KeyValue(other, name) != value && !named(except, name) {
+		if samples.KeyValue(other, name) != value {
 			n++
 		}
 	}

@@ -2,6 +2,7 @@ package ha
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 )
@@ -48,29 +49,37 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	} else {
 		had = f.bytes()
 	}
-	tg, split, settled := h.find(f, h.report, c)
+	home, split, settled := h.find(f, c)
 	if split {
 		return &Ruling{Split: f.Apart}
 	}
 	if !settled && c.Target == 0 {
-		if h.awaitsKin(f, c) {
-			return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_PUT_OFF}, len(c.Times))}
-		}
-		tg = h.identify(f, c)
+		home = h.identify(f, c)
 	}
-	if tg == nil {
+	if home == nil {
 		return h.ruleByGroup(c)
 	}
 	h.state.Families[hash] = f
 	defer h.account(hash, f, had)
 
-	tg.Written = h.now.Stamp
-	tg.Colons = tg.Colons || c.Colons
-	h.sender.HasUp = h.sender.HasUp || c.Up
+	p := h.place(f, home, c)
+	if same := p.alike(); same != nil {
+		home = h.merge(f, []*Target{home, same})
+		p = h.place(f, home, c)
+	}
+	home.Written = h.now.Stamp
+	if span := p.probe(); span != nil {
+		return &Ruling{Probe: span}
+	}
+	tg := p.judge()
+	tg.Written, tg.Colons = h.now.Stamp, tg.Colons || c.Colons
 	m := tg.join(h.report.Sender, h.now.Stamp)
-	m.Shares = m.Shares || tg.provesKin(m, c)
-	tg.addToSketch(m, c)
-	ruling := h.newRuling(f, c)
+	m.Guest = tg != home
+	if !m.Guest && p.isUnsure(m) {
+		h.reply.AskAgainAfter = second
+		return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_PUT_OFF}, len(c.Times))}
+	}
+	ruling := p.newRuling(tg)
 	for i := range c.Times {
 		if h.backfill {
 			ruling.Verdicts[i] = h.ruleBackfill(tg, c, i)
@@ -78,7 +87,8 @@ func (h *hearing) rule(c *Claim) *Ruling {
 			ruling.Verdicts[i] = h.ruleScrape(f, tg, m, c, i)
 		}
 	}
-	ruling.Contested = h.now.Stamp < f.Contested
+	ruling.Contested = ruling.Contested || h.now.Stamp < f.Contested
+	p.record(tg == home && slices.Contains(ruling.Verdicts, Verdict_KEEP))
 	h.review(tg)
 	tg.Live, tg.Failed = newest(tg.Live, mostTurns), newest(tg.Failed, fewTurns)
 	if !h.roomy() {
@@ -114,7 +124,7 @@ func (h *hearing) relate(s scrape) {
 			continue
 		}
 		until := int64(0) // One sample of some series does not show that the two have one configuration.
-		if tg.HasUp || m.Heard.Scrapes > 1 {
+		if tg.HasUp || m.Heard.Scrapes > 1 && !m.Guest && !other.Guest {
 			until = min(m.Heard.Through, other.Heard.Through) + twinsLast + s.interval
 		}
 		h.sender.addTwin(other.Sender, until, tg.HasUp)
@@ -150,6 +160,7 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	var step int64
 	if c.Up || !tg.HasUp {
 		step = m.witness(c.Witnesses[i], s.t, tg.cadence(s.t).patience())
+		h.sender.followRound(s.t, c.Up, step > 0)
 	}
 	if !tg.HasUp { // Any one of its series may skip scrapes.
 		step = s.t - m.Heard.Through
@@ -165,6 +176,7 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	}
 	if c.Up {
 		s.followUp()
+		h.sender.LastUp = max(h.sender.LastUp, min(s.t, h.now.Stamp))
 	}
 
 	if i == len(c.Times)-1 && !c.Up {
@@ -220,15 +232,16 @@ func (h *hearing) decide(s scrape) Verdict {
 	lastLive, _ := around(s.target.Live, s.t)
 	tooSoon := s.followsTooSoon(before, young) || s.followsTooSoon(lastLive, young)
 	// Nor does a target need a first scrape that comes just before another sender's.
-	needless := !continues && s.t == run.From && after.rivals(sender) && after.From-s.t < s.interval
+	interval := cmp.Or(s.interval, usualInterval)
+	needless := !continues && distance(s.t, run.From) < interval/2 && after.rivals(sender) && after.From-s.t < interval
 	switch {
 	case after == nil && s.givesWay(before), tooSoon, waits, needless, h.nearUpgrade(s, after):
 		s.bar(before, after)
 		return Verdict_DROP
 	case (senior || deposes) && h.mustWait(s.t):
 		return Verdict_PUT_OFF
-	case h.sender.JoinedSecond && len(turns) == 0 && h.now.Stamp < h.sender.Joined+introduction && s.t > h.now.Seal+comebackWait:
-		h.reply.AskAgainAfter = max(h.reply.AskAgainAfter, min(h.sender.Joined+introduction-h.now.Stamp, introduction))
+	case len(turns) == 0 && s.t > h.now.Seal+comebackWait && h.isIntroducing(s.t):
+		h.reply.AskAgainAfter = second
 		return Verdict_PUT_OFF
 	}
 	return Verdict_KEEP
@@ -368,7 +381,10 @@ func (h *hearing) contend(s scrape, isUp bool) {
 	if s.health != Health_ALIVE {
 		holder = lastOf(s.target.Failed)
 	}
-	if !holder.rivals(sender) || !h.outranks(sender, holder.Sender) && !s.outlasts(holder) {
+	if !holder.rivals(sender) || s.member.Guest { // A guest may lack some of the holder's series.
+		return
+	}
+	if !h.outranks(sender, holder.Sender) && !s.outlasts(holder) && !s.target.member(holder.Sender).GetGuest() {
 		return
 	}
 	within := int64(promptWithin)

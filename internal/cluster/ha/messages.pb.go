@@ -77,7 +77,7 @@ const (
 	Verdict_UNDECIDED Verdict = 0
 	Verdict_KEEP      Verdict = 1
 	Verdict_DROP      Verdict = 2 // another sender has the target at that time
-	Verdict_PUT_OFF   Verdict = 3 // the sender would depose one that may be about to return, and must send the samples again
+	Verdict_PUT_OFF   Verdict = 3 // another sender may yet turn out to have the target, so this one must send the samples again
 	Verdict_NO_ROOM   Verdict = 4 // the deciding shard has no memory for another sender
 )
 
@@ -210,6 +210,7 @@ type Report struct {
 	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`   // the topology.Hash that picks the deciding shard
 	Partial       [][]byte               `protobuf:"bytes,3,rep,name=partial,proto3" json:"partial,omitempty"` // names of labels that only some of the series have, and which are therefore not external
 	Claims        []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	Lone          bool                   `protobuf:"varint,5,opt,name=lone,proto3" json:"lone,omitempty"` // the write has only one series of the sender, which shows nothing of its labels
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,22 +273,32 @@ func (x *Report) GetClaims() []*Claim {
 	return nil
 }
 
+func (x *Report) GetLone() bool {
+	if x != nil {
+		return x.Lone
+	}
+	return false
+}
+
 // A Claim describes some series of one family, and asks for a verdict on each of their timestamps.
 type Claim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Family  []byte                 `protobuf:"bytes,1,opt,name=family,proto3" json:"family,omitempty"`          // the group's label, job, and instance or else the metric's name
-	Labels  []byte                 `protobuf:"bytes,2,opt,name=labels,proto3" json:"labels,omitempty"`          // the other labels that all of the series share
-	Varying [][]byte               `protobuf:"bytes,3,rep,name=varying,proto3" json:"varying,omitempty"`        // names of the labels in which they differ
-	Up      bool                   `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`                 // the only series is a target's up
-	Sketch  []uint64               `protobuf:"fixed64,5,rep,packed,name=sketch,proto3" json:"sketch,omitempty"` // the least few hashes of the series
+	Family  []byte                 `protobuf:"bytes,1,opt,name=family,proto3" json:"family,omitempty"`                                                                             // the group's label, job, and instance or else the metric's name
+	Labels  []byte                 `protobuf:"bytes,2,opt,name=labels,proto3" json:"labels,omitempty"`                                                                             // the other labels that all of the series share
+	Varying [][]byte               `protobuf:"bytes,3,rep,name=varying,proto3" json:"varying,omitempty"`                                                                           // names of the labels in which they differ
+	Up      bool                   `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`                                                                                    // the only series is a target's up
+	Series  []uint64               `protobuf:"fixed64,5,rep,packed,name=series,proto3" json:"series,omitempty"`                                                                    // the hash of each, unless it is an up
+	Ended   map[uint64]int64       `protobuf:"bytes,12,rep,name=ended,proto3" json:"ended,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by hash, the time of each stale marker that is its series' last sample
 	// These three have one element for each timestamp, in ascending order.
 	Times     []int64  `protobuf:"fixed64,6,rep,packed,name=times,proto3" json:"times,omitempty"`
 	Healths   []Health `protobuf:"varint,7,rep,packed,name=healths,proto3,enum=fanout.ha.Health" json:"healths,omitempty"`
 	Witnesses []uint64 `protobuf:"fixed64,8,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"` // the least hash of the series that have a sample then
 	// A leader that has found the claim's target puts these in place of the labels.
-	FamilyHash    uint64 `protobuf:"fixed64,9,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
-	Target        uint64 `protobuf:"varint,10,opt,name=target,proto3" json:"target,omitempty"`
-	Colons        bool   `protobuf:"varint,11,opt,name=colons,proto3" json:"colons,omitempty"` // the series' names have colons, so they may be rules' and not their instance's
+	FamilyHash    uint64   `protobuf:"fixed64,9,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
+	Target        uint64   `protobuf:"varint,10,opt,name=target,proto3" json:"target,omitempty"`
+	Colons        bool     `protobuf:"varint,11,opt,name=colons,proto3" json:"colons,omitempty"`     // the series' names have colons, so they may be rules' and not their instance's
+	Probed        bool     `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`     // the query node has done what Ruling.probe asks
+	Held          []uint64 `protobuf:"fixed64,14,rep,packed,name=held,proto3" json:"held,omitempty"` // the hashes of the series that it found, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,9 +361,16 @@ func (x *Claim) GetUp() bool {
 	return false
 }
 
-func (x *Claim) GetSketch() []uint64 {
+func (x *Claim) GetSeries() []uint64 {
 	if x != nil {
-		return x.Sketch
+		return x.Series
+	}
+	return nil
+}
+
+func (x *Claim) GetEnded() map[uint64]int64 {
+	if x != nil {
+		return x.Ended
 	}
 	return nil
 }
@@ -399,12 +417,79 @@ func (x *Claim) GetColons() bool {
 	return false
 }
 
+func (x *Claim) GetProbed() bool {
+	if x != nil {
+		return x.Probed
+	}
+	return false
+}
+
+func (x *Claim) GetHeld() []uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Span) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Span) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rulings       []*Ruling              `protobuf:"bytes,1,rep,name=rulings,proto3" json:"rulings,omitempty"` // one for each claim of each report
 	SweepsPending bool                   `protobuf:"varint,2,opt,name=sweeps_pending,json=sweepsPending,proto3" json:"sweeps_pending,omitempty"`
 	Orders        []*Order               `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
-	AskAgainAfter int64                  `protobuf:"varint,7,opt,name=ask_again_after,json=askAgainAfter,proto3" json:"ask_again_after,omitempty"` // unless 0, some scrapes are put off for only this long, which is worth waiting for
+	AskAgainAfter int64                  `protobuf:"varint,7,opt,name=ask_again_after,json=askAgainAfter,proto3" json:"ask_again_after,omitempty"` // unless 0, some scrapes of a new sender are put off so briefly that it is worth asking again after this long
+	Held          []bool                 `protobuf:"varint,8,rep,packed,name=held,proto3" json:"held,omitempty"`                                   // for each series of a Probe, whether the shard has it
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
 	Era           uint64 `protobuf:"fixed64,5,opt,name=era,proto3" json:"era,omitempty"`
@@ -415,7 +500,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +512,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +525,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetRulings() []*Ruling {
@@ -471,6 +556,13 @@ func (x *Reply) GetAskAgainAfter() int64 {
 	return 0
 }
 
+func (x *Reply) GetHeld() []bool {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 func (x *Reply) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -492,20 +584,23 @@ func (x *Reply) GetInEra() uint64 {
 	return 0
 }
 
-// A Ruling has verdicts, or else says how to divide the claim.
+// A Ruling has verdicts, or else says what to do before asking again.
 type Ruling struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdicts      []Verdict              `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=fanout.ha.Verdict" json:"verdicts,omitempty"` // one for each timestamp
-	Split         [][]byte               `protobuf:"bytes,2,rep,name=split,proto3" json:"split,omitempty"`                                      // the series are of several targets: make a claim for each set of values of these labels
-	Contested     bool                   `protobuf:"varint,3,opt,name=contested,proto3" json:"contested,omitempty"`                             // a sender that seemed unrelated may have stored the same series, so a conflict is only a duplicate
-	FromRules     bool                   `protobuf:"varint,4,opt,name=from_rules,json=fromRules,proto3" json:"from_rules,omitempty"`            // the series are not scraped: make a claim for each metric
+	Verdicts      []Verdict              `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=fanout.ha.Verdict" json:"verdicts,omitempty"`                                        // one for each timestamp
+	Split         [][]byte               `protobuf:"bytes,2,rep,name=split,proto3" json:"split,omitempty"`                                                                             // the series are of several targets: make a claim for each set of values of these labels
+	Contested     bool                   `protobuf:"varint,3,opt,name=contested,proto3" json:"contested,omitempty"`                                                                    // a sender that seemed unrelated may have stored the same series, so a conflict is only a duplicate
+	FromRules     bool                   `protobuf:"varint,4,opt,name=from_rules,json=fromRules,proto3" json:"from_rules,omitempty"`                                                   // the series are not scraped: make a claim for each metric
+	Probe         *Span                  `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`                                                                             // ask the series' own shards which of them they have at these times
+	Taken         map[uint64]*Span       `protobuf:"bytes,6,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the times at which a series is dropped whatever the verdict, since another target has it
+	Collides      bool                   `protobuf:"varint,7,opt,name=collides,proto3" json:"collides,omitempty"`                                                                      // an unrelated sender has one of the very same series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +612,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +625,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ruling) GetVerdicts() []Verdict {
@@ -561,6 +656,80 @@ func (x *Ruling) GetFromRules() bool {
 	return false
 }
 
+func (x *Ruling) GetProbe() *Span {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *Ruling) GetTaken() map[uint64]*Span {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Ruling) GetCollides() bool {
+	if x != nil {
+		return x.Collides
+	}
+	return false
+}
+
+// A Probe asks a shard which of some series it has, each in some span.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"` // each is a samples.Digest
+	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`     // one for each
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Probe) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *Probe) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 type Orders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
@@ -570,7 +739,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +751,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +764,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Orders) GetOrders() []*Order {
@@ -613,15 +782,16 @@ type Order struct {
 	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"` // the target's series have these
 	Absent        [][]byte               `protobuf:"bytes,4,rep,name=absent,proto3" json:"absent,omitempty"` // and lack these
 	Sweep         *Sweep                 `protobuf:"bytes,5,opt,name=sweep,proto3" json:"sweep,omitempty"`
-	Issued        int64                  `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"` // the deciding shard's stamp
-	Colons        bool                   `protobuf:"varint,7,opt,name=colons,proto3" json:"colons,omitempty"` // see Target
+	Issued        int64                  `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`         // the deciding shard's stamp
+	Colons        bool                   `protobuf:"varint,7,opt,name=colons,proto3" json:"colons,omitempty"`         // see Target
+	Spared        []uint64               `protobuf:"fixed64,8,rep,packed,name=spared,proto3" json:"spared,omitempty"` // hashes of series that may have the labels, but are another target's; sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +803,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +816,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Order) GetFamilyHash() uint64 {
@@ -698,6 +868,13 @@ func (x *Order) GetColons() bool {
 	return false
 }
 
+func (x *Order) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 // A Sweep ends the series that a target has lost unannounced. It looks at each series' last sample up to until.
 // If that is no stale marker and is not later than after, the series gets a stale marker at the time at.
 type Sweep struct {
@@ -713,7 +890,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +902,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +915,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sweep) GetAfter() int64 {
@@ -786,18 +963,20 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\bbackfill\x18\x02 \x01(\bR\bbackfill\x12!\n" +
 	"\fwants_sweeps\x18\x03 \x01(\bR\vwantsSweeps\x12&\n" +
 	"\x05swept\x18\x04 \x03(\v2\x10.fanout.ha.OrderR\x05swept\x12%\n" +
-	"\x04news\x18\x05 \x03(\v2\x11.fanout.ha.ReportR\x04news\"z\n" +
+	"\x04news\x18\x05 \x03(\v2\x11.fanout.ha.ReportR\x04news\"\x8e\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
 	"\apartial\x18\x03 \x03(\fR\apartial\x12(\n" +
-	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\"\xab\x02\n" +
+	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\x12\x12\n" +
+	"\x04lone\x18\x05 \x01(\bR\x04lone\"\xc4\x03\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\fR\x06family\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x18\n" +
 	"\avarying\x18\x03 \x03(\fR\avarying\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x16\n" +
-	"\x06sketch\x18\x05 \x03(\x06R\x06sketch\x12\x14\n" +
+	"\x06series\x18\x05 \x03(\x06R\x06series\x121\n" +
+	"\x05ended\x18\f \x03(\v2\x1b.fanout.ha.Claim.EndedEntryR\x05ended\x12\x14\n" +
 	"\x05times\x18\x06 \x03(\x10R\x05times\x12+\n" +
 	"\ahealths\x18\a \x03(\x0e2\x11.fanout.ha.HealthR\ahealths\x12\x1c\n" +
 	"\twitnesses\x18\b \x03(\x06R\twitnesses\x12\x1f\n" +
@@ -805,23 +984,43 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"familyHash\x12\x16\n" +
 	"\x06target\x18\n" +
 	" \x01(\x04R\x06target\x12\x16\n" +
-	"\x06colons\x18\v \x01(\bR\x06colons\"\xf0\x01\n" +
+	"\x06colons\x18\v \x01(\bR\x06colons\x12\x16\n" +
+	"\x06probed\x18\r \x01(\bR\x06probed\x12\x12\n" +
+	"\x04held\x18\x0e \x03(\x06R\x04held\x1a8\n" +
+	"\n" +
+	"EndedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
+	"\x04Span\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\x84\x02\n" +
 	"\x05Reply\x12+\n" +
 	"\arulings\x18\x01 \x03(\v2\x11.fanout.ha.RulingR\arulings\x12%\n" +
 	"\x0esweeps_pending\x18\x02 \x01(\bR\rsweepsPending\x12(\n" +
 	"\x06orders\x18\x03 \x03(\v2\x10.fanout.ha.OrderR\x06orders\x12&\n" +
-	"\x0fask_again_after\x18\a \x01(\x03R\raskAgainAfter\x12\x18\n" +
+	"\x0fask_again_after\x18\a \x01(\x03R\raskAgainAfter\x12\x12\n" +
+	"\x04held\x18\b \x03(\bR\x04held\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\x8b\x01\n" +
+	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xcd\x02\n" +
 	"\x06Ruling\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x12.fanout.ha.VerdictR\bverdicts\x12\x14\n" +
 	"\x05split\x18\x02 \x03(\fR\x05split\x12\x1c\n" +
 	"\tcontested\x18\x03 \x01(\bR\tcontested\x12\x1d\n" +
 	"\n" +
-	"from_rules\x18\x04 \x01(\bR\tfromRules\"2\n" +
+	"from_rules\x18\x04 \x01(\bR\tfromRules\x12%\n" +
+	"\x05probe\x18\x05 \x01(\v2\x0f.fanout.ha.SpanR\x05probe\x122\n" +
+	"\x05taken\x18\x06 \x03(\v2\x1c.fanout.ha.Ruling.TakenEntryR\x05taken\x12\x1a\n" +
+	"\bcollides\x18\a \x01(\bR\bcollides\x1aI\n" +
+	"\n" +
+	"TakenEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"H\n" +
+	"\x05Probe\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\x12%\n" +
+	"\x05spans\x18\x02 \x03(\v2\x0f.fanout.ha.SpanR\x05spans\"2\n" +
 	"\x06Orders\x12(\n" +
-	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xc8\x01\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xe0\x01\n" +
 	"\x05Order\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -830,7 +1029,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06absent\x18\x04 \x03(\fR\x06absent\x12&\n" +
 	"\x05sweep\x18\x05 \x01(\v2\x10.fanout.ha.SweepR\x05sweep\x12\x16\n" +
 	"\x06issued\x18\x06 \x01(\x03R\x06issued\x12\x16\n" +
-	"\x06colons\x18\a \x01(\bR\x06colons\"k\n" +
+	"\x06colons\x18\a \x01(\bR\x06colons\x12\x16\n" +
+	"\x06spared\x18\b \x03(\x06R\x06spared\"k\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -862,35 +1062,44 @@ func file_internal_cluster_ha_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ha_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_ha_messages_proto_goTypes = []any{
 	(Health)(0),     // 0: fanout.ha.Health
 	(Verdict)(0),    // 1: fanout.ha.Verdict
 	(*Request)(nil), // 2: fanout.ha.Request
 	(*Report)(nil),  // 3: fanout.ha.Report
 	(*Claim)(nil),   // 4: fanout.ha.Claim
-	(*Reply)(nil),   // 5: fanout.ha.Reply
-	(*Ruling)(nil),  // 6: fanout.ha.Ruling
-	(*Orders)(nil),  // 7: fanout.ha.Orders
-	(*Order)(nil),   // 8: fanout.ha.Order
-	(*Sweep)(nil),   // 9: fanout.ha.Sweep
+	(*Span)(nil),    // 5: fanout.ha.Span
+	(*Reply)(nil),   // 6: fanout.ha.Reply
+	(*Ruling)(nil),  // 7: fanout.ha.Ruling
+	(*Probe)(nil),   // 8: fanout.ha.Probe
+	(*Orders)(nil),  // 9: fanout.ha.Orders
+	(*Order)(nil),   // 10: fanout.ha.Order
+	(*Sweep)(nil),   // 11: fanout.ha.Sweep
+	nil,             // 12: fanout.ha.Claim.EndedEntry
+	nil,             // 13: fanout.ha.Ruling.TakenEntry
 }
 var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
 	3,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
-	8,  // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
+	10, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
 	3,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
 	4,  // 3: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
-	0,  // 4: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
-	6,  // 5: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
-	8,  // 6: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
-	1,  // 7: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
-	8,  // 8: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	9,  // 9: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 4: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
+	0,  // 5: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
+	7,  // 6: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
+	10, // 7: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
+	1,  // 8: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
+	5,  // 9: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
+	13, // 10: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
+	5,  // 11: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	10, // 12: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	11, // 13: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	5,  // 14: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }
@@ -904,7 +1113,7 @@ func file_internal_cluster_ha_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_messages_proto_rawDesc), len(file_internal_cluster_ha_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

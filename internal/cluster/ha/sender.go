@@ -7,10 +7,13 @@ const (
 	mostTwins, mostSpans = 16, 8
 	// twinsLast is for how long two senders that have shared a target are expected to find the same new ones.
 	twinsLast = 10 * minute
-	// introduction is how long a sender that joins just after another waits for targets that neither has had. In that time the two
-	// usually share a series if they are twins. Otherwise a pair that starts together would divide its targets, and then hand them over.
-	// It is how long Prometheus may gather a batch.
+	// LongestHold is for how long a new sender is held for another that writes nothing. It is less than Prometheus's default remote_timeout.
+	LongestHold = 25 * second
+	// introduction is how long Prometheus may gather a batch, and so the least for which a sender that joins just after another is held.
 	introduction = 5 * second
+	// partAfter is how long two senders must both have gone on since their last shared up was due again, to count as unrelated.
+	// When prometheus-operator adds a shard, targets move to it from the others.
+	partAfter = 30 * second
 )
 
 // admit returns a report's sender, or nil if it is new and there is no room for it.
@@ -22,6 +25,7 @@ func (b *Book) admit(report *Report) *Sender {
 		}
 		s = b.addSender(report.Sender, b.now.Stamp)
 		s.Joined, s.JoinedSecond = b.now.Stamp, b.joined[report.Group] > b.now.Stamp-Lookback
+		s.RoundEnds = s.Joined + usualInterval + introduction
 		s.Group, b.joined[report.Group] = report.Group, max(b.joined[report.Group], s.Joined)
 	}
 	if s.Joined == 0 {
@@ -50,6 +54,36 @@ func (s *Sender) hear(t, reach, stamp int64) {
 	s.Newest, s.Advanced = t, stamp
 }
 
+// followRound notes a scrape at t. If its target has had one before, the sender has been round all of its targets.
+// Only its ups can tell that if it has any, since other series may have timestamps of their own.
+func (s *Sender) followRound(t int64, isUp, again bool) {
+	if isUp && s.LastUp == 0 {
+		s.RoundEnds = s.Joined + usualInterval + introduction
+	}
+	if !again || !isUp && s.LastUp != 0 {
+		t += usualInterval
+	}
+	s.RoundEnds = min(s.RoundEnds, t+introduction)
+}
+
+// isWriting reports whether a sender, which may be nil, has been heard so lately that another may be held for it.
+func (b *Book) isWriting(s *Sender) bool { return b.now.Stamp < s.GetAdvanced()+LongestHold }
+
+// isIntroducing reports whether the sender waits with targets that nobody has had, because it may be the twin of one that has just
+// started too. A pair would otherwise divide its targets by which sender reaches each first, and then hand them over.
+func (h *hearing) isIntroducing(t int64) bool {
+	s, now := h.sender, h.now.Stamp
+	if !s.JoinedSecond || now >= s.Joined+usualInterval+introduction {
+		return false
+	}
+	for id, other := range h.state.Senders {
+		if other.Group == s.Group && other.Rank < s.Rank && now < other.RoundEnds && h.isWriting(other) && !h.expects(s, s.twin(id), t) {
+			return true
+		}
+	}
+	return now < s.Joined+introduction
+}
+
 func (s *Sender) twin(other uint64) *Twin {
 	for _, twin := range s.GetTwins() {
 		if twin.Sender == other {
@@ -59,9 +93,9 @@ func (s *Sender) twin(other uint64) *Twin {
 	return nil
 }
 
-func (s *Sender) addTwin(other uint64, until int64, byUp bool) {
+func (s *Sender) addTwin(other uint64, until int64, byUp bool) *Twin {
 	if s == nil {
-		return
+		return &Twin{}
 	}
 	twin := s.twin(other)
 	if twin == nil {
@@ -72,12 +106,37 @@ func (s *Sender) addTwin(other uint64, until int64, byUp bool) {
 	if byUp {
 		twin.UpUntil = max(twin.UpUntil, until)
 	}
+	return twin
 }
 
-// isTwin reports whether a sender's twin, which may be nil, counts as one at t. Two senders that both send up
-// series must have shared one. The shards of one Prometheus have different targets, but share the results of some rules.
-func (b *Book) isTwin(s *Sender, twin *Twin, t int64) bool {
-	return twin != nil && (t <= twin.UpUntil || !s.HasUp || !b.state.Senders[twin.Sender].GetHasUp())
+// expects reports whether a sender's twin, which may be nil, is expected to find the same new targets at t. Two senders that both send
+// up series must have shared one. The shards of one Prometheus have different targets, but share the results of some rules.
+func (b *Book) expects(s *Sender, twin *Twin, t int64) bool {
+	if twin == nil || t > twin.Until {
+		return false
+	}
+	return t <= twin.UpUntil || t > twin.ApartUntil && (s.LastUp == 0 || b.state.Senders[twin.Sender].GetLastUp() == 0)
+}
+
+// A kinship is what is known of whether two senders scrape the same targets.
+type kinship uint8
+
+const (
+	unproven kinship = iota // one of them sends no up, so each target must show it by its series
+	sharesUp
+	unrelated
+)
+
+func (h *hearing) kinship(other uint64, t int64) kinship {
+	twin := h.sender.twin(other)
+	bothUp := min(h.sender.GetLastUp(), h.state.Senders[other].GetLastUp())
+	switch until := twin.GetUpUntil(); {
+	case until != 0 && bothUp <= until-twinsLast+partAfter:
+		return sharesUp
+	case bothUp != 0 || twin != nil && t <= twin.ApartUntil:
+		return unrelated
+	}
+	return unproven
 }
 
 // outranks reports whether one sender is preferred to another.
@@ -90,7 +149,7 @@ func (b *Book) outranks(sender, other uint64) bool {
 func (b *Book) expectsSenior(s *Sender, t, by int64) bool {
 	return slices.ContainsFunc(s.Twins, func(twin *Twin) bool {
 		other := b.state.Senders[twin.Sender]
-		if other == nil || other.Rank > s.Rank || t > twin.Until || !b.isTwin(s, twin, t) {
+		if other == nil || other.Rank > s.Rank || !b.expects(s, twin, t) {
 			return false
 		}
 		return other.Newest <= by && covers(other.Presence, t, gap)

@@ -31,6 +31,7 @@ type State struct {
 	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                                                  // of the last log entry
 	Outage        int64                  `protobuf:"varint,5,opt,name=outage,proto3" json:"outage,omitempty"`                                                                                // the last stamp at which the cluster took no writes, or had only just resumed
 	Upgraded      int64                  `protobuf:"varint,6,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                                                                            // the stamp of the last log entry of cluster version 1, if there was one
+	Groups        map[uint64]*Group      `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // see Report.group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +108,57 @@ func (x *State) GetUpgraded() int64 {
 	return 0
 }
 
+func (x *State) GetGroups() map[uint64]*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type Group struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inner         []uint64               `protobuf:"fixed64,1,rep,packed,name=inner,proto3" json:"inner,omitempty"` // hashes of the names that have been in a Report.partial, sorted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Group) GetInner() []uint64 {
+	if x != nil {
+		return x.Inner
+	}
+	return nil
+}
+
 // A Sender is one member of an HA group.
 type Sender struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -119,16 +171,17 @@ type Sender struct {
 	Returned      int64                  `protobuf:"varint,7,opt,name=returned,proto3" json:"returned,omitempty"`                              // the stamp at which it last came back with a backlog
 	Inherited     int64                  `protobuf:"varint,8,opt,name=inherited,proto3" json:"inherited,omitempty"`                            // the newest sample that cluster version 1 stored for its series on this shard
 	Incumbent     bool                   `protobuf:"varint,9,opt,name=incumbent,proto3" json:"incumbent,omitempty"`                            // cluster version 1 had elected it for all of those series
-	HasUp         bool                   `protobuf:"varint,10,opt,name=has_up,json=hasUp,proto3" json:"has_up,omitempty"`                      // it has sent some target's up
+	LastUp        int64                  `protobuf:"varint,10,opt,name=last_up,json=lastUp,proto3" json:"last_up,omitempty"`                   // the time of its newest up, or 0
 	Joined        int64                  `protobuf:"varint,11,opt,name=joined,proto3" json:"joined,omitempty"`                                 // the stamp at which it was first heard, or 0 if cluster version 1 knew it
 	JoinedSecond  bool                   `protobuf:"varint,12,opt,name=joined_second,json=joinedSecond,proto3" json:"joined_second,omitempty"` // another sender of its group had only just joined
+	RoundEnds     int64                  `protobuf:"varint,13,opt,name=round_ends,json=roundEnds,proto3" json:"round_ends,omitempty"`          // the stamp by which it should have sent a scrape of each of its targets
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +193,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[1]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +206,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Sender) GetGroup() uint64 {
@@ -219,11 +272,11 @@ func (x *Sender) GetIncumbent() bool {
 	return false
 }
 
-func (x *Sender) GetHasUp() bool {
+func (x *Sender) GetLastUp() int64 {
 	if x != nil {
-		return x.HasUp
+		return x.LastUp
 	}
-	return false
+	return 0
 }
 
 func (x *Sender) GetJoined() int64 {
@@ -240,19 +293,27 @@ func (x *Sender) GetJoinedSecond() bool {
 	return false
 }
 
+func (x *Sender) GetRoundEnds() int64 {
+	if x != nil {
+		return x.RoundEnds
+	}
+	return 0
+}
+
 // A Twin is another sender that has sent one of the same series.
 type Twin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                    // up to this time, the two are expected to find the same new targets
-	UpUntil       int64                  `protobuf:"varint,3,opt,name=up_until,json=upUntil,proto3" json:"up_until,omitempty"` // the same, going only by their up series
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                             // up to this time, the two are expected to find the same new targets
+	UpUntil       int64                  `protobuf:"varint,3,opt,name=up_until,json=upUntil,proto3" json:"up_until,omitempty"`          // the same, going only by their up series
+	ApartUntil    int64                  `protobuf:"varint,4,opt,name=apart_until,json=apartUntil,proto3" json:"apart_until,omitempty"` // up to this time they count as unrelated, since each has lasting series that the other lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Twin) Reset() {
 	*x = Twin{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +325,7 @@ func (x *Twin) String() string {
 func (*Twin) ProtoMessage() {}
 
 func (x *Twin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[2]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +338,7 @@ func (x *Twin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Twin.ProtoReflect.Descriptor instead.
 func (*Twin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Twin) GetSender() uint64 {
@@ -301,54 +362,9 @@ func (x *Twin) GetUpUntil() int64 {
 	return 0
 }
 
-type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Span) Reset() {
-	*x = Span{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Span) ProtoMessage() {}
-
-func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[3]
+func (x *Twin) GetApartUntil() int64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Span.ProtoReflect.Descriptor instead.
-func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Span) GetFrom() int64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Span) GetThrough() int64 {
-	if x != nil {
-		return x.Through
+		return x.ApartUntil
 	}
 	return 0
 }
@@ -447,15 +463,16 @@ type Target struct {
 	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"` // those of its up, or else those of its series that are not inner; less the family's
 	Mark          []byte                 `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`     // those of the labels that are named in Family.apart
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	Sketch        []uint64               `protobuf:"fixed64,6,rep,packed,name=sketch,proto3" json:"sketch,omitempty"` // hashes of series: those that it has lately had, or with an up the least that it has had, sorted
-	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`              // of scrapes that succeeded
-	Failed        []*Turn                `protobuf:"bytes,8,rep,name=failed,proto3" json:"failed,omitempty"`          // of scrapes that failed, which count only outside the live turns
+	Census        *Census                `protobuf:"bytes,6,opt,name=census,proto3" json:"census,omitempty"` // of its owner's series. A target with an up has one only while it has rivals
+	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`     // of scrapes that succeeded
+	Failed        []*Turn                `protobuf:"bytes,8,rep,name=failed,proto3" json:"failed,omitempty"` // of scrapes that failed, which count only outside the live turns
 	Sweeps        []*Sweep               `protobuf:"bytes,9,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
 	Doubt         int64                  `protobuf:"varint,10,opt,name=doubt,proto3" json:"doubt,omitempty"`       // the stamp at which it counts as gone, though its holder has not said so; or 0
 	Written       int64                  `protobuf:"varint,11,opt,name=written,proto3" json:"written,omitempty"`   // the stamp of its last claim
 	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"` // it needs no sweep for the upgrade from cluster version 1, or has had it
 	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`     // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
 	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`     // its scrapes have names with colons, so such series of its instance are its own
+	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`      // its first sender, or the last that has held it and is no guest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,9 +542,9 @@ func (x *Target) GetMembers() []*Member {
 	return nil
 }
 
-func (x *Target) GetSketch() []uint64 {
+func (x *Target) GetCensus() *Census {
 	if x != nil {
-		return x.Sketch
+		return x.Census
 	}
 	return nil
 }
@@ -588,6 +605,90 @@ func (x *Target) GetColons() bool {
 	return false
 }
 
+func (x *Target) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+// A Census lists a target's series. Each list has one element for each series.
+type Census struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"` // sorted
+	Since         []int64                `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`    // when the series last began
+	Until         []int64                `protobuf:"varint,3,rep,packed,name=until,proto3" json:"until,omitempty"`    // when it ended, or else a time after its next sample
+	Stored        []bool                 `protobuf:"varint,4,rep,packed,name=stored,proto3" json:"stored,omitempty"`  // it is stored by this target's turns, and not by a rival's
+	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // there was no room for some series
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Census) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Census) GetSince() []int64 {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Census) GetUntil() []int64 {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Census) GetStored() []bool {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Census) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
 // A Member is a sender as one target knows it.
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -603,14 +704,14 @@ type Member struct {
 	StepEnds      []int64                `protobuf:"varint,10,rep,packed,name=step_ends,json=stepEnds,proto3" json:"step_ends,omitempty"` // the later time of each step
 	Failures      []int64                `protobuf:"varint,11,rep,packed,name=failures,proto3" json:"failures,omitempty"`                 // the times of the last two ups that failed after one that had not
 	Joined        int64                  `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                            // the stamp of its first claim
-	Shares        bool                   `protobuf:"varint,13,opt,name=shares,proto3" json:"shares,omitempty"`                            // before its first up, it sent one of the target's series
+	Guest         bool                   `protobuf:"varint,13,opt,name=guest,proto3" json:"guest,omitempty"`                              // it has only been shown to send some of the target's series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +723,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +736,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetSender() uint64 {
@@ -722,9 +823,9 @@ func (x *Member) GetJoined() int64 {
 	return 0
 }
 
-func (x *Member) GetShares() bool {
+func (x *Member) GetGuest() bool {
 	if x != nil {
-		return x.Shares
+		return x.Guest
 	}
 	return false
 }
@@ -742,7 +843,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +855,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +868,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetFrom() int64 {
@@ -810,7 +911,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +923,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +936,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trail) GetNewest() int64 {
@@ -870,7 +971,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +983,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +996,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Witness) GetHash() uint64 {
@@ -927,7 +1028,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1040,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1053,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Turn) GetSender() uint64 {
@@ -1001,20 +1102,26 @@ var File_internal_cluster_ha_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\xfd\x02\n" +
+	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\x80\x04\n" +
 	"\x05State\x127\n" +
 	"\asenders\x18\x01 \x03(\v2\x1d.fanout.ha.State.SendersEntryR\asenders\x12:\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x1e.fanout.ha.State.FamiliesEntryR\bfamilies\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x16\n" +
 	"\x06outage\x18\x05 \x01(\x03R\x06outage\x12\x1a\n" +
-	"\bupgraded\x18\x06 \x01(\x03R\bupgraded\x1aM\n" +
+	"\bupgraded\x18\x06 \x01(\x03R\bupgraded\x124\n" +
+	"\x06groups\x18\a \x03(\v2\x1c.fanout.ha.State.GroupsEntryR\x06groups\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\x1aN\n" +
 	"\rFamiliesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.FamilyR\x05value:\x028\x01\"\xe6\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.FamilyR\x05value:\x028\x01\x1aK\n" +
+	"\vGroupsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fanout.ha.GroupR\x05value:\x028\x01\"\x1d\n" +
+	"\x05Group\x12\x14\n" +
+	"\x05inner\x18\x01 \x03(\x06R\x05inner\"\x87\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -1024,32 +1131,33 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\badvanced\x18\x06 \x01(\x03R\badvanced\x12\x1a\n" +
 	"\breturned\x18\a \x01(\x03R\breturned\x12\x1c\n" +
 	"\tinherited\x18\b \x01(\x03R\tinherited\x12\x1c\n" +
-	"\tincumbent\x18\t \x01(\bR\tincumbent\x12\x15\n" +
-	"\x06has_up\x18\n" +
-	" \x01(\bR\x05hasUp\x12\x16\n" +
+	"\tincumbent\x18\t \x01(\bR\tincumbent\x12\x17\n" +
+	"\alast_up\x18\n" +
+	" \x01(\x03R\x06lastUp\x12\x16\n" +
 	"\x06joined\x18\v \x01(\x03R\x06joined\x12#\n" +
-	"\rjoined_second\x18\f \x01(\bR\fjoinedSecond\"O\n" +
+	"\rjoined_second\x18\f \x01(\bR\fjoinedSecond\x12\x1d\n" +
+	"\n" +
+	"round_ends\x18\r \x01(\x03R\troundEnds\"p\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
-	"\bup_until\x18\x03 \x01(\x03R\aupUntil\"4\n" +
-	"\x04Span\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xa7\x01\n" +
+	"\bup_until\x18\x03 \x01(\x03R\aupUntil\x12\x1f\n" +
+	"\vapart_until\x18\x04 \x01(\x03R\n" +
+	"apartUntil\"\xa7\x01\n" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12+\n" +
 	"\atargets\x18\x03 \x03(\v2\x11.fanout.ha.TargetR\atargets\x12\x14\n" +
 	"\x05inner\x18\x04 \x03(\fR\x05inner\x12\x14\n" +
 	"\x05apart\x18\x05 \x03(\fR\x05apart\x12\x1c\n" +
-	"\tcontested\x18\x06 \x01(\x03R\tcontested\"\x94\x03\n" +
+	"\tcontested\x18\x06 \x01(\x03R\tcontested\"\xbd\x03\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
 	"\x06labels\x18\x03 \x01(\fR\x06labels\x12\x12\n" +
 	"\x04mark\x18\x04 \x01(\fR\x04mark\x12+\n" +
-	"\amembers\x18\x05 \x03(\v2\x11.fanout.ha.MemberR\amembers\x12\x16\n" +
-	"\x06sketch\x18\x06 \x03(\x06R\x06sketch\x12#\n" +
+	"\amembers\x18\x05 \x03(\v2\x11.fanout.ha.MemberR\amembers\x12)\n" +
+	"\x06census\x18\x06 \x01(\v2\x11.fanout.ha.CensusR\x06census\x12#\n" +
 	"\x04live\x18\a \x03(\v2\x0f.fanout.ha.TurnR\x04live\x12'\n" +
 	"\x06failed\x18\b \x03(\v2\x0f.fanout.ha.TurnR\x06failed\x12(\n" +
 	"\x06sweeps\x18\t \x03(\v2\x10.fanout.ha.SweepR\x06sweeps\x12\x14\n" +
@@ -1058,7 +1166,16 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\awritten\x18\v \x01(\x03R\awritten\x12\x1a\n" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
 	"\x06strays\x18\r \x01(\x03R\x06strays\x12\x16\n" +
-	"\x06colons\x18\x0e \x01(\bR\x06colons\"\x9c\x03\n" +
+	"\x06colons\x18\x0e \x01(\bR\x06colons\x12\x14\n" +
+	"\x05owner\x18\x0f \x01(\x06R\x05owner\"\x84\x01\n" +
+	"\x06Census\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
+	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x03 \x03(\x03R\x05until\x12\x16\n" +
+	"\x06stored\x18\x04 \x03(\bR\x06stored\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"\x9a\x03\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1072,8 +1189,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\tstep_ends\x18\n" +
 	" \x03(\x03R\bstepEnds\x12\x1a\n" +
 	"\bfailures\x18\v \x03(\x03R\bfailures\x12\x16\n" +
-	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x16\n" +
-	"\x06shares\x18\r \x01(\bR\x06shares\"n\n" +
+	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x14\n" +
+	"\x05guest\x18\r \x01(\bR\x05guest\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
@@ -1107,45 +1224,51 @@ func file_internal_cluster_ha_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_state_proto_rawDescData
 }
 
-var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*State)(nil),   // 0: fanout.ha.State
-	(*Sender)(nil),  // 1: fanout.ha.Sender
-	(*Twin)(nil),    // 2: fanout.ha.Twin
-	(*Span)(nil),    // 3: fanout.ha.Span
+	(*Group)(nil),   // 1: fanout.ha.Group
+	(*Sender)(nil),  // 2: fanout.ha.Sender
+	(*Twin)(nil),    // 3: fanout.ha.Twin
 	(*Family)(nil),  // 4: fanout.ha.Family
 	(*Target)(nil),  // 5: fanout.ha.Target
-	(*Member)(nil),  // 6: fanout.ha.Member
-	(*Run)(nil),     // 7: fanout.ha.Run
-	(*Trail)(nil),   // 8: fanout.ha.Trail
-	(*Witness)(nil), // 9: fanout.ha.Witness
-	(*Turn)(nil),    // 10: fanout.ha.Turn
-	nil,             // 11: fanout.ha.State.SendersEntry
-	nil,             // 12: fanout.ha.State.FamiliesEntry
-	(*Sweep)(nil),   // 13: fanout.ha.Sweep
+	(*Census)(nil),  // 6: fanout.ha.Census
+	(*Member)(nil),  // 7: fanout.ha.Member
+	(*Run)(nil),     // 8: fanout.ha.Run
+	(*Trail)(nil),   // 9: fanout.ha.Trail
+	(*Witness)(nil), // 10: fanout.ha.Witness
+	(*Turn)(nil),    // 11: fanout.ha.Turn
+	nil,             // 12: fanout.ha.State.SendersEntry
+	nil,             // 13: fanout.ha.State.FamiliesEntry
+	nil,             // 14: fanout.ha.State.GroupsEntry
+	(*Span)(nil),    // 15: fanout.ha.Span
+	(*Sweep)(nil),   // 16: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
-	11, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
-	12, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
-	3,  // 2: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
-	2,  // 3: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
-	5,  // 4: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	6,  // 5: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	10, // 6: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	10, // 7: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	13, // 8: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	7,  // 9: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	7,  // 10: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	9,  // 11: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	3,  // 12: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	8,  // 13: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	1,  // 14: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 15: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
+	13, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
+	14, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
+	15, // 3: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
+	3,  // 4: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
+	5,  // 5: fanout.ha.Family.targets:type_name -> fanout.ha.Target
+	7,  // 6: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	6,  // 7: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	11, // 8: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	11, // 9: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	16, // 10: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	8,  // 11: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	8,  // 12: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	10, // 13: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	15, // 14: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	9,  // 15: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	2,  // 16: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 17: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 18: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }
@@ -1160,7 +1283,7 @@ func file_internal_cluster_ha_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_state_proto_rawDesc), len(file_internal_cluster_ha_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

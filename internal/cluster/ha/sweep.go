@@ -103,7 +103,7 @@ func (h *hearing) sweepAfterUpgrade(s scrape) {
 // awaitsUp reports whether a target's sweep after the upgrade is left to its up, which may be still to come.
 // Any other sample may be a rule's from between two scrapes, and a sweep then would end all the scraped series.
 func (h *hearing) awaitsUp(f *Family, s scrape) bool {
-	return s.target.HasUp || h.sender.HasUp && s.t <= h.state.Upgraded+cadence{}.patience() && samples.KeyValue(f.Key, model.InstanceLabel) != ""
+	return s.target.HasUp || h.sender.LastUp != 0 && s.t <= h.state.Upgraded+cadence{}.patience() && samples.KeyValue(f.Key, model.InstanceLabel) != ""
 }
 
 // review starts or ends the doubt about a target. A standby says only once that a target has gone, and is dropped.
@@ -156,7 +156,8 @@ func (b *Book) Orders(most int) (orders []*Order) {
 					continue
 				}
 				order := &Order{FamilyHash: hash, Target: tg.Id, Sweep: proto.CloneOf(s), Issued: b.state.Stamp, Colons: tg.Colons}
-				order.Labels, order.Absent = f.selector(tg)
+				order.Labels, order.Absent = b.selector(f, tg)
+				order.Spared = f.spared(tg, s)
 				if orders = append(orders, order); len(orders) == most {
 					return orders
 				}
@@ -167,7 +168,7 @@ func (b *Book) Orders(most int) (orders []*Order) {
 }
 
 // selector returns the labels that a target's series have, and the names that only its family's other targets have.
-func (f *Family) selector(tg *Target) (key []byte, absent [][]byte) {
+func (b *Book) selector(f *Family, tg *Target) (key []byte, absent [][]byte) {
 	own := func(tg *Target) []byte {
 		if tg.HasUp {
 			return tg.Mark
@@ -176,14 +177,34 @@ func (f *Family) selector(tg *Target) (key []byte, absent [][]byte) {
 	}
 	seen := map[string]bool{}
 	for _, other := range f.Targets {
-		for name := range samples.KeyPairs(own(other)) {
-			if other.HasUp == tg.HasUp && !seen[name] && samples.KeyValue(tg.Labels, name) == "" {
+		for name := range samples.KeyPairs(other.Labels) {
+			tells := !b.isInner(f, name) || other.HasUp == tg.HasUp && (!tg.HasUp || named(f.Apart, name))
+			if tells && !seen[name] && samples.KeyValue(tg.Labels, name) == "" {
 				seen[name] = true
 				absent = append(absent, []byte(name))
 			}
 		}
 	}
 	return slices.Concat(f.Key, own(tg)), absent
+}
+
+// spared returns the series that a family's other targets store at the time of one target's sweep.
+func (f *Family) spared(tg *Target, s *Sweep) (hashes []uint64) {
+	for _, other := range f.Targets {
+		for l := range other.Census.all() {
+			if other != tg && l.stored && l.until >= s.After-Lookback && !tg.Census.find(l.hash).stored {
+				hashes = append(hashes, l.hash)
+			}
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+// Spares reports whether an order is not for the series with that key, though its matchers select it.
+func (o *Order) Spares(key []byte) bool {
+	_, found := slices.BinarySearch(o.Spared, SeriesHash(key))
+	return found
 }
 
 // Matchers select the series that an order is for.

@@ -100,7 +100,7 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 		if err := it.Err(); err != nil {
 			return nil, err
 		}
-		if !shows || last > sweep.GetAfter() {
+		if !shows || last > sweep.GetAfter() || order.Spares(view.AppendKey(nil, id)) {
 			continue
 		}
 		if err := account.Reserve(markerBytes); err != nil {
