@@ -34,6 +34,7 @@ Add a line here for each new entry; a test checks that.
 | [136](136-find-a-targets-labels.md) | Find a target's labels from its up, or from what one write shows |
 | [137](137-carry-ha-pairs-through-the-upgrade.md) | Carry HA pairs through the upgrade with frozen elections |
 | [174](174-try-to-break-ha-rulings.md) | Let a target's up say which samples are its scrapes |
+| [181](181-tell-ha-senders-apart-by-their-series.md) | Let an HA sender join a target only on evidence, and give each series to one target until then |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
 | [128](128-sweep-with-fresh-seeds.md) | Sweep with fresh seeds: the runs of the fault checker from before the fixes |
 | [178](178-check-the-promises-from-a-record.md) | Check each promise from a record, and keep the verdicts out of the manual |
