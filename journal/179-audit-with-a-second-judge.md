@@ -30,6 +30,19 @@ It covers P1 to P3, P11, P13, P17 to P20, P22, P25, P26, P38 to P40, P42, P43, P
 | P22 | `medley`, tiny build with a herd, seed 179001: 17 reads got their 503 over 2 s after their shards were lost, the last after 2.105 s | Open. Entry 178 saw the same on starved cores |
 | P20 | A query node that woke from a pause of 36 s gave two answers whose seal trailed the late window by 69 s, where 40 s is promised. Such a header claims too little, so no answer was wrong | Mended in [190](190-wait-for-a-current-seal-after-a-pause.md) |
 
+### A later try to trace P22 and P26
+
+Both seeds ran again at `0097709`, with the tiny build and `--herd 600`. Neither breach came back, so both stay open. No answer was wrong.
+
+| Load and cores | `subtle-medley`, 179003 | `medley`, 179001 |
+| --- | --- | --- |
+| `--series 300 --rate 40`, on 4 cores beside another fault | Held. The slowest answer took 0.3 s | Held. The slowest refusal took 1.4 s |
+| The default load, both at once on 3 cores, beside a linter | **111 breaches of *available* and one of *writable*.** The slowest answer took 5.1 s | Held. The slowest refusal took 1.5 s, and the slowest answer 7.9 s |
+| The default load, beside the same run of `cc5c3ae`, on 3 cores that were 93% busy | Both held. The slowest answers took 5.2 s, and 6.8 s at `cc5c3ae` | |
+
+So answers of over 5 s come with starved cores, in both builds. The ten breaches of *available* that the checker printed were 429s behind a queue of 100 reads, just after every other disk read had failed on all stores.
+The write took 5.8 s, while three pauses in a row hit its shard, the last on a store that had just taken the lead.
+
 ## The outdated scripts
 
 | Scripts | Why they fail | What replaced them |
