@@ -4,6 +4,7 @@ package overload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -137,4 +138,38 @@ func TestAShortTimeoutInASurgeIsPutDownToTheSurge(t *testing.T) {
 			l.wait()
 		})
 	}
+}
+
+// Each query node has one of these on the stores, so one that also waits on its query node is answered too late to be of use.
+func TestAMildSurgeLeavesGoodputAtTheCapacity(t *testing.T) {
+	const each, from, over = 3 * time.Second, 20 * second, 80 * second
+	var surge *stream
+	simulate(t, 3, func(t *testing.T, l *load) {
+		surge = l.send("the surge", 0, over, 1.5/each.Seconds(), func(i int, random *rand.Rand) query.Request {
+			return panel(named.any(random), taking(each, i))
+		})
+		l.wait()
+	})
+	t.Logf("goodput: %.0f%% of the capacity", 100*surge.goodput(from, over)*each.Seconds())
+	require.GreaterOrEqual(t, surge.goodput(from, over)*each.Seconds(), 0.85)
+}
+
+// Work that nobody waits for goes last on its own stores, which would not help a new panel in another zone.
+func TestAbandonedPanelsSlowNobodyOnStoresThatShareCores(t *testing.T) {
+	var alone, beside outcome
+	simulateWithLag(t, 1, 0, func(t *testing.T, l *load) {
+		const panels = 12
+		l.faults.machine.Store(new(make(chan struct{}, cores)))
+		alone = l.ask(l.nodes[0], panel("another", taking(second, panels)))
+		ctx, hangUp := context.WithCancel(t.Context())
+		time.AfterFunc(second/2, hangUp)
+		for i := range panels {
+			l.clients.Go(func() { _, _ = l.nodes[0].Query(ctx, panel("a dashboard", taking(2*second, i)), nil) })
+		}
+		l.wait()
+		time.Sleep(15 * second)
+		beside = l.ask(l.nodes[0], panel("another", taking(second, panels+1)))
+	})
+	require.NoError(t, errors.Join(alone.err, beside.err))
+	require.Less(t, beside.took, alone.took*5/4)
 }

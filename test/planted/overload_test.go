@@ -17,10 +17,10 @@ var overloadFlaws = map[string]struct {
 		{"cluster/scatter/hedge.go", "paid := g.halfway == 0 &&", "paid := false &&"}, // or the simulation's two idle zones take the excess
 	}},
 	"nothing is refused until its time is up": {"AtTheCapacity/heavy,bare,4x", "refusals are late", []edit{
-		{"query/admit/order.go", "&& tooLong ||", "&& tooLong && false ||"},
+		{"query/admit/refuse.go", "&& tooLong ||", "&& tooLong && false ||"},
 	}},
 	"everything that waits is refused": {"RoomToSpare", "heavier panels do not hold", []edit{
-		{"query/admit/order.go", "&& tooLong ||", "&& (tooLong || true) ||"},
+		{"query/admit/refuse.go", "&& tooLong ||", "&& (tooLong || true) ||"},
 	}},
 	"clients do not take turns": {"Greedy/^heavy$", "modest clients do not hold", []edit{
 		{"query/admit/order.go", "turn.After(g.rank) {", "turn.After(g.rank) && false {"},

@@ -7,7 +7,9 @@
 //	request.go   what is known of the query that work is for
 //	admit.go     a fragment's way through the queue
 //	window.go    how much of a class may be on the stores at once, by their delay
-//	order.go     who goes next, and who is refused
+//	review.go    what is done every few milliseconds while work waits
+//	order.go     who goes next
+//	refuse.go    who is refused
 //	unwanted.go  work whose clients have gone
 //	pause.go     a pause of this node is no overload
 package admit
@@ -44,23 +46,32 @@ type Queue struct {
 
 const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
 
-type lane struct {
-	name     string
-	patience time.Duration // for what was asked only once
-	window
-	pace      pace
-	running   int64 // the weight of the groups that have left and not ended
-	rules     int   // those of them that left for a rule
-	waiting   []*group
-	joinable  map[any]*group       // the groups that have not ended, by their rows and by their requests
-	served    map[string]time.Time // when each client that waits last had a group leave
-	since     time.Time            // some group has been waiting
-	ticket    int64                // of the last group that left
-	yielding  bool                 // to the refreshes of cached panels
-	surging   map[string]time.Time // when each client was last refused, within surgeMemory
-	refusedAt time.Time            // the latest of those
+// shortBounds has each lane's bound in an overload.
+var shortBounds = [replyLane + 1]time.Duration{
+	scatter.Rule: usualBound, scatter.Refresh: usualBound, // these are refused last
+	scatter.Light:     750 * time.Millisecond, // a heavy read of a new shape waits here first, and must still be refused in time
+	scatter.LargeRule: pressedWait, scatter.Heavy: pressedWait, scatter.Heavier: pressedWait, scatter.Heaviest: pressedWait, memoryLane: pressedWait,
+	replyLane: 500 * time.Millisecond, // each reply holds its result meanwhile
+}
 
-	fromLight [fewOneOffs]time.Time // when the last few groups came whose requests had been in the light lane, oldest first
+// ruleHeadStart lets a rule pass what the stores have begun in its class.
+const ruleHeadStart = time.Hour
+
+type lane struct {
+	class scatter.Class
+	name  string
+	short time.Duration // its bound in an overload
+	window
+	pace     pace
+	running  int64 // the weight of the groups that have left and not ended
+	rules    int   // those of them that left for a rule
+	waiting  []*group
+	joinable map[any]*group // the groups that have not ended, by their rows and by their requests
+	clients  turns
+	since    time.Time // some group has been waiting
+	ticket   int64     // of the last group that left
+	yielding bool      // to more urgent work
+	overload overload
 
 	unwanted        []*group // these wait too
 	unwantedRunning *group
@@ -69,28 +80,32 @@ type lane struct {
 }
 
 // isForStores reports whether l is that of a class, and not of something on this node.
-func (l *lane) isForStores() bool { return l.target > 0 }
+func (l *lane) isForStores() bool { return l.class < scatter.Classes }
+
+// isNewWork reports whether l gives way to light instant queries and to the refreshes of cached panels.
+func (l *lane) isNewWork() bool { return l.isForStores() && l.class >= scatter.Light }
 
 // A group is fragments that leave together and count as one: those of one request, which are of no use
 // without each other, and those that read the same rows, which then share a pass.
 type group struct {
-	members []*Request // that have not ended
-	keys    []any      // in joinable
-	weight  int64
-	entered time.Time
-	decided chan struct{}
-	ticket  int64 // once it has left
-	forRule bool  // it had one when it left
-	err     error // once it is refused
-	delay   time.Duration
-	rank    time.Time
+	members   []*Request // of the fragments
+	fragments int        // that have not ended
+	keys      []any      // in joinable
+	weight    int64
+	entered   time.Time
+	decided   chan struct{}
+	ticket    int64 // once it has left
+	forRule   bool  // it had one when it left
+	err       error // once it is refused
+	delay     time.Duration
+	rank      time.Time
 }
 
 // takesMore reports whether another fragment may join g. One that comes just after g has left follows
 // it at once. Otherwise an idle node would send the first of two such fragments alone.
 func (g *group) takesMore() bool {
 	const followWithin = 20 * time.Millisecond
-	return g.err == nil && len(g.members) < scatter.LargestPass && (g.ticket == 0 || time.Since(time.Unix(0, g.ticket)) < followWithin)
+	return g.err == nil && g.fragments < scatter.LargestPass && (g.ticket == 0 || time.Since(time.Unix(0, g.ticket)) < followWithin)
 }
 
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
@@ -99,15 +114,16 @@ func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queu
 	q := &Queue{crowd: crowd, processorTime: processorTime}
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		switch c := scatter.Class(i); c {
+		l.class, l.short, l.joinable = scatter.Class(i), shortBounds[i], map[any]*group{}
+		l.clients = turns{func(r *Request) string { return r.Client }, map[string]time.Time{}}
+		switch l.class {
 		case memoryLane:
-			l.name, l.size, l.patience = "memory", float64(memory), oneOffWait
+			l.name, l.size = "memory", float64(memory)
 		case replyLane:
-			l.name, l.size, l.patience = "reply", float64(runtime.GOMAXPROCS(0)/2), replyWait
+			l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
 		default:
-			l.name, l.window, l.size, l.patience = c.String(), windows[c], windows[c].least, oneOffWait
+			l.name, l.window, l.size = l.class.String(), windows[i], windows[i].least
 		}
-		l.joinable, l.served, l.surging = map[any]*group{}, map[string]time.Time{}, map[string]time.Time{}
 		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
 		l.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_refused_total", Help: "Reads that were refused with 429."})
 		l.busy = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_full_seconds_total", Help: "Time during which reads were waiting for room."})
@@ -158,13 +174,10 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	case r.Unwanted():
 		ticket.Admitted += int64(unwantedDelay)
 	}
-	if class == scatter.Light {
-		r.wasLight.Store(true)
-	}
-	r.onStores.Add(1)
+	r.addOnStores(1)
 	return ticket, func(delay time.Duration) {
 		q.leave(l, g, r, delay)
-		r.onStores.Add(-1)
+		r.addOnStores(-1)
 	}, nil
 }
 
@@ -224,6 +237,7 @@ func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (do
 // Unless it fails, the caller must leave the group.
 func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, keys ...any) (_ *group, err error) {
 	q.mu.Lock()
+	q.noteProgress()
 	var g *group
 	for _, key := range keys {
 		if other := l.joinable[key]; g == nil && other != nil && other.takesMore() {
@@ -233,11 +247,9 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	if g == nil {
 		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
 		l.enter(g, r.Unwanted())
-		if r.wasLight.Load() {
-			l.fromLight = [fewOneOffs]time.Time(append(l.fromLight[1:], g.entered))
-		}
 	}
-	g.members = append(g.members, r)
+	g.members = append(g.members, r.each()...)
+	g.fragments++
 	for _, key := range keys {
 		// One that follows a group brings no others: they have not waited, and share no pass with it.
 		if key != nil && g.ticket == 0 {
@@ -284,24 +296,29 @@ func (l *lane) release() {
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
 		l.tick(now, l.running > 0)
 		if l.running == 0 {
-			l.pace.resume(now)
+			l.resume(now)
 		}
 		l.running += g.weight
 		if g.forRule = g.hasRule(); g.forRule {
 			l.rules++
 		}
 		if len(l.waiting) > 0 {
-			l.served[g.members[0].Client] = now
+			l.clients.serve(g, now)
 		}
-		l.send(g, now)
+		if now.Sub(g.entered) > l.short {
+			for _, r := range g.members {
+				r.heldUpIn = l
+			}
+		}
+		l.ticket = l.send(g, now)
 	}
 	l.releaseUnwanted()
 }
 
-func (l *lane) send(g *group, now time.Time) {
-	l.ticket = scatter.NextAdmitted(l.ticket, now)
-	g.ticket = l.ticket
+func (l *lane) send(g *group, now time.Time) (ticket int64) {
+	g.ticket = scatter.NextAdmitted(l.ticket, now)
 	g.decide(nil)
+	return g.ticket
 }
 
 func (g *group) decide(err error) {
@@ -313,9 +330,13 @@ func (g *group) decide(err error) {
 func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	i := slices.Index(g.members, r)
-	g.members, g.delay = slices.Delete(g.members, i, i+1), max(g.delay, delay)
-	if len(g.members) > 0 {
+	for _, member := range r.each() {
+		i := slices.Index(g.members, member)
+		g.members = slices.Delete(g.members, i, i+1)
+	}
+	g.delay = max(g.delay, delay)
+	g.fragments--
+	if g.fragments > 0 {
 		return
 	}
 	for _, key := range g.keys {
@@ -336,8 +357,11 @@ func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 			l.rules--
 		}
 		l.ended(time.Now(), g.delay, len(l.waiting) > 0)
-		if l == &q.lanes[scatter.Heaviest] {
+		if l.class == scatter.Heaviest {
 			l.pace.ended(g, time.Now())
+			if g.delay > l.short/2 { // The stores' queue has other query nodes' reads, and this window can close no further.
+				l.overload.extend(l.overloadEnd(time.Now()))
+			}
 		}
 	}
 	l.release()

@@ -16,7 +16,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const ms = time.Millisecond
@@ -281,26 +280,25 @@ func TestAFullLaneHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-// The stores are slow for a while, and a few reads that take for ever stand in a heavy lane.
-func TestLightReadsGiveWayOnlyToHeavyOnesThatCameThroughTheirLane(t *testing.T) {
-	for throughLight, refuses := range map[int]bool{0: false, 1: false, 6: true} {
+// The stores are slow for a while, and a heavy lane refuses. Its reads either came straight to it, or were priced among the light ones.
+func TestLightReadsGiveWayOnlyToHeavyOnesWhoseRefusalsTheyDelay(t *testing.T) {
+	for _, throughLight := range []bool{false, true} {
 		onNode(t, func(t *testing.T, n *node) {
-			var end func(time.Duration)
-			for i := range 6 {
-				r := &Request{Client: "a", Arrived: time.Now()}
-				if i < throughLight {
-					require.Empty(t, n.refused(n.send((&read{Request: r}).in(scatter.Light))))
-				}
-				if i == 0 {
-					_, end, _ = n.Admit(t.Context(), r, scatter.Heavier, nil)
-				} else {
-					n.send((&read{Request: r}).in(scatter.Heavier))
-				}
+			_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, scatter.Heavier, nil)
+			n.sendMany(100, func(int) *read { return from("a", 0).in(scatter.Heavier) })
+			each := func(int) *read { return from("a", 25*ms).in(scatter.Light) }
+			light := n.flood(15*ms, 2500*ms, each)
+			unpriced := n.send(each(0))
+			light = append(light, n.flood(25*ms, 2*time.Second, each)...)
+			heavy := from("a", 0).in(scatter.Heavier)
+			if throughLight {
+				heavy.Request = unpriced.Request
 			}
-			light := n.flood(15*ms, 3*time.Second, func(int) *read { return from("a", 25*ms).in(scatter.Light) })
+			require.Equal(t, []*read{heavy}, n.refused(unpriced, n.send(heavy)))
+			light = append(light, n.flood(25*ms, 2*time.Second, each)...)
 			refused := len(n.refused(light...))
 			end(0)
-			require.Equal(t, refuses, refused > 0, "%d were refused beside %d", refused, throughLight)
+			require.Equal(t, throughLight, refused > 0, "%d were refused", refused)
 		})
 	}
 }
@@ -355,13 +353,32 @@ func TestReadsAreRefusedByTheTimeThatOthersReallyTake(t *testing.T) {
 	}
 }
 
-func TestAQueryThatIsAskedAgainMayWaitLongerThanAOneOff(t *testing.T) {
-	for asks, refuses := range map[int64]bool{1: true, 50: false} {
+func TestAQueryThatIsAskedAgainGetsPastAnOverload(t *testing.T) {
+	for asks, refuses := range map[int64]bool{1: true, 4: false} {
 		onNode(t, func(t *testing.T, n *node) {
-			reads := n.sendMany(70, func(i int) *read { return from(fmt.Sprint(i), 200*ms).asked(asks) })
-			require.Equal(t, refuses, len(n.refused(reads...)) > 0)
+			var reads []*read
+			for i := range 70 {
+				n.flood(50*ms, time.Second, func(j int) *read { return from(fmt.Sprint(i, "/", j), 200*ms) })
+				reads = append(reads, n.send(from(fmt.Sprint(i), 200*ms).asked(asks)))
+			}
+			require.Equal(t, refuses, len(n.refused(reads[10:]...)) > 0)
 		})
 	}
+}
+
+// One read has the stores, and the others each take a second.
+func TestTheBoundIsLongForADashboardAndShortInAnOverload(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		each := func(i int) *read { return from(fmt.Sprint(i), time.Second) }
+		require.Empty(t, n.refused(n.sendMany(15, each)...))
+		surge := n.flood(250*ms, time.Minute, each)
+		require.InDelta(t, 180, len(n.refused(surge...)), 5)
+		for _, r := range surge[len(surge)/2:] {
+			require.Less(t, r.waited, shortBounds[scatter.Heavy]+1500*ms)
+		}
+		time.Sleep(OverloadMemory)
+		require.Empty(t, n.refused(n.sendMany(15, each)...), "the overload is forgotten")
+	})
 }
 
 func TestAReadThatCouldNotLeaveByItsDeadlineIsSoonRefused(t *testing.T) {
@@ -551,7 +568,6 @@ func TestASuddenExcessOfRepliesIsSoonOver(t *testing.T) {
 	}
 }
 
-// BU3.
 func TestANodeThatWasTooBusyToLookHasNotBeenPaused(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		began := time.Now()
@@ -562,7 +578,7 @@ func TestANodeThatWasTooBusyToLookHasNotBeenPaused(t *testing.T) {
 }
 
 // The node has a quarter of a core, and other processes the rest.
-func TestKnownAFloodOnSharedCoresIsNoPause(t *testing.T) {
+func TestAFloodOnSharedCoresIsNoPause(t *testing.T) {
 	var refused int
 	onNode(t, func(t *testing.T, n *node) {
 		began := time.Now()
@@ -570,13 +586,23 @@ func TestKnownAFloodOnSharedCoresIsNoPause(t *testing.T) {
 		n.wakeAfter(2 * shortestPause)
 		refused = len(n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
 	})
-	known.Bug(t, "BU3", func(t known.T) { require.NotZero(t, refused) })
+	require.NotZero(t, refused)
+}
+
+// However little of the cores it gets.
+func TestANodeWhoseRequestsGetOnHasNotBeenPaused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.noteAwake()
+		n.flood(time.Second, 5*shortestPause, func(int) *read { return reply("a", ms) })
+		go n.WatchForPauses(t.Context())
+		require.NotEmpty(t, n.refused(n.sendMany(700, func(int) *read { return reply("a", 25*ms) })...))
+	})
 }
 
 func TestEvenAfterAPauseAQueueIsBounded(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		n.wakeAfter(time.Minute)
-		require.NotEmpty(t, n.refused(n.sendMany(2*largestBurst, func(int) *read { return reply("a", 10*ms) })...))
+		require.NotEmpty(t, n.refused(n.sendMany(2*largestPile, func(int) *read { return reply("a", 10*ms) })...))
 	})
 }
 
@@ -596,12 +622,20 @@ func TestWhileTheCacheIsColdMoreMayWaitButNoLonger(t *testing.T) {
 }
 
 func TestNewWorkButNoRuleYieldsWhileRefreshesQueue(t *testing.T) {
+	testYielding(t, scatter.Refresh, scatter.Rule)
+}
+
+func TestNewWorkButNoRefreshYieldsWhileLightInstantQueriesQueue(t *testing.T) {
+	testYielding(t, scatter.Rule, scatter.Refresh)
+}
+
+func testYielding(t *testing.T, queues, goesOn scatter.Class) {
 	onNode(t, func(t *testing.T, n *node) {
-		refreshes := make([]func(time.Duration), int(windows[scatter.Refresh].least))
-		for i := range refreshes {
-			_, refreshes[i], _ = n.Admit(t.Context(), &Request{}, scatter.Refresh, nil)
+		urgent := make([]func(time.Duration), int(windows[queues].least))
+		for i := range urgent {
+			_, urgent[i], _ = n.Admit(t.Context(), &Request{}, queues, nil)
 		}
-		n.send(from("panel", ms).in(scatter.Refresh))
+		n.send(from("panel", ms).in(queues))
 		lastWait := func(class scatter.Class, rule bool) time.Duration {
 			reads := n.sendMany(3, func(int) *read { return (&read{Request: &Request{Rule: rule}, cost: ms}).in(class) })
 			require.Empty(t, n.refused(reads...))
@@ -613,10 +647,10 @@ func TestNewWorkButNoRuleYieldsWhileRefreshesQueue(t *testing.T) {
 		for _, class := range []scatter.Class{scatter.Light, scatter.Heavy} {
 			require.InDelta(t, 2*trickle, lastWait(class, false), float64(2*reviewEvery), class)
 		}
-		require.Less(t, lastWait(scatter.Rule, false), 5*ms)
+		require.Less(t, lastWait(goesOn, false), 5*ms)
 		require.Less(t, lastWait(scatter.Heavier, true), 5*ms)
 
-		for _, done := range refreshes {
+		for _, done := range urgent {
 			done(0)
 		}
 		time.Sleep(2 * reviewEvery)

@@ -2,18 +2,21 @@ package admit
 
 import (
 	"context"
+	"runtime"
 	"syscall"
 	"time"
 )
 
 // A node that has not run for shortestPause has been paused. It then finds requests that have waited long, and a
 // pile of new ones, which share its cores with all those whose clients have left. Neither their waits nor
-// its pace says what it can do. So for wakingTime a queue refuses nothing, unless it is over largestBurst.
-const shortestPause, wakingTime = 2 * time.Second, 15 * time.Second
+// its pace says what it can do. So for wakingTime a queue refuses nothing, unless it is over largestPile.
+const shortestPause, wakingTime, largestPile = 2 * time.Second, 15 * time.Second, 1000
+
+const watchEvery = shortestPause / 8
 
 // WatchForPauses returns when ctx ends.
 func (q *Queue) WatchForPauses(ctx context.Context) {
-	ticker := time.NewTicker(shortestPause / 8)
+	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for {
 		q.noteAwake()
@@ -28,18 +31,32 @@ func (q *Queue) WatchForPauses(ctx context.Context) {
 func (q *Queue) noteAwake() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now := time.Now()
+	q.lookForPause(time.Now())
+}
+
+// noteProgress stands in for a WatchForPauses that is late: a node whose requests get on is not paused.
+func (q *Queue) noteProgress() {
+	if now := time.Now(); !q.awakeAt.IsZero() && now.Sub(q.awakeAt) > 2*watchEvery {
+		q.lookForPause(now)
+	}
+}
+
+func (q *Queue) lookForPause(now time.Time) {
 	if q.wasPaused(now) {
 		q.wokeAt = now
 	}
 	q.awakeAt, q.usedWhenAwake = now, q.processorTime()
 }
 
-// wasPaused reports a pause that noteAwake has yet to find. That is also late when thousands
-// of requests compete with it for the cores, so the time for which the process has run does not count.
+// wasPaused reports a pause that noteAwake has yet to find. That is also late when thousands of requests compete with it for
+// the cores. So the time for which the process has run does not count, and it was not paused if it had a fifth of its cores.
 func (q *Queue) wasPaused(now time.Time) bool {
 	gap := now.Sub(q.awakeAt)
-	return !q.awakeAt.IsZero() && gap >= shortestPause && gap-(q.processorTime()-q.usedWhenAwake) >= shortestPause
+	if q.awakeAt.IsZero() || gap < shortestPause {
+		return false
+	}
+	used := q.processorTime() - q.usedWhenAwake
+	return gap-used >= shortestPause && 5*used < gap*time.Duration(runtime.GOMAXPROCS(0))
 }
 
 func processorTime() time.Duration {

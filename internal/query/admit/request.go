@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -16,9 +17,44 @@ type Request struct {
 	Gone     atomic.Bool   // its client has no answer and waits no more, though its computations may go on
 
 	onStores  atomic.Int32 // its fragments that have left and not ended
-	wasLight  atomic.Bool  // one has left the light lane
+	heldUpIn  *lane        // the last that kept one for longer than its short bound. Queue.mu guards it
+	parts     []*Request   // see Together
 	followers atomic.Int32
 	revived   atomic.Pointer[time.Time] // when a follower last found it unwanted
+}
+
+// Together returns what to admit for a fragment that serves several requests. It takes one place, in the turn of the
+// request that came first. It is a rule's if any is, is unwanted only if all are, and is refused for all of them or none.
+func Together(requests ...*Request) *Request {
+	all := new(Request)
+	for _, r := range requests {
+		all.Rule = all.Rule || r.Rule
+		all.parts = append(all.parts, r.each()...)
+	}
+	slices.SortStableFunc(all.parts, func(a, b *Request) int { return a.Arrived.Compare(b.Arrived) })
+	all.Client, all.Arrived = all.parts[0].Client, all.parts[0].Arrived
+	return all
+}
+
+// each returns the queries that r stands for.
+func (r *Request) each() []*Request {
+	if r.parts != nil {
+		return r.parts
+	}
+	return []*Request{r}
+}
+
+func (r *Request) addOnStores(fragments int32) {
+	for _, part := range r.each() {
+		part.onStores.Add(fragments)
+	}
+}
+
+func (r *Request) asks() int64 {
+	if r.Asks == nil {
+		return 1
+	}
+	return max(r.Asks.Load(), 1)
 }
 
 // Follow says that another request waits for one of r's computations, until it calls leave.
@@ -31,7 +67,9 @@ func (r *Request) Follow() (leave func()) {
 }
 
 // Unwanted reports whether nobody waits for r's work, which then only fills the cache.
-func (r *Request) Unwanted() bool { return !r.Rule && r.Gone.Load() && r.followers.Load() == 0 }
+func (r *Request) Unwanted() bool {
+	return !slices.ContainsFunc(r.each(), func(r *Request) bool { return r.Rule || !r.Gone.Load() || r.followers.Load() > 0 })
+}
 
 // wantedSince returns when the wait for r's work began.
 func (r *Request) wantedSince() time.Time {

@@ -15,7 +15,7 @@ func TestARequestThatWaitsOnlyForItselfIsNeitherRefusedNorAnOverload(t *testing.
 	onNode(t, func(t *testing.T, n *node) {
 		first := n.send(from("alone", time.Minute))
 		time.Sleep(100 * ms)
-		others := n.sendMany(scatter.LargestPass*fewOneOffs, func(int) *read { return &read{Request: first.Request} })
+		others := n.sendMany(scatter.LargestPass*pressedGroups, func(int) *read { return &read{Request: first.Request} })
 		time.Sleep(50 * time.Second)
 		require.False(t, n.Overloaded(first.Arrived))
 		require.Empty(t, n.refused(others...))
@@ -92,5 +92,21 @@ func TestNobodyIsRefusedForAnothersDeadline(t *testing.T) {
 		n.send(alone)
 		require.Empty(t, n.refused(waiting, left, patient))
 		require.Len(t, n.refused(alone), 1)
+	})
+}
+
+func TestAFragmentOfSeveralRequestsTakesOnePlaceAndIsWantedWhileAnyIs(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		rule := &Request{Rule: true, Arrived: time.Now().Add(-ms)}
+		var panels []*Request
+		for i := range 2 * scatter.LargestPass {
+			panels = append(panels, &Request{Client: "a", Arrived: time.Now()})
+			panels[i].Gone.Store(i != 7)
+		}
+		reads := n.sendMany(2, func(i int) *read { return from(fmt.Sprint(i), 200*ms) })
+		unwanted := n.send(&read{Request: Together(panels[0], panels[1]), cost: 200 * ms})
+		shared := n.send(&read{Request: Together(panels...), cost: 200 * ms})
+		withRule := n.send(&read{Request: Together(panels[2], rule), cost: 200 * ms})
+		require.Equal(t, []int{0, 1, 2, 3, 4}, n.places(reads[0], withRule, shared, reads[1], unwanted))
 	})
 }

@@ -8,7 +8,8 @@ import (
 
 // Work that nobody waits for must cost no client its time. So it waits apart, and counts in no estimate. It leaves one
 // group at a time, when no other waits and even the least window would have room, and takes no place in it.
-// The stores run it last, for unwantedDelay.
+// The stores run it last, for unwantedDelay. Nor does it use up a zone's turn: the next group goes to the same zone, and so
+// displaces it. In another zone, that group would have to share the cores with it wherever zones share a machine.
 const (
 	mostUnwanted  = 64 // in a lane; the newest are dropped
 	unwantedDelay = 18 * time.Second

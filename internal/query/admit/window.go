@@ -84,15 +84,17 @@ func (p *pace) ended(g *group, now time.Time) {
 	p.took, p.endedAt = [2]time.Duration{now.Sub(time.Unix(0, g.ticket)), p.took[0]}, now
 }
 
-// resume is called when an idle lane has work again. After a long rest, its pace says nothing.
-func (p *pace) resume(now time.Time) {
-	if now.Sub(p.endedAt) > surgeWait {
-		*p = pace{}
+func (p *pace) each() time.Duration { return min(p.took[0], p.took[1]) }
+
+// resume is called when an idle lane has work again. After a long rest, its pace and its overload say nothing.
+func (l *lane) resume(now time.Time) {
+	if l.class == scatter.Heaviest && now.Sub(l.pace.endedAt) > OverloadMemory {
+		l.pace, l.overload = pace{}, overload{}
 	}
 }
 
 // wait returns how long a group waits behind so many others.
 func (l *lane) wait(ahead int, rate float64) time.Duration {
 	rounds := float64(ahead)/math.Floor(max(l.size, 1)) + 1 // one is running
-	return time.Duration(max(float64(ahead)/rate*float64(time.Second), rounds*float64(min(l.pace.took[0], l.pace.took[1]))))
+	return time.Duration(max(float64(ahead)/rate*float64(time.Second), rounds*float64(l.pace.each())))
 }

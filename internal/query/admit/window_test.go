@@ -114,7 +114,6 @@ func TestAWindowThatIsNotUsedDoesNotOpen(t *testing.T) {
 	})
 }
 
-// B20.
 func TestTheHeaviestAreRefusedInTimeByHowLongTheLastTook(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		slow := func(client string) *read { return n.send(from(client, 12*time.Second).in(scatter.Heaviest)) }

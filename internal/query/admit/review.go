@@ -1,0 +1,88 @@
+package admit
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+const (
+	reviewEvery = 50 * time.Millisecond
+	// A queue is standing once it has not been empty for so long. Until then its pace is not known, and it refuses nothing.
+	standsAfter = time.Second
+	// The stores are pressed if at least pressedGroups wait in one lane, for pressedWait.
+	pressedGroups, pressedWait = 4, 3 * time.Second
+	// trickle spaces the new work of a class while more urgent work queues.
+	trickle = time.Second
+)
+
+// review orders the lanes and refuses what they cannot take, for as long as anything waits.
+func (q *Queue) review() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	q.reviewing = false
+	urgentWorkQueues := q.lanes[scatter.Rule].stands(now) || q.lanes[scatter.Refresh].stands(now)
+	cold := q.crowd() > 1 // one slow panel draws a crowd too
+	for i := range q.lanes {
+		l := &q.lanes[i]
+		l.yielding = urgentWorkQueues && l.isNewWork()
+		l.sortOut(now)
+		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
+		if len(l.waiting) > 0 {
+			q.reviewLane(l, now, cold && l.isNewWork())
+		} else {
+			clear(l.clients.served)
+		}
+		l.release()
+	}
+	if q.reviewing {
+		time.AfterFunc(reviewEvery, q.review)
+	}
+}
+
+func (q *Queue) reviewLane(l *lane, now time.Time, cold bool) {
+	l.busy.Add(reviewEvery.Seconds())
+	l.order(l.rate(now))
+	heldUp, since := l.heldUp(now)
+	q.noteFull(since, now)
+	if !l.stands(now) {
+		return
+	}
+	pressed := float64(heldUp) >= max(l.rate(now)*pressedWait.Seconds(), pressedGroups) // so freshness gives way first
+	if len(l.waiting) > largestPile || !q.isWaking(now) {
+		pressed = l.refuse(now, cold) || pressed
+	}
+	if pressed && l.class != memoryLane {
+		q.pressed.Store(now.UnixNano())
+	}
+}
+
+func (l *lane) stands(now time.Time) bool {
+	return len(l.waiting) > 0 && now.Sub(l.since) >= standsAfter
+}
+
+// heldUp returns how many groups wait for the work of other requests, and since when the oldest of them has.
+func (l *lane) heldUp(now time.Time) (groups int, since time.Time) {
+	since = now
+	for _, g := range l.waiting {
+		if g.isUnderWay() {
+			continue
+		}
+		if groups++; g.entered.Before(since) {
+			since = g.entered
+		}
+	}
+	return groups, since
+}
+
+// noteFull notes that some request has been held up for so long.
+func (q *Queue) noteFull(since, now time.Time) {
+	if now.Sub(since) < 2*reviewEvery {
+		return
+	}
+	if since.After(q.fullTill) || since.Before(q.fullFrom) {
+		q.fullFrom = since
+	}
+	q.fullTill = now
+}
