@@ -56,6 +56,16 @@ Without the bound of 25 s, a pair with two targets at a minute would be right to
 | Senders without `up` have had the same series for two scrapes, and then only the standby has a new one | A version, or the holder's queue is stuck | Drop it ([IX4](bug-IX4-what-only-the-standby-saw.md)), unless they differ in another target. To store it would double each flap of every such pair |
 | Two sites have the same senders' names, and an exporter sets or overwrites the one label that tells them apart; or a request has one series | One site's series with that label | The nearest `up`. Otherwise each value of each label would be a target |
 
+## Other mends, and what stays looser than in 0.1.0
+
+| Case | Result |
+| --- | --- |
+| A takeover of three scrapes, over the promise, in 10 of 3,000 stories with reversed requests | A standby's newest scrapes looked like a new run, and waited for the preferred sender. A target's last holder now waits for nobody, which leaves 2 (seeds 1799 and 2603). In 2603 each sender has sent one scrape, as a pair with a longer interval would |
+| One sender's equal outages of 10 minutes passed for the interval, which 0.1.0 had a test against | Steps of over 5 minutes need a second sender, if any has made a shorter one. The test is back. With no shorter step known, the bytes are those of that interval |
+| A raised interval had 12 scrapes to settle, and a story 45 s and six scrapes | They have 4, and 30 s and six scrapes, as in 0.1.0 |
+| A takeover starts 5 s or a scrape later than in 0.1.0, and a holder that fails every other scrape is deposed later | Unchanged, and within the promise. A turn reaches ahead so that steady writes wait for no log entry, and cannot be taken back |
+| A standby gets 200 by OTLP | Unchanged. OTLP requires 200 of a full or partial success, and [its Go exporter has treated other codes as errors](https://github.com/open-telemetry/opentelemetry-go/pull/3707) |
+
 ## What failed
 
 - Ending a round at any series' second sample. Timestamps of their own repeat every 10 s, and half of the stories divided their targets.

@@ -67,7 +67,7 @@ func (s *story) judge(stored map[string]history) (flaws map[string][]string) {
 		}
 	}
 	// A fault is followed by handovers, and so may a slow group's start be. Elsewhere, every series reads as in one and the same sender.
-	settling, end := 45*second+6*s.interval, s.length-4*s.unit()
+	settling, end := 30*second+6*s.interval, s.length-4*s.unit()
 	start := settling
 	if s.interval+5*second < ha.LongestHold && !s.heldTogether { // No sender is then silent for so long that the other starts without it.
 		start = s.interval + 5*second

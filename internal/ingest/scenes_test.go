@@ -294,7 +294,7 @@ func TestAChangedIntervalSettles(t *testing.T) {
 	for _, interval := range []int64{10, 120, 4, 900} {
 		for n := range 20 {
 			a, b := s.scrape("a", host, at, "up"), s.scrape("b", host, at+interval/2, "up")
-			require.True(t, n < 12 || a && !b, "scrape %d at %d s", n, interval)
+			require.True(t, n < 4 || a && !b, "scrape %d at %d s", n, interval)
 			at += interval
 		}
 	}
@@ -308,6 +308,28 @@ func TestAnOutageIsNotTakenForTheInterval(t *testing.T) {
 		s.scrape("b", host, at, "up", "x")
 	}
 	require.Equal(t, []string{"a:0-0", "b:37-577", "a:600-600", "b:637-697"}, s.turns("x@"+host))
+}
+
+// The preferred sender does not reach the target. After an outage, the standby's requests overtake each other.
+func TestATargetsLastHolderWaitsForNobody(t *testing.T) {
+	s := newScene(t)
+	s.both(0, 600)
+	for at := int64(0); at < 100; at += 15 {
+		s.scrape("b", exporter+"/far", at, "up")
+	}
+	for at := int64(585); at >= 555; at -= 15 {
+		require.True(t, s.scrape("b", exporter+"/far", at, "up"), at)
+	}
+}
+
+func TestOneSendersEqualOutagesDoNotRaiseTheInterval(t *testing.T) {
+	s := newScene(t)
+	s.scrape("b", host, 0, "up", "x")
+	s.scrape("b", host, 15, "up", "x")
+	for at := int64(600); at <= 4800; at += 600 {
+		require.True(t, s.scrape("a", host, at, "up", "x"))
+	}
+	require.True(t, s.scrape("b", host, 5100, "up", "x"))
 }
 
 // A flood of targets takes all the memory for rulings.

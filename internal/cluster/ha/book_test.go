@@ -2,6 +2,7 @@ package ha
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ import (
 // Package ingest has stories of whole fleets, in which one sender has a fault. Here each target is only an up, and all senders have faults at once.
 
 const epoch = 1_700_000_000_000
+
+var stories = flag.Uint64("ha.stories", 500, "how many random stories the rulings are held to")
 
 func newBook() *Book {
 	b := new(Book)
@@ -174,7 +177,7 @@ func TestThePromiseHoldsThoughRequestsAreResentOrReversed(t *testing.T) {
 }
 
 func requirePromises(t *testing.T, draw func(*rand.Rand) ([]int64, []delivery)) {
-	for seed := range uint64(500) {
+	for seed := range *stories {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			b := newBook()

@@ -47,14 +47,21 @@ func (c cadence) patience() int64 {
 // cadence infers the interval around t. The senders that are scraping at about that time speak first, since the interval may have changed.
 func (tg *Target) cadence(t int64) cadence {
 	steps := make([]int64, 0, 4*mostSteps)
+	slow := 0 // members whose last two steps were longer than any usual interval
 	for _, m := range tg.Members {
+		if len(m.Steps) > 1 && slices.Min(m.Steps[len(m.Steps)-2:]) > Lookback+mostSlack {
+			slow++
+		}
 		if len(m.Steps) > 0 && distance(m.Heard.Through, t) <= max(3*slices.Min(m.Steps), minute) {
 			steps = append(steps, m.Steps...)
 		}
 	}
 	if len(steps) == 0 {
-		for _, m := range tg.Members {
-			steps = append(steps, m.Steps...)
+		steps = tg.steps()
+	}
+	if slow == 1 && slices.Min(steps) > Lookback+mostSlack { // One sender's long steps may be equal outages.
+		if shortest := slices.Min(tg.steps()); shortest < Lookback {
+			return cadence{interval: shortest}
 		}
 	}
 	if len(steps) == 0 {
@@ -72,6 +79,14 @@ func (tg *Target) cadence(t int64) cadence {
 		}
 	}
 	return cadence{interval: steps[0]}
+}
+
+// steps returns the latest steps of all members.
+func (tg *Target) steps() (all []int64) {
+	for _, m := range tg.Members {
+		all = append(all, m.Steps...)
+	}
+	return all
 }
 
 func distance(a, b int64) int64 { return max(a-b, b-a) }

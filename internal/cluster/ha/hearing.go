@@ -228,7 +228,8 @@ func (h *hearing) decide(s scrape) Verdict {
 	young := run.isYoung(s.t, s.cadence)
 	// A standby that finds a target first waits for the preferred sender, unless the target's holder has simply stopped.
 	abandoned := s.isLive() && before != nil && before.Ended <= before.Last && s.t < before.Last+Lookback+2*s.interval
-	waits := senior && young && after == nil && !abandoned && !s.isAlone()
+	// Nor does the last holder wait, whose scrapes may only have come out of order.
+	waits := senior && young && after == nil && !abandoned && before.GetSender() != sender && !s.isAlone()
 	lastLive, _ := around(s.target.Live, s.t)
 	tooSoon := s.followsTooSoon(before, young) || s.followsTooSoon(lastLive, young)
 	// Nor does a target need a first scrape that comes just before another sender's.
