@@ -36,6 +36,14 @@ var across = map[string]*Across{
 // for it. The empty name stands for Select, and "timestamp" for Timestamp.
 func LookupAcross(name string) *Across { return across[name] }
 
+// ReachOf returns what the Func of such a function needs of a table of cells for some windows, or chunk.NoTable if it cannot read one.
+func ReachOf(name string, g steps.Grid, width int64) chunk.Reach {
+	if a := across[name]; a != nil {
+		return chunk.ReachOf(g, width, a.Need)
+	}
+	return chunk.NoTable
+}
+
 func fromEnds(fill func(first, last *chunk.Samples, out []float64)) func(*chunk.Ends, []float64) {
 	return func(e *chunk.Ends, out []float64) {
 		fill(&e.First, &e.Last, out)

@@ -113,36 +113,32 @@ func BenchmarkCells(b *testing.B) {
 			tabled := f.tabled()
 			for _, width := range []int64{5 * minute, 10*minute + 15_000} {
 				at := Windows{Grid: steps.Range(now-7*day, now, 10*minute), Width: width}
-				x := LookupCells("rate", at.Grid, width)
-				var tables []chunk.Cells
-				fromTables := func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
-					tables = tables[:0]
-					for _, c := range s.Chunks {
-						tables = chunk.Tables{Data: c.Data}.Open(tables, c.MinT)
-					}
-					x.Fill(w, tables, new(chunk.Series), at, out)
-				}
 				b.Run(fmt.Sprint(width/1000, "s/chunks"), func(b *testing.B) { f.run(b, Lookup("rate"), at) })
-				b.Run(fmt.Sprint(width/1000, "s/cells"), func(b *testing.B) { tabled.run(b, fromTables, at) })
+				b.Run(fmt.Sprint(width/1000, "s/cells"), func(b *testing.B) { tabled.run(b, Lookup("rate"), at) })
 			}
 		})
 	}
 }
 
-// tabled returns f with its chunks' tables in place of their data.
+// tabled returns f with a table in place of every four chunks. It leaves out series whose tables do not serve $__rate_interval.
 func (f family) tabled() family {
 	tabled, all := family{samples: f.samples}, make([]byte, 0, f.bytes+chunk.Slack)
 	for _, s := range f.series {
-		s.Chunks = slices.Clone(s.Chunks)
-		for i, c := range s.Chunks {
-			ts, vs := chunk.Decode(c.Data, c.MinT, c.MaxT, nil, nil)
-			var tables chunk.Tables
-			tables.Encode(ts, vs)
-			all = append(all, tables.Data...)
-			s.Chunks[i].Data, tabled.bytes = all[tabled.bytes:], len(all)
+		var tables []chunk.Chunk
+		least := chunk.Reach(math.MaxUint16)
+		for days := range slices.Chunk(s.Chunks, 4) {
+			var e chunk.TableEncoder
+			for _, c := range days {
+				e.Add(chunk.Decode(c.Data, c.MinT, c.MaxT, nil, nil))
+			}
+			var reach chunk.Reach
+			if all, reach = e.Finish(all); reach != chunk.NoTable {
+				tables, tabled.bytes = append(tables, chunk.TableOf(all[tabled.bytes:])), len(all)
+			}
+			least = min(least, reach)
 		}
-		if !slices.ContainsFunc(s.Chunks, func(c chunk.Chunk) bool { return len(c.Data) == 0 }) {
-			tabled.series = append(tabled.series, s)
+		if least >= chunk.WholeCells+15_000 {
+			tabled.series = append(tabled.series, chunk.Series{Tables: tables})
 		}
 	}
 	return tabled

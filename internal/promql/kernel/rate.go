@@ -28,20 +28,6 @@ func newExtrapolation(kind int64, first, last *chunk.Samples, g steps.Grid, widt
 	return x
 }
 
-func extrapolated(kind int64) Func {
-	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
-		extrapolate(kind, &w.seeker, s, at.Grid, at.Width, out)
-	}
-}
-
-// extrapolate leaves the windows' ends and drops in k.
-func extrapolate(kind int64, k *chunk.Seeker, s *chunk.Series, g steps.Grid, width int64, out []float64) {
-	k.Windows(s, g, width, kind&counter != 0)
-	x := newExtrapolation(kind, &k.First, &k.Last, g, width)
-	x.all(out)
-	x.redoResets(k.Drops, out)
-}
-
 // rangeSeconds rounds as time.Duration does.
 func rangeSeconds(width int64) float64 { return float64(width/1000) + float64(width%1000*1e6)/1e9 }
 

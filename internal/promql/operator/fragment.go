@@ -158,11 +158,8 @@ func Share(pipelines ...*Pipeline) {
 func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) {
 	for _, s := range p.selectors {
 		if s.index == selected && s.twin == nil && s.across == nil {
-			if s.aim(view); s.cells != nil {
-				s.reader.PrefetchCells(ids, s.cells.Lead)
-			} else {
-				s.reader.Prefetch(ids)
-			}
+			s.aim(view)
+			s.reader.PrefetchCells(ids, s.reach)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -184,7 +185,7 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 	out.nanos += sweep
 	if load.Tabled > 0 && !fewSteps(g) {
 		g.Start = maxt - (g.End() - g.Start) // for an offset
-		if kernel.LookupCells(nameOf(n), g, g.Start-mint+1) != nil {
+		if kernel.ReachOf(nameOf(n), g, g.Start-mint+1) != chunk.NoTable {
 			out.nanos *= 1 - (1-cellsShare)*load.Tabled/load.Samples
 		}
 	}

@@ -38,9 +38,9 @@ type selector struct {
 	mint, maxt int64
 	view       *samples.View // at which the reader is aimed
 	iterator   chunkenc.Iterator
-	across     *kernel.Across   // nil unless the steps are few
-	cells      *kernel.CellRate // nil unless it suits the function and the windows
-	summed     bool             // its rows go straight into a sum or a mean, which drops empty buckets
+	across     *kernel.Across // nil unless the steps are few
+	reach      chunk.Reach    // that the function and the windows need of tables of cells
+	summed     bool           // its rows go straight into a sum or a mean, which drops empty buckets
 
 	// These are the latest batch's series, and a row for each, without labels. They are reusable
 	// if they came from the kernel alone, so that nothing was raised.
@@ -69,7 +69,7 @@ func (s *base) selector() (operator, error) {
 	if w.kernel != nil && !w.pinned && w.at.Lookback == 0 && fewSteps(s.grid) {
 		leaf.across = kernel.LookupAcross(leaf.function())
 	} else if w.kernel != nil && !w.pinned && w.at.Lookback == 0 {
-		leaf.cells = kernel.LookupCells(leaf.function(), w.at.Grid, w.at.Width)
+		leaf.reach = kernel.ReachOf(leaf.function(), w.at.Grid, w.at.Width)
 	}
 	s.selectors = append(s.selectors, leaf)
 	return leaf, nil
@@ -195,37 +195,24 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 }
 
 // readFloats sets a row's span and floats, and leaves the series in the reader.
-func (s *selector) readFloats(id samples.ID, r *row) (err error) {
-	if s.cells != nil {
-		err = s.reader.ReadCells(id, s.cells.Lead)
-	} else {
-		err = s.reader.Read(id)
-	}
-	if err != nil {
+func (s *selector) readFloats(id samples.ID, r *row) error {
+	if err := s.reader.ReadCells(id, s.reach); err != nil {
 		return err
 	}
-	tables, rest := s.reader.Tables, &s.reader.Series
-	if len(tables) == 0 {
-		return s.runKernel(r, rest, s.samplesPerWindow(rest))
+	floats := &s.reader.Series
+	if err := s.runKernel(r, floats, s.samplesPerWindow(floats)); err != nil || len(floats.Tables) == 0 || floats.Tables[0].MinT >= floats.Floor {
+		return err
 	}
-	_, last, ok := rest.Bounds()
-	if !ok {
-		last = max(tables[len(tables)-1].MaxT, rest.Floor)
+	// Nothing hides a table's samples, so the windows that may have had hidden ones are done again from the chunks.
+	visible := min(s.at.Before(floats.Floor+s.at.Width), r.to)
+	if r.from >= visible {
+		return nil
 	}
-	r.from, r.to = s.at.Before(max(tables[0].MinT, rest.Floor)), s.at.Before(last+s.at.Width)
-	visible := r.from // the first window that has no hidden sample
-	if tables[0].MinT < rest.Floor {
-		visible = min(s.at.Before(rest.Floor+s.at.Width), r.to)
+	s.part = s.at.Slice(r.from, visible)
+	if err := s.reader.ReadThrough(id, s.part.End()); err != nil {
+		return err
 	}
-	s.part = s.at.Slice(visible, r.to)
-	s.cells.Fill(&s.kernels, tables, rest, &s.part, r.Floats[visible:r.to])
-	if r.from < visible {
-		s.part = s.at.Slice(r.from, visible)
-		if err := s.reader.ReadThrough(id, s.part.End()); err != nil {
-			return err
-		}
-		s.kernel(&s.kernels, rest, &s.part, r.Floats[r.from:visible])
-	}
+	s.kernel(&s.kernels, floats, &s.part, r.Floats[r.from:visible])
 	return s.reserveScratch(s.size())
 }
 

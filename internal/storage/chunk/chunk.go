@@ -35,6 +35,9 @@ type Series struct {
 	T      []int64
 	V      []float64
 	Floor  int64 // samples in Chunks that are older than this are hidden
+	// Tables stand for more samples, and only a Seeker reads them: see TableEncoder. They are in time order, overlap no chunk, and come
+	// before T. They have Slack. Floor does not hide their samples.
+	Tables []Chunk
 }
 
 // Decode appends the samples in [mint, maxt] to ts and vs, stale markers included.
@@ -65,16 +68,20 @@ func appendLive(ts []int64, vs []float64, moreTs []int64, moreVs []float64) ([]i
 
 // Bounds returns the first and the last timestamp, hidden ones included, if there are any.
 func (s *Series) Bounds() (mint, maxt int64, ok bool) {
-	chunks, loose := len(s.Chunks), len(s.T)
-	switch {
-	case chunks > 0 && loose > 0:
-		return s.Chunks[0].MinT, s.T[loose-1], true
-	case chunks > 0:
-		return s.Chunks[0].MinT, s.Chunks[chunks-1].MaxT, true
-	case loose > 0:
-		return s.T[0], s.T[loose-1], true
+	mint, maxt = math.MaxInt64, math.MinInt64
+	if n := len(s.T); n > 0 {
+		mint, maxt = s.T[0], s.T[n-1]
 	}
-	return 0, 0, false
+	if n := len(s.Chunks); n > 0 {
+		mint, maxt = s.Chunks[0].MinT, max(maxt, s.Chunks[n-1].MaxT)
+	}
+	if n := len(s.Tables); n > 0 {
+		mint, maxt = min(mint, s.Tables[0].MinT), max(maxt, s.Tables[n-1].MaxT)
+	}
+	if mint > maxt {
+		return 0, 0, false
+	}
+	return mint, maxt, true
 }
 
 // MostWithin bounds the samples that lie in any window of this width. It decodes none.

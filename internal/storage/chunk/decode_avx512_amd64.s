@@ -7,14 +7,10 @@
 #include "avx512_amd64.h"
 
 // func unpackAVX512(p *packed, from int, base, stride int64, out *int64, n int)
-//
-// Eight items take a whole number of bytes, DX, so one shuffle and one shift unpack every eight.
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-48
 	MOVQ p+0(FP), BX
 	MOVQ out+32(FP), DI
 	MOVQ n+40(FP), CX
-	MOVQ packed_width(BX), DX
-	MOVQ packed_bytes(BX), SI
 
 	VPMOVZXBQ    lanes<>(SB), Z0
 	VPADDQ.BCST  from+8(FP), Z0, Z0  // i
@@ -22,25 +18,10 @@ TEXT ·unpackAVX512(SB), NOSPLIT, $0-48
 	VPMULLQ      Z1, Z0, Z2
 	VPADDQ.BCST  base+16(FP), Z2, Z2
 	VPSLLQ       $3, Z1, Z1
-
-	VPBROADCASTQ DX, Z3
-	VPMULUDQ     Z3, Z0, Z0
-	CONSTANT($-1, Z4)
-	VPSLLVQ      Z3, Z4, Z4 // the mask, inverted
-	CONSTANT($7, Z5)
-	VPANDQ       Z0, Z5, Z5 // the shift
-	VPSRLQ       $3, Z0, Z0
-	VMOVQ        X0, AX
-	ADDQ         AX, SI
-	VPBROADCASTQ AX, Z3
-	VPSUBQ       Z3, Z0, Z0
-	VPMULLQ.BCST eachByte<>(SB), Z0, Z0
-	VPADDQ.BCST  lanes<>(SB), Z0, Z0    // the shuffle
+	UNPACKER
 
 loop:
-	VPERMB    (SI), Z0, Z3
-	VPSRLVQ   Z5, Z3, Z3
-	VPANDNQ   Z3, Z4, Z3
+	UNPACK
 	VPADDQ    Z2, Z3, Z3
 	SUBQ      $8, CX
 	JLE       last

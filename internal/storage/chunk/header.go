@@ -42,6 +42,11 @@ const rawBits = 13
 // divisors are the powers of ten, by number of decimals.
 var divisors = [16]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, rawBits: 0}
 
+// divisorOf returns 10^decimals / 2^twos, or 0 for rawBits.
+func divisorOf(decimals, twos byte) float64 {
+	return divisors[decimals&15] * math.Float64frombits(uint64(1023-int(twos))<<52)
+}
+
 var le = binary.LittleEndian
 
 // splitRun takes the first run off a chunk.
@@ -56,7 +61,7 @@ func (r *run) open(b []byte) {
 	h := (*[headerSize]byte)(b)
 	r.flags, r.slots, r.interval = h[atFlags], int(le.Uint16(h[atSlots:])), int64(le.Uint32(h[atInterval:]))
 	r.last = int64(le.Uint64(h[atLast:]))
-	r.divisor = divisors[h[atDecimals]&15] * math.Float64frombits(uint64(1023-int(h[atTwos]))<<52)
+	r.divisor = divisorOf(h[atDecimals], h[atTwos])
 
 	holesEnd := headerSize + 2*int(le.Uint16(h[atHoles:]))
 	r.holes, b = b[headerSize:holesEnd], b[holesEnd:]

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 // packed is a list of unsigned integers of one width, from the low bits of the first byte up.
@@ -65,4 +66,49 @@ func appendPacked(dst []byte, xs []int64, width uint) []byte {
 		}
 	}
 	return binary.LittleEndian.AppendUint64(dst, pending)[:end]
+}
+
+// slackAt is at, for a list that has Slack.
+func (p *packed) slackAt(i int) uint64 {
+	return bitsAt(p.bytes, uint(i)*p.width) & lowBits[uint8(p.width)]
+}
+
+// bitsAt returns the bits from a place in such a list: at least 57, and from the start of a byte 64.
+func bitsAt(list []byte, bit uint) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(list)), bit>>3))[:]) >> (bit & 7)
+}
+
+// unpackPortable fills out with base plus each item from one on. The list has Slack.
+func (p *packed) unpackPortable(from int, base int64, out []int64) {
+	list, width, mask, bit := p.bytes, p.width, lowBits[uint8(p.width)], uint(from)*p.width
+	for ; len(out) >= 4 && 4*width <= 57; out, bit = out[4:], bit+4*width {
+		a := bitsAt(list, bit)
+		b := a >> (width & 63)
+		c := b >> (width & 63)
+		d := c >> (width & 63)
+		out[0], out[1], out[2], out[3] = base+int64(a&mask), base+int64(b&mask), base+int64(c&mask), base+int64(d&mask)
+	}
+	for i := range out {
+		out[i], bit = base+int64(bitsAt(list, bit)&mask), bit+width
+	}
+}
+
+// accumulatePortable fills out with the running total, from sum on, of what unpackPortable would.
+func (p *packed) accumulatePortable(from int, base, sum int64, out []int64) {
+	list, width, mask, bit := p.bytes, p.width, lowBits[uint8(p.width)], uint(from)*p.width
+	for ; len(out) >= 4 && 4*width <= 57; out, bit = out[4:], bit+4*width {
+		a := bitsAt(list, bit)
+		b := a >> (width & 63)
+		c := b >> (width & 63)
+		d := c >> (width & 63)
+		first := sum + (base + int64(a&mask))
+		second := first + (base + int64(b&mask))
+		third := second + (base + int64(c&mask))
+		sum = third + (base + int64(d&mask))
+		out[0], out[1], out[2], out[3] = first, second, third, sum
+	}
+	for i := range out {
+		sum += base + int64(bitsAt(list, bit)&mask)
+		out[i], bit = sum, bit+width
+	}
 }

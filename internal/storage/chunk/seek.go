@@ -16,6 +16,9 @@ type Samples struct {
 	Rank []int64
 }
 
+// From returns the samples from a step on.
+func (m *Samples) From(step int) Samples { return Samples{m.T[step:], m.V[step:], m.Rank[step:]} }
+
 // A Drop is a sample below the one before it: a reset, if the series is a counter.
 type Drop struct {
 	T    int64   // of the lower sample
@@ -34,14 +37,16 @@ type Seeker struct {
 	nextRank    int64  // of the next piece's first sample
 	run         run
 	frames      frames
-	cellEdges   []Edge
+	table       table
+	unpacked    unpacked
+	stretch     Stretch
 	ts          []int64
 	vs          []float64
 }
 
 // Size returns roughly the bytes that k holds.
 func (k *Seeker) Size() int64 {
-	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + edgeSize*cap(k.cellEdges) + 8*(cap(k.ts)+cap(k.vs)))
+	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 8*(cap(k.ts)+cap(k.vs)))
 }
 
 // A sample is one item of Samples.
@@ -59,31 +64,44 @@ var (
 // Windows fills First and Last with the ends of the window (t-width, t] at each step t of g, and
 // Drops if asked to. Stale markers do not count as samples.
 func (k *Seeker) Windows(s *Series, g steps.Grid, width int64, drops bool) {
+	k.Stretches(s, g, width, drops, nil)
+}
+
+// Stretches is Windows, but leaves out those that it can hand to take as a Stretch, unless take is nil.
+// By then all earlier windows are filled, and Drops has those of the stretch. A Stretch is valid only during that call.
+func (k *Seeker) Stretches(s *Series, g steps.Grid, width int64, drops bool, take func(*Stretch)) {
 	k.first.reset(&k.First, steps.Grid{Start: g.Start - width, Step: g.Step, Len: g.Len})
 	k.last.reset(&k.Last, g)
 	k.first.sweep.after, k.last.markers, k.wantDrops = 1, false, drops
-	k.visit(s, g.Start-width+1)
+	k.visit(s, g.Start-width+1, take)
 }
 
 // Latest fills Last with the newest sample or stale marker at each step of g. Where there is none
-// in (t-width, t], it holds an older one or a time of math.MinInt64.
+// in (t-width, t], it holds an older one or a time of math.MinInt64. The time of a marker, and all ranks, mean nothing.
 func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
 	k.first.reset(&k.First, steps.Grid{})
 	k.last.reset(&k.Last, g)
 	k.last.markers, k.wantDrops = true, false
-	k.visit(s, g.Start-width+1)
+	k.visit(s, g.Start-width+1, nil)
 }
 
 // visit offers each piece of s from mint on to the starts and the ends of the windows.
-func (k *Seeker) visit(s *Series, mint int64) {
+func (k *Seeker) visit(s *Series, mint int64, take func(*Stretch)) {
 	maxt := k.last.End()
 	k.Drops, k.latest, k.nextRank = k.Drops[:0], nothingBefore, 0
 	mint = max(mint, s.Floor)
+	tables := s.Tables
 	for i := range s.Chunks {
+		for ; len(tables) > 0 && tables[0].MinT < s.Chunks[i].MinT; tables = tables[1:] {
+			k.visitTable(tables[0].Data, take)
+		}
 		k.lookAhead(s.Chunks[i+1:])
 		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
 			k.visitRun(&k.run, s.Floor, mint, maxt)
 		}
+	}
+	for i := range tables {
+		k.visitTable(tables[i].Data, take)
 	}
 	k.visitSamples(s.T, s.V)
 	k.first.fill(k.first.Len, nothingAfter)

@@ -38,7 +38,6 @@ type block struct {
 	*mapped.File
 	blockHeader
 	series int // in the directory
-	base   ID  // the first in the directory
 	flush  int // the count of flushes since Open when its newest sample was written
 
 	stretches sync.Map // what stretchesFrom has returned
@@ -48,25 +47,21 @@ type block struct {
 // They are for one goroutine, so whoever reads those of a View first copies the struct.
 type leasedBlock struct {
 	*block
-	use   *mapped.Use
-	data  []byte // unverified
-	cells []byte // likewise: the tables of cells of each entry, end to end
+	use  *mapped.Use
+	data []byte // unverified
 	directory
-	entries     mapped.Table[entry]     // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
-	ids         mapped.Table[ID]        // beside entries
-	cellEntries mapped.Table[cellEntry] // beside entries; empty if no entry has tables
+	entries mapped.Table[entry] // a series' are consecutive; its chunks of floats ascend in time, as do its runs of histograms
+	ids     mapped.Table[ID]    // beside entries
 }
 
 func (b *block) read(lease *mapped.Lease) *leasedBlock {
 	u, sums := lease.Use(b.File), b.Section(9)
-	l := &leasedBlock{block: b, use: u, data: b.Section(0), cells: b.Section(8)}
+	l := &leasedBlock{block: b, use: u, data: b.Section(0)}
 	l.entries = mapped.TableOf[entry](u, 1, &sums)
-	l.firstBase = b.base
 	l.bases = mapped.TableOf[ID](u, 2, &sums)
 	l.pages = mapped.TableOf[directoryPage](u, 3, &sums)
 	l.firsts = mapped.TableOf[uint32](u, 4, &sums)
 	l.ids = mapped.TableOf[ID](u, 6, &sums)
-	l.cellEntries = mapped.TableOf[cellEntry](u, 7, &sums)
 	return l
 }
 
@@ -147,14 +142,8 @@ func openBlock(path string) (_ *block, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			f.Release()
-		} else {
-			f.Idle()
-		}
-	}()
-	for _, i := range [...]int{1, 2, 3, 4, 5, 6, 7, 9} { // the others are data
+	defer func() { idleUnlessFailed(f, err) }()
+	for _, i := range [...]int{1, 2, 3, 4, 5, 6, 9} { // the first is data, and 7 and 8 are not read
 		if err := f.VerifySection(i); err != nil {
 			return nil, err
 		}
@@ -163,9 +152,17 @@ func openBlock(path string) (_ *block, err error) {
 	return &block{
 		File:        f,
 		series:      len(mapped.Cast[uint32](f.Section(4))),
-		base:        mapped.Load(f, &mapped.Cast[ID](f.Section(2))[0]),
 		blockHeader: mapped.Load(f, &mapped.Cast[blockHeader](f.Section(5))[0]),
 	}, nil
+}
+
+// idleUnlessFailed ends the opening of a file.
+func idleUnlessFailed(f *mapped.File, err error) {
+	if err != nil {
+		f.Release()
+	} else {
+		f.Idle()
+	}
 }
 
 // unchecked returns the data of the entries from first to last, which only a mapped.Window may read.

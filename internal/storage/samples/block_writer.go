@@ -24,7 +24,6 @@ type blockWriter struct {
 	days    map[int64]*dayWriter
 	tables  *mapped.Scratch // holds each day's ids, entries and directory
 	encoded []byte
-	cells   chunk.Tables
 
 	encoder      native.Encoder
 	histogramDay int64 // of the run that encoder has under way
@@ -35,18 +34,16 @@ type blockWriter struct {
 type dayWriter struct {
 	*mapped.Writer
 	blockHeader
-	ids         []ID
-	entries     []entry
-	cellEntries []cellEntry
-	cells       mapped.Spool
-	sum         tableSum
+	ids     []ID
+	entries []entry
+	sum     tableSum
 }
 
-// A tableSum stands for what was added to a block's ids, entries and cellEntries. A change of any one value changes it.
+// A tableSum stands for what was added to a block's ids and entries. A change of any one value changes it.
 type tableSum uint64
 
-func (s *tableSum) add(id ID, e entry, cells cellEntry) {
-	for _, v := range [...]uint64{uint64(id), e.end, uint64(e.minT)<<32 | uint64(e.maxT), uint64(cells)} {
+func (s *tableSum) add(id ID, e entry) {
+	for _, v := range [...]uint64{uint64(id), e.end, uint64(e.minT)<<32 | uint64(e.maxT)} {
 		*s = tableSum(bits.RotateLeft64(uint64(*s)^v, 29) * 0x9e3779b97f4a7c15)
 	}
 }
@@ -76,10 +73,7 @@ func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 	for len(ts) > 0 {
 		n := sameDay(min(len(ts), chunkFloats), func(i int) int64 { return ts[i] })
 		w.encoded = chunk.Encode(w.encoded[:0], ts[:n], vs[:n])
-		if w.cells.Reset(); needsCells(ts[0], ts[n-1]) {
-			w.cells.Encode(ts[:n], vs[:n])
-		}
-		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, w.cells, n, n*floatBytes, 0)
+		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, n, n*floatBytes, 0)
 		ts, vs = ts[n:], vs[n:]
 	}
 }
@@ -93,36 +87,28 @@ func sameDay(n int, at func(int) int64) int {
 	return sort.Search(n, func(i int) bool { return floorTo(at(i), dayMillis) > day })
 }
 
-func (w *blockWriter) add(id ID, c chunk.Chunk, cells chunk.Tables, samples, decodedBytes int, kind uint32) {
+func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind uint32) {
 	day := floorTo(c.MinT, dayMillis)
 	d := w.day(blockHeader{day: day, minT: c.MinT, maxT: c.MaxT})
 	d.minT, d.maxT, d.samples = min(d.minT, c.MinT), max(d.maxT, c.MaxT), d.samples+int64(samples)
-	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | sizeOffset(decodedBytes) | kind}, c.Data, cells)
+	d.add(w.tables, id, entry{minT: uint32(c.MinT-day) | sizeClass(decodedBytes), maxT: uint32(c.MaxT-day) | sizeOffset(decodedBytes) | kind}, c.Data)
 }
 
 // day returns the writer of a header's day. A new one starts with that header.
 func (w *blockWriter) day(h blockHeader) *dayWriter {
 	d := w.days[h.day]
 	if d == nil {
-		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h, cells: mapped.Spool{Dir: w.dir}}
+		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h}
 		w.days[h.day] = d
 	}
 	return d
 }
 
-func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte, cells chunk.Tables) {
+func (d *dayWriter) add(tables *mapped.Scratch, id ID, e entry, data []byte) {
 	d.ids = mapped.Append(tables, d.ids, id)
 	e.end = uint64(d.Append(data))
 	d.entries = mapped.Append(tables, d.entries, e)
-	var c cellEntry
-	if end := d.cells.Append(cells.Data); end > 0 {
-		for len(d.cellEntries) < len(d.entries)-1 { // those before the first that has tables
-			d.cellEntries = mapped.Append(tables, d.cellEntries, 0)
-		}
-		c = newCellEntry(end, cells.Reach)
-		d.cellEntries = mapped.Append(tables, d.cellEntries, c)
-	}
-	d.sum.add(id, e, c)
+	d.sum.add(id, e)
 }
 
 // check reports whether the finished block's tables have come through scratch unchanged. The
@@ -133,14 +119,10 @@ func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) error {
 		return err
 	}
 	defer finished.Idle()
-	ids, entries, cellEntries := mapped.Cast[ID](finished.Section(6)), mapped.Cast[entry](finished.Section(1)), mapped.Cast[cellEntry](finished.Section(7))
+	ids, entries := mapped.Cast[ID](finished.Section(6)), mapped.Cast[entry](finished.Section(1))
 	var sum tableSum
 	for i := range ids {
-		var c cellEntry
-		if len(cellEntries) > 0 {
-			c = cellEntries[i]
-		}
-		sum.add(ids[i], entries[i], c)
+		sum.add(ids[i], entries[i])
 	}
 	if sum != d.sum {
 		return mapped.ErrMisread
@@ -150,7 +132,7 @@ func (d *dayWriter) check(finished *block, scratch *mapped.Scratch) error {
 		return mapped.ErrMisread
 	}
 	sums := finished.Section(9)
-	for _, section := range [...]int{1, 2, 3, 4, 6, 7} {
+	for _, section := range [...]int{1, 2, 3, 4, 6} {
 		if !finished.HasLineSums(finished.Section(section), &sums) {
 			return mapped.ErrMisread
 		}
@@ -176,12 +158,11 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		d.EndSection(mapped.Cast[byte](firsts))
 		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
 		d.EndSection(mapped.Cast[byte](d.ids))
-		d.EndSection(mapped.Cast[byte](d.cellEntries))
-		d.cells.MoveTo(d.Writer)
-		d.EndSection(make([]byte, chunk.Slack))
+		d.EndSection(nil) // version 1 kept its tables of cells in these two
+		d.EndSection(nil)
 		for _, table := range [...][]byte{
 			mapped.Cast[byte](d.entries), mapped.Cast[byte](bases), mapped.Cast[byte](pages),
-			mapped.Cast[byte](firsts), mapped.Cast[byte](d.ids), mapped.Cast[byte](d.cellEntries),
+			mapped.Cast[byte](firsts), mapped.Cast[byte](d.ids),
 		} {
 			d.AppendLineSums(table)
 		}
@@ -209,14 +190,21 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 func (w *blockWriter) abort() {
 	for _, d := range w.days {
 		d.Abort()
-		d.cells.Close()
 	}
 	clear(w.days)
 }
 
-// copyTo writes everything that r holds of a series to w, a few MiB at a time.
+// copyTo writes everything that r holds of a series to w.
 func (r *Reader) copyTo(w *blockWriter, id ID) error {
 	r.wantsRuns = true
+	return r.decodeInSlices(id, func() {
+		w.addFloats(id, r.T, r.V)
+		w.copyHistograms(id, r)
+	})
+}
+
+// decodeInSlices reads a series a few MiB at a time, with all floats in T and V, and calls take after each.
+func (r *Reader) decodeInSlices(id ID, take func()) error {
 	mint, maxt := r.MinT, r.MaxT
 	defer func() { r.MinT, r.MaxT = mint, maxt }()
 	for {
@@ -225,8 +213,7 @@ func (r *Reader) copyTo(w *blockWriter, id ID) error {
 			return err
 		}
 		r.decodeFrom(0)
-		w.addFloats(id, r.T, r.V)
-		if w.copyHistograms(id, r); r.MaxT == maxt {
+		if take(); r.MaxT == maxt {
 			return nil
 		}
 		r.MinT = r.MaxT + 1

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"os"
@@ -141,6 +142,9 @@ func (b *Builder) Finish(c Checkpoint) error {
 		}
 		built.blocks = append(built.blocks, blocks...)
 	}
+	if err := b.tabulate(built, files); err != nil {
+		return err
+	}
 	spansPath := newPath(b.dir, spansSuffix)
 	if err := b.spans.write(spansPath); err != nil {
 		return err
@@ -148,6 +152,23 @@ func (b *Builder) Finish(c Checkpoint) error {
 	files.paths = nil
 	_, err := newManifest(c, math.MinInt64, spansPath, built).write(b.dir)
 	return err
+}
+
+// tabulate adds the cell files of a DB in which only the last day is still being written.
+func (b *Builder) tabulate(built *layout, files *draft) error {
+	for _, each := range built.blocks {
+		if each.day == built.blocks[len(built.blocks)-1].day {
+			each.flush = 1
+		}
+	}
+	for blocks := built.pickCells(0, math.MinInt64); blocks != nil; blocks = built.pickCells(0, math.MinInt64) {
+		f, err := writeCells(context.Background(), b.dir, blocks, built.segments, b.next, files)
+		if err != nil {
+			return err
+		}
+		built.addCells(f)
+	}
+	return nil
 }
 
 // finishByMetric completes the blocks of w, whose series are in the order of their ids, and
@@ -163,12 +184,10 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.SegmentFile, 
 	for _, from := range byID {
 		var lease mapped.Lease
 		c, to := cursor{leasedBlock: *from.read(&lease)}, w.day(from.blockHeader)
-		var data, cells mapped.Window
+		var data mapped.Window
 		for id := range index.ByMetric(readSegments(segments, &lease), seriesIn([]*leasedBlock{&c.leasedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)) {
 			for at := c.first(id); at >= 0; at = c.nextEntry(at) {
-				tables := c.uncheckedCells(at)
-				tables.Data = cells.Copy(c.use, tables.Data, uint64(at))
-				to.add(nil, id, c.entries.At(at), data.Copy(c.use, c.unchecked(at, at), uint64(at)), tables)
+				to.add(nil, id, c.entries.At(at), data.Copy(c.use, c.unchecked(at, at), uint64(at)))
 			}
 		}
 		if err := lease.Close(); err != nil {

@@ -1,69 +1,49 @@
 package samples
 
 import (
-	"math"
+	"runtime/debug"
 	"slices"
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-// A block keeps tables of cells (chunk.Cells) for its long chunks of counters, apart from the chunks.
-// A query that they suit reads them in place of those, and leaves the chunks' pages on the disk.
-// Whoever writes a chunk derives its tables, so they cannot fall behind it.
-
-const tableBytes = int(unsafe.Sizeof(chunk.Cells{}))
-
-// needsCells reports whether a chunk should have tables. A short one is read as quickly without.
-// But tables are used only up to the first chunk that has none, and a series may begin late in a day.
-func needsCells(mint, maxt int64) bool {
-	return maxt-mint >= hourMillis || maxt-floorTo(maxt, dayMillis) >= dayMillis-chunk.CellMillis
+// A cellCursor is a Reader's place in a cell file.
+type cellCursor struct {
+	leasedCells
+	finger   finger
+	untabled int // series of the located batch that must be read from the file's blocks
 }
 
-// A cellEntry has where an entry's tables end, above their reach. So a reader knows which pages it
-// will need before it has any.
-type cellEntry uint64
-
-func newCellEntry(end int, reach uint16) cellEntry { return cellEntry(end)<<16 | cellEntry(reach) }
-
-// uncheckedCells returns the tables of an entry, whose data only a mapped.Window may read.
-func (b *leasedBlock) uncheckedCells(at int) (t chunk.Tables) {
-	if b.cellEntries.Len() == 0 {
-		return t
-	}
-	var before cellEntry
-	if at > 0 {
-		before = b.cellEntries.At(at - 1)
-	}
-	return chunk.Tables{Data: b.cells[before>>16 : b.cellEntries.At(at)>>16], Reach: uint16(b.cellEntries.At(at))}
+// A located table is what a cell file has of one series of a batch. If the series is untabled, its blocks are read instead.
+type locatedTable struct {
+	data     []byte // unverified; empty if there is none to read
+	sum      uint32
+	untabled bool
 }
 
-// A tabling says which of a series' next entries are read as tables.
-type tabling struct {
-	open         bool // all so far have been
-	lead         int64
-	after, until int64 // an entry must lie between these
+// ReadCells is Read for windows that need a reach. In place of chunks it gives Tables, wherever those serve.
+// If there are Histograms, there are no Tables. A table may have samples that are before Floor, and are hidden.
+func (r *Reader) ReadCells(id ID, reach chunk.Reach) error {
+	if err := r.read(id, reach); err != nil || len(r.Tables) == 0 || !r.Histograms && r.tablesAreApart() {
+		return err
+	}
+	return r.Read(id)
 }
 
-// ReadCells is Read for windows of whole cells and a lead. It puts as many of the series' first chunks
-// as it can into Tables, and not into Series. If there are Histograms, there are no Tables.
-// The first tables may have samples that are before Floor, and are hidden.
-func (r *Reader) ReadCells(id ID, lead int64) error {
-	t := tabling{open: true, lead: lead, after: math.MinInt64, until: math.MaxInt64}
-	for {
-		r.tabling = t
-		if err := r.read(id); err != nil || len(r.Tables) == 0 {
-			return err
+// tablesAreApart reports whether the series is as chunk.Series requires. It is unless samples came out of order, and no compaction has merged them yet.
+func (r *Reader) tablesAreApart() bool {
+	chunks := r.Chunks
+	for i, t := range r.Tables {
+		for len(chunks) > 0 && chunks[0].MaxT < t.MinT {
+			chunks = chunks[1:]
 		}
-		if r.Histograms {
-			return r.Read(id)
+		if len(chunks) > 0 && chunks[0].MinT <= t.MaxT || len(r.T) > 0 && r.T[0] <= t.MaxT || i > 0 && r.Tables[i-1].MaxT >= t.MinT {
+			return false
 		}
-		restBegins, _, ok := r.Bounds()
-		if !ok || restBegins > r.tabling.after {
-			return nil
-		}
-		t.until = restBegins // samples came out of order, and no compaction has merged them yet
 	}
+	return true
 }
 
 // ReadThrough is Read for the part of the window that is not after maxt.
@@ -73,48 +53,88 @@ func (r *Reader) ReadThrough(id ID, maxt int64) error {
 	return r.Read(id)
 }
 
-// readTables takes an entry's tables in place of its data, or else closes the tabling.
-func (r *Reader) readTables(b *cursor, at int, mint, maxt int64) (taken bool, err error) {
-	t, tables := &r.tabling, b.uncheckedCells(at)
-	if t.open = tables.Suit(t.lead) && t.after < mint && maxt < t.until; !t.open {
-		return false, nil
-	}
-	if tables.Data, err = r.verified(b, &b.tables, tables.Data); err != nil {
-		return false, err
-	}
-	t.after, r.Tables = maxt, tables.Open(r.Tables, mint)
-	return true, nil
+// PrefetchCells is Prefetch for ReadCells.
+func (r *Reader) PrefetchCells(ids []ID, reach chunk.Reach) {
+	defer r.view.Catch(debug.SetPanicOnFault(true), new(error)) // the view remembers it
+	r.prefetch(ids, reach)
 }
 
-// PrefetchCells is Prefetch for ReadCells.
-func (r *Reader) PrefetchCells(ids []ID, lead int64) {
-	r.untabled = slices.Grow(r.untabled[:0], len(ids))[:len(ids)]
-	clear(r.untabled)
-	r.prefetch(ids, func(b *leasedBlock, places []place) {
-		hides := r.MinT == r.Floor && b.minT < r.Floor // and so the first windows are read from the chunks
-		var row []byte                                 // tables that lie end to end, as a metric's do
-		for i, p := range places {
-			switch tables := b.uncheckedCells(int(p.entry)); {
-			case r.untabled[p.series] || !tables.Suit(lead):
-				r.untabled[p.series] = true
-			case cap(row)-len(row) == cap(tables.Data): // all have room to the end of the section
-				row = row[:len(row)+len(tables.Data)]
-			default:
-				r.wantTables(b, row)
-				row = tables.Data
-			}
-			if r.untabled[p.series] || hides {
-				r.want(b, places[i:i+1])
-				b.prefetch(places[i:i+1], r.MinT, r.MaxT)
+// addCellCursors makes one for each cell file of the reader's blocks, unless it has done so since the Reset.
+func (r *Reader) addCellCursors() {
+	if r.hasCells {
+		return
+	}
+	r.cells = r.cells[:0]
+	for i, f := range r.view.cells {
+		if !f.overlaps(r.MinT, r.MaxT) {
+			continue
+		}
+		before := cap(r.cells)
+		r.cells = append(r.cells, cellCursor{leasedCells: f.read(r.view.useCells(i))})
+		r.copyBytes += int64(cap(r.cells)-before) * int64(unsafe.Sizeof(cellCursor{}))
+		for j := range r.cursors {
+			if c := &r.cursors[j]; slices.Contains(f.blocks, c.block) {
+				c.cells = len(r.cells) - 1
 			}
 		}
-		r.wantTables(b, row)
-	})
+	}
+	r.hasCells = true
 }
 
-func (r *Reader) wantTables(b *leasedBlock, data []byte) {
-	if len(data) > 0 {
-		r.ahead.Want(b.File, data)
-		chunk.Prefetch(data)
+// locateTables fills r.tables for a batch of series, and asks the disk for them.
+func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
+	r.addCellCursors()
+	r.tables = slices.Grow(r.tables[:0], len(r.cells)*len(ids))[:len(r.cells)*len(ids)]
+	clear(r.tables)
+	evictions := mapped.Evictions()
+	for i := range r.cells {
+		c, tables := &r.cells[i], r.tables[i*len(ids):][:len(ids)]
+		c.Doubt(evictions)
+		c.untabled = 0
+		origin := c.blocks[0].day
+		from, to := uint16((max(r.MinT, origin)-origin)/chunk.CellMillis), uint16((min(r.MaxT, origin+cellPeriod)-origin)/chunk.CellMillis)
+		for j, id := range ids {
+			rank := c.rank(id, &c.finger)
+			if rank < 0 {
+				continue
+			}
+			switch e, t := c.entries.At(int(rank)), &tables[j]; {
+			case e.last < from || to < e.first:
+			case e.reach < reach:
+				t.untabled = true
+				c.untabled++
+			default:
+				t.data, t.sum = c.unchecked(e), e.sum
+				r.ahead.Want(c.File, t.data)
+			}
+		}
 	}
+}
+
+// readTables copies those of a series, given its place in the prefetched batch.
+func (r *Reader) readTables(nth int) error {
+	n, size := len(r.prefetched), chunk.Slack
+	for i := nth; i < len(r.tables); i += n {
+		size += len(r.tables[i].data)
+	}
+	if size > len(r.tableCopies) {
+		if err := r.reserve(2 * size); err != nil {
+			return err
+		}
+		r.copyBytes += int64(2*size - len(r.tableCopies))
+		r.tableCopies = make([]byte, 2*size)
+	}
+	room := r.tableCopies
+	for i := range r.cells {
+		if t := &r.tables[i*n+nth]; len(t.data) > 0 {
+			r.Tables = append(r.Tables, chunk.TableOf(r.cells[i].use.CopySummed(room, t.data, t.sum)))
+			room = room[len(t.data):]
+		}
+	}
+	for i := nth + 1; i < len(r.tables) && nth+1 < n; i += n {
+		if next := r.tables[i].data; len(next) > 0 {
+			chunk.Prefetch(next)
+		}
+	}
+	return nil
 }

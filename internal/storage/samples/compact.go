@@ -20,12 +20,19 @@ func (db *DB) maintain(ctx context.Context) {
 	ticker := time.NewTicker(patrolInterval)
 	defer ticker.Stop()
 	var p patrol
+	var tabulated *Contents
 	for part := rand.UintN(scrubParts); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 			db.patrol(&p)
+			// A folder of version 1 has no cell files, and may never be written to.
+			if contents := db.Contents(); contents != tabulated {
+				if done, err := db.tabulate(ctx); done || err != nil {
+					tabulated = contents
+				}
+			}
 		case <-db.wake:
 			db.scrub(part)
 			part = (part + 1) % scrubParts
@@ -36,7 +43,7 @@ func (db *DB) maintain(ctx context.Context) {
 	}
 }
 
-// compact merges segments and blocks until none are worth merging. No flush
+// compact merges segments and blocks until none are worth merging, and then makes the cell files that are lacking. No flush
 // waits for it, and so no write does.
 func (db *DB) compact(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -47,9 +54,16 @@ func (db *DB) compact(ctx context.Context) error {
 		live := v.spanFile.living()
 		segments, err := pickSegments(v, live)
 		inputs := layout{segments: segments, blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
-		if err != nil || len(inputs.segments)+len(inputs.blocks) == 0 {
+		if err != nil {
 			v.Close()
 			return err
+		}
+		if len(inputs.segments)+len(inputs.blocks) == 0 {
+			v.Close()
+			if done, err := db.tabulate(ctx); done || err != nil {
+				return err
+			}
+			continue
 		}
 		held, next := layout{contents: v.contents, segments: v.segments, blocks: inputs.blocks}, v.next
 		held.each(resource.Retain)
@@ -121,7 +135,7 @@ func (db *DB) replace(files *draft, change func(*layout) (found bool)) error {
 	}
 	m := newManifest(old.Checkpoint, old.floor, old.files[0], &next)
 	return db.commit(m, files, func() {
-		db.publish(func(l *layout) { l.segments, l.blocks = next.segments, next.blocks })
+		db.publish(func(l *layout) { l.segments, l.blocks, l.cells = next.segments, next.blocks, next.cells })
 	})
 }
 

@@ -144,6 +144,8 @@ func openByName(path string) (*mapped.File, error) {
 	switch filepath.Ext(path) {
 	case blockSuffix:
 		return mapped.Open(path, blockFormat, blockSections)
+	case cellsSuffix:
+		return mapped.Open(path, cellsFormat, cellsSections)
 	case indexSuffix:
 		return mapped.Open(path, index.SegmentFormat, index.SegmentSections)
 	case spansSuffix:

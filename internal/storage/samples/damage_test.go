@@ -26,7 +26,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-const manySeries = 1100 // so that each table is a sector or more
+const (
+	manySeries = 1100 // so that each table is a sector or more
+	manySamples = 48 // of each: the fewest that get tables of cells
+)
 
 // buildMany makes a folder with one file of each kind. Its series are counters, and have tables of cells.
 func buildMany(t *testing.T) (dir string) { return buildShifted(t, 0) }
@@ -39,8 +42,8 @@ func buildShifted(t *testing.T, by int) (dir string) {
 	for i := range manySeries {
 		var ts []int64
 		var vs []float64
-		for n := range 4 {
-			ts, vs = append(ts, start+dayMillis-4*60_000+int64(n*60_000+i+by)), append(vs, float64(i*n))
+		for n := range manySamples {
+			ts, vs = append(ts, start+dayMillis+int64((n-manySamples)*80_000+i+by)), append(vs, float64(i*n))
 		}
 		require.NoError(t, b.Add(numbered(i^by), ts, vs))
 	}
@@ -142,17 +145,17 @@ var waysToRead = map[string]func(v *View, all []ID) (any, error){
 	},
 	"cells": func(v *View, all []ID) (any, error) {
 		var r Reader
-		var bounds []int64
+		var data []byte
 		r.Reset(v, math.MinInt64, math.MaxInt64)
 		for _, id := range all {
-			if err := r.ReadCells(id, 0); err != nil {
+			if err := r.ReadCells(id, chunk.WholeCells); err != nil {
 				return nil, err
 			}
 			for _, table := range r.Tables {
-				bounds = append(bounds, table.MinT, table.MaxT)
+				data = append(data, table.Data...)
 			}
 		}
-		return bounds, nil
+		return data, nil
 	},
 	"ends": func(v *View, all []ID) (any, error) {
 		var r Reader
@@ -180,7 +183,7 @@ func readBy(v *View, way string) (seen any, err error) {
 	return waysToRead[way](v, all)
 }
 
-var sectionsOf = map[string]int{indexSuffix: index.SegmentSections, blockSuffix: blockSections, spansSuffix: spansSections}
+var sectionsOf = map[string]int{indexSuffix: index.SegmentSections, blockSuffix: blockSections, spansSuffix: spansSections, cellsSuffix: cellsSections}
 
 // The flip is undone before the view is verified: it is one misread, which does not repeat.
 func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
@@ -194,6 +197,9 @@ func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
 		refused := 0
 		for _, suffix := range slices.Sorted(maps.Keys(sectionsOf)) {
 			for section := range 3 * sectionsOf[suffix] {
+				if len(fileOf(db, suffix).Section(section/3)) == 0 {
+ continue
+}
 				evict()
 				f, v := fileOf(db, suffix), db.View()
 				undo := flip(t, f.Path(), bitIn(f, section/3, rng))
@@ -216,7 +222,7 @@ func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
 // The bytes are sound, and have all their checksums: a file system has crossed two files, or somebody has copied a peer's.
 func TestNoFilePassesForAnother(t *testing.T) {
 	other := openTest(t, buildShifted(t, 1), Options{})
-	for way, suffix := range map[string]string{"labels": indexSuffix, "spans": spansSuffix, "chunks": blockSuffix, "ends": blockSuffix} {
+	for way, suffix := range map[string]string{"labels": indexSuffix, "spans": spansSuffix, "chunks": blockSuffix, "ends": blockSuffix, "cells": cellsSuffix} {
 		db := openTest(t, buildMany(t), Options{})
 		own, v := fileOf(db, suffix), db.View()
 		foreign, err := os.ReadFile(fileOf(other, suffix).Path())
@@ -380,7 +386,7 @@ func TestAnIdleFolderIsWatched(t *testing.T) {
 				require.NoError(t, db.Restore(peers))
 				time.Sleep(2 * patrolInterval)
 				require.NoError(t, db.Contents().Err())
-				requireCount(t, db, 4*manySeries)
+				requireCount(t, db, manySamples*manySeries)
 			})
 		})
 	}
@@ -402,7 +408,7 @@ func TestAReloadThatFailsDeletesNothing(t *testing.T) {
 	require.ErrorAs(t, db.Reload(db.dir), new(*CorruptError))
 	undo()
 	require.NoError(t, db.Reload(db.dir))
-	requireCount(t, db, 4*manySeries)
+	requireCount(t, db, manySamples*manySeries)
 }
 
 // The bit flips after the view has read it, and is right again before the view is verified. With
@@ -415,6 +421,9 @@ func TestABitThatFlipsTwiceWithinOneReadIsNotBelieved(t *testing.T) {
 		for _, way := range slices.Sorted(maps.Keys(waysToRead)) {
 			for _, suffix := range slices.Sorted(maps.Keys(sectionsOf)) {
 				for section := range sectionsOf[suffix] {
+				if len(fileOf(db, suffix).Section(section)) == 0 {
+ continue
+}
 					f, v := fileOf(db, suffix), db.View()
 					want, err := readBy(v, way)
 					require.NoError(t, err)
@@ -437,7 +446,7 @@ func TestOneSeriesCostsAFewLinesOfABlocksTables(t *testing.T) {
 	f, at := fileOf(db, blockSuffix), 0
 	for section := range blockSections {
 		size := len(f.Section(section))
-		if slices.Contains([]int{1, 4, 6, 7}, section) { // which have an item for each series
+		if slices.Contains([]int{1, 4, 6}, section) { // which have an item for each series
 			for _, away := range []int{-spared, spared} {
 				flip(t, f.Path(), int64(8*(at+size/manySeries*id+away)))
 			}

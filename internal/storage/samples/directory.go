@@ -15,10 +15,23 @@ import (
 // takes no longer in a larger block. It also says which series the block has at
 // which times, and so the directories together are the shard's index of time.
 type directory struct {
-	firstBase ID                          // of bases
-	bases     mapped.Table[ID]            // the first id of each page that has a series, ascending
-	pages     mapped.Table[directoryPage] // beside bases
-	firsts    mapped.Table[uint32]        // each series' first entry, in the order of their ids
+	ranking
+	firsts mapped.Table[uint32] // each series' first entry, by rank
+}
+
+// A ranking numbers the series of a file in the order of their ids.
+type ranking struct {
+	bases mapped.Table[ID]            // the first id of each page that has a series, ascending
+	pages mapped.Table[directoryPage] // beside bases
+}
+
+// A finger is where a search of a ranking ended: on a page, or in a gap between two. It answers for
+// all ids of either without a look at the file. So series that began after the file's time, or ended before it, cost
+// next to nothing. The zero value is ready.
+type finger struct {
+	from, ids uint64 // that it answers for
+	directoryPage
+	next int // the first page after those ids
 }
 
 type directoryPage struct {
@@ -30,49 +43,70 @@ type directoryPage struct {
 // tickShift makes a tick about two seconds, so that a day's fit in 16 bits.
 const tickShift = 11
 
-// find returns a series' first entry, or -1. page is where the last search ended.
-func (d *directory) find(id ID, page *int) int {
-	if rank := d.rank(id, page); rank >= 0 {
+// find returns a series' first entry, or -1.
+func (d *directory) find(id ID, f *finger) int {
+	if rank := d.rank(id, f); rank >= 0 {
 		return int(d.firsts.At(int(rank)))
 	}
 	return -1
 }
 
-// findAll sets firsts to what find returns for each of some series.
-func (d *directory) findAll(ids []ID, firsts []int32, page *int) {
+// findAll sets firsts to what find returns for each of some series, and reports whether it found any.
+func (d *directory) findAll(ids []ID, firsts []int32, f *finger) bool {
+	all := int32(-1)
 	for i, id := range ids {
-		firsts[i] = d.rank(id, page)
+		if !f.has(id) {
+			d.move(f, id)
+		}
+		firsts[i] = f.rankOf(id)
+		all &= firsts[i]
+	}
+	if all < 0 {
+		return false
 	}
 	for i, rank := range firsts {
-		firsts[i] = int32(d.firsts.At(int(max(rank, 0)))) | rank>>31
-	}
-}
-
-// rank counts the series before one, or returns -1 if the block lacks it.
-func (d *directory) rank(id ID, page *int) int32 {
-	base := id &^ (pageIDs - 1)
-	at := int((base - d.firstBase) / pageIDs) // which is right unless pages are missing
-	if at >= d.bases.Len() || d.bases.At(at) != base {
-		if at = *page; d.bases.At(at) != base {
-			if at = d.search(base, page); at < 0 {
-				return -1
-			}
+		if rank >= 0 {
+			firsts[i] = int32(d.firsts.At(int(rank)))
 		}
 	}
-	p := d.pages.At(at)
-	absent := int32(p.word>>(id%pageIDs)&1) - 1 // not a branch, which would wait for the page
-	return int32(int(p.rank)+bits.OnesCount64(p.word&(bit(id)-1))) | absent
+	return true
 }
 
-// search leaves page at the last one that begins by base, and returns it if it begins there, or else -1.
-func (d *directory) search(base ID, page *int) int {
-	if d.bases.At(*page) > base {
-		*page = 0
+// rank counts the series before one, or returns -1 if the file lacks it.
+func (r *ranking) rank(id ID, f *finger) int32 {
+	if !f.has(id) {
+		r.move(f, id)
 	}
-	if *page += sort.Search(d.bases.Len()-*page-1, func(i int) bool { return d.bases.At(*page+1+i) > base }); d.bases.At(*page) != base {
-		return -1
+	return f.rankOf(id)
+}
+
+func (f *finger) has(id ID) bool { return uint64(id)-f.from < f.ids }
+
+func (f *finger) rankOf(id ID) int32 {
+	absent := int32(f.word>>(id%pageIDs)&1) - 1
+	return int32(int(f.rank)+bits.OnesCount64(f.word&(bit(id)-1))) | absent
+}
+
+// move makes a finger answer for an id.
+func (r *ranking) move(f *finger, id ID) {
+	base := id &^ (pageIDs - 1)
+	if uint64(id) < f.from {
+		*f = finger{}
 	}
-	return *page
+	// The page is at the last of these places, unless pages are missing since the finger.
+	from := f.next
+	at := min(from+int((uint64(base)-f.from-f.ids)/pageIDs), r.bases.Len())
+	if at == r.bases.Len() || r.bases.At(at) != base {
+		at = from + sort.Search(at-from, func(i int) bool { return r.bases.At(from+i) >= base })
+	}
+	switch {
+	case at == r.bases.Len():
+		*f = finger{from: uint64(base), ids: 1 << 32, next: at}
+	case r.bases.At(at) > base:
+		*f = finger{from: uint64(base), ids: uint64(r.bases.At(at) - base), next: at}
+	default:
+		*f = finger{uint64(base), pageIDs, r.pages.At(at), at + 1}
+	}
 }
 
 // words yields the pages that may have a sample in [mint, maxt], which must overlap the block.
@@ -103,7 +137,7 @@ func seriesIn(blocks []*leasedBlock, heads []*head, mint, maxt int64, end ID) *i
 	})
 }
 
-// newDirectory takes a block's entries, and their ids.
+// newDirectory takes the ids of a file's entries. It gives its pages their times if it has a block's entries.
 func newDirectory(scratch *mapped.Scratch, ids []ID, entries []entry) (bases []ID, pages []directoryPage, firsts []uint32) {
 	series := mapped.Make[uint64](scratch, len(ids))[:0] // each one's id above its first entry
 	for at, id := range ids {
@@ -121,7 +155,7 @@ func newDirectory(scratch *mapped.Scratch, ids []ID, entries []entry) (bases []I
 		}
 		p := &pages[len(pages)-1]
 		p.word, firsts[rank] = p.word|bit(id), first
-		for at := int(first); at < len(ids) && ids[at] == id; at++ {
+		for at := int(first); at < len(entries) && ids[at] == id; at++ {
 			mint, maxt := entries[at].times(0)
 			p.minT, p.maxT = min(p.minT, uint16(mint>>tickShift)), max(p.maxT, uint16(maxt>>tickShift))
 		}

@@ -70,7 +70,7 @@ func TestAMetricsSeriesLieSideBySide(t *testing.T) {
 		}))
 	}
 	for _, b := range l.blocks {
-		requireByMetric(func(id ID) int { return b.read(new(mapped.Lease)).find(id, new(int)) })
+		requireByMetric(func(id ID) int { return b.read(new(mapped.Lease)).find(id, new(finger)) })
 	}
 	requireByMetric(func(id ID) int {
 		if p := c.writer.head.table.page(id); p != nil {
@@ -78,6 +78,22 @@ func TestAMetricsSeriesLieSideBySide(t *testing.T) {
 		}
 		return -1
 	})
+}
+
+func TestAFingerFindsWhatAWalkThroughTheEntriesDoes(t *testing.T) {
+	c, rng := newChurned(t, 700, 50, 900, 300, 2000, 40), rand.New(rand.NewPCG(1, 1))
+	for _, each := range c.layout.Load().blocks {
+		b, firsts := each.read(new(mapped.Lease)), map[ID]int{}
+		for at := b.ids.Len() - 1; at >= 0; at-- {
+			firsts[b.ids.At(at)] = at + 1
+		}
+		var f finger
+		var id ID
+		for range 20_000 {
+			id = (id + ID(rng.IntN(pick(rng, 2, 2, 100, 100, 5000)))) % ID(len(c.labels)+200)
+			require.Equal(t, firsts[id]-1, b.find(id, &f))
+		}
+	}
 }
 
 // The waves are large enough for every way of stepping over the series outside a window.

@@ -17,7 +17,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		return r.refusal
 	}
 	mint, maxt := e.Bounds()
-	r.locate(ids, e.Overlaps)
+	r.locate(ids, chunk.NoTable, e.Overlaps)
 	for _, s := range r.slots[:min(len(r.slots), lookAhead)] {
 		s.prefetch()
 	}
@@ -53,7 +53,7 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 			continue
 		}
 		r.turn++
-		data, err := r.verified(b, &b.chunks, b.at(p))
+		data, err := r.verified(b, b.at(p))
 		if err != nil {
 			return err
 		}

@@ -219,11 +219,14 @@ func TestABatchIsLocatedWhereEachSeriesIs(t *testing.T) {
 		}
 		r.located, r.scattered = math.MaxInt32, false
 		r.locate(ids, func(_, _ int64) bool { return true })
-		require.Len(t, r.firsts, len(v.blocks)*len(ids))
+		require.Len(t, r.firsts, len(r.blocks)*len(ids))
 		for i, id := range ids {
 			for j := range v.blocks {
-				first := r.firsts[j*len(ids)+i]
-				require.True(t, int(first) == v.block(j).find(id, new(int)), "series %d in block %d", id, j)
+				first := int32(-1)
+				if at := slices.Index(r.blocks, &r.cursors[j]); at >= 0 {
+					first = r.firsts[at*len(ids)+i]
+				}
+				require.True(t, int(first) == v.block(j).find(id, new(finger)), "series %d in block %d", id, j)
 			}
 			got, want := r.slots[i], v.heads[0].slot(id)
 			require.True(t, got == want || want == nil && got.load() == 0, "series %d in the head", id)

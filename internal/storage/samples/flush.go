@@ -129,7 +129,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	segments, blocks = slices.Concat(now.segments, segments), slices.Concat(now.blocks, blocks)
 	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor })
 	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
-	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks})
+	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks, cells: now.cells})
 	return db.commit(m, files, func() {
 		db.flushes.Add(1)
 		v.spans.settle(c.spans, written)

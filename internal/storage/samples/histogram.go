@@ -64,7 +64,7 @@ func (r *Reader) Size() int {
 	if r == nil {
 		return 0
 	}
-	return floatBytes*(cap(r.T)+cap(r.decodedT)+cap(r.hidden)) + tableBytes*cap(r.Tables) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
+	return floatBytes*(cap(r.T)+cap(r.decodedT)+cap(r.hidden)) + 40*(cap(r.Tables)+cap(r.tables)) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
 }
 
 // encode returns the run in which a head keeps a series' histogram. Only the writer calls it.
@@ -111,5 +111,5 @@ func (w *blockWriter) endHistograms(id ID) {
 }
 
 func (w *blockWriter) addRun(id ID, run native.Run) {
-	w.add(id, chunk.Chunk{MinT: run.MinT, MaxT: run.MaxT, Data: run.Data}, chunk.Tables{}, run.Len(), run.Len()*native.RunBytes, histogramRun)
+	w.add(id, chunk.Chunk{MinT: run.MinT, MaxT: run.MaxT, Data: run.Data}, run.Len(), run.Len()*native.RunBytes, histogramRun)
 }

@@ -1,7 +1,6 @@
 package samples
 
 import (
-	"runtime/debug"
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -10,45 +9,56 @@ import (
 
 // Prefetch changes nothing, but makes the coming Reads of a batch of series cheaper. It has
 // the disk fetch their chunks all at once, and overlaps their misses in the processor's cache.
-func (r *Reader) Prefetch(ids []ID) {
-	r.prefetch(ids, func(b *leasedBlock, places []place) {
-		r.want(b, places)
-		b.prefetch(places, r.MinT, r.MaxT)
-	})
-}
+func (r *Reader) Prefetch(ids []ID) { r.PrefetchCells(ids, chunk.NoTable) }
 
-// prefetch does the heads, calls fetch with the entries that each block has in the window, and waits for the disk.
-func (r *Reader) prefetch(ids []ID, fetch func(*leasedBlock, []place)) {
-	defer r.view.Catch(debug.SetPanicOnFault(true), new(error)) // the view remembers it
-	r.locate(ids, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
-	if len(r.blocks) == len(r.cursors) {
-		r.prefetched, r.prefetchedRead = append(r.prefetched, ids...), 0
-	}
+func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
+	r.locate(ids, reach, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
+	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 	for _, s := range r.slots {
 		s.prefetch()
 	}
 	for i, b := range r.blocks {
-		fetch(&b.leasedBlock, r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT))
+		places := r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT)
+		r.want(&b.leasedBlock, places)
+		b.prefetch(places, r.MinT, r.MaxT)
 	}
 	r.ahead.Wait()
 }
 
-// locate finds a batch of series in the blocks and the heads whose times are wanted.
+// locate finds a batch of series in the blocks and the heads whose times are wanted. It leaves out a block
+// that has none of them, and for each series the blocks for which it has a table with the reach.
 //
 // A series is several misses of the processor's cache away, each of which needs the one before. So each
 // stage is a loop over the batch, with no branch that waits for a miss, and the misses of a stage overlap.
-func (r *Reader) locate(ids []ID, wanted func(mint, maxt int64) bool) {
+func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int64) bool) {
 	r.blocks, r.firsts, r.slotHeads, r.slots = r.blocks[:0], r.firsts[:0], r.slotHeads[:0], r.slots[:0]
 	r.prefetched = r.prefetched[:0]
+	if reach != chunk.NoTable {
+		r.locateTables(ids, reach)
+	}
 	evictions := mapped.Evictions()
 	for i := range r.cursors {
-		if c := &r.cursors[i]; wanted(c.minT, c.maxT) {
-			c.Doubt(evictions)
-			r.blocks, r.firsts = append(r.blocks, c), slices.Grow(r.firsts, len(ids))[:len(r.firsts)+len(ids)]
-			firsts := r.firsts[len(r.firsts)-len(ids):]
-			followed := r.follow(c.ids.Len(), c.ids.At, ids, firsts, func(id ID) int { return c.find(id, &c.page) })
-			c.findAll(ids[followed:], firsts[followed:], &c.page)
+		c := &r.cursors[i]
+		tabled := reach != chunk.NoTable && c.cells >= 0
+		if tabled && r.cells[c.cells].untabled == 0 || !wanted(c.minT, c.maxT) {
+			continue
 		}
+		r.firsts = slices.Grow(r.firsts, len(ids))
+		firsts := r.firsts[len(r.firsts):][:len(ids)]
+		if tabled {
+			for j, t := range r.tables[c.cells*len(ids):][:len(ids)] {
+				if firsts[j] = -1; t.untabled {
+					firsts[j] = int32(c.first(ids[j]))
+				}
+			}
+		} else {
+			followed := r.follow(c.ids.Len(), c.ids.At, ids, firsts, func(id ID) int { return c.find(id, &c.finger) })
+			if !c.findAll(ids[followed:], firsts[followed:], &c.finger) && (followed == 0 || slices.Max(firsts[:followed]) < 0) {
+				continue
+			}
+		}
+		c.Doubt(evictions)
+		r.blocks, r.firsts = append(r.blocks, c), r.firsts[:len(r.firsts)+len(ids)]
 	}
 	for _, h := range r.heads {
 		if wanted(h.minT.Load(), h.maxT.Load()) {

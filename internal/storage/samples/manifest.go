@@ -21,12 +21,13 @@ const (
 	manifestFormat = "fanout manifest 4"
 
 	blockSuffix    = ".block"
+	cellsSuffix    = ".cells"
 	indexSuffix    = ".index"
 	spansSuffix    = ".spans"
 	manifestSuffix = ".manifest" // one that is not yet in place
 )
 
-var suffixes = []string{blockSuffix, indexSuffix, spansSuffix, manifestSuffix}
+var suffixes = []string{blockSuffix, cellsSuffix, indexSuffix, spansSuffix, manifestSuffix}
 
 // A manifest names the files of a checkpoint. Replacing it is the only way in
 // which a folder's contents change meaning; files that it does not name are deleted.
@@ -50,13 +51,17 @@ func (l *layout) files() []*mapped.File {
 	for _, b := range l.blocks {
 		files = append(files, b.File)
 	}
+	for _, c := range l.cells {
+		files = append(files, c.File)
+	}
 	return files
 }
 
-// newManifest describes l's files. The spans file comes first.
+// newManifest describes l's files, but for the cell files that have lost a block. The spans file comes first.
 func newManifest(c Checkpoint, floor int64, spansPath string, l *layout) *manifest {
 	m := &manifest{c, floor, []string{filepath.Base(spansPath)}}
-	for _, f := range l.files() {
+	kept := layout{segments: l.segments, blocks: l.blocks, cells: l.standing()}
+	for _, f := range kept.files() {
 		m.files = append(m.files, filepath.Base(f.Path()))
 	}
 	return m
@@ -168,6 +173,11 @@ func (l *layout) load(path string) (err error) {
 		if b, err = openBlock(path); err == nil {
 			l.blocks = append(l.blocks, b)
 		}
+	case cellsSuffix:
+		var c *cellFile
+		if c, err = openCellFile(path, l.blocks); err == nil {
+			l.cells = append(l.cells, c)
+		}
 	}
 	return err
 }
@@ -232,9 +242,9 @@ func (db *DB) commit(m *manifest, files *draft, publish func()) error {
 	if err != nil {
 		return err
 	}
-	for _, b := range db.layout.Load().blocks {
-		if !slices.Contains(m.files, filepath.Base(b.Path())) {
-			_ = b.Keep() // for the views that have it; if this fails, so would they
+	for _, f := range db.layout.Load().files() {
+		if !slices.Contains(m.files, filepath.Base(f.Path())) {
+			_ = f.Keep() // for the views that have it; if this fails, so would they
 		}
 	}
 	old := db.durable.Swap(m)

@@ -133,7 +133,7 @@ func (r *Reader) applyPin(id ID) error {
 		return err
 	}
 	// Nothing can be taken out of a table of cells, or out of a run of histograms that was passed over.
-	inTables := len(r.Tables) > 0 && slices.ContainsFunc(r.hidden, func(h timeRange) bool { return h.from <= r.tabling.after })
+	inTables := len(r.Tables) > 0 && slices.ContainsFunc(r.hidden, func(h timeRange) bool { return h.from <= r.Tables[len(r.Tables)-1].MaxT })
 	if inTables || r.Histograms && !r.wantsRuns {
 		defer func(wanted bool) { r.wantsRuns = wanted }(r.wantsRuns)
 		r.wantsRuns = true

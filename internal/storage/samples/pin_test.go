@@ -154,13 +154,13 @@ func TestTablesOfCellsFollowThePin(t *testing.T) {
 	read := func(id ID, pin uint64) *Reader {
 		r := new(Reader)
 		r.Reset(pinned(t, db, pin), day, math.MaxInt64)
-		require.NoError(t, r.ReadCells(id, 0))
+		require.NoError(t, r.ReadCells(id, chunk.WholeCells))
 		return r
 	}
-	require.Len(t, read(0, 5).Tables, 3)
+	require.Len(t, read(0, 5).Tables, 1)
 	require.Empty(t, read(0, 4).Tables, "a table has the hidden sample")
 	require.Len(t, readFloats(read(0, 4)), 3*2880)
-	require.Len(t, read(1, 4).Tables, 3, "the hidden sample is after them")
+	require.Len(t, read(1, 4).Tables, 1, "the hidden sample is after them")
 	require.Empty(t, readFloats(read(1, 4)))
 }
 

@@ -18,19 +18,17 @@ import (
 // are valid until the next Read, and no longer than the View.
 type Reader struct {
 	// Series has the floats. Each of its Chunks overlaps the window, may reach outside it, and
-	// is a verified copy that the next Read overwrites. Its T and V are all inside the window.
+	// is a verified copy that the next Read overwrites. Its T and V are all inside the window. Only ReadCells gives it Tables.
 	chunk.Series
 	// Histograms reports that the window also holds native histograms, which ReadHistograms returns.
 	Histograms bool
 	// MinT and MaxT are the window, less what has expired.
 	MinT, MaxT int64
-	// Tables are only set by ReadCells. They stand for the floats before those of Series.
-	Tables []chunk.Cells
 
 	view      *View // nil in a flush or a compaction, which read only some sources
 	cursors   []cursor
-	windows   []*windows // beside cursors, and perhaps more
-	turn      uint64     // see mapped.Window
+	windows   []*mapped.Window // beside cursors, and perhaps more
+	turn      uint64           // see mapped.Window
 	heads     []*head
 	runs      []native.Run  // of histograms: inside the window, and in order
 	wantsRuns bool          // or runs may lack those of blocks, which ReadHistograms would copy a second time
@@ -39,7 +37,10 @@ type Reader struct {
 	decodedT  []int64       // likewise
 	decodedV  []float64
 	unsorted  bool // T is several runs that interleave
-	tabling   tabling
+
+	cells       []cellCursor // made on demand
+	hasCells    bool
+	tableCopies []byte
 
 	// These are for a pinned view.
 	whole        timeRange   // the window, which ReadThrough does not narrow
@@ -58,9 +59,10 @@ type Reader struct {
 	located   int     // series, in this view
 	scattered bool    // they are too far apart to follow
 
-	prefetched     []ID   // the batch whose first entries firsts has, for each cursor
-	prefetchedRead int    // how many of it have been read since
-	untabled       []bool // beside it: the series has met a chunk with no tables that suit
+	prefetched      []ID // the batch whose first entries firsts has, for each of blocks
+	prefetchedRead  int  // how many of it have been read since
+	prefetchedReach chunk.Reach
+	tables          []locatedTable // for each series of it, that in one of cells, then in the next
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
@@ -112,26 +114,26 @@ func (r *Reader) reserve(more int) error {
 // A cursor remembers where in a block the last series was.
 type cursor struct {
 	leasedBlock
-	page, entry int
-	*windows
+	finger finger
+	entry  int
+	cells  int            // which of the reader's stands for the block, or -1
+	window *mapped.Window // holds what the Reader has copied from the block
 }
 
-// windows hold what a Reader has copied from one block.
-type windows struct{ chunks, tables mapped.Window }
-
 func (r *Reader) addCursor(b *leasedBlock) {
-	const cursorBytes = 2 * int64(unsafe.Sizeof(cursor{})) // in a list that grows, and with its windows
+	const cursorBytes = 2 * int64(unsafe.Sizeof(cursor{})) // in a list that grows, and with its window
 	if len(r.windows) == len(r.cursors) {
-		r.windows, r.copyBytes = append(r.windows, new(windows)), r.copyBytes+cursorBytes
+		r.windows, r.copyBytes = append(r.windows, new(mapped.Window)), r.copyBytes+cursorBytes
 	}
-	r.cursors = append(r.cursors, cursor{leasedBlock: *b, windows: r.windows[len(r.cursors)]})
+	r.cursors = append(r.cursors, cursor{leasedBlock: *b, cells: -1, window: r.windows[len(r.cursors)]})
 }
 
 // verified returns a copy of some of a block's data, which is valid for this turn.
-func (r *Reader) verified(b *cursor, w *mapped.Window, data []byte) ([]byte, error) {
+func (r *Reader) verified(b *cursor, data []byte) ([]byte, error) {
 	if err := r.reserve(len(data)); err != nil {
 		return nil, err
 	}
+	w := b.window
 	before := w.Size()
 	data = w.Copy(b.use, data, r.turn)
 	r.copyBytes += int64(w.Size() - before)
@@ -147,7 +149,7 @@ func (c *cursor) first(id ID) int {
 		at++
 	}
 	if at >= end || c.ids.At(at) != id || c.ids.At(at-1) == id {
-		if at = c.find(id, &c.page); at < 0 {
+		if at = c.find(id, &c.finger); at < 0 {
 			return -1
 		}
 	}
@@ -171,7 +173,7 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 
 func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
-	r.prefetched, r.refusal = r.prefetched[:0], nil
+	r.prefetched, r.refusal, r.hasCells = r.prefetched[:0], nil, false
 	r.clear()
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
@@ -182,32 +184,16 @@ func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
 
 // Read finds a series. It is fastest when ids ascend from call to call. Its
 // errors are a *CorruptError, or the refusal of its account.
-func (r *Reader) Read(id ID) error {
-	r.tabling.open = false
-	return r.read(id)
-}
+func (r *Reader) Read(id ID) error { return r.read(id, chunk.NoTable) }
 
-func (r *Reader) read(id ID) (err error) {
+func (r *Reader) read(id ID, reach chunk.Reach) (err error) {
 	defer r.view.Catch(debug.SetPanicOnFault(true), &err)
 	if r.refusal != nil {
 		return r.refusal
 	}
 	r.clear()
-	nth := r.prefetchedRead
-	prefetched := nth < len(r.prefetched) && r.prefetched[nth] == id
-	if prefetched {
-		r.prefetchedRead++
-	}
-	for i := range r.cursors {
-		var first int
-		if prefetched {
-			first = int(r.firsts[i*len(r.prefetched)+nth])
-		} else {
-			first = r.cursors[i].first(id)
-		}
-		if err := r.readBlock(&r.cursors[i], first); err != nil {
-			return err
-		}
+	if err := r.readFiles(id, reach); err != nil {
+		return err
 	}
 	for _, h := range r.heads {
 		if !h.overlaps(r.MinT, r.MaxT) {
@@ -227,6 +213,33 @@ func (r *Reader) read(id ID) (err error) {
 		return r.sortRuns()
 	}
 	return nil
+}
+
+// readFiles is the part of read that is about blocks and cell files.
+func (r *Reader) readFiles(id ID, reach chunk.Reach) (err error) {
+	switch nth := r.prefetchedRead; {
+	case nth < len(r.prefetched) && r.prefetched[nth] == id && r.prefetchedReach == reach:
+	case reach != chunk.NoTable:
+		r.prefetch([]ID{id}, reach)
+	default:
+		for i := 0; i < len(r.cursors) && err == nil; i++ {
+			if c := &r.cursors[i]; c.overlaps(r.MinT, r.MaxT) {
+				err = r.readBlock(c, c.first(id))
+			}
+		}
+		return err
+	}
+	nth := r.prefetchedRead
+	r.prefetchedRead++
+	if reach != chunk.NoTable {
+		err = r.readTables(nth)
+	}
+	for i := 0; i < len(r.blocks) && err == nil; i++ {
+		if first := r.firsts[i*len(r.prefetched)+nth]; first >= 0 {
+			err = r.readBlock(r.blocks[i], int(first))
+		}
+	}
+	return err
 }
 
 // clear forgets the last series.
@@ -271,11 +284,6 @@ func (r *Reader) searchBlock(b *cursor, from int) error {
 }
 
 func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
-	if r.tabling.open {
-		if taken, err := r.readTables(b, at, mint, maxt); taken || err != nil {
-			return err
-		}
-	}
 	e := b.entries.At(at)
 	if e.maxT&histogramRun != 0 && !r.wantsRuns && (r.inside(mint) || r.inside(maxt)) {
 		r.Histograms = true
@@ -284,7 +292,7 @@ func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
 	if e.maxT&histogramRun == 0 {
 		r.floatBytes += e.decodedBytes()
 	}
-	data, err := r.verified(b, &b.chunks, b.unchecked(at, at))
+	data, err := r.verified(b, b.unchecked(at, at))
 	if err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func (v *View) firstInBlocks(id ID) int64 {
 		if b.day > first {
 			break
 		}
-		for at := b.find(id, new(int)); at >= 0; at = b.nextEntry(at) {
+		for at := b.find(id, new(finger)); at >= 0; at = b.nextEntry(at) {
 			mint, _ := b.entries.At(at).times(b.day)
 			first = min(first, mint)
 		}

@@ -131,7 +131,7 @@ func (db *DB) Clear() error {
 // LinkIfSound links a file of a DB's folder into dir, if every byte of it
 // passes its checksum. It saves copying a snapshot's file of the same name.
 func LinkIfSound(path, dir string) bool {
-	if ext := filepath.Ext(path); ext != blockSuffix && ext != indexSuffix && ext != spansSuffix {
+	if ext := filepath.Ext(path); ext != blockSuffix && ext != cellsSuffix && ext != indexSuffix && ext != spansSuffix {
 		return false
 	}
 	return VerifyFile(path) == nil && linkOver(path, filepath.Join(dir, filepath.Base(path))) == nil

@@ -28,6 +28,7 @@ type layout struct {
 	spanFile *spanFile            // of the last checkpoint
 	segments []*index.SegmentFile // in the order of their ids
 	blocks   []*block             // by day, then from oldest written to newest
+	cells    []*cellFile          // in the order of their first blocks
 	heads    []*head              // those awaiting a flush, then the one being written
 	recent   []*index.Recent      // beside heads
 }
@@ -48,6 +49,9 @@ func (l *layout) each(f func(resource)) {
 	}
 	for _, b := range l.blocks {
 		f(b)
+	}
+	for _, c := range l.cells {
+		f(c)
 	}
 	for _, h := range l.heads {
 		f(h)
@@ -70,6 +74,7 @@ func (db *DB) publish(change func(*layout)) {
 	l := &sharedLayout{layout: old.layout}
 	l.segments, l.blocks, l.heads, l.recent = slices.Clone(l.segments), slices.Clone(l.blocks), slices.Clone(l.heads), nil
 	change(&l.layout)
+	l.cells = l.standing()
 	for _, h := range l.heads {
 		l.recent = append(l.recent, h.recent)
 	}
@@ -100,6 +105,8 @@ type View struct {
 	leasedIndex index.Index // see index
 	blocksOnce  sync.Once
 	leased      []atomic.Pointer[leasedBlock] // beside blocks; made on demand
+	cellsOnce   sync.Once
+	cellUses    []atomic.Pointer[mapped.Use] // beside cells; likewise
 }
 
 // View returns a view, which the caller closes.
@@ -165,6 +172,14 @@ func (v *View) block(i int) *leasedBlock {
 		v.leased[i].CompareAndSwap(nil, v.blocks[i].read(&v.lease))
 	}
 	return v.leased[i].Load()
+}
+
+func (v *View) useCells(i int) *mapped.Use {
+	v.cellsOnce.Do(func() { v.cellUses = make([]atomic.Pointer[mapped.Use], len(v.cells)) })
+	if v.cellUses[i].Load() == nil {
+		v.cellUses[i].CompareAndSwap(nil, v.lease.Use(v.cells[i].File))
+	}
+	return v.cellUses[i].Load()
 }
 
 // Close reports any damage that the view has met. It may be called more than once.

@@ -28,7 +28,7 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 		var one Volume
 		for b := range v.blocksIn(mint, maxt) {
 			own := *b
-			own.estimate(&one, id, mint, maxt)
+			own.estimate(&one, id, mint, maxt, v.cellsOf(b.block) != nil)
 		}
 		for _, h := range v.heads {
 			h.estimate(&one, id, mint, maxt)
@@ -46,15 +46,15 @@ func (v *Volume) Add(other Volume, times float64) {
 	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled, v.Lived + times*other.Lived}
 }
 
-func (b *leasedBlock) estimate(v *Volume, id ID, mint, maxt int64) {
-	for at := b.find(id, new(int)); at >= 0; at = b.nextEntry(at) {
+func (b *leasedBlock) estimate(v *Volume, id ID, mint, maxt int64, tabled bool) {
+	for at := b.find(id, new(finger)); at >= 0; at = b.nextEntry(at) {
 		entry, each := b.entries.At(at), floatBytes
 		if entry.maxT&histogramRun != 0 {
 			each, v.Histograms = native.RunBytes, 1
 		}
 		first, last := entry.times(b.day)
 		whole := Volume{Samples: entry.estimatedBytes() / float64(each), Bytes: float64(len(b.unchecked(at, at)))}
-		if b.uncheckedCells(at).Suit(0) {
+		if tabled && v.Histograms == 0 {
 			whole.Tabled = whole.Samples
 		}
 		v.Add(whole, share(first, last, mint, maxt))

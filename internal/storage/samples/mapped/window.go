@@ -1,5 +1,10 @@
 package mapped
 
+import (
+	"fmt"
+	"runtime/debug"
+)
+
 const (
 	lineSize = 64
 	// windowSlack is the capacity that a Window's copies have beyond their length, so that decoders may load past their data.
@@ -62,4 +67,24 @@ func (w *Window) move(from, to uint, keepEarlier bool) {
 		w.use.read(w.buffer[start+n:], (at+uint(n))/sectorSize)
 	}
 	w.at, w.end = at, end
+}
+
+// Sum returns the checksum of a record that is read whole and by itself, so that its sectors would be too much to verify.
+// The file keeps it in a Table, which binds it to its place.
+func Sum(record []byte) uint32 { return extendSum(0, record) }
+
+// CopySummed copies such a record of u's file to the start of dst, and returns the copy once that is verified. It panics on damage, so it must be called under Catch.
+func (u *Use) CopySummed(dst, record []byte, sum uint32) []byte {
+	if err := u.file.copySummed(dst[:len(record)], record, sum); err != nil {
+		u.lease.fail(err)
+	}
+	return dst[:len(record)]
+}
+
+func (f *File) copySummed(dst, record []byte, sum uint32) (err error) {
+	defer Catch(debug.SetPanicOnFault(true), &err)
+	if copy(dst, record); Sum(dst) != sum {
+		return &CorruptError{f.path, fmt.Sprintf("the record at byte %d fails its checksum", f.offset(record))}
+	}
+	return nil
 }

@@ -1,0 +1,71 @@
+//go:build !purego
+
+package chunk
+
+import "unsafe"
+
+// Each function here does what its portable twin does, eight items at once where the processor can.
+
+func (p *packed) unpack(from int, base int64, out []int64) {
+	if hasAVX512 {
+		unpackAVX512(p, from, base, 0, &out[0], len(out))
+	} else {
+		p.unpackPortable(from, base, out)
+	}
+}
+
+func (p *packed) accumulate(from int, base, sum int64, out []int64) {
+	if hasAVX512 {
+		accumulateAVX512(p, from, base, sum, &out[0], len(out))
+	} else {
+		p.accumulatePortable(from, base, sum, out)
+	}
+}
+
+// Scale sets out[i], from one on, to the last value of window From+i less its first, times a factor. It stops at
+// a window whose first value is below that difference times least, and returns which, or else len(out).
+func (s *Stretch) Scale(from int, factor, least float64, out []float64) int {
+	if !hasAVX512 || from == len(out) {
+		return s.scalePortable(from, factor, least, out)
+	}
+	_ = s.lasts[(len(out)-1)*s.every]
+	return scaleAVX512(s, from, factor, least, &out[0], len(out))
+}
+
+func pick(out, from []int64, every int, l line) {
+	if _ = from[(len(out)-1)*every]; hasAVX512 {
+		strideAVX512(&out[0], len(out), &from[0], every, &l, 0)
+	} else {
+		pickPortable(out, from, every, l)
+	}
+}
+
+func pickValues(out []float64, from []int64, every int, divisor float64) {
+	if _ = from[(len(out)-1)*every]; hasAVX512 {
+		strideAVX512((*int64)(unsafe.Pointer(&out[0])), len(out), &from[0], every, &line{sign: 1}, divisor)
+	} else {
+		pickValuesPortable(out, from, every, divisor)
+	}
+}
+
+func (c *crossing) choose(lead int64) {
+	if hasAVX512 {
+		chooseAVX512(c, lead)
+	} else {
+		c.choosePortable(lead)
+	}
+}
+
+//go:noescape
+func accumulateAVX512(p *packed, from int, base, sum int64, out *int64, n int)
+
+//go:noescape
+func scaleAVX512(s *Stretch, from int, factor, least float64, out *float64, n int) (done int)
+
+// strideAVX512 is pickPortable, and then toFloat.
+//
+//go:noescape
+func strideAVX512(out *int64, n int, from *int64, every int, l *line, divisor float64)
+
+//go:noescape
+func chooseAVX512(c *crossing, lead int64)
