@@ -83,13 +83,15 @@ func TestBuilderLeavesTheFilesThatTheWritePathWould(t *testing.T) {
 	require.Greater(t, len(want.blocks), 4, "the last days should have several blocks")
 	require.Greater(t, len(want.segments), 1)
 	require.Len(t, got.blocks, len(want.blocks))
+	require.NotEmpty(t, want.cells)
+	require.Len(t, got.cells, len(want.cells))
 	require.Len(t, got.segments, len(want.segments))
 	for i, f := range want.files() {
 		built, kind := got.files()[i], filepath.Ext(f.Path())
 		require.Equal(t, f.Size(), built.Size())
 		require.NoError(t, built.Verify())
 		for section := range sectionsOf[kind] {
-			if kind == blockSuffix && section == 9 { // checksums, which depend on the file's name
+			if kind == blockSuffix && section == 9 || kind == cellsSuffix && section >= cellSources { // names, and checksums, which depend on the file's
 				continue
 			}
 			if kind == indexSuffix && section == 10 { // and so do digests: see below

@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	manySeries = 1100 // so that each table is a sector or more
-	manySamples = 48 // of each: the fewest that get tables of cells
+	manySeries  = 1100 // so that each table is a sector or more
+	manySamples = 48   // of each: the fewest that get tables of cells
 )
 
 // buildMany makes a folder with one file of each kind. Its series are counters, and have tables of cells.
@@ -198,8 +198,8 @@ func TestNoReadBelievesABitThatFlippedAfterAnEarlierRead(t *testing.T) {
 		for _, suffix := range slices.Sorted(maps.Keys(sectionsOf)) {
 			for section := range 3 * sectionsOf[suffix] {
 				if len(fileOf(db, suffix).Section(section/3)) == 0 {
- continue
-}
+					continue
+				}
 				evict()
 				f, v := fileOf(db, suffix), db.View()
 				undo := flip(t, f.Path(), bitIn(f, section/3, rng))
@@ -421,9 +421,9 @@ func TestABitThatFlipsTwiceWithinOneReadIsNotBelieved(t *testing.T) {
 		for _, way := range slices.Sorted(maps.Keys(waysToRead)) {
 			for _, suffix := range slices.Sorted(maps.Keys(sectionsOf)) {
 				for section := range sectionsOf[suffix] {
-				if len(fileOf(db, suffix).Section(section)) == 0 {
- continue
-}
+					if len(fileOf(db, suffix).Section(section)) == 0 {
+						continue
+					}
 					f, v := fileOf(db, suffix), db.View()
 					want, err := readBy(v, way)
 					require.NoError(t, err)

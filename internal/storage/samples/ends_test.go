@@ -218,7 +218,7 @@ func TestABatchIsLocatedWhereEachSeriesIs(t *testing.T) {
 			slices.Reverse(ids[len(ids)/2:])
 		}
 		r.located, r.scattered = math.MaxInt32, false
-		r.locate(ids, func(_, _ int64) bool { return true })
+		r.locate(ids, chunk.NoTable, func(_, _ int64) bool { return true })
 		require.Len(t, r.firsts, len(r.blocks)*len(ids))
 		for i, id := range ids {
 			for j := range v.blocks {
