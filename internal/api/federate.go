@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"io"
@@ -57,7 +58,8 @@ func (c *call) expose(matrix promql.Matrix) error {
 		return cmp.Compare(a.Metric.Get(model.MetricNameLabel), b.Metric.Get(model.MetricNameLabel))
 	})
 	return c.compress(func(w io.Writer) error {
-		encoder := expfmt.NewEncoder(w, format)
+		pieces := bufio.NewWriterSize(w, callBytes/2)
+		encoder := expfmt.NewEncoder(pieces, format)
 		held := c.account.Scope()
 		defer func() { held.Close() }()
 		var family *dto.MetricFamily
@@ -87,7 +89,10 @@ func (c *call) expose(matrix promql.Matrix) error {
 			}
 			family.Metric = append(family.Metric, m)
 		}
-		return flush()
+		if err := flush(); err != nil {
+			return err
+		}
+		return pieces.Flush()
 	})
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
-	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -15,6 +13,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/api/decimal"
+	"github.com/fanoutdb/fanout/internal/api/deflate"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
@@ -26,18 +26,19 @@ const flushBytes = 128 << 10
 // An encoder writes the same bytes as Prometheus's JSON codec. Its first error
 // sticks, and ends all further work.
 type encoder struct {
-	out io.Writer
-	b   []byte
-	err error
+	out  io.Writer
+	gzip *deflate.Writer // out, if the reply is compressed
+	b    []byte
+	err  error
 
 	account *budget.Account
 	written int64 // for the account's limit on a result
 	piece   int   // the longest that marshal has made, which is reserved
 
-	// The rows of a table share their times, so each is formatted once: the
-	// point at step i begins with heads[ends[i]:ends[i+1]].
-	heads []byte
-	ends  []int32
+	// The rows of a table share their times, as a dashboard's panels often do. So each is formatted once.
+	heads   []head
+	headsOf steps.Grid
+	bounds  []int32 // in b, of the points of one row
 }
 
 func (e *encoder) raw(s string) { e.b = append(e.b, s...) }
@@ -197,20 +198,6 @@ func (e *encoder) runs(runs *shuffle.Runs, instant bool, limit int) {
 	e.raw("]")
 }
 
-// formatTimes prepares for rows of g. It reserves the heads, and the text of one row, which is not flushed in parts.
-func (e *encoder) formatTimes(g steps.Grid) {
-	const headBytes, endBytes, valueBytes = 20, 4, 24
-	if e.err = cmp.Or(e.err, e.account.Reserve(int64(g.Len)*(2*headBytes+endBytes+valueBytes))); e.err != nil {
-		return
-	}
-	e.b = slices.Grow(e.b, g.Len*(headBytes+valueBytes))
-	e.heads, e.ends = slices.Grow(e.heads[:0], g.Len*headBytes), append(slices.Grow(e.ends[:0], g.Len+1), 0)
-	for i := range g.Len {
-		e.heads = append(appendTime(append(e.heads, `"],[`...), g.At(i)), `,"`...)
-		e.ends = append(e.ends, int32(len(e.heads)))
-	}
-}
-
 func (e *encoder) row(g steps.Grid, r steps.Row) {
 	e.raw(`{"metric":`)
 	e.labels(r.Labels)
@@ -223,26 +210,6 @@ func (e *encoder) row(g steps.Grid, r steps.Row) {
 	}
 	e.histograms(points)
 	e.raw("}")
-}
-
-// floatRow is where a dashboard's response spends its time. Each item of heads also closes the point
-// before it, so that a point costs one copy and one number.
-func (e *encoder) floatRow(row []float64) {
-	b, open := e.b, false
-	for i, v := range row {
-		if steps.IsAbsent(v) {
-			continue
-		}
-		head := e.heads[e.ends[i]:e.ends[i+1]]
-		if !open {
-			b, head, open = append(b, `,"values":[`...), head[len(`"],`):], true
-		}
-		b = appendFloat(append(b, head...), v)
-	}
-	if open {
-		b = append(b, `"]]`...)
-	}
-	e.b = b
 }
 
 func (e *encoder) floatPoint(p promql.FPoint) {
@@ -332,17 +299,7 @@ func (e *encoder) label(s string) {
 	e.b = append(b, '"')
 }
 
-func (e *encoder) float(v float64) { e.b = append(appendFloat(append(e.b, '"'), v), '"') }
-
-func appendFloat(b []byte, v float64) []byte {
-	switch size := math.Abs(v); {
-	case size >= 1 && size < 1<<53 && v == math.Trunc(v):
-		return strconv.AppendInt(b, int64(v), 10)
-	case size != 0 && size < 1e-6 || size >= 1e21:
-		return strconv.AppendFloat(b, v, 'e', -1, 64)
-	}
-	return strconv.AppendFloat(b, v, 'f', -1, 64)
-}
+func (e *encoder) float(v float64) { e.b = append(decimal.Append(append(e.b, '"'), v), '"') }
 
 // appendTime writes milliseconds as seconds, with three decimals or none.
 func appendTime(b []byte, ms int64) []byte {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/util/jsonutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api/deflate"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
@@ -134,6 +136,19 @@ func encoded(t *testing.T, write func(*encoder)) string {
 	write(e)
 	e.flush()
 	require.NoError(t, e.err)
+
+	var compressed bytes.Buffer
+	z := new(deflate.Writer)
+	z.Reset(&compressed)
+	e.out, e.gzip = z, z
+	write(e)
+	e.flush()
+	require.NoError(t, errors.Join(e.err, z.Close()))
+	r, err := gzip.NewReader(&compressed)
+	require.NoError(t, err)
+	text, err := io.ReadAll(r)
+	require.NoError(t, err)
+	require.Equal(t, out.String(), string(text))
 	return out.String()
 }
 
@@ -164,34 +179,56 @@ func (c *counter) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// BenchmarkPanel encodes what a 7-day dashboard panel gets: 15 series of 1,008 rates.
-func BenchmarkPanel(b *testing.B) {
+// BenchmarkReply encodes the usual shapes of reply, with our compressor and with a general one.
+func BenchmarkReply(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 2))
-	table := &steps.Table{Grid: steps.Grid{Start: 1_700_000_400_000, Step: 600_000, Len: 1008}}
-	for i := range 15 {
-		row := steps.Row{Labels: labels.FromStrings("region", fmt.Sprint("region-", i)), Floats: make([]float64, table.Grid.Len)}
-		for j := range row.Floats {
-			row.Floats[j] = 1000 + 500*r.Float64()
+	tableOf := func(rows, points int, step int64, value func() float64) *steps.Table {
+		table := &steps.Table{Grid: steps.Grid{Start: 1_700_000_400_000, Step: step, Len: points}}
+		for i := range rows {
+			row := steps.Row{Floats: make([]float64, points), Labels: labels.FromStrings("__name__", "http_requests_total", "cluster", fmt.Sprint("eu-west-", i/500),
+				"instance", fmt.Sprintf("10.3.%d.%d:8080", i/1000, i/4%250), "job", "checkout", "pod", fmt.Sprintf("checkout-%x", uint32(i/4)*2654435761), "status", fmt.Sprint(200+i%4*100))}
+			for j := range row.Floats {
+				row.Floats[j] = value()
+			}
+			table.Rows = append(table.Rows, row)
 		}
-		table.Rows = append(table.Rows, row)
+		return table
 	}
-	for _, level := range []int{gzip.NoCompression, gzip.HuffmanOnly, gzip.BestSpeed, gzip.DefaultCompression} {
-		b.Run(fmt.Sprint("gzip=", level), func(b *testing.B) {
-			var size counter
-			var out io.Writer = &size
-			z, _ := gzip.NewWriterLevel(out, level)
-			if level != gzip.NoCompression {
-				out = z
-			}
-			e := &encoder{out: out}
-			for b.Loop() {
-				size = 0
-				z.Reset(&size)
-				e.table(table.Grid, table.Rows)
-				e.flush()
-				z.Close()
-			}
-			b.ReportMetric(float64(size), "bytes")
-		})
+	rate, gauge := func() float64 { return 1000 + 500*r.Float64() }, func() float64 { return float64(r.IntN(1e9)) }
+	week, lines := tableOf(15, 1008, 600_000, rate), tableOf(2000, 241, 15_000, gauge)
+	_, vector := asValues(tableOf(5000, 1, 1, rate))
+	type compressor interface {
+		io.WriteCloser
+		Reset(io.Writer)
+	}
+	general := func(level int) compressor {
+		z, _ := gzip.NewWriterLevel(nil, level)
+		return z
+	}
+	for _, shape := range []struct {
+		name   string
+		points float64
+		write  func(*encoder)
+	}{
+		{"week", 15 * 1008, func(e *encoder) { e.table(week.Grid, week.Rows) }},
+		{"lines", 2000 * 241, func(e *encoder) { e.table(lines.Grid, lines.Rows) }},
+		{"vector", 5000, func(e *encoder) { e.value(vector) }},
+	} {
+		for i, z := range []compressor{new(deflate.Writer), general(gzip.NoCompression), general(gzip.HuffmanOnly), general(gzip.BestSpeed)} {
+			b.Run(shape.name+"/"+[]string{"ours", "stored", "huffman", "level-1"}[i], func(b *testing.B) {
+				var size counter
+				e := &encoder{out: z}
+				e.gzip, _ = z.(*deflate.Writer)
+				for b.Loop() {
+					size = 0
+					z.Reset(&size)
+					shape.write(e)
+					e.flush()
+					z.Close()
+				}
+				b.ReportMetric(float64(size)/shape.points, "bytes/point")
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/shape.points, "ns/point")
+			})
+		}
 	}
 }

@@ -14,8 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-
+	"github.com/fanoutdb/fanout/internal/api/deflate"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
@@ -187,13 +186,8 @@ func (c *call) setSealed(through int64) {
 }
 
 var (
-	encoders = sync.Pool{New: func() any { return new(encoder) }}
-	// Responses are compressed with Huffman codes alone. Full gzip would make a matrix only a fifth
-	// smaller, for several times the work. See BenchmarkPanel.
-	compressors = sync.Pool{New: func() any {
-		z, _ := gzip.NewWriterLevel(io.Discard, gzip.HuffmanOnly) // Only a bad level fails.
-		return z
-	}}
+	encoders    = sync.Pool{New: func() any { return new(encoder) }}
+	compressors = sync.Pool{New: func() any { return new(deflate.Writer) }}
 )
 
 // reply spools a successful response in JSON.
@@ -203,20 +197,21 @@ func (c *call) reply(data func(*encoder), warnings, infos []string) error {
 		e := encoders.Get().(*encoder)
 		defer encoders.Put(e)
 		e.out, e.err, e.account, e.written, e.piece = w, nil, c.account, 0, 0
+		e.gzip, _ = w.(*deflate.Writer)
 		e.success(data, warnings, infos)
 		e.flush()
 		return e.err
 	})
 }
 
-// compress spools a body, through gzip if the client accepts that.
+// compress spools a body, through gzip if the client accepts that. It is best written in large pieces.
 func (c *call) compress(write func(io.Writer) error) error {
 	c.header.Set("Vary", "Accept-Encoding")
 	if !acceptsGzip(c.Header.Get("Accept-Encoding")) {
 		return write(c.body)
 	}
 	c.header.Set("Content-Encoding", "gzip")
-	z := compressors.Get().(*gzip.Writer)
+	z := compressors.Get().(*deflate.Writer)
 	defer compressors.Put(z)
 	z.Reset(c.body)
 	if err := write(z); err != nil {

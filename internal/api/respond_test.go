@@ -71,7 +71,7 @@ func TestTheTextOfALongRowIsReserved(t *testing.T) {
 	e := &encoder{out: io.Discard, account: budget.NewPool("node", 1<<30).Open()}
 	e.table(grid, rows)
 	require.NoError(t, e.err)
-	require.InEpsilon(t, cap(e.b)+cap(e.heads)+4*cap(e.ends), e.account.Held(), 0.2)
+	require.InEpsilon(t, cap(e.b)+headBytes*cap(e.heads)+4*cap(e.bounds), e.account.Held(), 0.2)
 }
 
 func TestALongLabelIsEncodedInPieces(t *testing.T) {
