@@ -83,7 +83,7 @@ func (q *Queue[S]) next() *pass[S] {
 	var least *class[S]
 	for i := range q.classes {
 		c := &q.classes[i]
-		hasWorker := !isBulk(scatter.Class(i)) || q.bulkBusy < q.bulkWorkers
+		hasWorker := q.hasPlace(scatter.Class(i)) && (!isBulk(scatter.Class(i)) || q.bulkBusy < q.bulkWorkers)
 		if c.Len() > 0 && !q.pacer(scatter.Class(i)).resting && hasWorker && (least == nil || c.virtualTime < least.virtualTime) {
 			least = c
 		}

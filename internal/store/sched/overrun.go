@@ -31,7 +31,7 @@ func (q *Queue[S]) findWorker() {
 }
 
 func (q *Queue[S]) watch() {
-	if !q.watching && (q.idle == 0 || q.bulkWaits()) {
+	if !q.watching && (q.idle == 0 || q.bulkWaits() || q.placeIsWanted()) {
 		q.watching = true
 		time.AfterFunc(overrunTime, q.replaceOverruns)
 	}
@@ -48,12 +48,13 @@ func (q *Queue[S]) replaceOverruns() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.watching = false
+	q.freePlaces()
 	waits, bulkWaits := q.next() != nil, q.bulkWaits()
-	if q.isClosed() || !waits && !bulkWaits {
+	if q.isClosed() || !waits && !bulkWaits && !q.placeIsWanted() {
 		return
 	}
 	for i, w := range q.workers {
-		switch took := time.Since(w.since); {
+		switch took := w.ran(); {
 		case w.tasks == nil:
 		case w.bulk && (!bulkWaits || took < bulkOverrunTime), !w.bulk && (!waits || took < overrunTime):
 		case len(q.overruns) < mostOverruns:

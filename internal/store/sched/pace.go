@@ -31,13 +31,15 @@ func (q *Queue[S]) pacer(c scatter.Class) *class[S] { return &q.classes[min(c, s
 func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
 	c := w.pacer(of)
 	c.unrested += worked
-	if c.unrested < restEvery || of < scatter.Light || w.config.Cores > 1 || w.config.Delay == nil {
+	if c.unrested < restEvery || w.config.Delay == nil {
 		return
 	}
 	worked, c.unrested = min(c.unrested, 2*restEvery), 0 // any more was spent waiting for a core
 	var delay float64
-	if time.Since(time.Unix(0, w.lastUrgent.Load())) < urgentMemory {
-		w.unlocked(func() { delay = w.config.Delay() })
+	w.unlocked(func() { delay = w.config.Delay() })
+	w.noteDelay(delay)
+	if of < scatter.Light || w.config.Cores > 1 || time.Since(time.Unix(0, w.lastUrgent.Load())) >= urgentMemory {
+		return
 	}
 	if rest := time.Duration(min(restGain*delay*delay/shares[of], longestRest) * float64(worked)); rest >= sliceTime/2 {
 		c.resting = true

@@ -7,7 +7,8 @@
 //	sched.go    a read's way through the queue, and the workers that run its slices
 //	order.go    which pass is next
 //	pass.go     how reads of the same rows share one pass over them
-//	pace.go     how new work gives way to other processes on a crowded machine
+//	crowd.go    how reads leave room for writes and rules on a crowded machine
+//	pace.go     how new work rests there, on a store with one core
 //	overrun.go  what happens when a slice takes far longer than its price
 package sched
 
@@ -89,6 +90,7 @@ type Queue[S Scan] struct {
 	inline      chan struct{} // has a token for each read that is being prepared where it arrived
 
 	lastUrgent atomic.Int64 // when a read last came that others should give way to, in Unix nanoseconds
+	places     atomic.Int32 // see crowd.go; 0 unless the machine is crowded
 
 	priced, spent, shared prometheus.Counter
 
@@ -99,6 +101,8 @@ type Queue[S Scan] struct {
 	open           map[passKey]*pass[S] // those that other reads may join
 	workers        []*worker[S]
 	idle, bulkBusy int          // of those workers
+	placesTaken    int          // by those workers
+	stretch        float64      // the time that a slice takes for each second on a core
 	overruns       []*worker[S] // those that were replaced, in that order, and have not ended
 	watching       bool         // replaceOverruns is due
 }
@@ -125,7 +129,7 @@ type task[S Scan] struct {
 func New[S Scan](config Config[S]) *Queue[S] {
 	q := &Queue[S]{
 		config: config, bulkWorkers: max(config.Cores-1, 1), open: map[passKey]*pass[S]{},
-		yield: runtime.Gosched, closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
+		stretch: 1, yield: runtime.Gosched, closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
 	}
 	q.wake.L = &q.mu
 	counter := func(name, help string) prometheus.Counter {
@@ -173,7 +177,7 @@ func (q *Queue[S]) DoOrStop(ctx context.Context, stop context.CancelCauseFunc, t
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
 	}
-	if !isBulk(ticket.Class) && q.tryInline(t) {
+	if !isBulk(ticket.Class) && !q.needsPlace(ticket.Class) && q.tryInline(t) {
 		return t.Outcome, t.err
 	}
 	t.done = make(chan struct{})
@@ -279,6 +283,7 @@ type worker[S Scan] struct {
 	unyielded time.Duration // since it last gave way to other goroutines
 	since     time.Time     // when its slice began
 	bulk      bool          // it counts in bulkBusy
+	placed    bool          // and in placesTaken
 	tasks     []*task[S]    // of that slice, while it runs
 	replaced  bool
 	evicted   bool
@@ -329,11 +334,12 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	if w.bulk {
 		w.bulkBusy++
 	}
+	w.takePlace(p.class)
 	s := w.cut(p)
 	w.tasks = s.tasks
 	if w.next() != nil {
 		w.findWorker()
-	} else if w.bulkWaits() {
+	} else if w.bulkWaits() || w.placeIsWanted() {
 		w.watch()
 	}
 	var took time.Duration
@@ -351,6 +357,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 		w.release(t, err)
 	}
 	w.leaveBulk()
+	w.leavePlace()
 	w.pace(p.class, took)
 }
 

@@ -1,0 +1,72 @@
+package sched
+
+import (
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+)
+
+// Stores that share a machine may each believe that they have all of its cores. If each then runs a read on every
+// thread, a write or a rule waits at each of its steps: first for one of its store's threads, and then for a core. So on a
+// crowded machine, reads other than rules get only as many places as the store really gets cores. That leaves no core
+// idle, since a store takes more places again as soon as its threads stop waiting.
+//
+// A machine is crowded while a thread waits for a core for crowdedFrom seconds for each that it runs.
+const crowdedFrom = 0.5
+
+// noteDelay sets the number of places. A store with one core has no fewer to give, and rests instead: see pace.
+func (q *Queue[S]) noteDelay(delay float64) {
+	q.stretch = 1
+	places := 0
+	if delay >= crowdedFrom && q.config.Cores > 1 {
+		q.stretch += delay
+		places = max(int(float64(q.config.Cores)/q.stretch), 1)
+	}
+	q.places.Store(int32(places))
+}
+
+// needsPlace reports whether a read of class c must wait for a worker that has a place. It needs no mutex.
+func (q *Queue[S]) needsPlace(c scatter.Class) bool { return c != scatter.Rule && q.places.Load() > 0 }
+
+// hasPlace is always true once slices that have overrun fill all threads. Places would then only slow the way past more of them.
+func (q *Queue[S]) hasPlace(c scatter.Class) bool {
+	return !q.needsPlace(c) || q.placesTaken < int(q.places.Load()) || len(q.overruns) >= q.config.Cores
+}
+
+// placeIsWanted reports whether some read is ready, and has no place.
+func (q *Queue[S]) placeIsWanted() bool {
+	for c := range scatter.Classes {
+		if q.classes[c].Len() > 0 && !q.hasPlace(c) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *worker[S]) takePlace(c scatter.Class) {
+	if c != scatter.Rule {
+		w.placed = true
+		w.placesTaken++
+	}
+}
+
+func (w *worker[S]) leavePlace() {
+	if w.placed {
+		w.placed = false
+		w.placesTaken--
+	}
+}
+
+// ran returns about how long a worker's slice has been on a core.
+func (w *worker[S]) ran() time.Duration {
+	return time.Duration(float64(time.Since(w.since)) / w.stretch)
+}
+
+// freePlaces takes their places from slices that have overrun, so that no small read waits for the end of a large one.
+func (q *Queue[S]) freePlaces() {
+	for _, w := range q.workers {
+		if w.ran() >= overrunTime {
+			w.leavePlace()
+		}
+	}
+}
