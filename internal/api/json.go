@@ -39,6 +39,7 @@ type encoder struct {
 	heads   []head
 	headsOf steps.Grid
 	bounds  []int32 // in b, of the points of one row
+	digits  decimal.Batch
 }
 
 func (e *encoder) raw(s string) { e.b = append(e.b, s...) }

@@ -42,20 +42,36 @@ func (e *encoder) floatRow(row []float64) {
 	b := slices.Grow(e.b, (len(row)-first+1)*pointBytes)
 	b = b[:cap(b)]
 	end := len(e.b) + len(opening) - len(closing)
-	heads, bounds := e.heads[:len(row)], append(e.bounds[:0], int32(end))
-	for i := first; i < len(row); i++ {
-		if steps.IsAbsent(row[i]) {
-			continue
-		}
-		point, h := (*[pointBytes]byte)(b[end:end+pointBytes]), &heads[i]
-		*(*head)(point[:]) = *h
-		value := int(h[headBytes-1] % headBytes)
-		end += value + decimal.Put((*[decimal.Room]byte)(point[value:]), row[i])
-		bounds = append(bounds, int32(end))
+	bounds := append(e.bounds[:0], int32(end))
+	for i := first; i < len(row); i += decimal.BatchLen {
+		bounds = putPoints(b, bounds, &e.digits, e.heads[i:], row[i:min(i+decimal.BatchLen, len(row))])
 	}
+	end = int(bounds[len(bounds)-1])
 	copy(b[len(e.b):], opening) // The first head has no point to close.
 	if e.gzip != nil {
 		e.gzip.Records(b[:end], bounds)
 	}
 	e.b = append(b[:end], `"]]`...)
+}
+
+// putPoints writes a batch of points into b, from the last of the bounds on, and appends where each ends.
+func putPoints(b []byte, bounds []int32, digits *decimal.Batch, heads []head, values []float64) []int32 {
+	digits.Fill(values)
+	heads = heads[:len(values)]
+	end := int(bounds[len(bounds)-1])
+	for i := range values {
+		point, h := (*[pointBytes]byte)(b[end:end+pointBytes:end+pointBytes]), &heads[i]
+		*(*[16]byte)(point[:]), *(*[16]byte)(point[16:]) = [16]byte(h[:]), [16]byte(h[16:]) // Any larger copy is a call.
+		at := int(h[headBytes-1] % headBytes)
+		switch value := (*[decimal.Room]byte)(point[at:]); {
+		case digits.Has(i):
+			end += at + digits.Put(value, i)
+		case steps.IsAbsent(values[i]):
+			continue
+		default:
+			end += at + decimal.Put(value, values[i])
+		}
+		bounds = append(bounds, int32(end))
+	}
+	return bounds
 }

@@ -14,11 +14,18 @@ var rounds = flag.Int("rounds", 20_000, "how many random floats of each kind to 
 
 // check compares v and its two neighbours with what Prometheus's codec writes.
 func check(t *testing.T, s *jsoniter.Stream, v float64) {
-	for _, v := range [...]float64{v, math.Nextafter(v, math.Inf(1)), math.Nextafter(v, math.Inf(-1))} {
+	values := []float64{v, math.Nextafter(v, math.Inf(1)), math.Nextafter(v, math.Inf(-1))}
+	var batch Batch
+	batch.Fill(values)
+	for i, v := range values {
 		s.Reset(nil)
 		jsonutil.MarshalFloat(v, s)
 		if got := append(Append([]byte{'"'}, v), '"'); string(got) != string(s.Buffer()) {
 			t.Fatalf("%x: got %s, want %s", v, got, s.Buffer())
+		}
+		var out [Room]byte
+		if batch.Has(i) && `"`+string(out[:batch.Put(&out, i)])+`"` != string(s.Buffer()) {
+			t.Fatalf("%x: a batch has %s, want %s", v, out[:batch.Put(&out, i)], s.Buffer())
 		}
 	}
 }

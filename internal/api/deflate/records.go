@@ -11,6 +11,8 @@ const (
 	Overread = 16
 	// stride is how many narrow bytes one put takes.
 	stride = 14
+	// unusualRun is how many records putRecords takes when putUsualRecords stops, since such records come in runs.
+	unusualRun = 4
 )
 
 // Records compresses the start of a piece, ahead of its Write, up to the last of some bounds. Between each two is a record of 1 to 63
@@ -22,9 +24,15 @@ func (z *Writer) Records(text []byte, bounds []int32) {
 	}
 	z.search(text[:bounds[1]])
 	z.done = int(bounds[len(bounds)-1])
+	text = text[:cap(text)]
 	for i := 0; i+2 < len(bounds); i += batch {
 		z.makeRoom()
-		z.cursor = z.putRecords(&z.out, text[:cap(text)], bounds[i:min(i+2+batch, len(bounds))])
+		rest := bounds[i:min(i+2+batch, len(bounds))]
+		for len(rest) > 2 {
+			rest = rest[z.putUsualRecords(text, rest):]
+			few := min(len(rest)-2, unusualRun)
+			z.cursor, rest = z.putRecords(&z.out, text, rest[:few+2]), rest[few:]
+		}
 	}
 }
 
