@@ -4,8 +4,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
@@ -36,6 +34,9 @@ type entryWriter struct {
 	key []byte
 	id  samples.ID
 
+	names       *samples.Names // opened when first needed
+	jobMetricOf func(samples.ID) jobMetric
+
 	electing elections.Entry
 
 	outcome
@@ -58,6 +59,7 @@ func (a *entryWriter) run(encoded []byte) error {
 	reader := recordReaders.Get().(*write.RecordReader)
 	defer recordReaders.Put(reader)
 	*reader = *write.NewRecordReader(encoded)
+	defer a.closeNames()
 	number, lastT := 0, int64(0)
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		a.prefetch(records)
@@ -141,9 +143,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	case samples.Stored:
 		a.stored++
 		if lateness := feed.LatenessOf(r.T, a.stamp); lateness > 0 && !a.Backfill {
-			if a.changes.late = append(a.changes.late, lateSample{r.T, a.id, lateness}); len(a.changes.late) >= mostLate {
-				a.noteLate()
-			}
+			a.changes.noteLate(r.T, lateness, a.id)
 		} else {
 			a.changes.note(r.T, a.Backfill)
 		}
@@ -162,31 +162,13 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	return write.Accepted, nil
 }
 
-// A lateSample has been stored, but is not among the changes yet.
-type lateSample struct {
-	t        int64
-	id       samples.ID
-	lateness uint8
-}
-
-// mostLate is how many of those share one view. A view cannot stay open while samples are stored, since it pins their memory.
-const mostLate = 256
-
-// noteLate adds the late samples to the changes, with the labels of their series.
-func (m *Machine) noteLate() {
-	if len(m.changes.late) == 0 {
-		return
+// nameLate gives the entry's late changes the labels that their series share.
+func (m *Machine) nameLate() {
+	if len(m.changes.late) > 0 {
+		names := m.db.Names()
+		defer names.Close()
+		m.changes.nameLate(names.Shared)
 	}
-	view := m.db.View()
-	defer view.Close()
-	var series labels.Labels
-	for i, s := range m.changes.late {
-		if i == 0 || s.id != m.changes.late[i-1].id { // A sender that catches up has many in a row.
-			series = view.Labels(s.id)
-		}
-		m.changes.noteLate(s.t, s.lateness, series)
-	}
-	m.changes.late = m.changes.late[:0]
 }
 
 // seriesKey returns the labels of the current record's series, which has an id, as samples.AppendKey writes them.
@@ -214,12 +196,8 @@ func (a *entryWriter) resolve() bool {
 // unless a limit forbids either.
 func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 	var o jobMetric
-	if create {
-		o = jobMetricOfKey(a.key)
-	} else {
-		view := a.db.View()
-		defer view.Close()
-		o = jobMetricsIn(view)(a.id)
+	if activate && a.limiter.tally(samples.ActiveSeries) != nil || create && a.limiter.tally(samples.StoredSeries) != nil {
+		o = a.jobMetric() // which only a tally needs
 	}
 	reason := write.Accepted
 	if activate {
@@ -248,6 +226,24 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 		a.limiter.added(samples.ActiveSeries, o)
 	}
 	return write.Accepted, nil
+}
+
+// jobMetric returns that of the current record's series.
+func (a *entryWriter) jobMetric() jobMetric {
+	if a.key != nil {
+		return jobMetricOfKey(a.key)
+	}
+	if a.names == nil {
+		a.names = a.db.Names()
+		a.jobMetricOf = jobMetricsIn(a.names)
+	}
+	return a.jobMetricOf(a.id)
+}
+
+func (a *entryWriter) closeNames() {
+	if a.names != nil {
+		a.names.Close()
+	}
 }
 
 // refuseUnlessStored changes nothing, so a refused sample starts no series.

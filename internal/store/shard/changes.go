@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -41,9 +42,9 @@ func (c Change) cell() int64 {
 type changeLog struct {
 	// These are of the entry being applied, and the applying goroutine's own.
 	pending []Change
-	late    []lateSample  // see Machine.noteLate
-	places  map[int64]int // in pending, by cell
-	latest  int           // the place of the last sample's change, which is mostly the next one's too
+	late    [][]samples.ID // beside the first of pending: the series of each change that is late
+	places  map[int64]int  // in pending, by cell
+	latest  int            // the place of the last sample's change, which is mostly the next one's too
 
 	mu        sync.RWMutex
 	kept      []Change // by Stamp; one for each cell
@@ -55,12 +56,30 @@ func (l *changeLog) note(t int64, backfill bool) {
 	l.add(Change{MinT: t, MaxT: t, Backfill: backfill})
 }
 
-// noteLate is note for a remote write that is not on time, and the labels of its series.
-func (l *changeLog) noteLate(t int64, lateness uint8, series labels.Labels) {
-	if series.ByteSize() > maxSharedBytes {
-		series = labels.EmptyLabels()
+// noteLate is note for a remote write that is not on time.
+func (l *changeLog) noteLate(t int64, lateness uint8, series samples.ID) {
+	l.add(Change{MinT: t, MaxT: t, Lateness: lateness})
+	for len(l.late) <= l.latest {
+		l.late = append(l.late, nil)
 	}
-	l.add(Change{MinT: t, MaxT: t, Lateness: lateness, Shared: series})
+	l.late[l.latest] = append(l.late[l.latest], series)
+}
+
+// nameLate sets the labels that the series of each late change share. Until then it has none, and so stands for any series.
+func (l *changeLog) nameLate(sharedBy func([]samples.ID) labels.Labels) {
+	var shared labels.Labels
+	for i, ids := range l.late {
+		if len(ids) == 0 {
+			continue
+		}
+		if i == 0 || !slices.Equal(ids, l.late[i-1]) { // A sender that catches up has the same series in many cells.
+			shared = sharedBy(ids)
+		}
+		if shared.ByteSize() > maxSharedBytes {
+			shared = labels.EmptyLabels()
+		}
+		l.pending[i].Shared = shared
+	}
 }
 
 // add merges a change with the pending one of its cell.
@@ -75,7 +94,8 @@ func (l *changeLog) add(added Change) {
 			l.places[cell], l.pending = l.latest, append(l.pending, added)
 		}
 	}
-	l.pending[l.latest].cover(added)
+	c := &l.pending[l.latest]
+	c.MinT, c.MaxT = min(c.MinT, added.MinT), max(c.MaxT, added.MaxT)
 }
 
 func (c *Change) cover(other Change) {
@@ -108,7 +128,7 @@ func (l *changeLog) commit(stamp int64) {
 		l.kept = append(l.kept, change)
 		delete(l.places, change.cell())
 	}
-	l.pending = l.pending[:0]
+	l.pending, l.late = l.pending[:0], nil
 	if excess := len(l.kept) - maxChanges; excess > 0 {
 		l.forgotten = l.kept[excess-1].Stamp
 		l.kept = slices.Delete(l.kept, 0, excess)

@@ -99,7 +99,7 @@ func TestWritesAfterAStepDoNotTouchIt(t *testing.T) {
 
 // A view costs many allocations, and each opens the index anew.
 func TestTheLateSamplesOfAnEntryShareAView(t *testing.T) {
-	const series = 2*mostLate + 10
+	const series = 522
 	limits := testLimits
 	limits.LateWindow = 2 * time.Hour
 	l := newLeader(t, limits)
@@ -121,17 +121,17 @@ func TestTheLateSamplesOfAnEntryShareAView(t *testing.T) {
 	changes := slices.DeleteFunc(l.changes.since(l.now), func(c Change) bool { return c.Lateness == 0 })
 	require.Len(t, changes, 1)
 	require.Equal(t, `{__name__="up"}`, changes[0].Shared.String(), "the last sample counts too")
-	require.Less(t, (late-allocations(0))/series, 4.0, "for each late sample, of which its labels take 3")
+	require.Less(t, (late-allocations(0))/series, 0.5, "for each late sample")
 }
 
-// The second try finds the late samples stored. Some have shared a view by then, and some have not.
+// The second try finds the late samples stored.
 func TestCachesHearOfTheLateSamplesOfAnEntryThatFailedHalfway(t *testing.T) {
 	limits := testLimits
 	limits.LateWindow = 2 * time.Hour
 	l := newLeader(t, limits)
 	l.wait(second)
 	var records []write.Record
-	for i := range int64(mostLate + 10) {
+	for i := range int64(266) {
 		records = append(records, float("late"+strconv.FormatInt(i, 10), epoch-20*minute-i*writeCellMillis, 1))
 	}
 	whole := l.entry(false, append(records, float("last", epoch, 0.5))...)

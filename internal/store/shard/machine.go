@@ -341,7 +341,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if err == nil {
 		err = commands[a.kind](&a, d.B)
 	}
-	m.noteLate()
+	m.nameLate()
 	if len(m.changes.pending) == 0 {
 		m.written.Store(written)
 	}

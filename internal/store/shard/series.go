@@ -107,9 +107,9 @@ func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 		jobMetric
 		series int32
 	}
-	view := l.db.View()
-	defer view.Close()
-	jobMetricOf, gathered := jobMetricsIn(view), map[uint64]*group{}
+	names := l.db.Names()
+	defer names.Close()
+	jobMetricOf, gathered := jobMetricsIn(names), map[uint64]*group{}
 	flush := func() {
 		for _, g := range gathered {
 			t.add(g.jobMetric, g.series)

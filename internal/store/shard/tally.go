@@ -29,8 +29,8 @@ func jobMetricOfKey(key []byte) jobMetric {
 	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel))
 }
 
-func jobMetricsIn(view *samples.View) func(samples.ID) jobMetric {
-	job, metric := view.Label(model.JobLabel), view.Label(model.MetricNameLabel)
+func jobMetricsIn(names *samples.Names) func(samples.ID) jobMetric {
+	job, metric := names.Label(model.JobLabel), names.Label(model.MetricNameLabel)
 	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)) }
 }
 
