@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -45,7 +47,7 @@ func SenderOf(group, name string) Sender {
 func (s Sender) Outranks(other Sender) bool { return s < other }
 
 // The low bits of a record's tag say how its value is written, and the others
-// how its series is.
+// how its series is. A tag with the low bits of senderTag, and some others too, is that of a short record.
 const (
 	valueFloat = iota
 	valueInteger
@@ -58,10 +60,22 @@ const (
 	seriesDigest = 2 // and above it, 2 + Record.ID
 )
 
+// shortTag returns the tag of a short record, which has no time: it has that of the record before, as the samples of
+// one scrape do. Their ids are mostly close too, so the tag has the step from the last id. value is valueFloat or valueInteger.
+func shortTag(step int64, value uint64) uint64 {
+	return (2*protowire.EncodeZigZag(step)+value+1)<<valueBits | senderTag
+}
+
+func parseShortTag(tag uint64) (step int64, value uint64) {
+	fields := tag>>valueBits - 1
+	return protowire.DecodeZigZag(fields >> 1), fields & 1
+}
+
 // A RecordWriter appends records to B.
 type RecordWriter struct {
 	wire.Encoder
 	lastT  int64
+	lastID uint64
 	sender Sender
 	group  uint64
 }
@@ -80,7 +94,11 @@ func (w *RecordWriter) Write(r *Record) {
 	case r.F >= 0 && r.F < 1<<48 && math.Float64bits(float64(int64(r.F))) == math.Float64bits(r.F):
 		value = valueInteger
 	}
+	short := r.ID != 0 && r.T == w.lastT && value != valueHistogram
 	switch {
+	case short:
+		w.Uvarint(shortTag(int64(r.ID-w.lastID), value))
+		w.lastID = r.ID
 	case r.Labels != nil:
 		w.Uvarint(seriesLabels<<valueBits | value)
 		w.Bytes(r.Labels)
@@ -89,11 +107,14 @@ func (w *RecordWriter) Write(r *Record) {
 		w.B = append(w.B, r.Digest[:]...)
 	case r.ID != 0:
 		w.Uvarint((seriesDigest+r.ID)<<valueBits | value)
+		w.lastID = r.ID
 	default:
 		w.Uvarint(seriesSame<<valueBits | value)
 	}
-	w.Varint(r.T - w.lastT)
-	w.lastT = r.T
+	if !short {
+		w.Varint(r.T - w.lastT)
+		w.lastT = r.T
+	}
 	switch value {
 	case valueFloat:
 		w.Float(r.F)
@@ -112,6 +133,7 @@ const RecordsAtOnce = 64
 type RecordReader struct {
 	in      wire.Decoder
 	lastT   int64
+	lastID  uint64
 	sender  Sender
 	group   uint64
 	records [RecordsAtOnce]Record
@@ -138,20 +160,18 @@ func (r *RecordReader) read(record *Record) bool {
 		r.sender, r.group, tag = Sender(r.in.Uvarint()), r.in.Uvarint(), r.in.Uvarint()
 	}
 	*record = Record{Group: r.group, Sender: r.sender}
-	switch series := tag >> valueBits; series {
-	case seriesSame:
-	case seriesLabels:
-		record.Labels = r.in.Bytes()
-	case seriesDigest:
-		if digest := r.in.Take(len(record.Digest)); digest != nil {
-			record.Digest = (*samples.Digest)(digest)
-		}
-	default:
-		record.ID = series - seriesDigest
+	value := tag & (1<<valueBits - 1)
+	if value == senderTag && tag != senderTag {
+		var step int64
+		step, value = parseShortTag(tag)
+		r.lastID += uint64(step)
+		record.ID = r.lastID
+	} else {
+		r.readSeries(record, tag>>valueBits)
+		r.lastT += r.in.Varint()
 	}
-	r.lastT += r.in.Varint()
 	record.T = r.lastT
-	switch tag & (1<<valueBits - 1) {
+	switch value {
 	case valueFloat:
 		record.F = r.in.Float()
 	case valueInteger:
@@ -162,6 +182,21 @@ func (r *RecordReader) read(record *Record) bool {
 		r.in.Fail(wire.ErrMalformed)
 	}
 	return r.in.Err() == nil
+}
+
+func (r *RecordReader) readSeries(record *Record, series uint64) {
+	switch series {
+	case seriesSame:
+	case seriesLabels:
+		record.Labels = r.in.Bytes()
+	case seriesDigest:
+		if digest := r.in.Take(len(record.Digest)); digest != nil {
+			record.Digest = (*samples.Digest)(digest)
+		}
+	default:
+		r.lastID = series - seriesDigest
+		record.ID = r.lastID
+	}
 }
 
 func (r *RecordReader) Err() error { return r.in.Err() }

@@ -19,6 +19,10 @@ func TestRecordsKeepEveryBit(t *testing.T) {
 			Record{Digest: &samples.Digest{byte(i), 19: 1}, T: 7, F: v},
 			Record{T: math.MinInt64, F: v},
 			Record{ID: uint64(i + 1), T: math.MaxInt64, F: v},
+			Record{ID: uint64(i + 2), T: math.MaxInt64, F: v}, // these three are short
+			Record{ID: 1 << 32, T: math.MaxInt64, F: v},
+			Record{ID: 1, T: math.MaxInt64, F: v, Sender: 5},
+			Record{ID: 2, T: math.MaxInt64, Histogram: []byte("buckets")},
 			Record{T: -1, Histogram: []byte("buckets")})
 	}
 	var w RecordWriter
