@@ -213,9 +213,13 @@ func (r *request) reserve(n int64) error {
 	return nil
 }
 
+var digesters = sync.Pool{New: func() any { return new(samples.Digester) }}
+
 // split deals the samples into parts. Those of HA senders must have their verdicts.
 func (r *request) split() {
-	digested := int32(-1)
+	digester, digested := digesters.Get().(*samples.Digester), int32(-1)
+	defer digesters.Put(digester)
+	defer digester.Flush()
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]
@@ -227,7 +231,8 @@ func (r *request) split() {
 			}
 		}
 		if s.series != digested {
-			series.digest, digested = samples.DigestOf(r.at(series.key)), s.series
+			digester.Add(r.at(series.key), &series.digest)
+			digested = s.series
 		}
 		r.openPart(int(series.shard)).link(int32(i))
 	}

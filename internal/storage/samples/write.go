@@ -35,6 +35,9 @@ type Digest = index.Digest
 // DigestOf returns the digest of a key.
 func DigestOf(key []byte) Digest { return index.DigestOf(key) }
 
+// A Digester is DigestOf for many keys.
+type Digester = index.Digester
+
 // ValidKey reports whether Create would accept key.
 func ValidKey(key []byte) bool { return index.ValidKey(key) }
 

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"unsafe"
@@ -24,20 +23,6 @@ func AppendLabel[Text string | []byte](dst []byte, name, value Text) []byte {
 	dst = append(binary.AppendUvarint(dst, uint64(len(name))), name...)
 	return append(binary.AppendUvarint(dst, uint64(len(value))), value...)
 }
-
-// A Digest stands for a key: it is the first 160 bits of the key's SHA-256. Two keys
-// are taken to be equal if their digests are. To make any two collide, even two
-// of their own choosing, a sender would have to compute about 2^80 hashes.
-type Digest [20]byte
-
-// DigestOf returns the digest of a key.
-func DigestOf(key []byte) Digest {
-	sum := sha256.Sum256(key)
-	return Digest(sum[:])
-}
-
-// hash is the part of a digest that a segment's hash table goes by.
-func (d *Digest) hash() uint64 { return binary.LittleEndian.Uint64(d[:]) }
 
 // KeyLabels returns a copy of the labels in a valid key.
 func KeyLabels(key []byte) labels.Labels {

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package index
+
+const hasLanes = false
+
+func hashLanes(*[8][lanes]uint32, *[lanes][laneBytes]byte, *[lanes]uint32) { panic("unreachable") }
