@@ -30,6 +30,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -409,9 +410,18 @@ func TestALargeRequestIsCountedAndThenKeptOnce(t *testing.T) {
 func BenchmarkDecode(b *testing.B) {
 	const count = 2000
 	v1, v2, symbols := new(prompb.WriteRequest), new(writev2.Request), writev2.NewSymbolTable()
+	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: 1_800_000_000_000, History: 3_600_000})
+	require.NoError(b, err)
+	var scraped []dataset.Series
+	for slot := 0; len(scraped) < count; slot++ {
+		for target := range fleet.TargetsIn(slot, fleet.Spec().End, fleet.Spec().End) {
+			for _, family := range dataset.Families {
+				scraped = slices.AppendSeq(scraped, target.Series(family))
+			}
+		}
+	}
 	for i := range count {
-		series := labels.FromStrings("__name__", "requests_total", "cluster", "north-2", "instance", fmt.Sprintf("10.0.%d.7:8080", i/80),
-			"job", "checkout", "method", "GET", "namespace", "payments", "region", "north", "route", fmt.Sprint("/api/items/", i/5%16), "status", fmt.Sprint(200+i%5))
+		series := scraped[i].Labels()
 		t, v := int64(1_800_000_000_000+i), float64(i*i)
 		v1.Timeseries = append(v1.Timeseries, prompb.TimeSeries{Labels: prompb.FromLabels(series, nil), Samples: []prompb.Sample{{Timestamp: t, Value: v}}})
 		v2.Timeseries = append(v2.Timeseries, writev2.TimeSeries{LabelsRefs: symbols.SymbolizeLabels(series, nil), Samples: []writev2.Sample{{Timestamp: t, Value: v}}})
