@@ -179,12 +179,19 @@ func TestTheVerdict(t *testing.T) {
 	failing := good
 	failing.Failed++
 	largest := Setup{Incident: "largest"}
+	writing := func(p99, lag time.Duration) (r Report) {
+		r.Writes.Latency, r.Writes.MaxLag = Summary{Count: 1000, P99: Latency(p99)}, Latency(lag)
+		return r
+	}
 	for name, c := range map[string]struct {
 		Report
 		holds bool
 	}{
 		"within the limits":         {Report{Dashboards: good, Rules: good, Wounded: []Row{good, good}}, true},
 		"one in 1,000 fails":        {Report{Dashboards: good, Rules: failing}, false},
+		"timely writes":             {writing(499*time.Millisecond, 9*time.Second), true},
+		"slow writes":               {writing(500*time.Millisecond, time.Second), false},
+		"a sender behind":           {writing(time.Millisecond, 11*time.Second), false},
 		"slow while wounded":        {Report{Dashboards: good, Rules: good, Wounded: []Row{slow, good}}, false},
 		"a slow incident":           {Report{Setup: Setup{Incident: "median"}, Dashboards: slow, Bystanders: []Row{good, good}}, false},
 		"slow on the largest job":   {Report{Setup: largest, Dashboards: slow, Bystanders: []Row{good, good}}, true},

@@ -63,6 +63,8 @@ func (r *Report) Misses() (misses []string) {
 		need(c.Dashboards <= coldDashboards, "dashboards from cold")
 		need(r.Failures[unavailable].Count+r.Failures[timedOut].Count == 0, "no 503")
 	}
+	need(r.Writes.Latency.within(writeTarget), "writes")
+	need(r.Writes.MaxLag <= lagTarget || r.Cold != nil, "senders' lag") // From cold, they begin behind.
 	if c := r.Restart; c != nil {
 		need(max(c.Dashboards, c.Rules) <= restartLimit, "restart")
 	}
