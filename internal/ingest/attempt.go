@@ -16,8 +16,12 @@ import (
 const (
 	// patience is how long a leader may take before the other replicas are asked
 	// whether it still leads. A paused one never says that it does not.
-	patience      = 300 * time.Millisecond
-	probeInterval = 100 * time.Millisecond
+	patience = 300 * time.Millisecond
+	// pingAfter is how long it may take before it is pinged. If it is late with that answer too, the others are asked at once.
+	pingAfter = 50 * time.Millisecond
+	// A search for a leader asks every briskInterval for as long as an election should take, and then every probeInterval.
+	briskInterval, briskFor = 20 * time.Millisecond, 500 * time.Millisecond
+	probeInterval           = 100 * time.Millisecond
 	// trustFollowersAfter is how long a store must be silent before its followers' word is taken that it
 	// still leads. By then, the followers of a dead leader have given up on it.
 	trustFollowersAfter = 1500 * time.Millisecond
@@ -76,7 +80,10 @@ func (l link) attempt(ctx context.Context, leader *string, call func(context.Con
 		}
 	}
 	tried, successor := *leader, make(chan string, 1)
-	doubt := time.AfterFunc(patience, func() {
+	doubt := time.AfterFunc(pingAfter, func() {
+		if !l.comesIntoDoubt(ctx, tried) {
+			return
+		}
 		name, _ := l.seekLeader(ctx, tried) // an error means that the attempt is over
 		successor <- name
 		cancel()
@@ -90,6 +97,15 @@ func (l link) attempt(ctx context.Context, leader *string, call func(context.Con
 		}
 	}
 	return err
+}
+
+// comesIntoDoubt waits until a leader is late with a ping, or the patience with it is over. It returns false if ctx ends first.
+func (l link) comesIntoDoubt(ctx context.Context, leader string) bool {
+	peer := l.router.peers.Apart(leader)
+	for waited := pingAfter; waited < patience && ctx.Err() == nil && peer.Probe() == transport.Prompt; waited += pingAfter {
+		sleep(ctx, pingAfter)
+	}
+	return ctx.Err() == nil
 }
 
 // checkHistory refuses an answer from another history of the shard. A fork takes writes before the feed reports it.
@@ -178,6 +194,13 @@ func (l link) seekLeader(ctx context.Context, except string) (string, error) {
 	if name := l.router.histories.Outvoted(l.shard); name != "" {
 		problem.Store(name + " has another history of it: see `fanout status`")
 	}
+	began := time.Now()
+	interval := func() time.Duration {
+		if time.Since(began) < briskFor && (except == "" || peers.Apart(except).Health() > transport.Prompt) { // or else it is only busy
+			return briskInterval
+		}
+		return probeInterval
+	}
 	ask := func(holder string) {
 		for ctx.Err() == nil {
 			// What a follower says of the leader may be out of date. So it counts only if that store
@@ -193,7 +216,7 @@ func (l link) seekLeader(ctx context.Context, except string) (string, error) {
 				}
 				return
 			}
-			sleep(ctx, probeInterval)
+			sleep(ctx, interval())
 		}
 	}
 	for asked := map[string]bool{except: true}; ; { // The holders may change meanwhile.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -25,6 +26,8 @@ type applier struct {
 	machineErr error
 	retryAt    int // in ticks, like the next field
 	saveAt     int
+	replayAt   time.Duration // see paceReplay
+	lag        lagMeter
 
 	catchUp
 }
@@ -60,7 +63,7 @@ func (g *Group) work(job func() (then func())) {
 
 func (g *Group) feedMachine() {
 	g.steerCatchUp()
-	if g.working || g.core.ticks < g.retryAt || g.log.damage != nil {
+	if g.working || g.core.ticks < g.retryAt || g.log.damage != nil || g.restsFromReplay() {
 		return
 	}
 	entries := g.fetched
@@ -71,9 +74,13 @@ func (g *Group) feedMachine() {
 		return
 	}
 	loaded := g.stampedAt == position{}
+	began, from := g.core.host.uptime(), g.safeTime
 	g.work(func() func() {
 		results, err := applyAll(g.machine, entries, loaded)
-		return func() { g.noteApplied(entries, results, err) }
+		return func() {
+			g.noteApplied(entries, results, err)
+			g.paceReplay(began, time.Duration(g.safeTime-from)*time.Millisecond)
+		}
 	})
 }
 

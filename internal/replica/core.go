@@ -51,6 +51,8 @@ type host interface {
 	lossy(to string) bool
 	// broke reports whether the link to a peer has been down since the last call.
 	broke(to string) bool
+	// muteFor returns how long a peer has owed the answer to a ping, less an allowance for load. It sends none.
+	muteFor(peer string) time.Duration
 	// hangUp frees the link to a store until it is next used.
 	hangUp(to string)
 	open(shard int) (Machine, error)

@@ -20,6 +20,9 @@ const (
 	restTicks = 2 * silenceTicks
 	// slowTrip is a round trip in which TCP has had to send something twice.
 	slowTrip = 3 * tick
+	// A leader that has owed the answer to a ping for muteFor is paused, cut off or dead, since stores answer pings
+	// however busy their disks and loops are. A follower pings its leader when a query node asks who leads, as it does once a write has to wait.
+	muteFor = 2 * tick
 )
 
 // An election holds a replica's election timers. They are kept here because the library's own timeouts
@@ -36,6 +39,7 @@ type election struct {
 	restsTill         int // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
+	returnAt          map[uint64]int // by heir: the value of led from which it may have the lead back
 	followers         map[uint64]follower
 }
 
@@ -73,12 +77,41 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
+	if g.leaderIsMuteFor(muteFor) {
+		g.replaceMuteLeader()
+	}
 	if g.campaignAt > g.quiet+2*silenceTicks && slices.ContainsFunc(g.log.configuration().voters, g.core.mayHaveLostAVote) {
 		g.campaignIn(silenceTicks)
 	}
 	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill && !g.awaitsWitnesses() {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.campaignIn(2)
+	}
+}
+
+func (g *Group) leaderIsMuteFor(d time.Duration) bool {
+	p := g.core.peerByID(g.leader)
+	return p != nil && g.core.host.muteFor(p.name) >= d && g.core.host.uptime()-p.heardAt >= d
+}
+
+// replaceMuteLeader brings the campaign forward, to this very tick for the best of the followers. One that is
+// being held up itself keeps to the usual time, since its leader is likely no worse off. So does one that would need a slow disk's vote.
+func (g *Group) replaceMuteLeader() {
+	if g.rank() < rankCalm || g.core.starved() || g.electionTicks() > silenceTicks {
+		return
+	}
+	p := g.core.peerByID(g.leader)
+	if turn := slices.Index(without(g.preferredLeaders, p.name), g.core.name); turn >= 0 {
+		_ = g.raft.ForgetLeader()
+		g.campaignAt, p.steadySince = g.quiet+rankTicks*turn, g.core.host.uptime()
+	}
+}
+
+// notePreVote lets Raft grant it, if the leader has been mute here too. This store's ping may have left a little later than the candidate's.
+func (g *Group) notePreVote() {
+	if g.leaderIsMuteFor(muteFor / 4) {
+		g.replaceMuteLeader() // in case that the candidate's log is the shorter
+		_ = g.raft.ForgetLeader()
 	}
 }
 
@@ -118,7 +151,7 @@ func (g *Group) noteLeader() {
 	if s.Lead == s.ID {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
-		g.answeredAt, g.followers = map[uint64]int{}, map[uint64]follower{}
+		g.answeredAt, g.returnAt, g.followers = map[uint64]int{}, map[uint64]int{}, map[uint64]follower{}
 		for _, p := range g.core.peers {
 			g.followers[p.id] = follower{run: runOf(p.incarnation)}
 		}
@@ -151,6 +184,7 @@ func (g *Group) tickLeader() {
 		}
 		g.commitAtHeartbeat = g.log.commit
 	}
+	g.watchHeirs()
 	g.handOver()
 }
 

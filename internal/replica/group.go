@@ -213,6 +213,8 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 		g.campaignIn(silenceTicks) // the slow disk that it waited for has answered
 	}
 	switch kind {
+	case raftpb.MsgPreVote:
+		g.notePreVote()
 	case raftpb.MsgApp:
 		// Raft would acknowledge up to its commit index without a look. One message ends no history, so a repair decides.
 		if m.GetTerm() >= g.log.term && g.log.contradicts(m) {

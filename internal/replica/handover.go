@@ -3,8 +3,17 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
+)
+
+const (
+	// readyTicks is how long a replica must have been ready to lead, without a break, before it gets its lead back.
+	readyTicks = 10
+	// A zone gets its leads back in the order of their shards, so many on each tick. If that overloads its
+	// machines, the rest of its replicas lag, and wait. In a very large cluster the order wraps around.
+	returnsPerTick, mostReturnTicks = 6, 100
 )
 
 // preferredLeadersOf ranks each shard's stores by their claim to lead, the same way on
@@ -28,7 +37,8 @@ func preferredLeadersOf(shards [][]string) [][]string {
 // handOver passes the lead to a better store, if there is one.
 func (g *Group) handOver() {
 	r := g.log.configuration()
-	urgent := !g.fitToLead() || len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
+	own, surplus := g.rank(), len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
+	urgent := !own.fit() || surplus
 	if g.led == g.handOverAt-steadyTicks {
 		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover
 	}
@@ -47,13 +57,46 @@ func (g *Group) handOver() {
 		if !rep.rank.fit() && !(rep.rank.calm() && g.core.unreached()) {
 			continue
 		}
-		if urgent || rep.caughtUp && !g.disputed() && g.core.host.uptime()-g.core.peer(name).steadySince >= steadyFor {
+		if own == rankLagging && !surplus && !rep.rank.calm() && g.lag.waited < stalledTicks {
+			continue
+		}
+		if urgent || g.mayReturnLead(name) {
+			g.logger.Info("handing over the lead", "to", name, "lagging", own == rankLagging)
 			g.raft.TransferLeader(idOf(name))
 			// Writes pause during a handover, so a failed one is not repeated at once.
 			g.handOverAt = g.led + silenceTicks + steadyTicks
 			return
 		}
 	}
+}
+
+// isReady reports whether a leader's follower could answer writes at once.
+func (g *Group) isReady(name string) bool {
+	r := g.recentReport(name)
+	return r != nil && r.caughtUp && r.rank.fit() && g.keepsUp(name)
+}
+
+// watchHeirs is called on each of a leader's ticks. Its heirs are the stores with a better claim to lead.
+func (g *Group) watchHeirs() {
+	for _, name := range g.preferredLeaders {
+		if name == g.core.name {
+			return
+		}
+		if !g.isReady(name) || !g.core.isSteady(name, steadyFor-readyTicks*tick) {
+			g.returnAt[idOf(name)] = g.led + returnTicks(g.shard)
+		}
+	}
+}
+
+func returnTicks(shard int) int { return readyTicks + shard/returnsPerTick%mostReturnTicks }
+
+func (g *Group) mayReturnLead(name string) bool {
+	return g.isReady(name) && g.led >= g.returnAt[idOf(name)] && g.core.isSteady(name, steadyFor) && !g.disputed()
+}
+
+// isSteady reports whether a store has been neither silent nor slow for some time.
+func (c *core) isSteady(name string, d time.Duration) bool {
+	return c.host.uptime()-c.peer(name).steadySince >= d
 }
 
 // leave readies the node to stop, by handing over every lead.

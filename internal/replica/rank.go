@@ -9,11 +9,13 @@ type rank uint8
 const (
 	// rankUnfit may still win an election, since its log may be the only complete one. It then hands over.
 	rankUnfit rank = iota
+	// rankLagging has a machine that is behind its log (lag.go).
+	rankLagging
 	// rankRecovered is well now, but has lately had to leave the lead to others.
 	rankRecovered
-	// rankBusy and all above it are fit to lead. Its event loop has been held up within steadyFor, as load does to every store now and then.
+	// rankBusy and all above it are fit to lead. Its event loop or its machine has been held up within steadyFor, as load does to every store now and then.
 	rankBusy
-	rankCalm   // its loop has not been held up for steadyFor
+	rankCalm   // neither has been held up for steadyFor
 	rankPrompt // nor for promptFor
 )
 
@@ -25,11 +27,13 @@ func (r rank) calm() bool { return r == rankRecovered || r >= rankCalm }
 func (g *Group) rank() rank {
 	c := g.core
 	able := g.raft != nil && g.sound() && !c.leaving && !c.unreached() && g.clock.set() && g.cutFrom(steadyFor) == ""
-	calm := c.holdUps.calmFor(steadyFor) && g.machineErr == nil && !g.hasGrayFailure()
+	calm := c.holdUps.calmFor(steadyFor) && c.ticks >= g.lag.busyTill && g.machineErr == nil && !g.hasGrayFailure()
 	avoids := c.ticks < g.avoidLeadTill
 	switch {
 	case !able || avoids && !calm:
 		return rankUnfit
+	case g.lags():
+		return rankLagging
 	case avoids:
 		return rankRecovered
 	case !calm:
@@ -44,6 +48,7 @@ func (g *Group) fitToLead() bool { return g.rank().fit() }
 
 // judgeHealth is called on each tick.
 func (g *Group) judgeHealth() {
+	g.measureLag()
 	if g.hasGrayFailure() || g.hasSlowDisk() {
 		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}

@@ -27,7 +27,7 @@
 //	recover.go            `fanout recover`; request.go carries the command to the store
 //	restore.go            `fanout restore`
 //	check.go              what it refuses from a peer
-//	rank.go               how well it would lead; health.go and disk.go measure that
+//	rank.go               how well it would lead; health.go, lag.go and disk.go measure that
 //	election.go           when it campaigns or steps down; follower.go says whose answers a leader counts
 //	handover.go           when it passes the lead on, and to whom
 //	damage.go             what it does when its log or its machine cannot be read

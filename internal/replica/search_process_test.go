@@ -401,6 +401,7 @@ func (h *searchHost) now() int64                       { return epoch + h.skew.M
 func (h *searchHost) uptime() time.Duration            { return 0 }
 func (h *searchHost) saveMarks(marks []byte)           { h.savedMarks = marks }
 func (h *searchHost) hangUp(string)                    {}
+func (h *searchHost) muteFor(string) time.Duration     { return 0 }
 func (h *searchHost) broke(string) bool                { return false }
 func (h *searchHost) lossy(string) bool                { return false }
 func (h *searchHost) recoveryAsked(int) bool           { return false }

@@ -43,11 +43,12 @@ func TestASeedAlwaysTellsTheSameStory(t *testing.T) {
 
 // simulate runs a minute of faults under load, then ends them all and expects
 // the cluster to heal itself.
-func simulate(t *testing.T, seed uint64) uint64 {
-	w := newWorld(t, seed, "d", "e", "f")
+func simulate(t *testing.T, seed uint64) uint64 { return newWorld(t, seed, "d", "e", "f").simulate() }
+
+func (w *world) simulate() uint64 {
 	c := &chaos{world: w, backups: map[*store][]disk{}, former: map[*store]machine{}}
 	w.noise = []float64{0, 0.002, 0.03}[w.rand.IntN(3)]
-	w.diskBytes = []int64{0, 10 * simLogBytes, 1 << 30}[seed%3]                               // room for no archive, a short one, or any
+	w.diskBytes = []int64{0, 10 * simLogBytes, 1 << 30}[w.seed%3]                             // room for no archive, a short one, or any
 	faults := slices.DeleteFunc(c.faults(), func(func(*store)) bool { return w.chance(0.3) }) // each seed has its own mix
 	gap := time.Second + w.upTo(7*time.Second)
 	w.load()

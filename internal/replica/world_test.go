@@ -45,6 +45,7 @@ type world struct {
 	cut     map[[2]string]bool // from, to
 	broken  map[[2]string]bool // the same, for links that are reset or rejected, and so lose no packets
 	noise   float64            // the share of messages lost, and of those long delayed
+	pings   bool               // stores ping their peers, as when query nodes ask who leads
 	books   []*book            // by shard
 	sent    int
 	// diskBytes is the size of each store's disk. An archive takes up to a tenth of it.
@@ -208,6 +209,7 @@ type store struct {
 	silentUntil  time.Duration        // its links are cut, whatever else mends them
 	process      *process             // nil while it is down
 	syncTime     func() time.Duration // if set, its log's disk is slow
+	jobTime      time.Duration        // how much longer each job of its machines takes
 	tricklesFrom time.Duration        // if set, its links have since run at half the speed of what is sent
 }
 
@@ -369,6 +371,14 @@ func (p *process) lossy(to string) bool {
 	return w.noise > 0 || w.isCut(p.name, to) || w.isCut(to, p.name) || max(p.store.tricklesFrom, w.store(to).tricklesFrom) > 0
 }
 
+func (p *process) muteFor(peer string) time.Duration {
+	w := p.store.world
+	if q := w.store(peer).process; w.pings && (q == nil || q.busyUntil > w.time || w.isCut(p.name, peer) || w.isCut(peer, p.name)) {
+		return p.uptime() - p.peer(peer).heardAt - tick // which a query node takes to begin to doubt
+	}
+	return 0
+}
+
 func (p *process) broke(to string) bool { return p.store.broken[[2]string{p.name, to}] }
 
 func (p *process) open(shard int) (Machine, error) {
@@ -380,7 +390,7 @@ func (p *process) run(job func() func()) {
 	if p.store.chance(p.store.noise) {
 		limit = time.Second
 	}
-	p.later(limit, func() { p.later(limit, job()) })
+	p.store.after(p.store.jobTime+p.store.upTo(limit), func() { p.do(func() { p.later(limit, job()) }) })
 }
 
 func (p *process) recoveryAsked(shard int) bool {

@@ -78,7 +78,8 @@ func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
 		return []byte(n.config.Name), nil
 	case status.LeaderName == "" && status.Problem != "":
 		return nil, failure.New(failure.Unavailable, "%s: %s", n.config.Name, status.Problem)
-	case status.LeaderName != n.config.Name:
+	case status.LeaderName != n.config.Name && status.LeaderName != "":
+		n.config.Peers.Get(status.LeaderName).Probe() // The caller may be waiting for it. If it does not answer, the replica campaigns.
 		return []byte(status.LeaderName), nil
 	}
 	return nil, nil

@@ -121,7 +121,9 @@ func (r *Replica) ClockTrusted() bool { return r.machine.news.get().clockTrusted
 // Write commits a batch of records that name their series by digest or by labels.
 // After an error, some or all of them may still be stored.
 func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) (write.Receipt, error) {
+	prepared := r.group.Preparing()
 	entry, unknown, err := r.machine.prepare(batch, origin)
+	prepared()
 	if isCorrupt(err) {
 		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d: %w", r.ID, err)
 	}
