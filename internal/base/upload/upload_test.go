@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -66,5 +67,47 @@ func TestSlowBodiesGiveWayOldestFirst(t *testing.T) {
 		require.EqualValues(t, 50_000+1000, pool.Used())
 		large.Close()
 		require.NoError(t, <-largeEnded)
+	})
+}
+
+// N1. Eighty senders share a link, on which each body would take 8 s. The set has room for a fifth of them.
+func TestBodiesOnAFullLinkArriveWhole(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const senders, size, piece = 80, 100_000, 2500
+		s, pool := NewSet(senders*size/5), budget.NewPool("node", 1<<30)
+		defer time.Sleep(time.Second) // for the last review
+		link, began := make(chan struct{}, 1), time.Now()
+		send := func(client net.Conn) {
+			defer client.Close()
+			for range size / piece {
+				link <- struct{}{}
+				time.Sleep(8 * time.Second * piece / size / senders)
+				<-link
+				_, _ = client.Write(make([]byte, piece))
+			}
+		}
+		var all errgroup.Group
+		for range senders {
+			all.Go(func() error {
+				for range 3 {
+					client, server := net.Pipe()
+					go send(client)
+					account := pool.Open()
+					body := s.Body(connection{httptest.NewRecorder(), server}, &http.Request{Body: server, ContentLength: size}, account)
+					var err error
+					for err == nil && account.Reserve(piece) == nil {
+						_, err = body.Read(make([]byte, piece))
+					}
+					account.Close()
+					if server.Close(); err != io.EOF {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, all.Wait())
+		require.Less(t, time.Since(began), 25*time.Second, "the link stays full")
+		require.LessOrEqual(t, pool.Peak(), 2*s.limit+size)
 	})
 }
