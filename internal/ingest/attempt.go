@@ -36,11 +36,14 @@ type link struct {
 	shard  int
 }
 
-// send makes one attempt to commit parts, which takes a second call if some series are new.
-func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err error) {
-	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(parts[0].request.deadline), shortestAttempt))
+// send makes one attempt to commit the batch, which takes a second call if some series are new.
+func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error) {
+	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(deadline), shortestAttempt))
 	defer cancel()
-	way := link{l.router, l.shard}
+	way, size := link{l.router, l.shard}, 0
+	for _, p := range l.batch {
+		size += p.bytes
+	}
 	err = way.attempt(ctx, &l.leader, func(ctx context.Context) error {
 		if size > reserveStep { // the batch may take that much, and the link makes a copy
 			account := l.router.pool.Open()
@@ -50,7 +53,7 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 			}
 		}
 		for {
-			reply, err := way.hedge(ctx, l.leader, write.MethodCommit, l.encode(parts))
+			reply, err := way.hedge(ctx, l.leader, write.MethodCommit, l.encode(l.batch))
 			if err != nil {
 				return err
 			}
@@ -60,10 +63,11 @@ func (l *shardQueue) send(parts []*part, size int) (receipt write.Receipt, err e
 				return err
 			case len(receipt.Unknown) == 0:
 				return way.checkEra(ctx, l.leader, receipt.Era, receipt.InEra)
-			case !markUnknown(parts, receipt.Unknown):
+			case !markUnknown(l.batch, receipt.Unknown):
 				return fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", l.leader, l.shard)
 			}
 			l.router.metrics.labelResends.Inc()
+			l.shortenBatch(batchLength(l.batch))
 		}
 	})
 	return receipt, err
@@ -129,7 +133,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 	for _, p := range parts {
 		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again > 0}, size)
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again}, size)
 	for _, p := range parts {
 		p.appendTo(batch)
 	}

@@ -112,7 +112,8 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	if err != nil {
 		return refuseBody(err)
 	}
-	if r.full() { // only now, since 503 asks for a resend, which a bad or oversized body must not get
+	samples.flow = samples.flowKey(req.RemoteAddr)
+	if !r.hasRoomFor(samples) { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
 	}
 	if err := deliver(samples); err != nil {

@@ -22,6 +22,7 @@ type part struct {
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
+	unknown             int // series that the shard has said it lacks
 
 	// Set by the queue. The receipt's refusals count from this part's first record.
 	receipt write.Receipt
@@ -86,6 +87,9 @@ func markUnknown(parts []*part, records []int) (news bool) {
 		for n, s := range p.samples() {
 			if len(records) > 0 && records[0] == first+n {
 				series := &p.request.series[s.series]
+				if !series.unknown {
+					p.unknown++
+				}
 				news, series.unknown, records = news || !series.unknown, true, records[1:]
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -13,10 +14,12 @@ import (
 
 const (
 	maxBatchBytes = 1 << 20
-	retryPause    = 25 * time.Millisecond
+	// maxBatchSeries bounds the new series in a batch, since each costs a replica as much as a hundred samples. The next batch waits for that.
+	maxBatchSeries = 2000
+	retryPause     = 25 * time.Millisecond
 )
 
-// A shardQueue carries the parts of many requests to one shard, in order, with one
+// A shardQueue carries the parts of many requests to one shard, in the order of their tags (see flows), with one
 // batch in flight. Its queue is bounded by the memory that those requests hold.
 type shardQueue struct {
 	router   *Router
@@ -25,21 +28,24 @@ type shardQueue struct {
 
 	mu      sync.Mutex
 	queue   []*part
-	bytes   int // in queue
+	bytes   int // in queue and batch
 	running bool
 
 	// Only the running goroutine uses these.
-	leader  string // empty if unknown
-	stamp   int64  // of the last receipt
-	again   int    // parts, at the head of the queue, that it asked for again
-	problem error  // why the last batch failed, if it did
+	leader   string  // empty if unknown
+	stamp    int64   // of the last receipt
+	batch    []*part // taken from the queue
+	again    bool    // the last receipt asked for the batch again
+	failures int     // of batches, in a row
+	problem  error   // why the last batch failed, if it did
 }
 
 // submit takes over p, and finishes it soon after its request's deadline at the latest.
 func (l *shardQueue) submit(p *part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queue = append(l.queue, p)
+	after := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].request.tag > p.request.tag })
+	l.queue = slices.Insert(l.queue, after, p)
 	l.bytes += p.bytes
 	if !l.running {
 		l.running = true
@@ -49,85 +55,107 @@ func (l *shardQueue) submit(p *part) {
 
 func (l *shardQueue) run() {
 	for l.awaitTurn() {
-		parts, size := l.peek()
-		if len(parts) == 0 {
+		deadline := l.fillBatch()
+		if len(l.batch) == 0 {
 			continue
 		}
-		receipt, err := l.send(parts, size)
+		receipt, err := l.send(deadline)
 		if l.problem = err; err != nil {
 			l.router.metrics.retries.Inc()
+			l.failures++
+			l.shortenBatch(0)
 			sleep(l.router.ctx, retryPause)
 			continue
 		}
 		l.router.metrics.batches.Inc()
-		l.stamp, l.again = receipt.Stamp, 0
-		if receipt.Again {
-			l.again = len(parts)
-		} else {
-			l.acknowledge(len(parts), receipt)
+		l.stamp, l.again, l.failures = receipt.Stamp, receipt.Again, 0
+		if !l.again {
+			l.acknowledge(receipt)
 		}
 	}
 }
 
 // awaitTurn returns false, and ends the run, if the queue is empty. A queue that
-// fills a batch has nothing to gain by waiting.
+// fills a batch has nothing to gain by waiting, and one whose batch has failed has waited already.
 func (l *shardQueue) awaitTurn() bool {
 	l.mu.Lock()
-	running, full := len(l.queue) > 0, l.bytes >= maxBatchBytes/2
+	running, full := len(l.queue)+len(l.batch) > 0, l.bytes >= maxBatchBytes/2 || len(l.queue) > 0 && l.queue[0].unknown > 0
 	l.running = running
 	l.mu.Unlock()
-	if running && !full && !l.router.crowded() {
-		sleep(l.router.ctx, l.router.pacer.wait(l.leader))
+	if running && !full && !l.router.crowded() && l.failures != 1 {
+		sleep(l.router.ctx, l.router.pacer.wait(l.leader, l.router.flows.waiting()))
 	}
 	return running
 }
 
-// peek fails the parts whose time is up, and returns the next batch's worth.
-// They stay in the queue until they are acknowledged.
-func (l *shardQueue) peek() (parts []*part, size int) {
+// fillBatch fails the parts whose time is up, and takes the next batch's worth from the queue, unless the last is to be
+// sent again. It returns when the next part's time is up.
+func (l *shardQueue) fillBatch() (deadline time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, closed := time.Now(), l.router.ctx.Err()
-	expired := 0
-	for expired < len(l.queue) && (closed != nil || !now.Before(l.queue[expired].request.deadline)) {
-		expired++
+	expire := func(p *part) bool {
+		if closed != nil || !now.Before(p.request.deadline) {
+			l.finish(p, write.Receipt{}, cmp.Or(closed, l.problem, errBehind))
+			return true
+		}
+		if deadline.IsZero() || p.request.deadline.Before(deadline) {
+			deadline = p.request.deadline
+		}
+		return false
 	}
-	l.remove(expired, func(p *part) {
-		p.finish(write.Receipt{}, cmp.Or(closed, l.problem, errBehind))
-	})
-	l.again = max(0, l.again-expired)
-	count := 0
-	for ; count < cmp.Or(l.again, len(l.queue)) && size < maxBatchBytes; count++ {
-		size += l.queue[count].bytes
+	l.batch, l.queue = slices.DeleteFunc(l.batch, expire), slices.DeleteFunc(l.queue, expire)
+	if len(l.batch) == 0 {
+		n := batchLength(l.queue)
+		l.batch, l.again = append(l.batch, l.queue[:n]...), false
+		l.queue = slices.Delete(l.queue, 0, n)
 	}
-	return l.queue[:count], size
+	return deadline
+}
+
+// batchLength returns how many of the parts make one batch.
+func batchLength(parts []*part) (n int) {
+	for size, unknown := 0, 0; n < len(parts) && size < maxBatchBytes && unknown < maxBatchSeries; n++ {
+		size, unknown = size+parts[n].bytes, unknown+parts[n].unknown
+	}
+	return n
+}
+
+// shortenBatch returns all but n of the batch's parts to the queue. A batch that was asked for again stays whole.
+func (l *shardQueue) shortenBatch(n int) {
+	if l.again || n == len(l.batch) {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = slices.Insert(l.queue, 0, l.batch[n:]...)
+	slices.SortStableFunc(l.queue, func(a, b *part) int { return cmp.Compare(a.request.tag, b.request.tag) })
+	l.batch = slices.Delete(l.batch, n, len(l.batch))
 }
 
 var errBehind = errors.New("samples arrive faster than the shard stores them")
 
-// remove takes the first n parts from the queue. The caller holds mu.
-func (l *shardQueue) remove(n int, finish func(*part)) {
-	for _, p := range l.queue[:n] {
-		l.bytes -= p.bytes
-		finish(p)
-	}
-	l.queue = slices.Delete(l.queue, 0, n)
+// finish hands a part back. The caller holds mu.
+func (l *shardQueue) finish(p *part, receipt write.Receipt, err error) {
+	l.bytes -= p.bytes
+	p.finish(receipt, err)
 }
 
-// acknowledge gives each of the first n parts its share of their batch's receipt.
-func (l *shardQueue) acknowledge(n int, receipt write.Receipt) {
+// acknowledge gives each of the batch's parts its share of the receipt.
+func (l *shardQueue) acknowledge(receipt write.Receipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first, rest := 0, receipt.Refusals
-	l.remove(n, func(p *part) {
+	for _, p := range l.batch {
 		own := 0
 		for ; own < len(rest) && rest[own].Record < first+p.records; own++ {
 			rest[own].Record -= first
 		}
 		receipt.Refusals, rest = rest[:own], rest[own:]
 		first += p.records
-		p.finish(receipt, nil)
-	})
+		l.finish(p, receipt, nil)
+	}
+	l.batch = slices.Delete(l.batch, 0, len(l.batch))
 }
 
 func sleep(ctx context.Context, d time.Duration) {

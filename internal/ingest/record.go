@@ -9,7 +9,7 @@ import (
 // Record stores the result of a rule, given as a remote write 1.0 message that is not compressed.
 // A conflict is no error: another node evaluated the rule for the same time, and its samples stay.
 func (r *Router) Record(message []byte) (conflict bool, _ error) {
-	if r.full() {
+	if r.overfull() {
 		return false, failure.New(failure.Unavailable, "%w", errFull)
 	}
 	account := r.pool.Open()

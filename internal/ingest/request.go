@@ -37,6 +37,8 @@ type request struct {
 	used, reserved int64 // of account
 	limit          int64 // on used
 	deadline       time.Time
+	flow           flowKey
+	tag            int64 // see flows
 	backfill       bool
 	ruler          bool // it is the cluster's own, so a conflict is no refusal
 

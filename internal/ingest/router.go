@@ -96,6 +96,7 @@ type Router struct {
 
 	writeQueues, backfillQueues []shardQueue // by shard
 	pacer                       *pacer
+	flows                       flows
 	complain                    rate.Sometimes
 	waiting                     atomic.Int64 // bytes held by the requests that wait for shards
 
@@ -123,6 +124,7 @@ func New(config Config) *Router {
 		writeQueues:    make([]shardQueue, shards),
 		backfillQueues: make([]shardQueue, shards),
 		pacer:          newPacer(shards),
+		flows:          flows{byKey: map[flowKey]flow{}},
 		complain:       rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if config.Registerer != nil {
@@ -141,9 +143,14 @@ func (r *Router) Close() { r.stop() }
 
 // Samples that wait for their shards must not take the memory that queries need. Once they hold a
 // quarter of the pool, the router is crowded, and the pacer no longer holds batches back. At a half,
-// as when a shard is down, it is full, and new requests get 503.
-func (r *Router) crowded() bool { return r.waiting.Load() > r.pool.Size()/4 }
-func (r *Router) full() bool    { return r.waiting.Load() > r.pool.Size()/2 }
+// as when a shard is down, it is full, and the flows that hold more than their share get 503. At five eighths all do, and rules too.
+func (r *Router) crowded() bool  { return r.waiting.Load() > r.pool.Size()/4 }
+func (r *Router) full() bool     { return r.waiting.Load() > r.pool.Size()/2 }
+func (r *Router) overfull() bool { return r.waiting.Load() > r.pool.Size()/8*5 }
+
+func (r *Router) hasRoomFor(samples *request) bool {
+	return !r.full() || !r.overfull() && r.flows.withinShare(samples, r.pool.Size()/2)
+}
 
 func (r *Router) write(samples *request) error {
 	if err := r.prepare(samples); err != nil {
@@ -157,6 +164,7 @@ func (r *Router) commit(samples *request, queues []shardQueue, timeout time.Dura
 	r.waiting.Add(samples.reserved)
 	defer r.waiting.Add(-samples.reserved)
 	samples.deadline = time.Now().Add(timeout)
+	r.flows.join(samples)
 	samples.pending.Add(len(samples.parts))
 	for i := range samples.parts {
 		queues[samples.parts[i].shard].submit(&samples.parts[i])
@@ -170,6 +178,7 @@ func (r *Router) commit(samples *request, queues []shardQueue, timeout time.Dura
 			failed, cause = append(failed, p.shard), cmp.Or(cause, p.err)
 		}
 	}
+	r.flows.leave(samples, cause == nil)
 	if cause == nil {
 		return nil
 	}
