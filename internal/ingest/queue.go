@@ -15,7 +15,7 @@ import (
 const (
 	maxBatchBytes = 1 << 20
 	// maxBatchSeries bounds the new series in a batch, since each costs a replica as much as a hundred samples. The next batch waits for that.
-	maxBatchSeries = 2000
+	maxBatchSeries = 1000
 	retryPause     = 25 * time.Millisecond
 )
 

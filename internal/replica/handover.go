@@ -70,10 +70,10 @@ func (g *Group) handOver() {
 	}
 }
 
-// isReady reports whether a leader's follower could answer writes at once.
+// isReady reports whether a leader's follower could answer writes at once. One that is busy would soon hand the lead on again.
 func (g *Group) isReady(name string) bool {
 	r := g.recentReport(name)
-	return r != nil && r.caughtUp && r.rank.fit() && g.keepsUp(name)
+	return r != nil && r.caughtUp && r.rank >= rankCalm && g.keepsUp(name)
 }
 
 // watchHeirs is called on each of a leader's ticks. Its heirs are the stores with a better claim to lead.
