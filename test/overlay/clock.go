@@ -3,7 +3,18 @@ package overlay
 // ShiftedClock lets a test move one running node's wall clock, and leaves its monotonic
 // clock alone, as `date -s` would. For the data folder DIR, the file DIR.clock holds the shift, such as -10m.
 // DIR.leap does the same to the monotonic clock, as a faulty migration of a virtual machine may. Timers do not follow it.
+// DIR.slow holds how much longer a store takes to apply each entry.
 var ShiftedClock = []Edit{
+	{"internal/store/shard/machine.go", "import (", `import (slowAtomic "sync/atomic"; slowTime "time"`},
+	{"internal/store/shard/machine.go", "func (m *Machine) Apply(", `var Slowness slowAtomic.Int64
+
+func (m *Machine) Apply(e replica.Entry) (any, error) {
+	slowTime.Sleep(slowTime.Duration(Slowness.Load()))
+	return m.applyAtOnce(e)
+}
+
+func (m *Machine) applyAtOnce(`},
+	{"cmd/fanout/node.go", "import (", `import (slowShard "github.com/fanoutdb/fanout/internal/store/shard"`},
 	{"cmd/fanout/node.go", `"This node's data folder."`, `"This node's data folder. DIR.clock shifts its wall clock, and DIR.leap its monotonic one."`},
 	{"cmd/fanout/node.go", `"sync/atomic"`, `"sync/atomic"; _ "unsafe"`},
 	{"cmd/fanout/node.go", "func (n *node) now() time.Time { return time.Now() }", `
@@ -25,6 +36,10 @@ func (n *node) now() time.Time {
 		text, _ = os.ReadFile(n.data + ".leap")
 		if d, err := time.ParseDuration(string(text)); err == nil && int64(d) != leap.Load() {
 			leapTo(int64(d))
+		}
+		text, _ = os.ReadFile(n.data + ".slow")
+		if d, err := time.ParseDuration(string(text)); err == nil {
+			slowShard.Slowness.Store(int64(d))
 		}
 		shiftReadAt.Store(now.UnixMilli())
 	}

@@ -28,11 +28,7 @@ var sealAndMarkFlaws = map[string]struct {
 func TestTheFaultCheckerCatchesFlawsInTheSealAndInMarks(t *testing.T) {
 	for name, f := range sealAndMarkFlaws {
 		t.Run(name, func(t *testing.T) {
-			edits := []edit{f.edit}
-			for _, e := range overlay.ShiftedClock { // for restart-ahead
-				edits = append(edits, edit{"../" + e.File, e.Old, e.New})
-			}
-			output, err := runFault(t, edits, "--fault", f.fault, "--late-window=30s")
+			output, err := runFault(t, withShiftedClock(f.edit), "--fault", f.fault, "--late-window=30s")
 			if !*plant {
 				return
 			}
@@ -41,4 +37,11 @@ func TestTheFaultCheckerCatchesFlawsInTheSealAndInMarks(t *testing.T) {
 			t.Log(regexp.MustCompile(`(?m)^BROKEN .*`).FindAllString(output, -1))
 		})
 	}
+}
+
+func withShiftedClock(edits ...edit) []edit {
+	for _, e := range overlay.ShiftedClock {
+		edits = append(edits, edit{"../" + e.File, e.Old, e.New})
+	}
+	return edits
 }

@@ -27,7 +27,7 @@ const (
 type Fault struct {
 	Name, Help   string
 	needs        need
-	ShiftsClocks bool  // it needs a program whose wall clock can be shifted
+	ShiftsClocks bool  // it needs a program whose wall clock can be shifted, and whose replicas can be slowed
 	NeedsNext    bool  // it needs Config.NextProgram
 	once         bool  // it cannot be repeated on one cluster
 	memory       int64 // each node's limit, if the fault attacks that
@@ -83,6 +83,8 @@ var Plain = []Fault{
 	{Name: "restart-ahead", Help: "every node restarts with its clock three hours ahead, beside senders whose clocks are right", ShiftsClocks: true, once: true, run: (*trial).restartAhead},
 	{Name: "ha-handover", Help: "an HA pair's targets change hands as the deciding leader and a query node are killed", once: true, run: (*trial).haHandover},
 	{Name: "pins", Help: "SIGSTOP of a changing store for moments, so that one query reads several replicas; then a store is repaired from nothing", once: true, run: (*trial).pins},
+	{Name: "returning-zone", Help: "a leader's zone wakes from a pause, and takes 15 s to apply its backlog", ShiftsClocks: true, once: true, run: (*trial).returningZone},
+	{Name: "slow-leader", Help: "a leader answers its peers at once, but takes seconds to apply each entry", ShiftsClocks: true, once: true, run: (*trial).slowLeader},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }
