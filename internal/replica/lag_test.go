@@ -23,7 +23,7 @@ func TestAStoreThatReturnsLeadsOnlyOnceItHasAppliedItsLog(t *testing.T) {
 	require.InDelta(t, w.store("b").process.group(0).log.commit, a.process.group(0).log.commit, 2, "it has the log")
 	require.Equal(t, term, w.term())
 	a.jobTime = 0
-	require.Less(t, w.longestStall(10*time.Second), time.Second)
+	require.Less(t, w.longestStall(7*time.Second+steadyFor), time.Second) // Its job ends in 5 s.
 	require.True(t, a.status(0).Leader)
 }
 
