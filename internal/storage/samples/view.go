@@ -29,6 +29,7 @@ type layout struct {
 	segments []*index.SegmentFile // in the order of their ids
 	blocks   []*block             // by day, then from oldest written to newest
 	cells    []*cellFile          // in the order of their first blocks
+	blocksID uint64               // changes with blocks, and is unique in the process
 	heads    []*head              // those awaiting a flush, then the one being written
 	recent   []*index.Recent      // beside heads
 }
@@ -64,7 +65,7 @@ func (l *sharedLayout) release() {
 	}
 }
 
-var epochs atomic.Uint64
+var epochs, blocksIDs atomic.Uint64
 
 // publish replaces the layout by a changed copy.
 func (db *DB) publish(change func(*layout)) {
@@ -75,6 +76,9 @@ func (db *DB) publish(change func(*layout)) {
 	l.segments, l.blocks, l.heads, l.recent = slices.Clone(l.segments), slices.Clone(l.blocks), slices.Clone(l.heads), nil
 	change(&l.layout)
 	l.cells = l.standing()
+	if !slices.Equal(l.blocks, old.blocks) {
+		l.blocksID = blocksIDs.Add(1)
+	}
 	for _, h := range l.heads {
 		l.recent = append(l.recent, h.recent)
 	}
@@ -93,9 +97,10 @@ func (db *DB) publish(change func(*layout)) {
 type View struct {
 	*sharedLayout
 	db    *DB
-	next  ID     // later series may be in heads that this view lacks
-	floor int64  // earlier samples are hidden; it stands in for the layout's
-	yield func() // see YieldingView
+	next  ID           // later series may be in heads that this view lacks
+	floor int64        // earlier samples are hidden; it stands in for the layout's
+	yield func()       // see YieldingView
+	cache *index.Cache // see UseCache
 
 	pinned bool   // see Pin
 	shown  uint64 // if so, the samples of undo records after this number are hidden
@@ -124,6 +129,9 @@ func (db *DB) View() *View {
 // HideBefore has a view that has yet to be read go by this time, and not by the one that Expire was last given.
 func (v *View) HideBefore(t int64) { v.floor = max(t, v.deleted) }
 
+// UseCache lets a view that has yet to be read keep what it derives from its files for other views.
+func (v *View) UseCache(c *index.Cache) { v.cache = c }
+
 // YieldingView is View for a reader that can be stopped. If yield is not nil, the writer calls it, perhaps
 // more than once, when it has waited too long for memory that the view holds. It must not block.
 func (db *DB) YieldingView(yield func()) *View {
@@ -139,7 +147,7 @@ func (v *View) index() index.Index {
 	v.indexOnce.Do(func() {
 		v.leasedIndex = make(index.Index, 0, len(v.segments)+len(v.recent))
 		for _, f := range v.segments {
-			v.leasedIndex = append(v.leasedIndex, f.Read(&v.lease))
+			v.leasedIndex = append(v.leasedIndex, f.ReadWith(&v.lease, v.cache))
 		}
 		for _, r := range v.recent {
 			v.leasedIndex = append(v.leasedIndex, r)
@@ -242,27 +250,6 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 	return min(most, int(v.next-min(from, v.next)))
 }
 
-// Within appends those of some ascending ids whose series may have a sample in [mint, maxt].
-// It costs by the series that do, however many have ended. dst may be ids[:0].
-//
-// Given a few ids, it leaves out exactly the series that began after the window or ended before it.
-// Given many, it leaves out those that the window's blocks and heads lack, which avoids a cache miss
-// for each. So replicas may differ on a series that has no sample in the window.
-func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
-	const few, setBytesPerMiss = 1024, 32
-	mint = max(mint, v.floor)
-	if len(ids) <= few || int64(len(ids))*setBytesPerMiss < index.SetBytes(v.next) {
-		v.spans.prefetch(ids[:min(len(ids), few)])
-		for _, id := range ids {
-			if v.spans.overlaps(id, mint, maxt) {
-				dst = append(dst, id)
-			}
-		}
-		return dst
-	}
-	return v.present(mint, maxt).Keep(dst, ids)
-}
-
 // Overlaps reports whether a series began before the end of [mint, maxt] and ended after its start.
 // Unlike Within, it does not depend on how the samples are laid out, so replicas agree on it.
 func (v *View) Overlaps(id ID, mint, maxt int64) bool {
@@ -275,11 +262,6 @@ func (v *View) Lifetime(id ID, mint, maxt int64) float64 {
 		return max(float64(min(last, maxt))-float64(max(first, mint))+1, 0)
 	}
 	return 0
-}
-
-// present returns the series that the blocks and heads of a window have, and so all that have a sample in it.
-func (v *View) present(mint, maxt int64) *index.Set {
-	return seriesIn(slices.Collect(v.blocksIn(mint, maxt)), v.heads, mint, maxt, v.next)
 }
 
 // Labels returns a copy of a series' labels.

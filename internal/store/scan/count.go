@@ -102,16 +102,16 @@ func (s *Scan) countGroups(c *cardinality.Count, shard Shard, view *samples.View
 		c.Uncounted += series
 		return nil
 	}
-	sel, err := shard.Selections.find(view, &reading{selector: newSelector(&s.space.text, r.matchers, plan.Unhashed, f.Root.Grouping()), mint: r.mint, maxt: r.maxt}, scope)
+	sel, err := shard.Selections.find(view, &reading{selector: newSelector(&s.space.text, r.matchers, plan.Unhashed, f.Root.Grouping()), mint: r.mint, maxt: r.maxt}, &s.space.numbers, scope)
 	if err != nil {
 		return err
 	}
-	for i, id := range sel.ids {
+	for i, id := range sel.live {
 		for len(ids) > 0 && ids[0] < id {
 			ids = ids[1:]
 		}
 		if len(ids) > 0 && ids[0] == id {
-			c.Groups.Add(sel.hashes[i])
+			c.Groups.Add(sel.hashes[sel.places[i]])
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -48,9 +49,9 @@ func appendList[T any](r record, pieces ...[]T) record {
 	return r
 }
 
-// withBlank appends a list of zeros.
+// withBlank appends a list of zeros, for which a new record has room.
 func (r record) withBlank(words int) record {
-	return append(append(r, uint32(words)), make([]uint32, words)...)
+	return append(r, uint32(words))[:len(r)+1+words]
 }
 
 // cutList takes the first list off rest. It is not a copy.
@@ -68,11 +69,18 @@ type Selections struct {
 	mu           sync.RWMutex
 	records      map[identity]record
 	bytes, limit int64
+	derived      *index.Cache // takes up to half of the limit
 }
 
 // NewSelections returns one that holds up to limit bytes.
 func NewSelections(limit int64) *Selections {
-	return &Selections{records: map[identity]record{}, limit: limit}
+	c := &Selections{records: map[identity]record{}, limit: limit}
+	c.derived = index.NewCache(limit/2, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.makeRoom(0)
+	})
+	return c
 }
 
 // get returns nil if there is no such record.
@@ -90,9 +98,6 @@ func (c *Selections) keep(v *samples.View, key identity, r record) {
 }
 
 // put keeps a record in place of any other, unless it is too large.
-//
-// It evicts at random. Rules come round in a cycle, so if theirs do not all fit, evicting the
-// least recently used would leave none of use.
 func (c *Selections) put(key identity, r record) {
 	if r.size() > c.limit/2 {
 		return
@@ -100,13 +105,20 @@ func (c *Selections) put(key identity, r record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.remove(key)
-	for c.bytes += r.size(); c.bytes > c.limit; {
+	c.makeRoom(r.size())
+	c.records[key] = r
+	c.bytes += r.size()
+}
+
+// makeRoom evicts at random. Rules come round in a cycle, so if theirs do not all fit, evicting the
+// least recently used would leave none of use.
+func (c *Selections) makeRoom(bytes int64) {
+	for len(c.records) > 0 && c.bytes+c.derived.Bytes()+bytes > c.limit {
 		for other := range c.records {
 			c.remove(other)
 			break
 		}
 	}
-	c.records[key] = r
 }
 
 func (c *Selections) remove(key identity) {

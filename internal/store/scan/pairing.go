@@ -51,7 +51,7 @@ func identityOf(series labels.Labels) (id identity) {
 }
 
 // pair returns the pairing of those series of some selections that a view has, and reserves its size.
-func (c *Selections) pair(v *samples.View, readings []reading, selections []selection, account *budget.Account) (p pairing, _ error) {
+func (c *Selections) pair(v *samples.View, readings []reading, selections []finding, account *budget.Account) (p pairing, _ error) {
 	keys := make([]identity, 0, 4)
 	for i := range readings {
 		keys = append(keys, readings[i].key)
@@ -80,7 +80,7 @@ func (c *Selections) pair(v *samples.View, readings []reading, selections []sele
 }
 
 // renewed numbers units in the order of their first series. It reads only the labels of series that p does not have.
-func (p *pairing) renewed(v *samples.View, selections []selection) pairing {
+func (p *pairing) renewed(v *samples.View, selections []finding) pairing {
 	numbers, identities := map[identity]int32{{}: unlabelledUnit}, []identity{{}}
 	unitOf, series := make([][]int32, len(selections)), 0
 	for i := range selections {

@@ -7,15 +7,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/evidence"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
-	"github.com/fanoutdb/fanout/internal/storage/samples/index"
-	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 const (
@@ -122,9 +119,9 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 
 // selectPart finds a shard's series, and numbers their units.
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
-	selections, mixed, series := make([]selection, 0, 2), false, 0
+	selections, mixed, series := make([]finding, 0, 2), false, 0
 	for i := range s.readings {
-		found, err := shard.Selections.find(p.view, &s.readings[i], s.selected)
+		found, err := shard.Selections.find(p.view, &s.readings[i], &s.space.numbers, s.selected)
 		if err != nil {
 			return err
 		}
@@ -147,49 +144,33 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 	}
 	for i := 0; i < len(selections) && err == nil; i++ {
 		_, unitOf := pairs.of(i)
-		p.all.Selected[i], err = s.alive(p.view, &s.readings[i], &selections[i], unitOf)
+		p.all.Selected[i], err = s.alive(&s.readings[i], &selections[i], unitOf)
 	}
 	return err
 }
 
-// alive returns those of a selection's series that are in the fragment's partition and may have
-// samples in the reading's window. Without unitOf, a series' unit is its place in the selection.
-func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []int32) (out operator.Selected, err error) {
-	visible, partition := sel.visible(view), &s.fragment.Partition
-	ids := visible
-	if partition.Count > 0 {
-		ids = nil
-		for i, id := range visible {
-			if !partition.Holds(sel.hashes[i]) {
-				continue
+// alive returns those of a finding's live series that are in the fragment's partition, in the finding's own
+// lists. Without unitOf, a series' unit is its place in the selection.
+func (s *Scan) alive(r *reading, sel *finding, unitOf []int32) (out operator.Selected, err error) {
+	out.IDs, out.Units = sel.live, sel.places
+	if partition := &s.fragment.Partition; partition.Count > 0 {
+		out.IDs, out.Units = out.IDs[:0], out.Units[:0]
+		for i, place := range sel.places {
+			if partition.Holds(sel.hashes[place]) {
+				out.IDs, out.Units = append(out.IDs, sel.live[i]), append(out.Units, place)
 			}
-			if ids, err = budget.Grow(s.selected, ids, 1); err != nil {
-				return out, err
-			}
-			ids = append(ids, id)
 		}
 	}
+	ids := out.IDs
 	if len(ids) == 0 {
-		return out, nil
+		return operator.Selected{}, nil
 	}
-	if err := s.selected.Reserve(4 * int64(len(ids))); err != nil {
+	if err := s.selected.Reserve(12 * int64(len(ids))); err != nil { // with room to sort them
 		return out, err
 	}
-	if ids = view.Within(mapped.Cast[samples.ID](s.space.numbers.take(len(ids)))[:0], ids, r.mint, r.maxt); len(ids) == 0 {
-		return out, nil
-	}
-	if err := s.selected.Reserve(16 * int64(len(ids))); err != nil { // with room to sort them
-		return out, err
-	}
-	numbers := s.space.numbers.take(2 * len(ids))
-	out = operator.Selected{IDs: ids, Units: numbers[:len(ids)], Classes: numbers[len(ids):]}
-	place := 0
-	for i, id := range ids {
-		if visible[place] != id {
-			place += index.Gallop(visible[place:], id)
-		}
-		out.Units[i], out.Classes[i] = int32(place), sel.classOf[place]
-		place++
+	out.Classes = s.space.numbers.take(len(ids))
+	for i, place := range out.Units {
+		out.Classes[i] = sel.classOf[place]
 	}
 	if unitOf != nil {
 		order := make([]uint64, len(ids))
@@ -198,11 +179,11 @@ func (s *Scan) alive(view *samples.View, r *reading, sel *selection, unitOf []in
 		}
 		slices.Sort(order)
 		for i, o := range order {
-			out.IDs[i], out.Units[i], out.Classes[i] = visible[uint32(o)], int32(o>>32), sel.classOf[uint32(o)]
+			out.IDs[i], out.Units[i], out.Classes[i] = sel.ids[uint32(o)], int32(o>>32), sel.classOf[uint32(o)]
 		}
 	}
 	if s.projects {
-		err = s.renumber(out.Classes, sel, r)
+		err = s.renumber(out.Classes, &sel.selection, r)
 		out.Labels, s.mostClasses = r.classes, max(s.mostClasses, len(sel.ends))
 	}
 	return out, err

@@ -13,6 +13,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A selector says which series a fragment reads, and which of their labels it needs.
@@ -47,23 +49,27 @@ func newSelector(e *wire.Encoder, matchers []*labels.Matcher, needed, hashBy pla
 
 // A selection is what a selector finds in one shard, at any time. Series that
 // agree on the needed labels are one class, so that a fragment works out
-// labels once for each class, and not for each series.
+// labels once for each class, and not for each series. A series gets its class and its hash only
+// once some window has had it: where targets come and go, most series never do.
 //
 // Its lists lie in its record. The zero value has no series.
 type selection struct {
 	record
 	*selectionHead
 	ids     []samples.ID
-	classOf []int32  // beside ids
+	classOf []int32  // beside ids, or unclassed
 	hashes  []uint32 // beside ids, or empty; a shuffle asks for hundreds of partitions in a row
 	ends    []uint32 // by class: where its labels end in text
 	text    []byte
 }
 
+const unclassed = -1
+
 type selectionHead struct {
 	// next is the first id that has not been looked at. It alone may change.
-	next  atomic.Uint32
-	mixed bool // its series differ in their metadata
+	next    atomic.Uint32
+	classed uint32 // series
+	mixed   bool   // those differ in their metadata
 	// flood is not zero in a record that stands in for a selection of that many series.
 	flood mostlyEnded
 }
@@ -97,20 +103,90 @@ func (s *selection) class(i int) labels.Labels {
 // Labels are one string, which their method Bytes copies. This does not compile under Prometheus's other build tags.
 var _ [unsafe.Sizeof("")]byte = [unsafe.Sizeof(labels.Labels{})]byte{}
 
+// A finding is a selection, and those of its series that may have a sample in one window. They all have their classes.
+type finding struct {
+	selection
+	live   []samples.ID
+	places []int32 // beside live: in the selection
+}
+
 // find returns a selection that has all of a view's series in a reading's window, and perhaps others.
-// It reserves the selection's size, since the cache may drop it while it is in use.
-func (c *Selections) find(v *samples.View, r *reading, account *budget.Account) (s selection, err error) {
+// It reserves the selection's size too, since the cache may drop it while it is in use.
+func (c *Selections) find(v *samples.View, r *reading, numbers *arena[int32], account *budget.Account) (f finding, err error) {
 	if kept := c.get(r.key.in(v)); kept != nil {
-		s = kept.selection()
+		f.selection = kept.selection()
 	}
-	if s.record == nil || samples.ID(s.next.Load()) < v.Generation().Next {
+	var added []samples.ID
+	next, keeps := f.end(), true
+	if f.record == nil || next < v.Generation().Next {
 		scope := account.Scope()
-		s, err = c.update(v, r, s, scope)
-		if scope.Close(); err != nil {
-			return s, err
+		defer scope.Close()
+		if added, keeps, err = c.additions(v, r, &f.selection, next, scope); err != nil {
+			return f, err
 		}
+		next = v.Generation().Next
 	}
-	return s, account.Reserve(s.size())
+	missing, err := f.narrow(v, r, added, numbers, account)
+	if err != nil {
+		return f, err
+	}
+	if f.record == nil || len(added)+missing > 0 {
+		if f.selection, err = f.with(v, &r.selector, added, missing, account); err != nil {
+			return f, err
+		}
+		if f.next.Store(uint32(next)); keeps {
+			c.keep(v, r.key.in(v), f.record)
+		}
+	} else if next > f.end() && v.Verify() == nil {
+		f.next.Store(uint32(next))
+	}
+	return f, account.Reserve(f.size())
+}
+
+// end returns the first id that has not been looked at.
+func (s *selection) end() samples.ID {
+	if s.record == nil {
+		return 0
+	}
+	return samples.ID(s.next.Load())
+}
+
+// narrow sets live and places, as if some newer series had been added to the selection. It returns how many of them have no class yet.
+func (f *finding) narrow(v *samples.View, r *reading, added []samples.ID, numbers *arena[int32], account *budget.Account) (missing int, err error) {
+	const atOnce = 1 << 14
+	visible, likely := f.visible(v), min(len(added), atOnce)
+	if f.record != nil {
+		likely += min(len(visible), int(f.classed)+int(f.classed)/8+8)
+	}
+	most := 4 * int64(len(visible)+len(added))
+	if err := account.Reserve(most); err != nil || most == 0 {
+		return 0, err
+	}
+	live := v.Within(mapped.Cast[samples.ID](numbers.take(likely))[:0], visible, r.mint, r.maxt)
+	live = v.Within(live, added, r.mint, r.maxt)
+	if err := account.Reserve(4 * int64(len(live))); err != nil {
+		return 0, err
+	}
+	f.live, f.places = live[:0], numbers.take(len(live))[:0]
+	rest, place := visible, 0
+	for _, id := range live {
+		if len(added) > 0 && id >= added[0] {
+			rest, added, place = added, nil, len(f.ids)
+		}
+		if rest[0] != id {
+			skipped := index.Gallop(rest, id)
+			rest, place = rest[skipped:], place+skipped
+		}
+		classed := place < len(f.ids) && f.classOf[place] != unclassed
+		if classed || v.Overlaps(id, r.mint, r.maxt) { // One that has been forgotten has no labels to class it by.
+			f.live, f.places = append(f.live, id), append(f.places, int32(place))
+			if !classed {
+				missing++
+			}
+		}
+		rest, place = rest[1:], place+1
+	}
+	return missing, nil
 }
 
 // mostlyEnded is kept in place of a selection of which very few series were alive in a query's window,
@@ -120,7 +196,7 @@ type mostlyEnded uint32
 
 const (
 	floodSeries = 1 << 15 // the fewest for which that is worth while
-	endedShare  = 16      // series for each one in the window
+	endedShare  = 64      // series for each one in the window. A month of ordinary churn leaves 16
 )
 
 // beside reports whether a selection of all series would be mostly ended, with so many in the window.
@@ -128,60 +204,48 @@ func (all mostlyEnded) beside(inWindow int) bool {
 	return all >= floodSeries && inWindow < int(all)/endedShare
 }
 
-// update brings what is kept of a selector, if anything, up to a view.
-func (c *Selections) update(v *samples.View, r *reading, s selection, account *budget.Account) (selection, error) {
+// additions returns the view's series that s lacks, which are those from an id on, and whether a selection
+// that has them is worth keeping. It empties an s that is only a stand-in.
+func (c *Selections) additions(v *samples.View, r *reading, s *selection, from samples.ID, account *budget.Account) (_ []samples.ID, keeps bool, _ error) {
 	if s.record != nil && s.flood > 0 {
-		ids, err := v.SelectWithin(r.matchers, r.mint, r.maxt, account)
-		if err != nil {
-			return s, err
+		flood := s.flood
+		*s = selection{}
+		if ids, err := v.SelectWithin(r.matchers, r.mint, r.maxt, account); err != nil || flood.beside(len(ids)) {
+			return ids, false, err
 		}
-		if s.flood.beside(len(ids)) {
-			return s.with(v, &r.selector, ids, account)
-		}
-		s = selection{}
-	}
-	var from samples.ID
-	if s.record != nil {
-		from = samples.ID(s.next.Load())
 	}
 	added, err := v.Select(r.matchers, from, account)
-	if err != nil {
-		return s, err
-	}
-	next := uint32(max(from, v.Generation().Next))
-	if s.record != nil && len(added) == 0 {
-		if err = v.Verify(); err == nil {
-			s.next.Store(next)
-		}
-		return s, err
-	}
-	if all := mostlyEnded(len(added)); s.record == nil && all.beside(0) {
+	if all := mostlyEnded(len(added)); err == nil && s.record == nil && all.beside(0) {
 		if err := account.Reserve(4 * int64(len(added))); err != nil {
-			return s, err
+			return nil, false, err
 		}
-		if ids := v.Within(make([]samples.ID, 0, len(added)), added, r.mint, r.maxt); all.beside(len(ids)) {
-			standIn := s.extended(nil, nil, nil, nil)
+		if ids := v.Within(nil, added, r.mint, r.maxt); all.beside(len(ids)) {
+			standIn := s.extended(nil, false, nil)
 			standIn.flood = all
 			c.keep(v, r.key.in(v), standIn.record)
-			return s.with(v, &r.selector, ids, account)
+			return ids, false, nil
 		}
 	}
-	if s, err = s.with(v, &r.selector, added, account); err == nil {
-		s.next.Store(next)
-		c.keep(v, r.key.in(v), s.record)
-	}
-	return s, err
+	return added, true, err
 }
 
-// with returns a copy of s that has some newer series too. What it reserves, the caller gives back.
-func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, account *budget.Account) (selection, error) {
+// with returns a copy of the selection that has some newer series too, and classes for the so many live ones that lack them.
+func (s *finding) with(v *samples.View, sel *selector, added []samples.ID, missing int, account *budget.Account) (selection, error) {
 	const classBytes = 96 // beside its text: its end, and its entries in known and classes
-	seriesBytes := 12     // in the record, and on its way there
+	seriesBytes := 8      // in the record, or on its way there
 	if !sel.hashBy.Empty() {
-		seriesBytes += 8
+		seriesBytes += 4
 	}
-	if err := account.Reserve(s.size() + int64(classBytes*len(s.ends)+seriesBytes*len(added))); err != nil {
+	account = account.Scope()
+	defer account.Close()
+	if err := account.Reserve(s.size() + int64(classBytes*len(s.ends)+seriesBytes*(len(added)+missing))); err != nil {
 		return selection{}, err
+	}
+	fresh := make([]samples.ID, 0, missing)
+	for i, place := range s.places {
+		if int(place) >= len(s.ids) || s.classOf[place] == unclassed {
+			fresh = append(fresh, s.live[i])
+		}
 	}
 
 	var hashes []uint32
@@ -192,7 +256,7 @@ func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, acc
 			}
 			return sel.hashBy.Hash(v.Labels(id))
 		}
-		hashes = tabulate(make([]uint32, 0, len(added)), v, added, sel.hashBy, hash)
+		hashes = tabulate(make([]uint32, 0, len(fresh)), v, fresh, sel.hashBy, hash)
 	}
 
 	known := make(map[labels.Labels]int32, len(s.ends))
@@ -204,7 +268,7 @@ func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, acc
 	project := projection(&b, v, sel.needed)
 	var projected labels.Labels
 	var err error
-	classOf := tabulate(make([]int32, 0, len(added)), v, added, sel.needed, func(id samples.ID) int32 {
+	classOf := tabulate(make([]int32, 0, len(fresh)), v, fresh, sel.needed, func(id samples.ID) int32 {
 		if err = cmp.Or(err, account.Err()); err != nil {
 			return 0
 		}
@@ -223,11 +287,22 @@ func (s *selection) with(v *samples.View, sel *selector, added []samples.ID, acc
 	if err != nil {
 		return selection{}, err
 	}
-	return s.extended(added, classOf, hashes, classes), nil
+	t, n := s.extended(added, !sel.hashBy.Empty(), classes), 0
+	for _, place := range s.places {
+		if t.classOf[place] != unclassed {
+			continue
+		}
+		if t.classOf[place] = classOf[n]; hashes != nil {
+			t.hashes[place] = hashes[n]
+		}
+		n++
+	}
+	t.classed += uint32(n)
+	return t, nil
 }
 
-// extended returns a new record of s with more series and classes.
-func (s *selection) extended(ids []samples.ID, classOf []int32, hashes []uint32, classes []labels.Labels) selection {
+// extended returns a new record of s with more series, which are unclassed, and more classes.
+func (s *selection) extended(ids []samples.ID, hashed bool, classes []labels.Labels) selection {
 	var start int
 	if len(s.ends) > 0 {
 		start = int(s.ends[len(s.ends)-1])
@@ -237,16 +312,22 @@ func (s *selection) extended(ids []samples.ID, classOf []int32, hashes []uint32,
 		end += int(l.ByteSize())
 		ends[i] = uint32(end)
 	}
-	textWords := (end + 3) / 4
-	r := newRecord(6, headWords+2*(len(s.ids)+len(ids))+len(s.hashes)+len(hashes)+len(s.ends)+len(ends)+textWords)
-	r = r.withBlank(headWords)
-	r = appendList(r, s.ids, ids)
-	r = appendList(r, s.classOf, classOf)
-	r = appendList(r, s.hashes, hashes)
-	r = appendList(r, s.ends, ends)
+	textWords, series, hashes := (end+3)/4, len(s.ids)+len(ids), 0
+	if hashed {
+		hashes = series
+	}
+	r := newRecord(6, headWords+2*series+hashes+len(s.ends)+len(ends)+textWords)
+	r = appendList(r.withBlank(headWords), s.ids, ids)
+	r = appendList(r.withBlank(series).withBlank(hashes), s.ends, ends)
 	t := r.withBlank(textWords).selection()
+	for i := copy(t.classOf, s.classOf); i < series; i++ {
+		t.classOf[i] = unclassed
+	}
+	copy(t.hashes, s.hashes)
 	at := copy(t.text, s.text[:start])
-	t.mixed = s.record != nil && s.mixed
+	if s.record != nil {
+		t.classed, t.mixed = s.classed, s.mixed
+	}
 	for _, l := range classes {
 		at += len(l.Bytes(t.text[at:]))
 		t.mixed = t.mixed || schema.NewMetadataFromLabels(l) != schema.NewMetadataFromLabels(t.class(0))

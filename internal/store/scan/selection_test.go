@@ -50,9 +50,9 @@ func (s selectionShard) find(at int64) selection {
 	v := s.db.View()
 	defer v.Close()
 	metric := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}
-	found, err := s.selections.find(v, &reading{selector: newSelector(new(wire.Encoder), metric, plan.Unhashed, plan.Grouping{}), mint: at, maxt: at}, nil)
+	found, err := s.selections.find(v, &reading{selector: newSelector(new(wire.Encoder), metric, plan.Unhashed, plan.Grouping{}), mint: at, maxt: at}, new(arena[int32]), nil)
 	require.NoError(s, err)
-	return found
+	return found.selection
 }
 
 func TestSelectionsOutlastExpiry(t *testing.T) {

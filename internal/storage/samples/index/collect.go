@@ -8,13 +8,20 @@ import (
 	"strings"
 )
 
-// A Collector gathers the label names, or values, of some series. A string belongs in the result as
+// A Collector gathers the label names, or the values of one label, of some series. A string belongs in the result as
 // soon as one series that has it counts, so the collector asks about few series.
 type Collector struct {
 	// Accept takes a string that a series has, and reports whether that series counts. It may be
 	// called again for a string that it has taken, but at most once for each part.
 	Accept func(string, ID) bool
 	taken  map[string]struct{}
+	found  foundCodes
+}
+
+// foundCodes has some of one segment's codes whose values have been taken.
+type foundCodes struct {
+	of    *Segment
+	codes [1024]uint32
 }
 
 // worthRemembering is the most values of a label that are remembered only so that a later segment need not prove them again.
@@ -54,7 +61,7 @@ func (x Index) NamesOf(ids []ID, c *Collector) {
 // ValuesOf is NamesOf for the values of one label.
 func (x Index) ValuesOf(name string, ids []ID, c *Collector) {
 	for p, ids := range x.split(ids) {
-		p.valuesOf(name, slices.Values(ids), c)
+		p.valuesOf(name, slices.Values(ids), len(ids), c)
 	}
 }
 
@@ -80,7 +87,7 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 	for i, p := range x {
 		s, ok := p.(*Segment)
 		if !ok {
-			p.valuesOf(name, among.between(p.first(), x.last(i)), c)
+			p.valuesOf(name, among.between(p.first(), x.last(i)), 0, c)
 			continue
 		}
 		n, ok := s.nameNumber(name)
@@ -89,7 +96,7 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 		}
 		lo, hi, e := s.byName.At(n), s.byName.At(n+1), s.nameRanges.At(n)
 		if int(hi-lo) > among.atMost(e.first, e.last) {
-			s.valuesOf(name, among.between(e.first, e.last), c)
+			s.valuesOf(name, among.between(e.first, e.last), among.atMost(e.first, e.last), c)
 			continue
 		}
 		comesAgain := slices.ContainsFunc(x[i+1:], func(p Part) bool { _, ok := p.(*Segment); return ok })
@@ -137,7 +144,7 @@ func (s *Segment) proveName(name string, col column, e idRange, among *Set, c *C
 		return
 	}
 	for id := range among.between(e.first, e.last) {
-		if row, ok := s.row(id); ok && s.pairIn(col, row) < col.hi && c.offer(name, id) {
+		if row, ok := s.row(id); ok && s.code(col, row) != 0 && c.offer(name, id) {
 			return
 		}
 	}
@@ -182,17 +189,20 @@ func (s *Segment) namesOf(ids iter.Seq[ID], c *Collector) {
 	}
 }
 
-func (s *Segment) valuesOf(name string, ids iter.Seq[ID], c *Collector) {
+func (s *Segment) valuesOf(name string, ids iter.Seq[ID], about int, c *Collector) {
 	col := s.column(name)
-	if col.lo == col.hi {
+	if col.values() == 0 {
 		return
 	}
-	var found [256]uint32 // some of the pairs, each plus one
+	codes, rows := s.codes(col, about), rowFinder{Segment: s}
+	if c.found.of != s {
+		c.found = foundCodes{of: s}
+	}
 	for id := range ids {
-		if row, ok := s.row(id); ok {
-			pair := s.pairIn(col, row)
-			if known := &found[pair%uint32(len(found))]; pair < col.hi && *known != pair+1 && c.offer(s.pairValue(pair), id) {
-				*known = pair + 1
+		if row, ok := rows.find(id); ok {
+			code := codes.at(row)
+			if known := &c.found.codes[code%uint32(len(c.found.codes))]; code != 0 && *known != code && c.offer(s.pairValue(col.pair(code)), id) {
+				*known = code
 			}
 		}
 	}
@@ -208,7 +218,7 @@ func (r *Recent) namesOf(ids iter.Seq[ID], c *Collector) {
 	}
 }
 
-func (r *Recent) valuesOf(name string, ids iter.Seq[ID], c *Collector) {
+func (r *Recent) valuesOf(name string, ids iter.Seq[ID], _ int, c *Collector) {
 	for id := range ids {
 		if value := keyValue(r.key(id), name); value != "" {
 			c.offer(value, id)

@@ -2,7 +2,8 @@
 //
 // An index is a list of parts over ascending, disjoint ranges of ids:
 // immutable segments on disk, then the few series created since the last of
-// them was written. Nearly all of it is therefore page cache, not heap.
+// them was written. Nearly all of it is therefore page cache, not heap. Only the
+// labels that queries test most are also kept in memory, as columns (column.go, cache.go).
 // It knows nothing of time, nor of which series have been forgotten; callers
 // pass that in.
 //
@@ -29,7 +30,7 @@ type Part interface {
 	appendKey(dst []byte, id ID) []byte
 	label(name string) func(ID) string
 	namesOf(ids iter.Seq[ID], c *Collector)
-	valuesOf(name string, ids iter.Seq[ID], c *Collector)
+	valuesOf(name string, ids iter.Seq[ID], about int, c *Collector)
 }
 
 // An Index lists its parts in the order of their ids.

@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -16,44 +17,81 @@ import (
 type term struct {
 	pattern.Matcher
 	column
-	listed bool     // a row matches if and only if it has one of pairs
-	pairs  []uint32 // distinct
-	rows   int      // how many rows have one of pairs
+	kind  termKind
+	pairs []uint32 // distinct, and in order
+	rows  int      // if it is listed, how many have one of pairs
 }
 
+// A termKind says which rows match.
+type termKind uint8
+
+const (
+	tested   termKind = iota // those whose value the matcher takes
+	listed                   // those that have one of pairs
+	excluded                 // those that have none of pairs
+	labelled                 // those that have any value
+)
+
 // manyRows is how many rows take longer to look at than a set of the wanted series takes to make.
-const manyRows = 4096
+const manyRows = 1 << 14
+
+// resolve appends to pairs those of the term that it returns.
+func (s *Segment) resolve(pairs []uint32, m *labels.Matcher) (term, []uint32) {
+	t := term{Matcher: pattern.Matcher{Matcher: m}, column: s.column(m.Name), rows: math.MaxInt}
+	negated := m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp
+	switch {
+	case m.Type == labels.MatchRegexp && m.Value == ".*", t.values() == 0 && m.Matches(""):
+		t.kind = excluded
+	case t.values() == 0:
+		t = s.listed(t, nil)
+	case m.Type == labels.MatchRegexp && m.Value == ".+", negated && m.Value == "":
+		t.kind = labelled
+	default:
+		if more, ok := s.literals(pairs, m, t.column); ok && negated {
+			t.kind, t.pairs, pairs = excluded, more[len(pairs):], more
+		} else if ok {
+			t, pairs = s.listed(t, more[len(pairs):]), more
+		}
+	}
+	return t, pairs
+}
+
+// takesAll reports whether every row is known to satisfy a term, as with most that stand for a dashboard's "All".
+func (s *Segment) takesAll(t *term) bool {
+	return t.rows == s.Len() || t.kind == excluded && len(t.pairs) == 0 || t.kind == labelled && s.postings.size(t.lo, t.hi) == s.Len()
+}
 
 // match walks the postings of the most selective matcher, or the wanted series if
-// they are fewer, and tests those rows against the other matchers. So a selector
+// they are far fewer, and tests those rows against the other matchers. So a selector
 // costs neither by its wide matchers nor by the series that are not wanted.
 func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) (_ []ID, err error) {
 	var (
 		termSpace [8]term
 		pairSpace [16]uint32
 	)
-	terms, pairs, fewest := termSpace[:0], pairSpace[:0], math.MaxInt
+	terms, pairs, fewest := termSpace[:0], pairSpace[:0], s.Len()
 	for _, m := range ms {
-		t := term{Matcher: pattern.Matcher{Matcher: m}, column: s.column(m.Name), rows: math.MaxInt}
-		if more, ok := s.literals(pairs, m, t.column); ok {
-			t, pairs = s.listed(t, more[len(pairs):]), more
-		}
+		var t term
+		t, pairs = s.resolve(pairs, m)
 		if fewest = min(fewest, t.rows); fewest == 0 {
 			return dst, nil
 		}
-		terms = append(terms, t)
+		if !s.takesAll(&t) {
+			terms = append(terms, t)
+		}
 	}
 	var wanted *Set
 	var within idRange
-	if in.Wanted != nil && min(fewest, s.ids.Len()) > manyRows {
+	if in.Wanted != nil && fewest > manyRows {
 		wanted, within = in.Wanted(), s.rangeOf(terms)
 		fewest = min(fewest, wanted.atMost(within.first, within.last))
+		in.From, in.To = max(in.From, within.first), min(in.To, within.last+1)
 	}
 	scope := account.Scope()
 	defer scope.Close()
 	for i, t := range terms {
 		// Testing every value of a label is worth it only if there are fewer values than rows to test.
-		if !t.listed && int(t.hi-t.lo) < fewest && !t.Matches("") {
+		if t.kind == tested && t.values() < fewest && !t.Matches("") {
 			matching, err := s.matching(&terms[i].Matcher, t.column, scope)
 			if err != nil {
 				return nil, err
@@ -65,44 +103,42 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	slices.SortFunc(terms, func(a, b term) int { return a.rows - b.rows })
 
 	// Rows and ids are the same size, so the rows are worked on where the ids will be.
-	start := len(dst)
 	lo, _ := s.row(in.From)
 	hi, _ := s.row(in.To)
-	if dst, err = budget.Grow(account, dst, min(fewest, int(max(lo, hi)-lo))); err != nil {
+	if fewest == 0 || lo >= hi {
+		return dst, nil
+	}
+	if dst, err = budget.Grow(account, dst, min(fewest, int(hi-lo))); err != nil {
 		return nil, err
 	}
+	rows := mapped.Cast[uint32](dst[len(dst):cap(dst)])[:0]
+	const postingsPerMember = 8 // that take as long to walk
 	switch {
-	case len(terms) > 0 && terms[0].listed && terms[0].rows == fewest:
-		dst, terms = s.appendPostings(dst, terms[0].pairs, lo, max(lo, hi)), terms[1:]
-	case wanted != nil:
+	case len(terms) > 0 && terms[0].rows == fewest && (wanted == nil || len(terms[0].pairs) > 1):
+		rows, err = s.union(rows, &terms[0], lo, hi, scope)
+		terms = terms[1:]
+	case wanted == nil:
+		for row := lo; row < hi; row++ {
+			rows = append(rows, row)
+		}
+	case len(terms) > 0 && terms[0].rows/postingsPerMember <= fewest && len(terms[0].pairs) == 1:
+		rows = s.appendWanted(rows, s.postingsOf(terms[0].pairs[0]), lo, hi, wanted)
+		terms = terms[1:]
+	default:
+		finder := rowFinder{Segment: s}
 		for id := range wanted.between(within.first, within.last) {
-			if row, ok := s.row(id); ok && lo <= row && row < hi {
-				dst = append(dst, ID(row))
+			if row, ok := finder.find(id); ok && lo <= row && row < hi {
+				rows = append(rows, row)
 			}
 		}
-	default:
-		for row := lo; row < hi; row++ {
-			dst = append(dst, ID(row))
-		}
 	}
-	rows := mapped.Cast[uint32](dst[start:])
-	for _, t := range terms { // first, since an intersection can skip rows
-		if len(t.pairs) == 1 {
-			rows = intersect(rows, s.postingsOf(t.pairs[0]))
-		}
+	for i := 0; i < len(terms) && len(rows) > 0 && err == nil; i++ {
+		rows, err = s.filter(rows, &terms[i], scope)
 	}
-	for i := range terms {
-		if len(terms[i].pairs) == 1 {
-			continue
-		}
-		if rows, err = s.filter(rows, &terms[i], scope); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return nil, err
 	}
-	for i, row := range rows {
-		dst[start+i] = s.id(row)
-	}
-	return dst[:start+len(rows)], nil
+	return append(dst, s.toIDs(rows)...), nil
 }
 
 // MostMatches bounds the rows that a selection would look at, by the matchers that
@@ -111,9 +147,8 @@ func (s *Segment) MostMatches(ms []*labels.Matcher) int {
 	most := s.ids.Len()
 	var space [16]uint32
 	for _, m := range ms {
-		if pairs, ok := s.literals(space[:0], m, s.column(m.Name)); ok {
-			most = min(most, s.listed(term{}, pairs).rows)
-		}
+		t, _ := s.resolve(space[:0], m)
+		most = min(most, t.rows)
 	}
 	return most
 }
@@ -122,7 +157,7 @@ func (s *Segment) MostMatches(ms []*labels.Matcher) int {
 func (s *Segment) rangeOf(terms []term) idRange {
 	first, last := uint32(0), uint32(s.ids.Len()-1)
 	for _, t := range terms {
-		if len(t.pairs) == 1 {
+		if t.kind == listed && len(t.pairs) == 1 {
 			p := s.postingsOf(t.pairs[0])
 			first, last = max(first, p.items.At(p.at)), min(last, p.items.At(p.end-1))
 		}
@@ -130,13 +165,13 @@ func (s *Segment) rangeOf(terms []term) idRange {
 	return idRange{s.id(first), s.id(last)}
 }
 
-// literals appends the pairs of a matcher that spells out its values, none of them empty.
+// literals appends the pairs of a matcher that spells out the values that it takes or leaves, none of them empty.
 func (s *Segment) literals(pairs []uint32, m *labels.Matcher, c column) (_ []uint32, ok bool) {
 	var values []string
 	switch m.Type {
-	case labels.MatchEqual:
+	case labels.MatchEqual, labels.MatchNotEqual:
 		values = []string{m.Value}
-	case labels.MatchRegexp:
+	case labels.MatchRegexp, labels.MatchNotRegexp:
 		values = m.SetMatches()
 	}
 	if len(values) == 0 || slices.Contains(values, "") {
@@ -174,45 +209,88 @@ func (s *Segment) matching(m *pattern.Matcher, c column, account *budget.Account
 }
 
 func (s *Segment) listed(t term, pairs []uint32) term {
-	t.listed, t.pairs, t.rows = true, pairs, 0
+	t.kind, t.pairs, t.rows = listed, pairs, 0
 	for _, pair := range pairs {
 		t.rows += s.postings.size(pair, pair+1)
 	}
 	return t
 }
 
-// appendPostings appends, in order, the rows in [lo, hi) that have one of pairs.
-func (s *Segment) appendPostings(dst []ID, pairs []uint32, lo, hi uint32) []ID {
-	start := len(dst)
-	for _, pair := range pairs {
+// union fills an empty list with the rows in [lo, hi) that satisfy a listed term, in order.
+func (s *Segment) union(rows []uint32, t *term, lo, hi uint32, account *budget.Account) ([]uint32, error) {
+	for _, pair := range t.pairs {
 		p := s.postingsOf(pair)
-		for rows := p.next(lo); len(rows) > 0 && rows[0] < hi; rows = p.next(lo) {
-			dst = append(dst, mapped.Cast[ID](rows[:Gallop(rows, hi)])...)
+		for some := p.next(lo); len(some) > 0 && some[0] < hi; some = p.next(lo) {
+			rows = append(rows, some[:Gallop(some, hi)]...)
 		}
 	}
-	if len(pairs) > 1 {
-		slices.Sort(dst[start:])
+	const wordsPerRow = 16 // of a bitmap, that take as long as sorting does
+	words := int(hi-lo)/64 + 1
+	switch {
+	case len(t.pairs) == 1:
+	case words > wordsPerRow*len(rows):
+		slices.Sort(rows)
+	default:
+		if err := account.Reserve(8 * int64(words)); err != nil {
+			return nil, err
+		}
+		bitmap := make([]uint64, words)
+		for _, row := range rows {
+			bitmap[(row-lo)/64] |= 1 << ((row - lo) % 64)
+		}
+		rows = rows[:0]
+		for i, word := range bitmap {
+			for ; word != 0; word &= word - 1 {
+				rows = append(rows, lo+uint32(64*i+bits.TrailingZeros64(word)))
+			}
+		}
 	}
-	return dst
+	return rows, nil
 }
 
-// filter keeps, in place, the rows that satisfy t.
-func (s *Segment) filter(rows []uint32, t *term, account *budget.Account) (_ []uint32, err error) {
-	kept := rows[:0]
-	// Neighbours mostly share a value, so the last verdict is worth keeping.
-	last, ok := t.hi, t.Matches("")
+// appendWanted appends those of p's rows in [lo, hi) whose series are in a set. Where the set has a gap, it skips ahead.
+func (s *Segment) appendWanted(rows []uint32, p postings, lo, hi uint32, wanted *Set) []uint32 {
+	var space [256]uint32
+	for some := p.next(lo); len(some) > 0 && some[0] < hi; some = p.next(lo) {
+		ids := s.toIDs(append(space[:0], some[:Gallop(some, hi)]...))
+		for i, id := range ids {
+			if wanted.Has(id) {
+				rows = append(rows, some[i])
+			}
+		}
+		next, ok := wanted.Next(ids[len(ids)-1] + 1)
+		if !ok {
+			break
+		}
+		lo, _ = s.rowAfter(some[len(ids)-1], ids[len(ids)-1], next)
+	}
+	return rows
+}
+
+// filter keeps, in place, the rows that satisfy t. It judges a value once, and not for each row that has it.
+func (s *Segment) filter(rows []uint32, t *term, account *budget.Account) ([]uint32, error) {
+	codes := s.codes(t.column, len(rows))
+	if codes.packed == nil && t.kind == listed && len(t.pairs) == 1 {
+		return intersect(rows, s.postingsOf(t.pairs[0])), nil
+	}
+	var verdicts [1024]struct{ after, kept uint32 } // of the code before after: 1 or 0
+	kept := uint32(0)
 	for _, row := range rows {
-		if pair := s.pairIn(t.column, row); pair != last {
-			if ok, err = s.accepts(t, pair, account); err != nil {
+		code := codes.at(row)
+		v := &verdicts[code%uint32(len(verdicts))]
+		if v.after != code+1 {
+			ok, err := s.accepts(t, code, account)
+			if err != nil {
 				return nil, err
 			}
-			last = pair
+			if v.after, v.kept = code+1, 0; ok {
+				v.kept = 1
+			}
 		}
-		if ok {
-			kept = append(kept, row)
-		}
+		rows[kept] = row
+		kept += v.kept
 	}
-	return kept, account.Err()
+	return rows[:kept], account.Err()
 }
 
 // intersect keeps, in place, the rows that are also in p. Each list skips
@@ -236,16 +314,17 @@ func intersect(rows []uint32, p postings) []uint32 {
 	return kept
 }
 
-func (s *Segment) accepts(t *term, pair uint32, account *budget.Account) (bool, error) {
+func (s *Segment) accepts(t *term, code uint32, account *budget.Account) (bool, error) {
 	switch {
-	case t.listed:
-		_, ok := slices.BinarySearch(t.pairs, pair)
-		return ok, nil
-	case pair == t.hi:
+	case code == 0:
 		return t.Match(account, "")
-	default:
-		return t.Match(account, s.pairValue(pair))
+	case t.kind == tested:
+		return t.Match(account, s.pairValue(t.pair(code)))
+	case t.kind == labelled:
+		return true, nil
 	}
+	_, found := slices.BinarySearch(t.pairs, t.pair(code))
+	return found == (t.kind == listed), nil
 }
 
 // Gallop returns how many elements of sorted are less than x, in time

@@ -1,12 +1,12 @@
 package index
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"runtime"
 	"runtime/debug"
 	"sort"
+	"strings"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -26,6 +26,7 @@ type SegmentFile struct {
 	*mapped.File
 	unverified tables
 	span       idRange
+	names      map[string]int // their places in byName; nil if they are too many to keep
 }
 
 // A Segment is a SegmentFile as one read sees it. Its methods panic on damage: see mapped.Catch.
@@ -36,6 +37,7 @@ type Segment struct {
 	postings, rows storedLists[uint32]
 	byName         mapped.Array[uint32]
 	nameRanges     mapped.Array[idRange]
+	cache          *Cache
 }
 
 type tables struct {
@@ -136,7 +138,31 @@ func OpenSegment(path string) (_ *SegmentFile, err error) {
 		byKey:   mapped.Cast[uint64](f.Section(8)),
 		digests: mapped.Cast[Digest](f.Section(10)),
 	}
-	return &SegmentFile{f, t, idRange{mapped.Load(f, &t.ids[0]), mapped.Load(f, &t.ids[len(t.ids)-1])}}, nil
+	file := &SegmentFile{File: f, unverified: t, span: idRange{mapped.Load(f, &t.ids[0]), mapped.Load(f, &t.ids[len(t.ids)-1])}}
+	file.names = file.readNames()
+	return file, nil
+}
+
+func (f *SegmentFile) readNames() map[string]int {
+	const mostBytes, entryBytes = 32 << 10, 48
+	var lease mapped.Lease
+	defer lease.Close()
+	s, names, bytes := f.Read(&lease), map[string]int{}, 0
+	for n := range s.nameRanges.Len() {
+		name := s.pairName(s.byName.At(n))
+		if bytes += entryBytes + len(name); bytes > mostBytes {
+			return nil
+		}
+		names[strings.Clone(name)] = n
+	}
+	return names
+}
+
+// ReadWith is Read for a segment that keeps the columns which it reads most in a cache.
+func (f *SegmentFile) ReadWith(lease *mapped.Lease, cache *Cache) *Segment {
+	s := f.Read(lease)
+	s.cache = cache
+	return s
 }
 
 // Read returns the segment for one read.
@@ -187,24 +213,6 @@ func (s *Segment) IDs() iter.Seq[ID] {
 			}
 		}
 	}
-}
-
-// id is the inverse of row.
-func (s *Segment) id(row uint32) ID {
-	if n := s.Len(); int(s.span.last-s.span.first) == n-1 && int(row) < n { // none is missing
-		return s.span.first + ID(row)
-	}
-	return s.ids.At(int(row))
-}
-
-// row returns the row of id, or else of the next id after it.
-func (s *Segment) row(id ID) (uint32, bool) {
-	// Ids ascend by at least one a row, which pins the row down where few are missing.
-	n := s.Len()
-	hi := min(max(int(id)-int(s.span.first)+1, 0), n)
-	lo := min(max(n-1-int(s.span.last)+int(id), 0), hi)
-	row, ok := sort.Find(hi-lo, func(i int) int { return cmp.Compare(id, s.id(uint32(lo+i))) })
-	return uint32(lo + row), ok
 }
 
 // home is where the search for a hash starts in byKey.
@@ -308,44 +316,4 @@ func (s *Segment) pairName(pair uint32) string {
 func (s *Segment) pairValue(pair uint32) string {
 	_, value, _ := cutPair(alias(s.pairs.at(pair)))
 	return value
-}
-
-// A column is the pairs of one name: lo to hi-1.
-type column struct{ lo, hi uint32 }
-
-func (s *Segment) column(name string) column {
-	if n, ok := s.nameNumber(name); ok {
-		return s.nthColumn(n)
-	}
-	return column{}
-}
-
-func (s *Segment) nthColumn(n int) column { return column{s.byName.At(n), s.byName.At(n + 1)} }
-
-// nameNumber returns the place of a name in byName.
-func (s *Segment) nameNumber(name string) (n int, ok bool) {
-	n = sort.Search(s.nameRanges.Len(), func(n int) bool { return s.pairName(s.byName.At(n)) >= name })
-	return n, n < s.nameRanges.Len() && s.pairName(s.byName.At(n)) == name
-}
-
-// pairIn returns the pair that a row has in a column, or c.hi if it has none.
-func (s *Segment) pairIn(c column, row uint32) uint32 {
-	for _, pair := range s.rows.at(row) {
-		if pair >= c.lo {
-			return min(pair, c.hi)
-		}
-	}
-	return c.hi
-}
-
-func (s *Segment) label(name string) func(ID) string {
-	c := s.column(name)
-	return func(id ID) string {
-		if row, ok := s.row(id); ok {
-			if pair := s.pairIn(c, row); pair < c.hi {
-				return s.pairValue(pair)
-			}
-		}
-		return ""
-	}
 }

@@ -73,21 +73,22 @@ func (s *Set) Next(id ID) (ID, bool) {
 	return 0, false
 }
 
-// Keep appends those of some ascending ids that are members. dst may be ids[:0].
-func (s *Set) Keep(dst, ids []ID) []ID {
-	for i := 0; i < len(ids); i++ {
-		switch id := ids[i]; {
-		case s.Has(id):
-			dst = append(dst, id)
-		case s.atMost(id, id) == 0: // it is in a gap, which may be long
-			next, ok := s.Next(id)
-			if !ok {
-				return dst
+// Bytes returns the size of the set.
+func (s *Set) Bytes() int64 { return int64(8*len(s.groups) + 8*groupWords*len(s.words)) }
+
+// Len returns how many members the set has.
+func (s *Set) Len() int { return int(s.before[len(s.groups)]) }
+
+// Words yields the set as NewSet takes it.
+func (s *Set) Words(yield func(ID, uint64) bool) bool {
+	for g, at := range s.groups {
+		for i := 0; at != 0 && i < groupWords; i++ {
+			if word := s.words[at][i]; word != 0 && !yield(ID(g*groupIDs+i*WordIDs), word) {
+				return false
 			}
-			i += Gallop(ids[i:], next) - 1
 		}
 	}
-	return dst
+	return true
 }
 
 // between yields the members from first to last.

@@ -2,56 +2,74 @@ package index
 
 import "math/bits"
 
-// mostCombinations bounds what Tabulate remembers. Beyond it few repeat.
-const mostCombinations = 1024
+// mostCombinations bounds what Tabulate remembers. Beyond it few repeat, other than among neighbours.
+const mostCombinations = 2048
 
 // Tabulate appends f of each id. f must depend only on the labels with these
 // names, so that it need not be called again for a series that agrees on them
 // with an earlier one. ids ascend.
 func Tabulate[T any](dst []T, x Index, ids []ID, names []string, f func(ID) T) []T {
 	for p, ids := range x.split(ids) {
-		n := len(ids)
-		var columns []column
-		s, ok := p.(*Segment)
-		if ok && n > 2 {
-			columns, ok = s.columns(names)
-		}
-		known := map[uint64]T{}
-		for _, id := range ids {
-			if !ok || n <= 2 {
-				dst = append(dst, f(id))
+		if s, ok := p.(*Segment); ok && len(ids) > 2 {
+			if columns, ok := s.columns(names, len(ids)); ok {
+				dst = tabulate(dst, s, columns, ids, f)
 				continue
 			}
-			key := s.combination(columns, id)
-			v, seen := known[key]
-			if !seen {
-				if v = f(id); len(known) < mostCombinations {
-					known[key] = v
-				}
-			}
-			dst = append(dst, v)
+		}
+		for _, id := range ids {
+			dst = append(dst, f(id))
 		}
 	}
 	return dst
 }
 
 // columns finds some names, and reports whether a word can number the
-// combinations of their values.
-func (s *Segment) columns(names []string) (columns []column, ok bool) {
+// combinations of their values, from 1 on.
+func (s *Segment) columns(names []string, rows int) (columns []codeReader, ok bool) {
 	width := 0
 	for _, name := range names {
-		if c := s.column(name); c.hi > c.lo {
-			columns, width = append(columns, c), width+bits.Len32(c.hi-c.lo)
+		if c := s.column(name); c.values() > 0 {
+			columns, width = append(columns, s.codes(c, rows)), width+c.codeBits()
+		}
+		if width >= 64 {
+			return nil, false
 		}
 	}
-	return columns, width <= 64
+	return columns, true
 }
 
-// combination numbers the values that one of the segment's series has in some columns.
-func (s *Segment) combination(columns []column, id ID) (key uint64) {
-	row, _ := s.row(id)
-	for _, c := range columns {
-		key = key<<bits.Len32(c.hi-c.lo) | uint64(s.pairIn(c, row)-c.lo)
+func tabulate[T any](dst []T, s *Segment, columns []codeReader, ids []ID, f func(ID) T) []T {
+	type slot struct {
+		combination uint64 // 0 if it is empty
+		value       T
 	}
-	return key
+	// Open addressing takes a fifth of the time of a map. The table is at most half full.
+	sizeBits := bits.Len(uint(2*min(len(ids), mostCombinations) - 1))
+	known, used := make([]slot, 1<<sizeBits), 0
+	rows := rowFinder{Segment: s}
+	for _, id := range ids {
+		row, ok := rows.find(id)
+		if !ok { // it has been forgotten
+			dst = append(dst, f(id))
+			continue
+		}
+		combination := uint64(1)
+		for i := range columns {
+			combination = combination<<(columns[i].codeBits()%64) | uint64(columns[i].at(row))
+		}
+		if 2*used > len(known) {
+			clear(known)
+			used = 0
+		}
+		at := int(combination * 0x9e3779b97f4a7c15 >> (64 - sizeBits))
+		for known[at].combination != combination && known[at].combination != 0 {
+			at = (at + 1) & (len(known) - 1)
+		}
+		if known[at].combination == 0 {
+			known[at] = slot{combination, f(id)}
+			used++
+		}
+		dst = append(dst, known[at].value)
+	}
+	return dst
 }

@@ -157,6 +157,9 @@ func padding(size int) int { return -size & 7 }
 func (f *File) Path() string { return f.path }
 func (f *File) Size() int64  { return f.size }
 
+// Serial is unique in the process.
+func (f *File) Serial() uint64 { return f.serial }
+
 // Section returns bytes that are not to be believed: see Lease.
 func (f *File) Section(i int) []byte { return f.sections[i] }
 
