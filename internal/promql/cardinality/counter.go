@@ -21,7 +21,6 @@ import (
 // forgets the rarest values of the labels that take the most room. A label's bytes, and its sketch
 // of distinct values, still cover every series.
 type Counter struct {
-	series  int64
 	labels  map[string]*labelCounts
 	account *budget.Account
 
@@ -51,10 +50,9 @@ func NewCounter(account *budget.Account) *Counter {
 	return &Counter{labels: map[string]*labelCounts{}, account: account, limit: min(max(account.Ceiling()/64, 1<<20), 16<<20)}
 }
 
-// Add counts one series.
-func (c *Counter) Add(series labels.Labels) error {
-	c.series++
-	series.Range(c.addLabel)
+// Add counts one label of so many series.
+func (c *Counter) Add(name, value string, series int) error {
+	c.addLabel(labels.Label{Name: name, Value: value}, int64(series))
 	if more := c.bytes - c.reserved; more > 0 {
 		if err := c.account.Reserve(more); err != nil {
 			return err
@@ -67,21 +65,21 @@ func (c *Counter) Add(series labels.Labels) error {
 	return nil
 }
 
-func (c *Counter) addLabel(label labels.Label) {
+func (c *Counter) addLabel(label labels.Label, series int64) {
 	l := c.labels[label.Name]
 	if l == nil {
 		l = &labelCounts{name: strings.Clone(label.Name), values: map[string]*int64{}}
 		c.labels[l.name] = l
 		c.bytes += l.ownBytes()
 	}
-	l.series++
-	l.textBytes += int64(len(label.Name) + len(label.Value))
+	l.series += series
+	l.textBytes += series * int64(len(label.Name)+len(label.Value))
 	if n := l.values[label.Value]; n != nil {
-		*n++
+		*n += series
 		return
 	}
 	c.bytes -= l.ownBytes() + l.valueBytes
-	l.values[strings.Clone(label.Value)] = new(int64(1))
+	l.values[strings.Clone(label.Value)] = new(series)
 	l.valueBytes += l.bytesOf(label.Value)
 	hash := uint32(xxhash.Sum64String(label.Value))
 	if i, found := slices.BinarySearch(l.leastHashes, hash); !found && i < keptHashes {
@@ -136,8 +134,8 @@ func (l *labelCounts) forgetRarerHalf() (freed int64) {
 	return freed
 }
 
-// Encode returns a tally of what was counted, with the n largest of each kind. It stays reserved.
-func (c *Counter) Encode(n int) ([]byte, error) {
+// Encode returns a tally of so many series, whose labels have been counted, with the n largest of each kind. It stays reserved.
+func (c *Counter) Encode(series, n int) ([]byte, error) {
 	if err := c.account.Reserve(c.bytes); err != nil { // for the tally, which copies the values
 		return nil, err
 	}
@@ -172,7 +170,7 @@ func (c *Counter) Encode(n int) ([]byte, error) {
 		return nil, err
 	}
 	e := wire.Encoder{B: make([]byte, 0, size)}
-	e.Varint(c.series)
+	e.Varint(int64(series))
 	for _, top := range tops {
 		e.Count(len(top))
 		for _, r := range top {

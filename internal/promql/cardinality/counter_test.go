@@ -25,13 +25,16 @@ func TestAnExplosionIsCountedInBoundedMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			counter := NewCounter(budget.NewPool("store-0", 8<<20).Open())
+			add := func(series labels.Labels) {
+				series.Range(func(l labels.Label) { require.NoError(t, counter.Add(l.Name, l.Value, 1)) })
+			}
 			for i := range runaway {
-				require.NoError(t, counter.Add(labels.NewBuilder(labels.FromStrings("__name__", "requests", "job", "web")).Set(c.label(i)).Labels()))
+				add(labels.NewBuilder(labels.FromStrings("__name__", "requests", "job", "web")).Set(c.label(i)).Labels())
 				if i%100 == 0 {
-					require.NoError(t, counter.Add(labels.FromStrings("__name__", "up", "job", "node", "instance", fmt.Sprint(i%3000))))
+					add(labels.FromStrings("__name__", "up", "job", "node", "instance", fmt.Sprint(i%3000)))
 				}
 			}
-			encoded, err := counter.Encode(10)
+			encoded, err := counter.Encode(runaway+runaway/100, 10)
 			require.NoError(t, err)
 			tally := NewTally()
 			require.NoError(t, tally.Merge(encoded, nil))

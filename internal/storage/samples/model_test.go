@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
 var seeds = flag.Int("seeds", 12, "random histories for TestAgainstTwin")
@@ -214,6 +215,9 @@ func (m *model) read() {
 	ms := m.matchers()
 	v := m.db.View()
 	defer v.Close()
+	if mint%2 == 0 {
+		v.UseCache(modelCache)
+	}
 	if m.rand.IntN(4) == 0 { // a view outlives the layout that it began with
 		m.flush()
 		require.NoError(m, m.db.compact(m.Context()))
@@ -244,6 +248,8 @@ func (m *model) read() {
 	}))
 	require.Empty(m, present)
 }
+
+var modelCache = index.NewCache(1<<20, func() {})
 
 func (m *model) readView(v *View, ms []*labels.Matcher, mint, maxt int64) {
 	want, from := m.twin.match(ms), ID(m.rand.IntN(int(m.twin.next)+1))

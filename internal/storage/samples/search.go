@@ -142,26 +142,35 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 }
 
 // Series visits each series once. Long stretches of them come in the order of their labels.
-func (s *Search) Series(ctx context.Context, visit func(ID) error) error {
-	return s.series(ctx, true, visit)
-}
-
-// Unsorted is Series in no order, which takes less time and memory.
-func (s *Search) Unsorted(ctx context.Context, visit func(ID) error) error {
-	return s.series(ctx, false, visit)
-}
-
-func (s *Search) series(ctx context.Context, sorted bool, visit func(ID) error) (err error) {
+func (s *Search) Series(ctx context.Context, visit func(ID) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
-	ids, err := s.Candidates(ctx)
-	ids = slices.DeleteFunc(ids, func(id ID) bool { return !s.hasSample(ctx, id) })
-	if err = cmp.Or(err, s.err); err == nil && sorted {
+	ids, err := s.found(ctx)
+	if err == nil {
 		err = s.view.index().SortByLabels(ids, s.account)
 	}
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = cmp.Or(visit(ids[i]), s.count(ctx, 1))
 	}
 	return err
+}
+
+// CountLabels returns the number of series, and visits their labels as index.Index.CountPairs does.
+func (s *Search) CountLabels(ctx context.Context, visit func(name, value string, series int) error) (series int, err error) {
+	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
+	ids, err := s.found(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return len(ids), s.view.index().CountPairs(ids, s.account, func(name, value string, series int) error {
+		return cmp.Or(visit(name, value, series), s.count(ctx, 1))
+	})
+}
+
+// found returns the candidates that have a sample in the window.
+func (s *Search) found(ctx context.Context) ([]ID, error) {
+	ids, err := s.Candidates(ctx)
+	ids = slices.DeleteFunc(ids, func(id ID) bool { return !s.hasSample(ctx, id) })
+	return ids, cmp.Or(err, s.err)
 }
 
 // present returns the series that the window's blocks and heads have. After an error it returns none.

@@ -250,6 +250,20 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 	return min(most, int(v.next-min(from, v.next)))
 }
 
+// MostStrings bounds the values on disk that it takes to select some series, and to list one label of theirs.
+func (v *View) MostStrings(ms []*labels.Matcher, label string) (tested, listed int) {
+	for _, p := range v.index() {
+		if s, ok := p.(*index.Segment); ok {
+			rows := s.MostMatches(ms)
+			tested, listed = tested+s.MostTests(ms, rows), listed+min(s.Values(label), rows)
+		}
+	}
+	return tested, listed
+}
+
+// Exists reports whether a series has not been forgotten.
+func (v *View) Exists(id ID) bool { return v.spans.alive(id) }
+
 // Overlaps reports whether a series began before the end of [mint, maxt] and ended after its start.
 // Unlike Within, it does not depend on how the samples are laid out, so replicas agree on it.
 func (v *View) Overlaps(id ID, mint, maxt int64) bool {

@@ -12,19 +12,34 @@ type Volume struct {
 	Lived float64
 }
 
-// Looks returns how many of some series are worth a look, to estimate their volume in a window: one
-// for each day of all their windows together. For a rule, a look at each would cost as much as the scan.
+// Looks returns how many of some series are worth a look, to estimate their volume in a window: one for each
+// day of all their windows together. A look costs about what reading the series does, so beyond a few, only one in seriesPerLook gets one.
 func Looks(series float64, mint, maxt int64) int {
-	const most = 16
-	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, most-1))
+	const few, most, seriesPerLook = 2, 16, 64
+	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, few-1+series/seriesPerLook, most-1))
 }
 
-// Volume estimates that from the entries of a few of the series, and reads no chunk.
+// spread returns the ith of n ids that are spread evenly over a list.
+func spread(ids []ID, i, n int) ID { return ids[(2*i+1)*len(ids)/(2*n)] }
+
+// meanLifetime returns how long n of some series lived in a window. Each gets a usual interval more, since one sample takes no time.
+func (v *View) meanLifetime(ids []ID, n int, mint, maxt int64) float64 {
+	const interval = 15_000
+	var sum float64
+	for i := range n {
+		sum += v.Lifetime(spread(ids, i, n), mint, maxt)
+	}
+	return interval + sum/float64(n)
+}
+
+// Volume estimates that from the entries of a few of the series, and reads no chunk. The series
+// of a selector differ most in how long they lived, so it looks at the spans of many more.
 func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
+	const spansPerLook = 16
 	mint = max(mint, v.floor)
 	looked := min(len(ids), Looks(float64(len(ids)), mint, maxt))
 	for i := range looked {
-		id := ids[(2*i+1)*len(ids)/(2*looked)]
+		id := spread(ids, i, looked)
 		var one Volume
 		for b := range v.blocksIn(mint, maxt) {
 			own := *b
@@ -37,6 +52,10 @@ func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
 			one.Lived = share(mint, maxt, first, last)
 		}
 		all.Add(one, float64(len(ids))/float64(looked))
+	}
+	if looked > 1 && looked < len(ids) {
+		longer := v.meanLifetime(ids, min(len(ids), spansPerLook*looked), mint, maxt) / v.meanLifetime(ids, looked, mint, maxt)
+		all.Samples, all.Bytes, all.Tabled, all.Lived = longer*all.Samples, longer*all.Bytes, longer*all.Tabled, min(longer*all.Lived, all.Histograms)
 	}
 	return all
 }

@@ -75,10 +75,11 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out 
 		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
 	case plan.SendTally:
 		counter := cardinality.NewCounter(scope)
-		if err := search.Unsorted(ctx, func(id samples.ID) error { return counter.Add(view.Labels(id)) }); err != nil {
+		series, err := search.CountLabels(ctx, counter.Add)
+		if err != nil {
 			return err
 		}
-		record, err := counter.Encode(f.Lookup.Limit)
+		record, err := counter.Encode(series, f.Lookup.Limit)
 		if err != nil {
 			return err
 		}

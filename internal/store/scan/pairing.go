@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -28,7 +29,7 @@ func (r record) pairing() pairing {
 	return pairing{r, identities, rest}
 }
 
-// of returns the series of one of the selections, and their units.
+// of returns the series of one of the selections, and their units. One that is unclassed may have that for its unit.
 func (p *pairing) of(selection int) (ids []samples.ID, unitOf []int32) {
 	for rest := p.selections; selection >= 0 && len(rest) > 0; selection-- {
 		ids, unitOf = cutList[samples.ID](&rest), cutList[int32](&rest)
@@ -39,14 +40,14 @@ func (p *pairing) of(selection int) (ids []samples.ID, unitOf []int32) {
 // unlabelledUnit is that of the series without hashed labels. Every pairing has it.
 const unlabelledUnit = 0
 
-func identityOf(series labels.Labels) (id identity) {
-	series.Range(func(l labels.Label) {
-		if topology.Hashed(l.Name) {
+func identityOf(key []byte) (id identity) {
+	for name, value := range index.KeyPairs(key) {
+		if topology.Hashed(name) {
 			for i, seed := range identitySeeds {
-				id[i] += maphash.Comparable(seed, l)
+				id[i] += maphash.Comparable(seed, labels.Label{Name: name, Value: value})
 			}
 		}
-	})
+	}
 	return id
 }
 
@@ -60,16 +61,18 @@ func (c *Selections) pair(v *samples.View, readings []reading, selections []find
 	if kept := c.get(key); kept != nil {
 		p = kept.pairing()
 	}
-	current, series := p.record != nil, 0
+	current, series, classed := p.record != nil, 0, len(p.identities)
 	for i := range selections {
-		ids, _ := p.of(i)
+		ids, unitOf := p.of(i)
 		visible := selections[i].visible(v)
 		current, series = current && slices.Equal(ids, visible), series+len(visible)
+		current = current && !slices.ContainsFunc(selections[i].places, func(place int32) bool { return unitOf[place] == unclassed })
+		classed += int(selections[i].classed)
 	}
 	if !current {
-		const workingBytes = 112 // for each series, with its place in the record
+		const seriesBytes, unitBytes = 12, 100 // with their places in the record
 		scope := account.Scope()
-		if err := scope.Reserve(workingBytes * int64(series)); err != nil {
+		if err := scope.Reserve(int64(seriesBytes*series + unitBytes*min(classed, series))); err != nil {
 			return p, err
 		}
 		p = p.renewed(v, selections)
@@ -83,6 +86,7 @@ func (c *Selections) pair(v *samples.View, readings []reading, selections []find
 func (p *pairing) renewed(v *samples.View, selections []finding) pairing {
 	numbers, identities := map[identity]int32{{}: unlabelledUnit}, []identity{{}}
 	unitOf, series := make([][]int32, len(selections)), 0
+	var key []byte
 	for i := range selections {
 		ids := selections[i].visible(v)
 		knownIDs, knownUnits := p.of(i)
@@ -92,10 +96,15 @@ func (p *pairing) renewed(v *samples.View, selections []finding) pairing {
 				knownIDs, knownUnits = knownIDs[1:], knownUnits[1:]
 			}
 			var own identity
-			if len(knownIDs) > 0 && knownIDs[0] == id {
+			switch {
+			case len(knownIDs) > 0 && knownIDs[0] == id && knownUnits[0] != unclassed:
 				own = p.identities[knownUnits[0]]
-			} else {
-				own = identityOf(v.Labels(id))
+			case selections[i].classOf[place] == unclassed:
+				unitOf[i][place] = unclassed
+				continue
+			default:
+				key = v.AppendKey(key[:0], id)
+				own = identityOf(key)
 			}
 			unit, ok := numbers[own]
 			if !ok {

@@ -14,8 +14,11 @@ import (
 
 // What it takes for each series that the index may match. Package operator prices the rest.
 const (
-	reuseSeries = 10 * time.Nanosecond  // to take it from a kept selection
-	listSeries  = 300 * time.Nanosecond // to select it and read its labels
+	testSeries = 8 * time.Nanosecond   // to select it, and look at one label's column
+	readSeries = 40 * time.Nanosecond  // to select it, and look at all its labels
+	listSeries = 300 * time.Nanosecond // to select it, and copy its labels
+	testValue  = 300 * time.Nanosecond // to match one of its values against a regular expression
+	listValue  = 100 * time.Nanosecond // to send one, of which some have ended, and some are the same
 	// copySample is what a look-up of raw samples takes for each.
 	copySample = 20 * time.Nanosecond
 )
@@ -33,16 +36,29 @@ func (s *Scan) mostMatches(selectors [][]*labels.Matcher) (most int) {
 // against the budget for series, so the price has none.
 func (s *Scan) priceLookup() {
 	l := s.fragment.Lookup
-	series := float64(s.mostMatches(l.Matchers))
-	s.price.CPU = operator.FragmentTime.Seconds() + series*listSeries.Seconds()
-	if len(l.Matchers) == 0 { // the index lists its strings, and looks for one series that has each
-		s.price.CPU += float64(s.mostMatches([][]*labels.Matcher{nil})) * reuseSeries.Seconds()
+	selectors, each := l.Matchers, listSeries
+	if len(selectors) == 0 {
+		selectors = [][]*labels.Matcher{nil}
 	}
-	if s.fragment.Output == plan.SendTally && len(l.Matchers) == 0 { // it reads the labels of every series
-		s.price.CPU += float64(s.mostMatches([][]*labels.Matcher{nil})) * listSeries.Seconds()
+	switch out := s.fragment.Output; {
+	case out == plan.SendTally:
+		each = readSeries
+	case len(l.Matchers) == 0: // the index lists its strings, and looks for one series that has each
+		each = time.Nanosecond
+	case out == plan.SendLabelValues:
+		each = testSeries
+	case out == plan.SendLabelNames:
+		each = readSeries
 	}
-	if s.fragment.Output == plan.SendSamples {
-		s.price.CPU += s.priceSamples(series)
+	price := operator.FragmentTime + time.Duration(s.mostMatches(selectors))*each
+	for _, p := range s.parts {
+		for _, matchers := range selectors {
+			tested, listed := p.view.MostStrings(matchers, l.Name)
+			price += time.Duration(tested)*testValue + time.Duration(listed)*listValue
+		}
+	}
+	if s.price.CPU = price.Seconds(); s.fragment.Output == plan.SendSamples {
+		s.price.CPU += s.priceSamples(float64(s.mostMatches(l.Matchers)))
 	}
 }
 
@@ -137,7 +153,7 @@ func (s *Scan) load(l leaf) (load operator.Load) {
 	if load.Classes = load.Series; s.projects {
 		load.Classes = float64(len(s.readings[l.reading].classes))
 	}
-	if load.Series > 0 && samples.Looks(load.Series, mint, maxt) == 1 {
+	if load.Series > 0 && samples.Looks(load.Series, mint, maxt) <= len(s.parts) {
 		load.Add(s.parts[largest].view.Volume(ids(largest), mint, maxt), load.Series/float64(len(ids(largest))))
 		return load
 	}

@@ -178,7 +178,7 @@ func (f *finding) narrow(v *samples.View, r *reading, added []samples.ID, number
 			rest, place = rest[skipped:], place+skipped
 		}
 		classed := place < len(f.ids) && f.classOf[place] != unclassed
-		if classed || v.Overlaps(id, r.mint, r.maxt) { // One that has been forgotten has no labels to class it by.
+		if classed || v.Exists(id) { // One that has been forgotten has no labels to class it by.
 			f.live, f.places = append(f.live, id), append(f.places, int32(place))
 			if !classed {
 				missing++

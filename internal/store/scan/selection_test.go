@@ -2,6 +2,7 @@ package scan
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -82,6 +83,34 @@ func TestAFloodThatHasEndedIsNotSelected(t *testing.T) {
 	all := s.find(0)
 	require.Len(t, all.ids, floodSeries)
 	require.Same(t, all.selectionHead, s.find(0).selectionHead, "a selection that is of use is kept")
+}
+
+func TestASeriesIsClassedOnceAWindowHasIt(t *testing.T) {
+	s := newSelectionShard(t)
+	const hours, each = 8, 2000
+	for h := range hours {
+		s.write(h*each, (h+1)*each, int64(h)*hour)
+		s.flush()
+	}
+	const neighbours = 3 * 64 // A block that was merged has times only for each page of ids.
+	require.InDelta(t, each, s.find(7*hour).classed, neighbours)
+	require.InDelta(t, 2*each, s.find(hour).classed, neighbours)
+
+	// One comes back, in the head and then in a block.
+	s.write(5, 6, hour)
+	for range 2 {
+		scan := prepared(t, `sum by (i) (m / rate(m{i!="none"}[5m]))`, []Shard{{Samples: s.db, Selections: s.selections}})
+		p := scan.parts[0]
+		require.Equal(t, p.all.Selected[0].Units, p.all.Selected[1].Units)
+		require.Len(t, slices.Compact(p.all.Selected[0].Units), each+1)
+		for _, selected := range p.all.Selected {
+			require.Len(t, selected.IDs, each+1)
+			for i, id := range selected.IDs {
+				require.Equal(t, p.view.Labels(id), selected.Labels[selected.Classes[i]])
+			}
+		}
+		s.flush()
+	}
 }
 
 func TestAScansShardsShareTheirFewClasses(t *testing.T) {

@@ -31,6 +31,7 @@ type Part interface {
 	label(name string) func(ID) string
 	namesOf(ids iter.Seq[ID], c *Collector)
 	valuesOf(name string, ids iter.Seq[ID], about int, c *Collector)
+	countPairs(ids []ID, account *budget.Account, visit func(name, value string, series int) error) error
 }
 
 // An Index lists its parts in the order of their ids.

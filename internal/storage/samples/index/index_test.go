@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -16,6 +17,15 @@ import (
 
 // A segment's postings and search must select what reading every key does.
 func TestSegmentAgreesWithRecent(t *testing.T) {
+	t.Run("from the file", func(t *testing.T) { testSegmentAgreesWithRecent(t, nil) })
+	t.Run("from columns", func(t *testing.T) {
+		made := 0
+		testSegmentAgreesWithRecent(t, NewCache(1<<20, func() { made++ }))
+		require.Equal(t, 4, made, "each column is made once")
+	})
+}
+
+func testSegmentAgreesWithRecent(t *testing.T, cache *Cache) {
 	r := rand.New(rand.NewPCG(1, 2))
 	const first, n = 100, 3000
 	recent, dropped := NewRecent(first), map[ID]bool{}
@@ -39,7 +49,7 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	f, err := OpenSegment(path)
 	require.NoError(t, err)
 	defer f.Release()
-	s := f.Read(new(mapped.Lease))
+	s := f.ReadWith(new(mapped.Lease), cache)
 
 	for id := ID(first); id < first+n; id++ {
 		key := recent.appendKey(nil, id)
@@ -50,7 +60,7 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 			require.Equal(t, key, AppendKey(nil, Index{s}.Labels(id)))
 		}
 	}
-	names, values := []string{"few0", "few1", "run", "unique", "none"}, []string{"", "0", "1", "17", "1|2|2|29", "1|", "1.*", ".+", "[0-3]"}
+	names, values := []string{"few0", "few1", "run", "unique", "none"}, []string{"", "0", "1", "17", "1|2|2|29", "1|", "1.*", ".+", ".*", "[0-3]", "0|1", "none"}
 	for range 2000 {
 		var ms []*labels.Matcher
 		for range r.IntN(4) {
@@ -83,6 +93,84 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	}
 }
 
+// These paths are taken only by selections of many rows.
+func TestALargeSegmentAgreesWithRecent(t *testing.T) {
+	for _, droppedShare := range []float64{0, 0.3} {
+		r := rand.New(rand.NewPCG(5, 6))
+		const first, n = 70, 3 * manyRows
+		recent, has := NewRecent(first), map[ID]bool{}
+		var b Builder
+		for i := range n {
+			key := AppendKey(nil, labels.FromStrings("most", fmt.Sprint(r.IntN(8)/6), "some", fmt.Sprint(r.IntN(5)), "unique", fmt.Sprint(i)))
+			if id := recent.Add(key); r.Float64() >= droppedShare {
+				has[id] = true
+				b.Add(id, key)
+			}
+		}
+		path := filepath.Join(t.TempDir(), "index")
+		require.NoError(t, b.Write(path))
+		f, err := OpenSegment(path)
+		require.NoError(t, err)
+		defer f.Release()
+		x := Index{f.ReadWith(new(mapped.Lease), NewCache(1<<22, func() {}))}
+
+		most, some := labels.MustNewMatcher(labels.MatchEqual, "most", "0"), labels.MustNewMatcher(labels.MatchRegexp, "some", "[0-3]")
+		for _, ms := range [][]*labels.Matcher{nil, {most}, {some}, {some, most}} {
+			matching, _ := recent.match(nil, ms, Bounds{To: first + n}, nil)
+			for _, share := range []float64{0.001, 0.5, 1} {
+				var members []ID
+				for id := range ID(first + n) {
+					if inGap := id/5000%3 == 1 && share < 1; !inGap && r.Float64() < share {
+						members = append(members, id)
+					}
+				}
+				wanted := setOf(first+n, members)
+				unwanted := func(id ID) bool { return !has[id] || !wanted.Has(id) }
+				got, err := x.Select(ms, Bounds{To: first + n, Wanted: func() *Set { return wanted }}, nil)
+				require.NoError(t, err)
+				got = slices.DeleteFunc(got, func(id ID) bool { return !wanted.Has(id) })
+				require.True(t, slices.Equal(slices.DeleteFunc(slices.Clone(matching), unwanted), got), "%v among %v", ms, share)
+				if len(ms) == 2 {
+					require.True(t, maps.Equal(pairCounts(t, Index{recent}, got), pairCounts(t, x, got)))
+				}
+			}
+		}
+	}
+}
+
+func pairCounts(t *testing.T, x Index, ids []ID) map[string]int {
+	counts := map[string]int{}
+	require.NoError(t, x.CountPairs(ids, nil, func(name, value string, series int) error {
+		counts[name+"="+value] += series
+		return nil
+	}))
+	return counts
+}
+
+func setOf(end ID, ids []ID) *Set {
+	return NewSet(end, func(yield func(ID, uint64) bool) {
+		for _, id := range ids {
+			yield(id&^(WordIDs-1), 1<<(id%WordIDs))
+		}
+	})
+}
+
+func TestACacheMakesWhatHasPaidAndKeepsToItsLimit(t *testing.T) {
+	const limit = 80_000
+	c := NewCache(limit, func() {})
+	fetch := func(source uint64, bytes int64) *int {
+		return Fetch(c, Need{Key: CacheKey{Source: source}, Bytes: bytes, Making: 10, Without: 5}, func() (*int, int64) { return new(int), bytes })
+	}
+	for source := range uint64(100) {
+		require.Nil(t, fetch(source, limit/largestShare))
+		made := fetch(source, limit/largestShare)
+		require.NotNil(t, made)
+		require.Same(t, made, fetch(source, limit/largestShare))
+		require.LessOrEqual(t, c.Bytes(), int64(limit))
+		require.Nil(t, fetch(1000, limit/2))
+	}
+}
+
 // No label set has two keys, or it could become two series.
 func FuzzValidKey(f *testing.F) {
 	for _, key := range []string{"", "\x01a\x01b", "\x01a\x00", "\x81\x00a\x01b", "\x01b\x01x\x01a\x01x", "\x01a\x01x\x01a\x01y", "\x01a\x05b", "\x7f"} {
@@ -103,11 +191,7 @@ func TestSetAgreesWithAList(t *testing.T) {
 			ids = append(ids, id)
 		}
 		end := ID(r.IntN(20_000))
-		set := NewSet(end, func(yield func(ID, uint64) bool) {
-			for _, id := range ids {
-				yield(id&^(WordIDs-1), 1<<(id%WordIDs))
-			}
-		})
+		set := setOf(end, ids)
 		first, last := ID(r.IntN(2)*r.IntN(20_000)), ID(r.IntN(30_000))
 		want := slices.DeleteFunc(slices.Clone(ids), func(id ID) bool { return id < first || id > last || id >= end })
 		require.True(t, slices.Equal(want, slices.Collect(set.between(first, last))))

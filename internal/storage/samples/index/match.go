@@ -153,6 +153,20 @@ func (s *Segment) MostMatches(ms []*labels.Matcher) int {
 	return most
 }
 
+// MostTests bounds the values that a selection of at most so many rows would match against regular expressions.
+func (s *Segment) MostTests(ms []*labels.Matcher, rows int) (most int) {
+	var space [16]uint32
+	for _, m := range ms {
+		if t, _ := s.resolve(space[:0], m); t.kind == tested {
+			most += min(t.values(), rows)
+		}
+	}
+	return most
+}
+
+// Values returns how many values a label has.
+func (s *Segment) Values(name string) int { return s.column(name).values() }
+
 // rangeOf bounds the series that satisfy some terms.
 func (s *Segment) rangeOf(terms []term) idRange {
 	first, last := uint32(0), uint32(s.ids.Len()-1)
