@@ -41,6 +41,14 @@ func (l *labelCounts) ownBytes() int64 {
 	return int64(4*entryBytes + len(l.name) + 8*len(l.leastHashes))
 }
 
+func (l *labelCounts) counts(yield func(value string, series int64) bool) {
+	for value, series := range l.values {
+		if !yield(value, *series) {
+			return
+		}
+	}
+}
+
 func (l *labelCounts) bytesOf(value string) int64 {
 	return int64(entryBytes + len(l.name) + len(value))
 }
@@ -142,13 +150,13 @@ func (c *Counter) Encode(series, n int) ([]byte, error) {
 	t := NewTally()
 	for name, l := range c.labels {
 		t.BytesByLabel[name], t.leastHashesByLabel[name] = l.textBytes, l.leastHashes
-		for value, series := range l.values {
-			t.Pairs[name+"="+value] = *series
+		for _, value := range largest(l.counts, min(n, len(l.values))) {
+			t.Pairs[name+"="+value.Name] = value.Value
 			switch name {
 			case model.MetricNameLabel:
-				t.Metrics[value] = *series
+				t.Metrics[value.Name] = value.Value
 			case "job":
-				t.Jobs[value] = *series
+				t.Jobs[value.Name] = value.Value
 			}
 		}
 	}

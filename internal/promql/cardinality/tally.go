@@ -2,6 +2,8 @@ package cardinality
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 
@@ -33,19 +35,22 @@ type Ranked struct {
 }
 
 // Top returns the n largest.
-func (c Counts) Top(n int) []Ranked {
-	top := make([]Ranked, 0, min(len(c), 2*n+1))
-	trim := func() {
-		slices.SortFunc(top, func(a, b Ranked) int { return cmp.Or(cmp.Compare(b.Value, a.Value), cmp.Compare(a.Name, b.Name)) })
-		top = top[:min(len(top), n)]
-	}
-	for name, value := range c {
+func (c Counts) Top(n int) []Ranked { return largest(maps.All(c), min(n, len(c))) }
+
+func largest(counts iter.Seq2[string, int64], n int) []Ranked {
+	order := func(a, b Ranked) int { return cmp.Or(cmp.Compare(b.Value, a.Value), cmp.Compare(a.Name, b.Name)) }
+	top, trimmed := make([]Ranked, 0, 2*n+1), false
+	for name, value := range counts {
+		if n == 0 || trimmed && order(Ranked{name, value}, top[n-1]) > 0 {
+			continue
+		}
 		if top = append(top, Ranked{name, value}); len(top) > 2*n {
-			trim()
+			slices.SortFunc(top, order)
+			top, trimmed = top[:n], true
 		}
 	}
-	trim()
-	return top
+	slices.SortFunc(top, order)
+	return top[:min(len(top), n)]
 }
 
 // NewTally returns an empty tally.
