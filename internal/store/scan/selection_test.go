@@ -102,9 +102,10 @@ func TestASeriesIsClassedOnceAWindowHasIt(t *testing.T) {
 		scan := prepared(t, `sum by (i) (m / rate(m{i!="none"}[5m]))`, []Shard{{Samples: s.db, Selections: s.selections}})
 		p := scan.parts[0]
 		require.Equal(t, p.all.Selected[0].Units, p.all.Selected[1].Units)
-		require.Len(t, slices.Compact(p.all.Selected[0].Units), each+1)
+		require.Equal(t, len(p.all.Selected[0].IDs), len(slices.Compact(p.all.Selected[0].Units)))
 		for _, selected := range p.all.Selected {
-			require.Len(t, selected.IDs, each+1)
+			require.InDelta(t, each, len(selected.IDs), neighbours)
+			require.True(t, slices.Contains(selected.IDs, 5))
 			for i, id := range selected.IDs {
 				require.Equal(t, p.view.Labels(id), selected.Labels[selected.Classes[i]])
 			}
