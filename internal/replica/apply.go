@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -72,6 +73,12 @@ func (g *Group) feedMachine() {
 	}
 	if len(entries) == 0 || g.log.damage != nil {
 		return
+	}
+	if i := slices.IndexFunc(entries, isSplit); i == 0 {
+		g.applySplit(entries[0])
+		return
+	} else if i > 0 {
+		entries = entries[:i]
 	}
 	loaded := g.stampedAt == position{}
 	began, from := g.core.host.uptime(), g.safeTime

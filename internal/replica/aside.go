@@ -130,7 +130,7 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 	if r.index == 0 {
 		r.holders = g.wanted
 	}
-	r = configuration{holders: r.holders, voters: r.holders, version: r.version, identity: g.core.rand.Uint64() | 1, fork: r.fork}
+	r = configuration{holders: r.holders, voters: r.holders, version: r.version, identity: g.core.rand.Uint64() | 1, fork: r.fork, births: r.births}
 	s := state{term: max(l.term, last.term, foundingTerm) + 1, base: start}
 	if saved > last.index || saved > 0 && (saved < start.index || g.yield.apart) { // the log does not go on from the machine
 		r.index = saved

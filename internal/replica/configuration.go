@@ -36,6 +36,7 @@ type configuration struct {
 	// topology lacks a store, the store may have been added since, and was not necessarily removed.
 	version int
 	fork    fork
+	births  births
 }
 
 // idOf returns a store's number in Raft, which keeps 0 and the greatest
@@ -166,12 +167,19 @@ func parseConfiguration(e *raftpb.Entry) (configuration, error) {
 		d.Fail(errors.New("a change of membership holds no configuration"))
 	}
 	r.index = e.GetIndex()
+	if n := len(r.births); n > 0 && r.births[n-1].Index == 0 {
+		r.births[n-1].Index = r.index
+	}
 	return r, d.Finish()
 }
 
 func (r configuration) encode(e *wire.Encoder) {
 	if e.Uvarint(r.index); r.index == 0 {
 		return
+	}
+	if len(r.births) > 0 {
+		e.Count(0) // which no count of holders is
+		e.Message(r.births.message())
 	}
 	e.Count(len(r.holders))
 	for _, name := range r.holders {
@@ -199,6 +207,9 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 		return r
 	}
 	holders := d.Count()
+	if holders == 0 {
+		r.births, holders = decodeBirths(d), d.Count()
+	}
 	for range min(holders, mostHolders) {
 		name := d.String()
 		if r.holders = with(r.holders, name); d.Bool() {

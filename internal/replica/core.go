@@ -109,6 +109,7 @@ type core struct {
 	listing    int64  // of the topology
 	recorded   uint64 // see topology.Recorded
 	bystanders int    // in each panel; see witness.go
+	unborn     []int  // the shards that it wants here, and that await their birth
 	unplaced   bool   // a shard that it wants here could not be opened
 
 	marks replicapb.Marks
@@ -136,6 +137,11 @@ func (c *core) start(disk wal.Disk, logBytes int, marks []byte, t *topology.Topo
 		c.logger.Error("the log is damaged; what followed the damage will be fetched from peers", "err", err)
 		c.damages.Add(1)
 	}
+	for shard, l := range logs {
+		if shard >= len(t.Shards) && l.hasData() {
+			return errors.Join(fmt.Errorf("this store has shard %d, which its topology lacks: give it the newest", shard), file.Close())
+		}
+	}
 	if err := c.archive.load(logs); err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -144,7 +150,8 @@ func (c *core) start(disk wal.Disk, logBytes int, marks []byte, t *topology.Topo
 	c.newIncarnation()
 	for shard := range t.Shards {
 		// A log that was erased for damage is no tombstone, since its configuration still counts on this store.
-		if l := logs[shard]; l != nil && (l.exists() || l.configuration().needs(c.name)) {
+		// A child that was restored awaits no birth.
+		if l := logs[shard]; l != nil && (l.exists() || l.configuration().needs(c.name) || len(l.seed.births) > 0) {
 			err = errors.Join(err, c.add(shard))
 		}
 	}
@@ -206,7 +213,7 @@ func (c *core) add(shard int) error {
 	if err != nil {
 		return fmt.Errorf("open shard %d: %w", shard, err)
 	}
-	l := cmp.Or(c.tombstones[shard], &log{state: state{lost: true}, file: c.file})
+	l := cmp.Or(c.tombstones[shard], &log{state: state{lost: !c.neverHad(shard)}, file: c.file})
 	delete(c.tombstones, shard)
 	groups := append(slices.Clone(c.held()), newGroup(c, shard, l, machine))
 	slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(a.shard, b.shard) })
@@ -238,7 +245,7 @@ func (c *core) missed(shard int) bool {
 		tombstoneIndex = tombstone.configuration().index
 	}
 	unaware := func(l removal) bool { return l.name == c.name && tombstoneIndex <= l.held }
-	return c.group(shard) == nil && slices.ContainsFunc(c.peers, func(p *peer) bool {
+	return c.group(shard) == nil && !c.awaitsBirth(shard) && slices.ContainsFunc(c.peers, func(p *peer) bool {
 		r := p.reports[shard]
 		return r != nil && c.hears(p) && (r.configuration.has(c.name) && tombstoneIndex < r.configuration.index || slices.ContainsFunc(r.configuration.removals, unaware))
 	})
@@ -252,15 +259,18 @@ func (c *core) missesAny() bool {
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(c.unborn, func(shard int) bool { return !c.awaitsBirth(shard) })
 }
 
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
-	c.topology, c.listing, c.recorded = t, listingOf(t), t.Recorded()
+	c.topology, c.listing, c.recorded, c.unborn = t, listingOf(t), t.Recorded(), nil
 	preferredLeaders := preferredLeadersOf(t.Shards)
 	for shard, stores := range t.Shards {
-		if c.group(shard) == nil && slices.Contains(stores, c.name) || c.missed(shard) {
+		lacking := c.group(shard) == nil && slices.Contains(stores, c.name)
+		if lacking && c.awaitsBirth(shard) {
+			c.unborn = append(c.unborn, shard)
+		} else if lacking || c.missed(shard) {
 			err = errors.Join(err, c.add(shard))
 		}
 		if g := c.group(shard); g != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -156,7 +157,7 @@ func (g *Group) whyStuck() string {
 		return ""
 	}
 	if g.log.seed.term != 0 && g.phase == polling && slices.Contains(g.wanted, g.core.name) {
-		return g.survey().whyNotRolledBack()
+		return cmp.Or(g.overlap(), g.survey().whyNotRolledBack())
 	}
 	if backs := g.log.backs; backs.term != 0 {
 		return fmt.Sprintf("shard %d waits for %s to finish `fanout recover`: keep that store running, or start it, even on an empty disk", g.shard, backs.store)

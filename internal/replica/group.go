@@ -119,6 +119,9 @@ func (g *Group) steer() {
 	if g.phase == retired {
 		return
 	}
+	if g.phase == nascent && !g.steerNascent() {
+		return
+	}
 	if err := g.corruption.Load(); err != nil {
 		g.noteCorruption(*err)
 		g.publish()
@@ -359,7 +362,7 @@ func (g *Group) whyNotServing() string {
 		return "fetching its data from a peer"
 	case !g.clock.set():
 		return fmt.Sprintf("waiting for the shard's time: from a running replica, or from two stores whose clocks are within %s", clockTolerance)
-	case !g.caughtUp():
+	case !g.caughtUp() || g.trailsChild():
 		return "catching up with the leader"
 	case !g.newestConfiguration().holds(g.core.name):
 		return "the shard is moving between stores"

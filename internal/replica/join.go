@@ -8,6 +8,8 @@ import (
 
 // A phase is how far a replica has come towards running Raft. Each step has its guard in the function named:
 //
+//	nascent    -> polling      steerNascent: its parent has shed it, and it may have run here before
+//	nascent    -> joined       steerNascent: the same, and it has not
 //	polling    -> repairing    join: every voter has answered, and no more than one has lost its log
 //	repairing  -> joined       join: its log ends no earlier than the best of theirs
 //	polling    -> joined       maySpare: one voter is silent, and marks prove the logs of all others current
@@ -26,6 +28,7 @@ const (
 	joined // Raft runs, unless the disk fails or the replica has given a pledge
 	retired
 	yielding
+	nascent // its parent is splitting it off (split.go)
 )
 
 // awaitsPoll reports whether the replica has yet to hear from its peers. One that yields is about to start over.
@@ -54,6 +57,9 @@ type rejoin struct {
 	// answerAfter is the position beyond which the machine must have applied an entry before the
 	// replica answers queries.
 	answerAfter position
+	// bornThrough is an index beyond which no split has yet led to a replica on this store, in this process or an
+	// earlier one. It is known from a mark, or else from a conclusive poll.
+	bornThrough uint64
 	heardOf     configuration // see newestConfiguration
 	repair
 }
@@ -96,7 +102,7 @@ func (s survey) poll() poll {
 		}
 		p.term, p.best, p.anyJoined = max(p.term, r.term), later(p.best, r.last), p.anyJoined || r.phase == joined
 		// A folder from `fanout init` on which the shard did not begin has taken the place of one that is lost.
-		if r.lost || r.founder != 0 && newest.identity != 0 && !slices.Contains(newest.founders, r.founder) {
+		if r.lost || newest.index == 0 || r.founder != 0 && newest.identity != 0 && !slices.Contains(newest.founders, r.founder) {
 			p.lost++
 		}
 		if newest.before(r.proposed) { // it may be committed, unknown to all who have reported
@@ -196,6 +202,9 @@ func (g *Group) join() {
 			// the logs of the two would pass for the same when the latest disk is found.
 			p.term += g.core.incarnation >> 1 % termSpread
 		}
+		if g.phase == polling && !g.current {
+			g.bornThrough = max(g.bornThrough, p.best.index)
+		}
 		g.phase, g.rejoinAt, g.current = repairing, p.best, false
 		g.log.enterTerm(p.term, idOf(g.core.name))
 	}
@@ -210,7 +219,7 @@ func (g *Group) join() {
 
 func (g *Group) enter() {
 	g.phase, g.answerAfter, g.current = joined, later(g.answerAfter, g.rejoinAt), true
-	g.log.lost, g.log.dirty = false, true
+	g.log.noteRefilled()
 	if g.newestConfiguration().identity != 0 {
 		g.log.founder = 0
 	}

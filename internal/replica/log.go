@@ -49,6 +49,8 @@ type state struct {
 	// boundFor is set if the log was started from a peer's snapshot or log that is older than the peer's last fork. It is a
 	// configuration of the peer's history, to which the replica belongs although its log has yet to get there.
 	boundFor configuration
+	// refilledTo is where the log ended when it had last been lost, and was whole again. It is kept only once the shard has a birth.
+	refilledTo uint64
 }
 
 // A slot stands for an entry, whose bytes stay on disk.

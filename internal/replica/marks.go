@@ -24,7 +24,7 @@ func (c *core) loadMarks(saved []byte) {
 	}
 	for _, m := range c.marks.Logs {
 		if g := c.group(int(m.Shard)); g != nil {
-			g.current = g.log.reaches(m)
+			g.current, g.bornThrough = g.log.reaches(m), m.BornThrough
 		}
 	}
 }
@@ -44,12 +44,13 @@ func (g *Group) isCurrent() bool {
 
 // saveMarks must follow every write to the log, before any message that rests on that write.
 func (c *core) saveMarks() {
+	c.noteBirths()
 	c.marks.Logs = c.marks.Logs[:0]
 	for _, g := range c.held() {
 		if l, r := g.log, g.log.configuration(); g.isCurrent() {
 			c.marks.Logs = append(c.marks.Logs, &replicapb.LogMark{
 				Shard: uint32(g.shard), History: r.identity, Configuration: r.index,
-				Term: l.term, Vote: l.vote, LastTerm: l.last().term, LastIndex: l.last().index,
+				Term: l.term, Vote: l.vote, LastTerm: l.last().term, LastIndex: l.last().index, BornThrough: g.bornThrough,
 			})
 		}
 	}

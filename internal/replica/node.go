@@ -72,7 +72,7 @@ type Node struct {
 
 func logIn(dir string) wal.Dir { return wal.Dir(filepath.Join(dir, "log")) }
 
-// Found writes the first log of a store in a new cluster. It is the only way in
+// Found writes the first log of a store in a new cluster. But for a split, it is the only way in
 // which a group begins. The caller saves each of the store's machines at
 // FoundingIndex, with the same contents on all three stores.
 func Found(dir, name string, shards [][]string) error {

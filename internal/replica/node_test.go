@@ -81,6 +81,20 @@ func (m *fileMachine) Restore(dir string) error {
 	return os.Rename(filepath.Join(dir, snapshot.ManifestFile), m.path)
 }
 
+// Bear and Shed keep every line, and add one that names the split.
+func (m *fileMachine) Bear(s Split, child Machine) error {
+	c := child.(*fileMachine)
+	c.mu.Lock()
+	c.applied, c.lines = s.Index, append(slices.Clone(m.lines), fmt.Sprint("born as ", s.Child))
+	c.mu.Unlock()
+	return c.Checkpoint()
+}
+
+func (m *fileMachine) Shed(s Split) error {
+	_, err := m.Apply(Entry{Index: s.Index, Data: fmt.Append(nil, "shed ", s.Child)})
+	return err
+}
+
 func (m *fileMachine) Reload() error                     { return ErrCorrupt }
 func (m *fileMachine) Reuse(string, string) bool         { return false }
 func (m *fileMachine) Clear() error                      { return m.Wipe() }
@@ -144,7 +158,7 @@ func (c *cluster) listen(name string) (l net.Listener, address string) {
 func (c *cluster) start(name string) {
 	l, address := c.listen(name)
 	others := slices.DeleteFunc(slices.Clone(c.topology.Nodes), func(n topology.Node) bool { return n.Name == name })
-	c.topology = &topology.Topology{Shards: c.topology.Shards, Nodes: append(others, topology.Node{Name: name, Role: topology.Store, RPC: address})}
+	c.topology = &topology.Topology{Version: c.topology.Version, Shards: c.topology.Shards, Splits: c.topology.Splits, Nodes: append(others, topology.Node{Name: name, Role: topology.Store, RPC: address})}
 	for _, n := range c.nodes {
 		n.cfg.Peers.SetTopology(c.topology)
 	}
@@ -162,11 +176,11 @@ func (c *cluster) start(name string) {
 		SetAside: func(_ int, fill func(dir, machineDir string) error) (string, error) {
 			return "", fill(c.TempDir(), c.TempDir())
 		},
-		Open: func(int) (Machine, error) {
+		Open: func(shard int) (Machine, error) {
 			if os.Remove(c.folder(name)+".fails-once") == nil {
 				return nil, os.ErrPermission
 			}
-			m := &fileMachine{path: c.folder(name) + "/machine"}
+			m := &fileMachine{path: c.folder(name) + "/machine" + strings.Repeat("+", shard)}
 			m.load()
 			return m, nil
 		},
@@ -358,4 +372,43 @@ func BenchmarkPropose(b *testing.B) {
 			require.NoError(b, all.Wait())
 		})
 	}
+}
+
+func TestAShardSplitsIntoFour(t *testing.T) {
+	withCluster(t, func(t *testing.T, c *cluster) {
+		c.write(3)
+		four, err := c.topology.SplitTo(4)
+		require.NoError(t, err)
+		for _, n := range c.nodes {
+			n.Place(four)
+		}
+		requireSplit := func() {
+			for shard, ends := range [][]string{{"shed 1", "shed 2"}, {"born as 1", "shed 3"}, {"shed 1", "born as 2"}, {"born as 1", "born as 3"}} {
+				c.eventually(fmt.Sprint("three stores serve shard ", shard), func() bool {
+					serving := 0
+					for _, n := range c.nodes {
+						if g := n.Group(shard); g != nil && g.Status().Serving {
+							_ = g.Split(t.Context()) // which only the leader can
+							m := g.Machine().(*fileMachine)
+							m.mu.Lock()
+							serving += int(oneIf(slices.Equal(m.lines, slices.Concat(c.want, ends))))
+							m.mu.Unlock()
+						}
+					}
+					return serving == 3
+				})
+			}
+		}
+		requireSplit()
+
+		c.topology = four
+		for _, name := range []string{"a", "b", "c"} {
+			c.stop[name]()
+		}
+		require.NoError(t, os.RemoveAll(c.folder("b")))
+		for _, name := range []string{"a", "b", "c"} {
+			c.start(name)
+		}
+		requireSplit()
+	})
 }

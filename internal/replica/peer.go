@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,7 @@ type report struct {
 	clock         time.Duration // the origin of its shardClock
 	syncTime      time.Duration // its store's syncTimes.slow
 	slowestSync   time.Duration // and syncTimes.slowest
+	offspring     births        // see core.offspringOf; only while the replica knows of no leader
 	trace         []byte        // its machine's, for a store that may give up its own; see trace.go
 }
 
@@ -83,6 +85,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Varint(int64(r.syncTime))
 	e.Varint(int64(r.slowestSync))
 	e.Bytes(r.trace)
+	e.Message(r.offspring.message())
 }
 
 func decodeReport(d *wire.Decoder) *report {
@@ -94,7 +97,7 @@ func decodeReport(d *wire.Decoder) *report {
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime, r.slowestSync = time.Duration(d.Varint()), time.Duration(d.Varint())
-	r.trace = slices.Clone(d.Bytes())
+	r.trace, r.offspring = slices.Clone(d.Bytes()), decodeBirths(d)
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
 	}
@@ -131,9 +134,9 @@ func (v *envelope) encode() []byte {
 	v.clocks.encode(&e)
 	e.Message(v.witness)
 	e.Count(len(v.reports))
-	for shard, r := range v.reports {
+	for _, shard := range slices.Sorted(maps.Keys(v.reports)) {
 		e.Int(shard)
-		r.encode(&e)
+		v.reports[shard].encode(&e)
 	}
 	e.Count(len(v.messages))
 	for _, m := range v.messages {
@@ -398,6 +401,11 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 	for shard, r := range p.reports {
 		if reports[shard] == nil && (r.seed.term != 0 || r.configuration.isFounding() || r.recovers != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
 			reports[shard] = &report{summary: summary{lost: true, gone: true}}
+		}
+	}
+	for shard, r := range reports {
+		if g := c.group(shard); g == nil || g.leader == 0 {
+			r.offspring = slices.Collect(c.offspringOf(shard))
 		}
 	}
 	return reports

@@ -68,10 +68,11 @@ func parseBase(b []byte) (base, error) {
 	return decodeBase(d), d.Finish()
 }
 
-// Why a machine is unfit, in a state's record.
+// The flags of a state's record.
 const (
 	corruptBit = 1 << iota
 	damagedBit
+	splitBit // refilledTo and the seed's births follow
 )
 
 func (s state) record(shard int) []byte {
@@ -83,14 +84,21 @@ func (s state) record(shard int) []byte {
 	e.Uvarint(s.commit)
 	s.base.encode(&e)
 	e.Bool(s.lost)
-	var unfit byte
+	var flags byte
 	if s.machineCorrupt {
-		unfit |= corruptBit
+		flags |= corruptBit
 	}
 	if s.machineDamaged {
-		unfit |= damagedBit
+		flags |= damagedBit
 	}
-	e.Byte(unfit)
+	if s.refilledTo > 0 || len(s.seed.births) > 0 {
+		flags |= splitBit
+	}
+	e.Byte(flags)
+	if flags&splitBit != 0 {
+		e.Uvarint(s.refilledTo)
+		e.Message(s.seed.births.message())
+	}
 	e.Uvarint(s.founder)
 	s.boundFor.encode(&e)
 	if s.backs.term != 0 || s.seed.term != 0 {
@@ -117,11 +125,14 @@ func (l *log) records(shard int) [][]byte {
 
 func decodeState(d *wire.Decoder) state {
 	s := state{term: d.Uvarint(), vote: d.Uvarint(), commit: d.Uvarint(), base: decodeBase(d), lost: d.Bool()}
-	unfit := d.Byte()
-	s.machineCorrupt, s.machineDamaged = unfit&corruptBit != 0, unfit&damagedBit != 0
+	flags := d.Byte()
+	s.machineCorrupt, s.machineDamaged = flags&corruptBit != 0, flags&damagedBit != 0
+	if flags&splitBit != 0 {
+		s.refilledTo, s.seed.births = d.Uvarint(), decodeBirths(d)
+	}
 	s.founder, s.boundFor = d.Uvarint(), decodeConfiguration(d)
 	if len(d.B) > 0 {
-		s.backs, s.seed = pledge{d.String(), d.Uvarint()}, seed{decodeFork(d), d.Varint(), decodeIdentities(d)}
+		s.backs, s.seed = pledge{d.String(), d.Uvarint()}, seed{decodeFork(d), d.Varint(), decodeIdentities(d), s.seed.births}
 	}
 	return s
 }

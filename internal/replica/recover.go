@@ -197,6 +197,9 @@ func (g *Group) checkRecovery() (muster, error) {
 		err = errors.New("no store in reach has the shard's data up to where the best log starts: start the store that has; " +
 			"or empty the folder of the one that is still fetching its data, and ask again; or restore a backup on all of its stores")
 	}
+	if why := g.overlap(); err == nil && why != "" {
+		err = errors.New(why)
+	}
 	return m, err
 }
 
@@ -272,7 +275,7 @@ func (g *Group) fork(partner string) bool {
 		r.holders = g.wanted
 	}
 	r = r.withVoter(g.core.name).withVoter(partner)
-	r.voters, r.outgoing = []string{g.core.name, partner}, ""
+	r.voters, r.outgoing, r.births = []string{g.core.name, partner}, "", g.survey().keptBirths()
 	parent := r
 	if proposed := l.proposedConfiguration(); parent.before(proposed) {
 		parent = proposed
@@ -286,7 +289,7 @@ func (g *Group) fork(partner string) bool {
 	} else if e := r.entry(l.term, l.last().index+1); !g.saveEntries([]*raftpb.Entry{e}, e.GetIndex()) {
 		return false
 	}
-	l.backs, g.rejoinAt = pledge{}, l.last()
+	l.backs, g.rejoinAt, g.bornThrough = pledge{}, l.last(), l.last().index
 	g.enter()
 	return true
 }

@@ -21,6 +21,8 @@
 //	marks.go              how it proves its log current, and so can join without a silent voter
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
+//	witness.go            whom it must ask before it founds or forks
+//	split.go, birth.go    how a new shard splits off, and what a fork must keep of that
 //	history.go            which of two histories gives way, if either does
 //	aside.go              the copy that it then keeps
 //	trace.go              what a peer must show before anything is deleted without a copy

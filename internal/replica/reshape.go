@@ -20,12 +20,10 @@ const demoteAfter = 25 * time.Second
 // reshape has the leader propose the next configuration, if one is due. Each differs from
 // the last by one store's role, and none is proposed that could not commit at once.
 func (g *Group) reshape() {
-	l := g.log
-	r := l.configuration()
-	if l.proposedConfiguration().index > 0 || l.baseAt(l.commit).term != g.leaderTerm {
+	if !g.mayReconfigure() {
 		return
 	}
-	next, due := g.nextConfiguration(r)
+	next, due := g.nextConfiguration(g.log.configuration())
 	if !due {
 		return
 	}
@@ -33,6 +31,11 @@ func (g *Group) reshape() {
 	if g.raft.ProposeConfChange(next.proposal()) == nil { // Raft drops it during a handover
 		g.logger.Info("changing the configuration", "holders", next.holders, "voters", next.voters, "incoming", next.incoming, "removing", next.removals)
 	}
+}
+
+// mayReconfigure reports whether a leader has committed in its own term, and has no change of the configuration under way.
+func (g *Group) mayReconfigure() bool {
+	return g.log.proposedConfiguration().index == 0 && g.log.baseAt(g.log.commit).term == g.leaderTerm
 }
 
 // listedAt returns the version of the topology, or 0 if that has removed this store.

@@ -16,10 +16,11 @@ type seed struct {
 	fork               // that it offers; the term is salted with a digest of the backup
 	stamp     int64    // of the backup's last entry
 	ancestors []uint64 // of the history that would begin
+	births    births
 }
 
 func seedOf(b base) seed {
-	return seed{fork{forkTerm(b.term, xxhash.Sum64(b.bytes())), position{index: b.index}}, b.stamp, b.configuration.lineage()}
+	return seed{fork{forkTerm(b.term, xxhash.Sum64(b.bytes())), position{index: b.index}}, b.stamp, b.configuration.lineage(), b.configuration.births}
 }
 
 // Restore writes the first log of a store whose machines come from Offer. bases are by shard.
@@ -37,7 +38,7 @@ func restoredState(b base) state {
 // rollBack begins the log at the seed, if the shard's other stores have done so or are about to.
 func (g *Group) rollBack() {
 	l, s := g.log, g.survey()
-	if len(s.notRestored()) > 0 || len(s.unheardWitnesses()) > 0 || s.quorumWithout(g.wanted) != nil {
+	if len(s.notRestored()) > 0 || len(s.unheardWitnesses()) > 0 || s.quorumWithout(g.wanted) != nil || g.overlap() != "" {
 		return
 	}
 	if !g.askedAgain {
@@ -47,12 +48,13 @@ func (g *Group) rollBack() {
 		g.core.newIncarnation()
 		return
 	}
-	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, ancestors: l.seed.ancestors, fork: l.seed.fork}
+	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, ancestors: l.seed.ancestors, fork: l.seed.fork, births: l.seed.births}
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
 	g.rejoin = rejoin{} // what it has heard was of another history
 	l.cut(base{position{r.fork.term, r.index}, l.seed.stamp, r})
 	l.enterTerm(r.fork.term, idOf(g.core.name))
-	l.seed, l.lost, l.machineCorrupt = seed{}, false, false
+	l.seed, l.machineCorrupt = seed{}, false
+	l.noteRefilled()
 }
 
 // offerOf returns the fork that a store's seed offers, or the one that it has made and not yet gone beyond.

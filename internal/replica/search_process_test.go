@@ -31,6 +31,7 @@ type stimulus struct {
 	kind   stimulusKind
 	packet *packet // that arrives
 	stores set     // that time out
+	shard  int     // that stands for election, or is to be recovered; or the first that is written to
 	layout int     // which of the runner's is new
 }
 
@@ -74,12 +75,14 @@ type packet struct {
 	call     // zero if the packet is an envelope
 	isReply  bool
 	body     []byte
-	start    base // of its sender's log
+	start    base               // of its sender's log
+	offers   *[2]halvesSnapshot // likewise, in a search of a split
 }
 
 // A call asks for an excerpt. Only the process that made it takes the reply.
 type call struct {
 	caller uint64 // its incarnation
+	shard  int
 	after  uint64
 }
 
@@ -91,6 +94,12 @@ type diskImage struct {
 	entries []uint64 // a digest of each, from the one after FoundingIndex
 	terms   []uint64 // of the same
 	commit  int      // the number of those that it has saved as committed, if its history has an identity
+
+	// In a search of a split:
+	cut    int        // the number of those that the log no longer has. They are 0
+	birth  birth      // in its log or its seed
+	halves halves     // as its machine has saved them
+	child  *diskImage // the same for shard 1
 }
 
 // A processState is one state of one process, with what the invariants need to know of it. It never changes.
@@ -107,6 +116,7 @@ type processState struct {
 
 	disk               *diskImage
 	marks              []byte
+	marked             bool // it polls, and its log has reached its mark
 	spared             bool // it has joined by its mark, while a store was silent
 	held               bool // it has a replica
 	dropped            bool // which it knows to have been replaced
@@ -123,11 +133,23 @@ type processState struct {
 	leader             string     // as far as Raft knows
 	err                error      // from the stimulus
 	aside              *diskImage // likewise
+
+	// In a search of a split:
+	halves halves // of its machine, if that is of its log's history
+	offers [2]halvesSnapshot
+	child  *processState // the same for shard 1
+}
+
+func (m *processState) String() string {
+	return fmt.Sprintf("term %d, entries of %v, %d committed, joined %t, leader %q, %q, %v", m.term, m.disk.terms, m.commit, m.joined, m.leader, m.status.Problem, m.configuration)
 }
 
 // started returns the first state of a process. Each incarnation of a store must have its own number.
 func started(store, incarnation int, disk *diskImage, layout *topology.Topology) *processState {
-	return &processState{key: digest(uint64(store), uint64(incarnation), disk.key, uint64(layout.Version)), store: store, incarnation: incarnation, disk: disk, layout: layout}
+	return &processState{
+		key: digest(uint64(store), uint64(incarnation), disk.key, uint64(layout.Version)), store: store, incarnation: incarnation, disk: disk, layout: layout,
+		child: &processState{store: store, disk: disk.child},
+	}
 }
 
 // withMarks returns the first state of a process that finds some marks.
@@ -144,14 +166,14 @@ type transition struct {
 // A runner finds where stimuli lead, for one goroutine.
 type runner struct {
 	layouts     []*topology.Topology // what newTopology brings
-	bystanders  int
+	scene       scenario
 	transitions map[uint64]transition  // the latest many, by state and stimulus
 	running     map[uint64]*searchHost // the latest few, by state: these need no replay
 	fields      map[reflect.Type][]int // those that a fingerprint takes in
 }
 
-func newRunner(layouts []*topology.Topology, bystanders int) *runner {
-	return &runner{layouts, bystanders, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
+func newRunner(layouts []*topology.Topology, scene scenario) *runner {
+	return &runner{layouts, scene, map[uint64]transition{}, map[uint64]*searchHost{}, map[reflect.Type][]int{}}
 }
 
 func (r *runner) after(from *processState, s stimulus) transition {
@@ -166,20 +188,23 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	if delete(r.running, from.key); h == nil {
 		h = r.replay(from)
 	}
-	written := h.written.Load()
+	written, saved := h.written.Load(), h.savedHalves()
 	to := &processState{previous: from, cause: s, store: from.store, disk: from.disk, err: h.take(s, r.layouts)}
-	if h.written.Load() != written || h.hasMachine != from.disk.machine {
-		to.disk = r.imageOf(h.disk, h.hasMachine)
+	if h.written.Load() != written || h.hasMachine != from.disk.machine || h.savedHalves()[0].index != saved[0].index || h.savedHalves()[1].index != saved[1].index {
+		to.disk = r.imageWith(h.disk, h.hasMachine, h.savedHalves())
 	}
-	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.skew, h.topology.Version, to.disk.key), h.topology
-	to.heard = from.heard
-	to.observe(h.group(0))
-	to.marks, to.spared = h.savedMarks, to.joined && (from.spared || from.polling && len(h.group(0).survey().poll().silent) > 0)
+	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.family, h.skew, h.topology.Version, to.disk.key), h.topology
+	to.marks = h.savedMarks
 	if h.aside != nil {
 		to.aside = r.imageOf(h.aside, true)
 	}
-	if to.err == nil && to.held {
-		to.err = checkKept(from, to)
+	to.observe(from, h.group(0))
+	if h.family != nil {
+		to.offers, to.child = h.offers(), &processState{store: from.store, disk: to.disk.child}
+		if to.aside != nil {
+			to.child.aside = to.aside.child
+		}
+		to.child.observe(from.child, h.group(1))
 	}
 	if len(r.running) >= 200 {
 		clear(r.running)
@@ -197,14 +222,17 @@ func checkKept(from, to *processState) error {
 	if from.configuration.identity == 0 || !to.configuration.needs(storeName(from.store)) && to.configuration.index > 0 { // or it has moved away
 		return nil
 	}
-	kept := cmp.Or(to.aside, to.disk)
-	if committed := from.disk.entries[:from.commit]; len(kept.entries) < len(committed) || !slices.Equal(committed, kept.entries[:len(committed)]) {
+	keeps := func(d *diskImage) bool {
+		cut := min(max(d.cut, from.disk.cut), from.commit)
+		return len(d.entries) >= from.commit && slices.Equal(from.disk.entries[cut:from.commit], d.entries[cut:from.commit])
+	}
+	if !keeps(to.disk) && !keeps(cmp.Or(to.aside, to.disk)) {
 		return errors.New("it erases committed entries")
 	}
 	return nil
 }
 
-func (m *processState) observe(g *Group) {
+func (m *processState) observe(from *processState, g *Group) {
 	if g == nil {
 		return
 	}
@@ -217,11 +245,18 @@ func (m *processState) observe(g *Group) {
 	}
 	m.mayFork = g.log.seed.term != 0 || g.recovery.term != 0
 	m.mayFound = m.polling && g.log.exists() && g.log.history(g.heardOf).isFounding()
+	m.heard = from.heard
 	for _, p := range g.core.peers {
 		if p.anyReport(g.shard) != nil {
 			m.heard |= 1 << storeNamed(p.name)
 		}
 	}
+	m.marked = m.polling && g.current
+	m.spared = m.joined && (from.spared || from.marked && len(g.survey().poll().silent) > 0)
+	if machine, ok := g.machine.(halvesMachine); ok && g.canReplay() {
+		m.halves = machine.live[g.shard]
+	}
+	m.err = cmp.Or(m.err, checkKept(from, m))
 }
 
 func (r *runner) replay(m *processState) *searchHost {
@@ -231,25 +266,54 @@ func (r *runner) replay(m *processState) *searchHost {
 		return h
 	}
 	h := &searchHost{store: m.store, starts: m.incarnation, skew: m.skew, disk: m.disk.log.Clone(), hasMachine: m.disk.machine, savedMarks: m.marks}
-	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), bystanders: r.bystanders, logger: slog.New(slog.DiscardHandler)}
+	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), bystanders: r.scene.bystanders, logger: slog.New(slog.DiscardHandler)}
 	h.archive.disk = &waltest.Disk{}
+	if r.scene.childOn != "" {
+		saved := [2]halves{m.disk.halves, m.disk.child.halves}
+		h.family = &family{live: saved, saved: saved, cutsLogs: r.scene.cutsLogs}
+	}
 	if err := h.core.start(h.disk, defaultLogBytes, m.marks, m.layout); err != nil {
 		panic(err)
 	}
 	return h
 }
 
+// imageOf is for a disk whose machine, if it has one, is in its first state.
 func (r *runner) imageOf(disk *waltest.Disk, machine bool) *diskImage {
-	img := &diskImage{log: disk.Clone(), machine: machine}
-	_, logs, err := openLogs(img.log, defaultLogBytes)
+	var saved [2]halves
+	if machine && r.scene.childOn != "" {
+		saved[0] = firstHalves
+	}
+	return r.imageWith(disk, machine, saved)
+}
+
+func (r *runner) imageWith(disk *waltest.Disk, machine bool, saved [2]halves) *diskImage {
+	disk = disk.Clone()
+	_, logs, err := openLogs(disk, defaultLogBytes)
 	if err != nil {
 		panic(err)
 	}
+	img := r.imageOfShard(logs[0], saved[0])
+	img.log, img.machine, img.key = disk, machine, mix(img.key, uint64(oneIf(machine)))
+	if r.scene.childOn != "" {
+		img.child = r.imageOfShard(logs[1], saved[1])
+		img.key = mix(img.key, img.child.key)
+	}
+	return img
+}
+
+func (r *runner) imageOfShard(l *log, machine halves) *diskImage {
+	img := &diskImage{halves: machine}
 	var saved state
-	if l := logs[0]; l != nil {
+	if l != nil {
 		if saved = l.state; l.exists() && l.configuration().identity != 0 {
 			img.commit = int(l.commit) - FoundingIndex
 		}
+		if l.hasData() {
+			img.birth, _ = l.births().of(1)
+		}
+		img.cut = max(0, int(l.base.index)-FoundingIndex)
+		img.entries, img.terms = make([]uint64, img.cut), make([]uint64, img.cut)
 		for _, s := range l.slots {
 			record, _ := l.file.Read(s.at)
 			img.entries, img.terms = append(img.entries, xxhash.Sum64(record)), append(img.terms, s.term)
@@ -259,7 +323,7 @@ func (r *runner) imageOf(disk *waltest.Disk, machine bool) *diskImage {
 	return img
 }
 
-// A searchHost is the host of a core that holds shard 0 at most, and is that shard's machine.
+// A searchHost is the host of a core that holds shard 0 at most, or else a family.
 type searchHost struct {
 	*core
 	store, starts int
@@ -271,8 +335,9 @@ type searchHost struct {
 	snapshots     [mostStores]base // what each peer would give, if that is not firstBase
 	jobs          []func()
 	sent          []*packet
-	asking        call // the latest, until it is answered
-	answer        func(excerpt, error)
+	asking        [2]call // by shard: the latest, until it is answered
+	answer        [2]func(excerpt, error)
+	family        *family // nil unless the shard splits
 }
 
 func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) {
@@ -282,16 +347,21 @@ func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) 
 			h.snapshots[p.from] = p.start
 		}
 	}
-	switch g := h.group(0); {
+	if p := s.packet; p != nil && p.offers != nil && p.from != h.store {
+		h.family.offered[p.from], h.family.offeredKeys[p.from] = *p.offers, digest(p.offers[0].key(), p.offers[1].key())
+	}
+	switch g := h.group(s.shard); {
+	case s.kind == arrive && s.packet.from == h.store:
+		h.jobs, h.family.paused = h.family.paused, nil
 	case s.kind == arrive && s.packet.isReply:
-		if s.packet.call == h.asking {
+		if c := s.packet.call; c == h.asking[c.shard] {
 			var x excerpt
-			x, err = decodeExcerpt(s.packet.body, h.asking.after)
-			h.asking = call{}
-			h.answer(x, err)
+			x, err = decodeExcerpt(s.packet.body, c.after)
+			h.asking[c.shard] = call{}
+			h.answer[c.shard](x, err)
 		}
 	case s.kind == arrive && s.packet.call != call{}:
-		if g != nil {
+		if g := h.group(s.packet.shard); g != nil {
 			g.giveExcerpt(s.packet.after, applyBytes, func(x excerpt) { h.emit(s.packet.from, s.packet.call, true, x.encode()) })
 		}
 	case s.kind == arrive:
@@ -303,21 +373,30 @@ func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) 
 		err = h.place(layouts[s.layout])
 	case s.kind == beatTimer:
 		h.beat()
+	case s.kind == shortTimer:
+		h.timeOut(s.stores, silence)
+	case s.kind == longTimer:
+		h.timeOut(s.stores, demoteAfter)
+		for _, g := range h.held() {
+			g.recovery.lapsesAt = 0
+			if h.family != nil && g.leadsThisTerm() && g.unconfirmedVoters() > 0 {
+				g.stopRaft() // as endTermIfOverdue would. Other searches ask for no progress until the network is whole
+			}
+			for name, f := range g.removalAcks {
+				g.removalAcks[name] = removalAck{f.configuration, -Lease}
+			}
+		}
+	case s.kind == clientWrite:
+		for _, g := range h.held() {
+			if g.shard >= s.shard {
+				g.proposeTick()
+			}
+		}
 	case g == nil:
 	case s.kind == recoverCommand:
 		g.beginRecovery()
-	case s.kind == shortTimer:
-		h.timeOut(g, s.stores, silence)
-	case s.kind == longTimer:
-		h.timeOut(g, s.stores, demoteAfter)
-		g.recovery.lapsesAt = 0
-		for name, f := range g.removalAcks {
-			g.removalAcks[name] = removalAck{f.configuration, -Lease}
-		}
 	case s.kind == standTimer && g.raft != nil:
 		err = g.raft.Campaign()
-	case s.kind == clientWrite:
-		g.proposeTick()
 	}
 	for h.flush(); len(h.jobs) > 0; h.flush() {
 		job := h.jobs[0]
@@ -332,9 +411,15 @@ func (h *searchHost) beat() {
 	if h.missesAny() {
 		h.replace(h.topology)
 	}
-	if g := h.group(0); g != nil {
+	for _, g := range h.held() {
 		g.meetPeers()
-		g.askAt, g.asked, g.fetchAt, h.asking = 0, "", 0, call{} // a call that is still open has failed
+		if h.asking[g.shard] != (call{}) && g.activity == fetching {
+			h.answer[g.shard](excerpt{}, context.DeadlineExceeded)
+		}
+		g.askAt, g.asked, g.fetchAt, g.saveAt, h.asking[g.shard] = 0, "", 0, 0, call{} // a call that is still open has failed
+		if h.family != nil {
+			h.family.beat(g)
+		}
 		if g.leadsThisTerm() {
 			for range heartbeatTicks {
 				g.raft.Tick()
@@ -350,20 +435,33 @@ func (h *searchHost) beat() {
 	}
 }
 
-func (h *searchHost) timeOut(g *Group, silent set, d time.Duration) {
-	for _, p := range h.peers {
-		if silent.has(storeNamed(p.name)) {
-			p.heardAt, p.inTouchAt = min(p.heardAt, -d), min(p.inTouchAt, -d)
-			if g.leader == p.id {
-				_ = g.raft.ForgetLeader()
+func (h *searchHost) timeOut(silent set, d time.Duration) {
+	for _, g := range h.held() {
+		for _, p := range h.peers {
+			if silent.has(storeNamed(p.name)) {
+				p.heardAt, p.inTouchAt = min(p.heardAt, -d), min(p.inTouchAt, -d)
+				if g.leader == p.id {
+					_ = g.raft.ForgetLeader()
+				}
 			}
 		}
 	}
 }
 
-// Uint64 is the core's source of chance. It gives another number only in a new incarnation.
+func (h *searchHost) savedHalves() [2]halves {
+	if h.family == nil {
+		return [2]halves{}
+	}
+	return h.family.saved
+}
+
+// Uint64 is the core's source of chance. It gives another number only in a new incarnation, or for a new birth.
 func (h *searchHost) Uint64() uint64 {
-	return (h.incarnation + uint64(h.starts<<8+h.store+1)) * 0x9e3779b97f4a7c15
+	n := h.incarnation + uint64(h.starts<<8+h.store+1)
+	if h.family != nil {
+		n += h.family.salt
+	}
+	return n * 0x9e3779b97f4a7c15
 }
 
 func (h *searchHost) send(to string, envelope []byte) {
@@ -375,14 +473,34 @@ func (h *searchHost) emit(to int, c call, isReply bool, body []byte) {
 	if g := h.group(0); g != nil {
 		start = g.log.base
 	}
-	key := digest(uint64(h.store), uint64(to), c.caller, c.after, uint64(oneIf(isReply)), xxhash.Sum64(body), start.term)
-	h.sent = append(h.sent, &packet{key, h.store, to, c, isReply, body, start})
+	key := digest(uint64(h.store), uint64(to), c.caller, uint64(c.shard), c.after, uint64(oneIf(isReply)), xxhash.Sum64(body), start.term)
+	var offers *[2]halvesSnapshot
+	if h.family != nil {
+		start, offers = base{}, new(h.offers())
+		key = digest(key, offers[0].key(), offers[1].key())
+	}
+	h.sent = append(h.sent, &packet{key, h.store, to, c, isReply, body, start, offers})
 }
 
-func (h *searchHost) run(job func() func()) { h.jobs = append(h.jobs, func() { job()() }) }
+func (h *searchHost) run(job func() func()) {
+	h.jobs = append(h.jobs, func() {
+		then := job()
+		if f := h.family; f != nil && f.midSplit {
+			f.midSplit, f.paused = false, append(f.paused, then)
+			h.emit(h.store, call{}, false, nil)
+		} else {
+			then()
+		}
+	})
+}
 
-// fetchSnapshot succeeds at once, since every peer's snapshot is the shard's first state, as it was founded or restored.
-func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(string, string, base, error)) {
+// fetchSnapshot succeeds at once, since outside a family every peer's snapshot is the shard's first state, as it was founded or restored.
+func (h *searchHost) fetchSnapshot(shard int, sources []string, atLeast uint64, done func(string, string, base, error)) {
+	if h.family != nil {
+		at, err := h.family.fetch(shard, sources[0], atLeast)
+		h.jobs = append(h.jobs, func() { done(sources[0], "", at, err) })
+		return
+	}
 	at := h.snapshots[storeNamed(sources[0])]
 	if at.index == 0 {
 		at = firstBase
@@ -390,9 +508,12 @@ func (h *searchHost) fetchSnapshot(_ int, sources []string, _ uint64, done func(
 	h.jobs = append(h.jobs, func() { done(sources[0], "", at, nil) })
 }
 
-func (h *searchHost) fetchExcerpt(_ int, from string, after uint64, done func(excerpt, error)) {
-	h.asking, h.answer = call{h.incarnation, after}, done
-	h.emit(storeNamed(from), h.asking, false, nil)
+func (h *searchHost) fetchExcerpt(shard int, from string, after uint64, done func(excerpt, error)) {
+	if earlier := h.answer[shard]; h.family != nil && h.asking[shard] != (call{}) { // a catch-up would wait for ever
+		h.jobs = append(h.jobs, func() { earlier(excerpt{}, context.DeadlineExceeded) })
+	}
+	h.asking[shard], h.answer[shard] = call{h.incarnation, shard, after}, done
+	h.emit(storeNamed(from), h.asking[shard], false, nil)
 }
 
 func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
@@ -410,10 +531,16 @@ func (h *searchHost) answerRecovery(int, error)        {}
 func (h *searchHost) copyOf(int) (transfer.Copy, bool) { return transfer.Copy{}, false }
 func (h *searchHost) discard(int)                      {}
 func (h *searchHost) diskSpace() (free, total int64)   { return 0, 0 }
-func (h *searchHost) open(int) (Machine, error)        { return searchMachine{present: &h.hasMachine}, nil }
+
+func (h *searchHost) open(shard int) (Machine, error) {
+	if h.family != nil {
+		return halvesMachine{family: h.family, shard: shard}, nil
+	}
+	return searchMachine{present: &h.hasMachine}, nil
+}
 
 func (h *searchHost) setAside(_ int, fill func(wal.Disk, string) error) (string, error) {
-	h.aside = &waltest.Disk{}
+	h.aside = cmp.Or(h.aside, &waltest.Disk{})
 	return "", fill(h.aside, "")
 }
 
@@ -449,6 +576,7 @@ var unseen = []string{
 	"file", "archive", "at", "written", "speedMeter", // where the log's bytes lie, and how many there were; the image has the entries
 	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
 	"syncs",     // how long writes took, which is no time here
+	"offered",   // whose digests count
 	"sizeCache", // protobuf's
 }
 

@@ -58,6 +58,11 @@ type scenario struct {
 	moveTo  string // the topology that all stores read as the search begins
 	brief   string // the bounds that apply without -search
 
+	childOn    string // where the topology wants a shard that is to split off; see search_split_test.go
+	missing    set    // cut off just as the split is proposed
+	idleParent bool   // after the split only the child is written to, so that an old disk can reach the parent's mark
+	cutsLogs   bool   // see family
+
 	// unversioned topologies differ from the first, but are no newer. A newer one has the leader
 	// commit at once, and a leap of two has polls ask more stores. Either can hide a flaw of a move.
 	unversioned bool
@@ -124,7 +129,8 @@ type clusterState struct {
 	writtenOff uint64 // the term of the latest fork that was allowed to lose entries
 	abandoned  set    // the stores that have not restarted since
 
-	ledger *ledger // in place of that past, where a shard may have many histories
+	ledger *ledger    // in place of that past, where a shard may have many histories
+	split  *splitPast // beside it, where the shard splits
 
 	path *link // how it was reached
 }
@@ -151,6 +157,9 @@ func (at *clusterState) key() uint64 {
 		uint64(len(at.left.command)), at.fork, uint64(at.writtenOff), uint64(at.abandoned), uint64(at.badDisk))
 	if at.ledger != nil {
 		sum = mix(sum, at.ledger.key())
+	}
+	if at.split != nil {
+		sum = mix(sum, at.split.key())
 	}
 	for _, p := range at.inFlight {
 		sum = mix(sum, p.key)
@@ -243,7 +252,7 @@ func (at *clusterState) checkWitnesses(from, to *processState) error {
 func (at *clusterState) quorumHolds(entry int) bool {
 	disks := 0
 	for _, m := range at.stores {
-		if m != nil && entry < len(m.disk.entries) && m.disk.entries[entry] == at.committed[entry] {
+		if m != nil && entry < len(m.disk.entries) && (entry < m.disk.cut || m.disk.entries[entry] == at.committed[entry]) {
 			disks++
 		}
 	}
@@ -264,6 +273,9 @@ type search struct {
 	stores            int
 	first             *topology.Topology
 	wanted            []string
+	childOn           []string
+	beforeSplit       *diskImage // a's
+	backup            base
 	founding          [mostStores]*diskImage
 	empty             *diskImage
 	rollback          uint64     // the term of its fork
@@ -318,8 +330,16 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 		layouts[0].Record(first)
 		layouts[1].Record(layouts[0])
 	}
+	var at clusterState
+	if p.childOn != "" {
+		old := first
+		if p.moveTo != "" {
+			old = layouts[1]
+		}
+		layouts, at.split = append(layouts, splitting(t, old, p.childOn)), &splitPast{}
+	}
 	for range cap(s.idle) {
-		s.idle <- &explorer{s, newRunner(layouts, p.bystanders)}
+		s.idle <- &explorer{s, newRunner(layouts, p)}
 	}
 	e := <-s.idle
 	s.empty = e.imageOf(&waltest.Disk{}, false)
@@ -328,7 +348,6 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 		require.NoError(t, writeFirstLog(disk, "a", first.Shards, func(int) (state, error) { return restoredState(backup), nil }))
 		return e.imageOf(disk, true)
 	}
-	var at clusterState
 	for i := range p.stores {
 		disk := &waltest.Disk{}
 		require.NoError(t, found(disk, storeName(i), first.Shards, uint64(i+1)))
@@ -341,9 +360,9 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 		at = e.runRoutine(at)
 		require.Len(t, at.stores[0].configuration.voters, 2)
 	}
-	backup := firstBase
-	backup.configuration.identity = at.stores[0].configuration.identity
-	s.rollback, s.restored, s.foreign = seedOf(backup).term, restoredFrom(backup), restoredFrom(base{position: position{100, 100}})
+	s.backup = firstBase
+	s.backup.configuration.identity = at.stores[0].configuration.identity
+	s.rollback, s.restored, s.foreign = seedOf(s.backup).term, restoredFrom(s.backup), restoredFrom(base{position: position{100, 100}})
 	if p.movedTo != "" {
 		e.fireAll(&at, stimulus{kind: newTopology, layout: 0})
 		at = e.runRoutine(e.runRoutine(e.runRoutine(at)))
@@ -380,14 +399,17 @@ func (p scenario) search(t *testing.T, b bounds, explore func(*explorer, cluster
 	if failure := s.failure.Load(); failure != nil {
 		t.Fatalf("after %d states: %s", s.states.Load(), *failure)
 	}
+	require.NotZero(t, s.ends.Load())
 	t.Logf("%d states, and %d ends of runs", s.states.Load(), s.ends.Load())
 }
 
 func (s *search) fail(at *clusterState, what string) {
 	text := fmt.Sprintf("%s\n%s", what, at.path)
 	for i, m := range at.stores[:s.stores] {
-		text += fmt.Sprintf("\n%s: term %d, entries of %v, %d committed, joined %t, leader %q, %q, %v",
-			storeName(i), m.term, m.disk.terms, m.commit, m.joined, m.leader, m.status.Problem, m.configuration)
+		text += fmt.Sprintf("\n%s: %s", storeName(i), m)
+		if at.split != nil {
+			text += fmt.Sprintf("\n   its child: %s", m.child)
+		}
 	}
 	s.failure.CompareAndSwap(nil, &text)
 }
@@ -417,9 +439,12 @@ func (e *explorer) fire(at *clusterState, store int, cause stimulus) {
 		}
 	}
 	var err error
-	if at.ledger != nil {
+	switch {
+	case at.ledger != nil:
 		err = at.recordInLedger(from, t.to)
-	} else {
+	case at.split != nil:
+		err = at.recordSplit(t.to)
+	default:
 		err = at.record(t.to)
 	}
 	if err = cmp.Or(err, at.checkWitnesses(from, t.to)); err != nil {
@@ -468,9 +493,14 @@ func (e *explorer) advance(at clusterState) (next []clusterState) {
 	timer := routine[at.timer]
 	at.note(timer.name)
 	at.timer++
-	mayStand := func(i int) bool {
-		m := at.stores[i]
-		return m.joined && !m.leads && m.leader == "" && m.configuration.votes(storeName(i))
+	stand := func(at *clusterState, i int) (stood bool) {
+		for shard, m := range []*processState{at.stores[i], at.stores[i].child} {
+			if m != nil && m.joined && !m.leads && m.leader == "" && m.configuration.votes(storeName(i)) {
+				e.fire(at, i, stimulus{kind: standTimer, shard: shard})
+				stood = true
+			}
+		}
+		return stood
 	}
 	switch {
 	case timer.kind != standTimer:
@@ -478,18 +508,16 @@ func (e *explorer) advance(at clusterState) (next []clusterState) {
 	case routine[at.timer].kind == standTimer: // any one voter stands, or all at once
 		all := at
 		for i := range e.stores {
-			if one := at; mayStand(i) {
+			if one := at; stand(&one, i) {
 				one.note(storeName(i) + " stands")
-				e.fire(&one, i, stimulus{kind: standTimer})
-				e.fire(&all, i, stimulus{kind: standTimer})
+				stand(&all, i)
 				next = append(next, one)
 			}
 		}
 		at = all
 	default: // so that one wins if any can
 		for i := range e.stores {
-			if mayStand(i) {
-				e.fire(&at, i, stimulus{kind: standTimer})
+			if stand(&at, i) {
 				at = e.settle(at)
 			}
 		}
@@ -528,6 +556,8 @@ func (e *explorer) explore(at clusterState) {
 	next, busy := e.deliver(at)
 	spent, over := at.left.restarts+at.left.splits == 0 && at.left.command == "", at.timer == len(routine)
 	switch {
+	case busy && at.path.rounds() > mostRounds:
+		e.fail(&at, "messages never cease")
 	case busy:
 		next.note("round")
 		e.explore(next)
@@ -537,9 +567,13 @@ func (e *explorer) explore(at clusterState) {
 		for _, next := range e.advance(at) {
 			e.explore(next)
 		}
-	case at.laps == 4:
+	case at.laps > 0 && at.hasStopped():
+	case at.laps == 4+2*int(oneIf(at.split != nil)): // a child can begin to move only once it is born
 		e.fail(&at, "the shard does not heal")
 	default:
+		if at.split != nil {
+			e.checkChildStarts(at)
+		}
 		next.side, next.timer, next.laps = 0, 0, at.laps+1
 		next.note("the network is whole")
 		e.explore(next)
@@ -547,7 +581,7 @@ func (e *explorer) explore(at clusterState) {
 	if busy {
 		at.left.midway--
 	}
-	if at.left.midway >= 0 {
+	if at.left.midway >= 0 && (at.left.until != "birth" || at.laps == 0 && at.timer <= 1) {
 		e.dealFaults(at)
 	}
 }
@@ -601,7 +635,7 @@ func (e *explorer) dealFaults(at clusterState) {
 		for _, r := range e.restartsOf(m, backups[i], at.former[i]) {
 			next := at
 			if r.disk != m.disk {
-				if at.badDisk&^(1<<i) != 0 { // one bad disk at a time
+				if at.badDisk&^(1<<i) != 0 || at.split != nil && at.split.child.badDisk&^(1<<i) != 0 { // one bad disk at a time
 					continue
 				}
 				next.badDisk = 1 << i
@@ -610,6 +644,9 @@ func (e *explorer) dealFaults(at clusterState) {
 				next.former[i] = m
 			}
 			next.stores[i], next.owed[i] = started(i, at.left.restarts, r.disk, m.layout).withMarks(r.marks), len(at.committed)
+			if at.split != nil {
+				next.editSplit().noteRestart(i, r, r.disk != m.disk)
+			}
 			next.left.restarts--
 			next.abandoned &^= 1 << i
 			fault := storeName(i) + " RESTARTS with " + r.name
@@ -627,6 +664,10 @@ func (e *explorer) dealFaults(at clusterState) {
 func (e *explorer) dealCommands(at clusterState) {
 	command := at.left.command
 	at.left.command = ""
+	if at.split != nil && command != "" {
+		e.dealSplitCommand(at, command)
+		return
+	}
 	switch command {
 	case "recover":
 		for i := range e.stores {
@@ -667,9 +708,13 @@ func (e *explorer) dealSplits(at clusterState, after string) {
 
 // healthy reports whether the shard is led, and served by three voters where it is wanted and nowhere else.
 func (s *search) healthy(at clusterState) bool {
+	return at.side == 0 && s.isServed(&at, s.wanted) && (at.split == nil || s.isServed(&at.split.child, s.childOn))
+}
+
+func (s *search) isServed(at *clusterState, wanted []string) bool {
 	led := false
 	for i, m := range at.stores[:s.stores] {
-		if m.held != slices.Contains(s.wanted, storeName(i)) {
+		if m.held != slices.Contains(wanted, storeName(i)) {
 			return false
 		}
 		if m.held && (!m.status.Serving || m.status.Voters != 3 || m.status.Removing != "" || m.commit < len(at.committed)) {
@@ -677,5 +722,5 @@ func (s *search) healthy(at clusterState) bool {
 		}
 		led = led || m.status.Leader
 	}
-	return led && at.side == 0
+	return led
 }

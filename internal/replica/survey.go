@@ -52,6 +52,7 @@ type survey struct {
 	self     string
 	log      *log
 	phase    phase
+	applied  uint64
 	newest   configuration // see Group.newestConfiguration
 	wanted   []string
 	topology *topology.Topology
@@ -61,7 +62,7 @@ type survey struct {
 }
 
 func (g *Group) survey() survey {
-	return survey{g.reports(), g.core.name, g.log, g.phase, g.newestConfiguration(), g.wanted, g.core.topology, g.core.recorded, g.panel, g.recovery.term != 0}
+	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.recorded, g.panel, g.recovery.term != 0}
 }
 
 func (s survey) lists(store string) bool {

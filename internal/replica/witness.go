@@ -47,6 +47,9 @@ func (s survey) witnesses() []string {
 
 // doubts reports whether there is any sign that the shard may be on a listed store outside a panel.
 func (s survey) doubts(panel []string) bool {
+	if _, planned := s.keptBirths().nextChild(s.topology, s.shard); planned {
+		return true // the child may have been born, and its own children may be anywhere
+	}
 	outside := func(name string) bool { return !slices.Contains(panel, name) && s.lists(name) }
 	leadsOutside := func(r *report) bool {
 		return slices.ContainsFunc(slices.Concat(r.configuration.members(), r.configuration.electorate(), r.proposed.members()), outside)

@@ -91,7 +91,8 @@ type LogMark struct {
 	Vote          uint64                 `protobuf:"fixed64,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Configuration uint64                 `protobuf:"varint,7,opt,name=configuration,proto3" json:"configuration,omitempty"` // the index of the last one that it knew to be committed
+	Configuration uint64                 `protobuf:"varint,7,opt,name=configuration,proto3" json:"configuration,omitempty"`                // the index of the last one that it knew to be committed
+	BornThrough   uint64                 `protobuf:"varint,8,opt,name=born_through,json=bornThrough,proto3" json:"born_through,omitempty"` // no split beyond this index has led to a replica on this store
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *LogMark) GetLastIndex() uint64 {
 func (x *LogMark) GetConfiguration() uint64 {
 	if x != nil {
 		return x.Configuration
+	}
+	return 0
+}
+
+func (x *LogMark) GetBornThrough() uint64 {
+	if x != nil {
+		return x.BornThrough
 	}
 	return 0
 }
@@ -313,7 +321,7 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\x05Marks\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\x04logs\x18\x02 \x03(\v2\x17.fanout.replica.LogMarkR\x04logs\x12.\n" +
-	"\x05peers\x18\x03 \x03(\v2\x18.fanout.replica.PeerMarkR\x05peers\"\xc3\x01\n" +
+	"\x05peers\x18\x03 \x03(\v2\x18.fanout.replica.PeerMarkR\x05peers\"\xe6\x01\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x12\n" +
@@ -322,7 +330,8 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12$\n" +
-	"\rconfiguration\x18\a \x01(\x04R\rconfiguration\"i\n" +
+	"\rconfiguration\x18\a \x01(\x04R\rconfiguration\x12!\n" +
+	"\fborn_through\x18\b \x01(\x04R\vbornThrough\"i\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
