@@ -64,6 +64,9 @@ type Config struct {
 	ShortOfCores func() bool
 }
 
+// leastSharers is how many recent fragments must have wanted the same rows before those are shared.
+const leastSharers = 6
+
 // A Node answers queries.
 type Node struct {
 	*feed.Watcher
@@ -73,6 +76,7 @@ type Node struct {
 	asks       *lru.Cache[question, *atomic.Int64]
 	cache      *cache.Cache
 	fuser      *root.Fuser
+	sharer     *root.Sharer
 	spent      tally
 	repinned   prometheus.Counter
 	topology   atomic.Pointer[topology.Topology]
@@ -100,6 +104,7 @@ func New(config Config) *Node {
 		fuser:   root.NewFuser(config.Pool, config.Registerer),
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
+	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
 	n.repinned = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "fanout_query_restarts_total",
 		Help: "Queries that began again because no replica in reach could serve the state of a shard that they had pinned.",
@@ -360,7 +365,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	if !read.Cached {
 		return root.Sources{Stores: read}
 	}
-	return root.Sources{Stores: read, Cache: n.cache, Reader: cache.Reader{
+	return root.Sources{Stores: read, Cache: n.cache, Sharer: n.sharer, Reader: cache.Reader{
 		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
 		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}

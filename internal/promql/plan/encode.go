@@ -37,6 +37,7 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	e.Varint(f.Cap.Series)
 	e.Float(f.Cap.CPU)
 	e.Varint(f.Cap.Bytes)
+	e.Varint(f.Cap.Candidates)
 	e.Bool(f.SizeOnly)
 	e.Bytes(f.Brackets)
 	for _, in := range f.Inputs {
@@ -62,7 +63,7 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 		f.selectors[i] = decodeMatchers(selectors)
 	}
 	f.Grid, f.Lookup = steps.DecodeGrid(d), decodeLookup(d)
-	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint()}
+	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint(), d.Varint()}
 	if f.SizeOnly, f.Brackets = d.Bool(), d.Bytes(); !f.SizeOnly {
 		for range program.inputs {
 			if d.Bool() {

@@ -78,6 +78,9 @@ type Cap struct {
 	Series int64
 	CPU    float64 // seconds
 	Bytes  int64   // of its partial
+	// Candidates bounds the series that the index may have to go through. A store that
+	// has more selects none, and its size has only their number.
+	Candidates int64
 }
 
 // A Fragment is the work that every shard does for one exchange.

@@ -101,6 +101,7 @@ type Key struct {
 	Text        string // PromQL; a closing comment gives any setting that is not the default
 	Back, Ahead int64
 	Selectors   [][]*labels.Matcher // of all series that it reads; nil if it may read any
+	Passing     bool                // its value is not worth keeping through a restart
 }
 
 // A Role says what else goes into a step of the answer together with a step of some subexpression.

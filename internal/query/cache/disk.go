@@ -231,7 +231,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 }
 
 func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _ error) {
-	if info, err := item.Info(); err != nil || !info.Mode().IsRegular() || info.Size() > f.limit/largestShare {
+	if info, err := item.Info(); err != nil || !info.Mode().IsRegular() || info.Size() > f.Largest() {
 		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
 	}
 	content, err := os.ReadFile(filepath.Join(f.dir, item.Name()))

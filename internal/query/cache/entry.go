@@ -21,6 +21,8 @@ import (
 const (
 	// maxGaps bounds the separate computations for one call.
 	maxGaps = 3
+	// FragmentPoints is how many points cost about as much as it does to ask one shard for none.
+	FragmentPoints = 2000
 	// spareSteps are kept behind a sliding window, for clients that lag.
 	spareSteps = 2
 )
@@ -33,6 +35,7 @@ type entry struct {
 	extents []extent
 	cost    time.Duration // the most that any of it took to compute
 	inSurge bool          // it was last computed when the stores had no room to spare
+	passing bool          // as in plan.Key
 	onTime  OnTime        // in place of the table's rows: see ontime.go
 	basis   basis         // of all its steps
 
@@ -189,7 +192,7 @@ func (t *entry) with(n need, account *budget.Account, fresh refreshed) (_ *entry
 		next.Role, next.Watermark = plan.Alone, 0 // whoever comes next may have more use for them
 		before, after = t.servable(next, n.key, g.Slice(-behind, 0)), t.servable(next, n.key, g.Slice(g.Len, g.Len+ahead))
 	}
-	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, basis: n.reader.basis(), inSurge: n.reader.Pressed, unsaved: fresh.computed}
+	next := &entry{extents: slices.Concat(before, fresh.extents, after), cost: fresh.cost, basis: n.reader.basis(), inSurge: n.reader.Pressed, passing: n.key.Passing, unsaved: fresh.computed}
 	parts := slices.Clone(fresh.parts)
 	for _, s := range slices.Concat(before, after) {
 		parts, next.cost = append(parts, t.table.Pick(s.grid)), max(next.cost, t.cost)

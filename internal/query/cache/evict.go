@@ -15,6 +15,9 @@ const (
 	entryOverhead  = 400 // bytes
 )
 
+// Largest returns the bytes of the largest value that is kept.
+func (c *Cache) Largest() int64 { return c.limit / largestShare }
+
 // update replaces a key's entry, or its lack of one, with what next makes of it, unless that is nil.
 // Other steps of the entry may be refreshed meanwhile, and then next runs again.
 func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
@@ -36,7 +39,7 @@ func sizeOf(s entryKey, t *entry) int64 {
 // swap makes t the key's entry, if it is small enough. It fails if old no longer is.
 func (c *Cache) swap(s entryKey, old, t *entry) bool {
 	t.size, t.used = sizeOf(s, t), monotonic.Now()
-	if t.size > c.limit/largestShare {
+	if t.size > c.Largest() {
 		return true
 	}
 	c.mu.Lock()
@@ -57,7 +60,10 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 	c.entries[s] = t
 	c.size += t.size
 	if s.aligned {
-		c.stepsOf[s.text], c.changed[s] = append(c.stepsOf[s.text], s.step), true
+		c.stepsOf[s.text] = append(c.stepsOf[s.text], s.step)
+	}
+	if s.aligned && !t.passing {
+		c.changed[s] = true
 	}
 	return true
 }

@@ -185,7 +185,7 @@ func (c *Cache) deliver(f *flight, account *budget.Account, fresh refreshed) err
 
 // toKeep returns old with the refreshed steps, or nil if that is too large to keep or memory is short.
 func (c *Cache) toKeep(old *entry, n need, account *budget.Account, fresh refreshed) *entry {
-	quota := account.WithQuota(c.limit / largestShare)
+	quota := account.WithQuota(c.Largest())
 	defer quota.Close()
 	t, err := old.with(n, quota, fresh)
 	if err == nil && t.table == fresh.parts[0] { // whose rows may be slices of any longer table

@@ -52,6 +52,8 @@ type Cluster struct {
 	Rand    *rand.Rand
 	// Uncached leaves the cache out, so that time is cut only as the plan says.
 	Uncached bool
+	// Sharer, if it is set, lets queries share rows.
+	Sharer *root.Sharer
 	// Delayed makes each reply take a time that follows from the seed. On a fake
 	// clock, that decides the order in which a query's goroutines go on.
 	Delayed bool
@@ -190,7 +192,7 @@ func (c *Cluster) ask(q suite.Query, seed func() uint64, fuser *root.Fuser) (sui
 		return suite.Answer{}, err
 	}
 	stores, pool := &stores{Cluster: c, plan: p, seed: seed()}, c.Pool()
-	from := root.Sources{Stores: stores, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
+	from := root.Sources{Stores: stores, Sharer: c.Sharer, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
 	if !c.Uncached {
 		_, maxt := p.Window()
 		from.Cache, from.Reader = c.cache, cache.Reader{

@@ -45,6 +45,11 @@ func (r *root) buildSide(ctx context.Context, join *plan.Node, g steps.Grid) (op
 func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Grid) (operator.Input, error) {
 	_, i := join.Sides()
 	if one := join.Inputs[i]; one.Place != plan.Root && g.Len > 0 && r.pushes(one) {
+		if t, err := r.fromSharedRows(ctx, one, g); err != nil {
+			return operator.Input{}, err
+		} else if t != nil {
+			return r.buildSideOf(join, t)
+		}
 		program := &plan.Program{Output: plan.SendBuildSide, Root: one, Lookback: r.Lookback, Matching: join.Matching()}
 		merged, annos, err := r.scatter(ctx, program, g)
 		if err == nil {
@@ -63,11 +68,15 @@ func (r *root) gatherBuildSide(ctx context.Context, join *plan.Node, g steps.Gri
 		return operator.Input{}, err
 	}
 	defer r.releaseTables(t)
+	return r.buildSideOf(join, t)
+}
+
+func (r *root) buildSideOf(join *plan.Node, t *steps.Table) (operator.Input, error) {
 	var rows []byte
 	for _, row := range t.Rows {
 		rows = broadcast.AppendRow(rows, join.Matching(), row)
 	}
-	return r.newBuildSide(g, t.Annotations, len(t.Rows), rows)
+	return r.newBuildSide(t.Grid, t.Annotations, len(t.Rows), rows)
 }
 
 func (r *root) newBuildSide(g steps.Grid, annos steps.Annotations, count int, rows ...[]byte) (operator.Input, error) {

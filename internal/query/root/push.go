@@ -16,7 +16,8 @@ import (
 
 // pushes reports whether the shards should be asked for n, which is placed on them.
 func (r *root) pushes(n *plan.Node) bool {
-	ok := n.Pushes(r.partition)
+	_, here := r.here[n]
+	ok := !here && n.Pushes(r.partition)
 	n.Walk(steps.Grid{}, func(n *plan.Node, _ steps.Grid) {
 		if n.MatchesOnSome() {
 			_, doubted := r.doubted.Load(n.ID)

@@ -15,6 +15,8 @@
 //	errors.go   finds the error that Prometheus would meet first
 //	late.go     reads only the series of a late sender again
 //	fuse.go     computes the aggregations of many rules as one
+//	share.go    evaluates a subtree here, over rows that many queries share
+//	sharer.go   decides which rows are worth that
 //	lookup.go   series, label names, label values and raw samples
 //	estimate.go what a query would cost, for explain
 //
@@ -55,6 +57,9 @@ type Sources struct {
 	Reader cache.Reader
 	// Owner, if not nil, is offered the steps of the whole query that the cache lacks.
 	Owner Owner
+
+	// Sharer, if not nil, lets ranges that read the same few series share their rows in the cache.
+	Sharer *Sharer
 
 	// Fuser, if not nil, computes the aggregations of an instant query together with those of others.
 	Fuser *Fuser

@@ -33,13 +33,16 @@ type root struct {
 	stores      *stages // the only way to from.Stores
 	forks       chan struct{}
 	cachedSteps *atomic.Int64
-	doubted     *sync.Map // has, by ID, the matches that the shards have failed to make by themselves
-	hasRoom     bool      // it works for a task, which has waited for memory
+	doubted     *sync.Map    // has, by ID, the matches that the shards have failed to make by themselves
+	unshared    *atomic.Bool // shared rows have failed the query once
+	hasRoom     bool         // it works for a task, which has waited for memory
 
 	// read has the version of all that this root has taken from the stores or the cache.
 	read *cache.Dependencies
 	// only, if not nil, narrows its selectors: see computeApart.
 	only *labels.Matcher
+	// here has the operators that run on this node though they are placed on the shards, with the rows that each Scan shares.
+	here map[*plan.Node]*choice
 
 	// isPiece says that it evaluates one of several ranges of time, and leaves it to its caller which error comes first.
 	isPiece bool
@@ -56,7 +59,7 @@ func newRoot(p *plan.Plan, from Sources, account *budget.Account) *root {
 	return &root{
 		Evaluator: operator.Evaluator{Lookback: p.Lookback, Account: account},
 		plan:      p, from: from, stores: newStages(from.Stores, account),
-		forks: make(chan struct{}, maxForks), cachedSteps: new(atomic.Int64), doubted: new(sync.Map), read: cache.NewDependencies(),
+		forks: make(chan struct{}, maxForks), cachedSteps: new(atomic.Int64), doubted: new(sync.Map), unshared: new(atomic.Bool), read: cache.NewDependencies(),
 	}
 }
 
@@ -133,11 +136,22 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 
 func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	if (n.Place != plan.Root || n.Merges()) && r.pushes(n) {
+		if t, err := r.fromSharedRows(ctx, n, g); t != nil || err != nil {
+			return t, err
+		}
 		// If the pushdown is unsafe on this data, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
 		if t, err := r.push(ctx, n, g); !errors.Is(err, evidence.ErrUnsafe) {
 			return t, err
 		}
+	}
+	return r.applyHere(ctx, n, g)
+}
+
+// applyHere evaluates n's inputs, and runs its operator on this node.
+func (r *root) applyHere(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	if c := r.here[n]; c != nil {
+		return r.sharedRows(ctx, n, g, c)
 	}
 	inputs, err := r.inputs(ctx, n, g)
 	if err != nil {

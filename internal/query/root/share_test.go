@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -13,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
+	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -48,18 +50,22 @@ func (g generator) views() (all []suite.Query) {
 // A crowd asks for views of the same queries at once, and again after some samples have come late. The worlds
 // have resets, stale markers and series that end. Each answer must be Prometheus's, with the bytes that it has uncached.
 func TestACrowdGetsTheBytesThatEachWouldAlone(t *testing.T) {
-	some := 1 + *worlds/4
+	some, shared := 1+*worlds/4, 0.0
 	for seed := *firstWorld; seed < *firstWorld+some; seed++ {
 		g := newGenerator(seed)
 		c, samples := querytest.New(t, 1+g.IntN(6), seed), g.samples()
 		j := newJudge(t, samples)
 		j.exact, c.Delayed = g.whole, true
+		metrics := prometheus.NewRegistry()
+		c.Sharer = root.NewSharer(float64(seed%3), 1<<30, metrics)
 		var queries []suite.Query
 		for len(queries) < queriesPerWorld {
 			queries = append(queries, g.views()...)
 		}
 		gap := g.origin + g.Int64N(dataSpan)
-		late := func(s promql.Sample) bool { return gap <= s.T && s.T < gap+60_000 || s.Metric.Get("instance") == "2" && s.T > gap }
+		late := func(s promql.Sample) bool {
+			return gap <= s.T && s.T < gap+60_000 || s.Metric.Get("instance") == "2" && s.T > gap
+		}
 		bubble.Test(t, func(t *testing.T) {
 			c.LoadInBlocks(slices.DeleteFunc(slices.Clone(samples), late))
 			c.AskTogether(queries[:len(queries)*2/3], nil)
@@ -77,5 +83,21 @@ func TestACrowdGetsTheBytesThatEachWouldAlone(t *testing.T) {
 			}
 		})
 		c.Close()
+		shared += sharedFragments(t, metrics)
 	}
+	t.Log(shared)
+	require.Greater(t, shared, 100*float64(some), "too few queries share rows")
+}
+
+func sharedFragments(t *testing.T, metrics *prometheus.Registry) float64 {
+	families, err := metrics.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, m := range family.Metric {
+			if m.Label[0].GetValue() == "shared" {
+				return m.Counter.GetValue()
+			}
+		}
+	}
+	return 0
 }

@@ -17,6 +17,12 @@ import (
 // for that price, so its number of series is exact: those of each selector that overlap one of its windows.
 func (s *Scan) count() (cardinality.Answer, error) {
 	f, c := s.fragment, &cardinality.Count{Stores: 1}
+	if series := s.excessCandidates(); series > 0 {
+		for _, shard := range s.shards {
+			c.Shards.Add(shard.ID)
+		}
+		return cardinality.Answer{Count: c, Price: cardinality.Price{Series: float64(series)}}, nil
+	}
 	loads := map[*plan.Node]operator.Load{}
 	var selected float64
 	for i, shard := range s.shards {
@@ -63,6 +69,23 @@ func (s *Scan) count() (cardinality.Answer, error) {
 		price.CPU = operator.Price(f, c.Rows(f), func(n *plan.Node) operator.Load { return loads[n] })
 	}
 	return cardinality.Answer{Count: c, Price: price}, nil
+}
+
+// excessCandidates returns how many series the index may have to go through, if that is over the fragment's cap, or else 0.
+func (s *Scan) excessCandidates() (series int64) {
+	f := s.fragment
+	if f.Cap.Candidates == 0 || f.Root == nil {
+		return 0
+	}
+	f.Root.Walk(f.Grid, func(n *plan.Node, _ steps.Grid) {
+		if n.Kind == plan.Scan {
+			series += int64(s.mostMatches([][]*labels.Matcher{f.Matchers(n)}))
+		}
+	})
+	if series <= f.Cap.Candidates*int64(len(s.shards)) {
+		return 0
+	}
+	return series
 }
 
 // newSeries returns how many of a reading's series no earlier reading of the same selector has.

@@ -149,6 +149,8 @@ func (s *Scan) prepare() (_ Work, err error) {
 	if s.fragment.Root == nil {
 		s.newJob, s.units = s.newLookup, len(s.shards)
 		s.priceLookup()
+	} else if s.excessCandidates() > 0 {
+		return Work{}, budget.ErrOverQuota
 	} else {
 		if s.newJob, err = s.newWorker, s.selectAll(); err != nil {
 			return Work{}, err

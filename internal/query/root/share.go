@@ -1,0 +1,120 @@
+package root
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/cache"
+)
+
+// In an incident, many people look at the same few series through different filters and groupings. No two queries are alike,
+// and each would visit every shard. So the cache keeps the rows of a wider Scan, which they share, and each query filters those and
+// runs its operators here. These are the operators that stores run, and sums are exact, so the bits are the same.
+//
+// Shared rows are only a short cut. If they are too many, have anything but floats, or raise an error or an annotation,
+// the query sends its own fragment, so it never gets what comes from a series that it has not selected.
+
+// errUnshared says that the rows of a wider Scan cannot be shared.
+var errUnshared = errors.New("the rows cannot be shared")
+
+// fromSharedRows returns the value of n, which would be pushed down, if all its Scans have shared rows. Otherwise it returns nil.
+func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
+	readsPart := r.whole != nil || r.only != nil || r.partition.Count > 0
+	if r.from.Sharer == nil || r.from.Cache == nil || !r.plan.Grid.Aligned() || n.Once || readsPart || r.unshared.Load() {
+		return nil, nil
+	}
+	here, complete := map[*plan.Node]*choice{}, true
+	n.Walk(g, func(n *plan.Node, g steps.Grid) {
+		here[n] = nil
+		if n.Kind == plan.Scan {
+			here[n] = r.from.Sharer.choose(r.plan, n, g, r.stores.Shards(), r.stores.limits)
+			complete = complete && here[n] != nil
+		}
+	})
+	if !complete {
+		return nil, nil
+	}
+	local := *r
+	local.here = here
+	t, err := local.applyHere(ctx, n, g)
+	_, large := errors.AsType[tooLarge](err)
+	if kind := failure.KindOf(err); large || errors.Is(err, errUnshared) || kind == failure.Execution || kind == failure.Busy {
+		r.unshared.Store(true) // or each operator above would try both ways again
+		r.from.Sharer.outcomes.WithLabelValues("apart").Inc()
+		return nil, nil
+	}
+	if err == nil {
+		r.from.Sharer.outcomes.WithLabelValues("shared").Inc()
+	}
+	return t, err
+}
+
+// sharedRows returns the rows of a Scan, out of those of the wider one that was chosen for it.
+func (r *root) sharedRows(ctx context.Context, n *plan.Node, g steps.Grid, c *choice) (*steps.Table, error) {
+	wider, dropped := c.Scan()
+	reader := r.from.Reader
+	reader.Refreshing, reader.Role = true, r.plan.RoleOf(n)
+	value, _, err := r.from.Cache.Reuse(ctx, reader, *wider.Key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
+		return r.readWider(ctx, wider, g, c)
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.read.Add(value.Version)
+	return filter(r.Account.Until(ctx), value.Table, dropped)
+}
+
+// readWider asks the stores for the rows of a wider Scan. They are not charged to the query that happens to come first.
+func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c *choice) (cache.Value, error) {
+	if !c.stands() { // Another query has just tried.
+		return cache.Value{}, errUnshared
+	}
+	f := plan.NewFragment(wider.Program(r.Lookback), g, nil)
+	f.Cap = c.cap
+	result, err := r.from.Stores.Scatter(ctx, f)
+	if failure.KindOf(err) == failure.Execution {
+		c.bar()
+	}
+	if err != nil {
+		return cache.Value{}, err
+	}
+	c.found(int64(result.Price.Series))
+	if result.Count != nil {
+		if c.stands() { // Then it was not for the number of its series.
+			c.bar()
+		}
+		return cache.Value{}, errUnshared
+	}
+	defer result.Release()
+	t, err := operator.Finish(wider, result.Until(ctx))
+	if err == nil && (len(t.Annotations) > 0 || slices.ContainsFunc(t.Rows, func(row steps.Row) bool { return row.Histograms != nil })) {
+		c.bar()
+		err = errUnshared
+	}
+	return cache.Value{Table: t, Version: result.Version}, err
+}
+
+// filter returns the rows that satisfy all matchers. They share t's memory.
+func filter(account *budget.Account, t *steps.Table, matchers []*labels.Matcher) (_ *steps.Table, err error) {
+	rows := slices.Clone(t.Rows)
+	for _, m := range matchers {
+		matcher := pattern.Matcher{Matcher: m}
+		rows = slices.DeleteFunc(rows, func(row steps.Row) bool {
+			matches := false
+			if err == nil {
+				matches, err = matcher.Match(account, row.Labels.Get(m.Name))
+			}
+			return !matches
+		})
+	}
+	return &steps.Table{Grid: t.Grid, Rows: rows}, err
+}

@@ -1,0 +1,153 @@
+package root
+
+import (
+	"math"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/lru"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/cache"
+)
+
+const (
+	// A fragment counts towards the demand for some rows by a weight that fades over demandMemory.
+	demandMemory = 10 * time.Second
+	// A row's labels cost as much to fetch as rowPoints of its points.
+	rowPoints = 100
+	// Each query goes through all of the shared rows. Beyond rowsPerShard, that costs this node more than a fragment does.
+	rowsPerShard, mostRows = 128, 8192
+	// A shard declines before it selects anything, if its index has over mostCandidates series to go through.
+	mostCandidates = 8192
+	// sharedPrice is the most that the rows may cost each shard, in seconds.
+	sharedPrice = 0.01
+	// A number of series is believed for countAge. Rows that have failed for another reason are not tried for barTime.
+	countAge, barTime = 5 * time.Minute, time.Minute
+	// widenedKept bounds the demands and the sizes that are known. Each takes about 150 bytes.
+	widenedKept = 20_000
+)
+
+// A Sharer decides which rows the queries of one node share (share.go). It goes by rent or buy: rows are fetched
+// once the fragments that they would have saved lately have cost as much as they will. It is safe for concurrent use.
+type Sharer struct {
+	leastDemand float64
+	mostBytes   int64
+	outcomes    *prometheus.CounterVec
+
+	mu      sync.Mutex // for the fields of each demand
+	demands *lru.Cache[uint64, *demand]
+	sizes   *lru.Cache[uint64, seriesCount]
+}
+
+// A demand is that for the rows of one widening at one step.
+type demand struct {
+	fragments   float64
+	at          time.Time
+	lastQuery   uint64 // The refreshes of one query have nothing to share.
+	barredUntil time.Time
+}
+
+type seriesCount struct {
+	series int64
+	at     time.Time
+}
+
+// NewSharer returns a Sharer that shares no rows for fewer recent fragments than leastDemand, nor any table over mostBytes.
+func NewSharer(leastDemand float64, mostBytes int64, registerer prometheus.Registerer) *Sharer {
+	return &Sharer{
+		leastDemand: leastDemand, mostBytes: mostBytes, demands: lru.New[uint64, *demand](widenedKept), sizes: lru.New[uint64, seriesCount](widenedKept),
+		outcomes: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "fanout_shared_rows_fragments_total",
+			Help: "Fragments for which rows that queries share were tried, by whether those served, or the fragment was sent after all.",
+		}, []string{"outcome"}),
+	}
+}
+
+// A choice is a widening whose rows are worth fetching, if they are no more than mostSeries.
+type choice struct {
+	plan.Widening
+	sharer     *Sharer
+	demand     *demand
+	sizeKey    uint64
+	mostSeries int64
+	cap        plan.Cap
+}
+
+// choose counts a fragment that needs a Scan on g. It returns the widening in most demand that is worth fetching, if any.
+func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, shards int, limits budget.Limits) (best *choice) {
+	if !g.Aligned() || g.Len == 0 {
+		return nil
+	}
+	widenings, query := p.Widenings(scan), xxhash.Sum64String(p.Text)
+	// With churn, a longer range has more series.
+	days := uint64(bits.Len64(uint64((g.End() - g.Start) / (24 * time.Hour).Milliseconds())))
+	bytes := min(s.mostBytes, limits.TaskBytes)
+	fits := min(int64(rowsPerShard*shards), mostRows, limits.Series, bytes/int64(8*(g.Len+rowPoints)))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := monotonic.Now()
+	for _, w := range widenings {
+		d := s.count(w.Rows+uint64(g.Step), query, now)
+		if d.fragments < s.leastDemand || best != nil && d.fragments <= best.demand.fragments {
+			continue
+		}
+		paidFor := int64(d.fragments * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
+		c := choice{Widening: w, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
+		if c.mostSeries > 0 && c.standsAt(now) {
+			best = &c
+		}
+	}
+	if best != nil {
+		const uneven = 8 // series, such as a histogram's buckets
+		series := 3*best.mostSeries/int64(2*shards) + uneven
+		best.cap = plan.Cap{Candidates: mostCandidates, Series: series, CPU: min(sharedPrice, limits.CPU.Seconds()/float64(shards)), Bytes: 4 * 8 * series * int64(g.Len+rowPoints)}
+	}
+	return best
+}
+
+func (s *Sharer) count(key, query uint64, now time.Time) *demand {
+	d, ok := s.demands.Get(key)
+	if !ok {
+		d = new(demand)
+		s.demands.Put(key, d, 1)
+	}
+	d.fragments *= math.Exp(-now.Sub(d.at).Seconds() / demandMemory.Seconds())
+	if query != d.lastQuery {
+		d.fragments++
+	}
+	d.at, d.lastQuery = now, query
+	return d
+}
+
+// stands reports whether nothing that the stores have said speaks against the choice.
+func (c *choice) stands() bool {
+	c.sharer.mu.Lock()
+	defer c.sharer.mu.Unlock()
+	return c.standsAt(monotonic.Now())
+}
+
+func (c *choice) standsAt(now time.Time) bool {
+	size, _ := c.sharer.sizes.Get(c.sizeKey)
+	return !now.Before(c.demand.barredUntil) && (size.series <= c.mostSeries || now.Sub(size.at) > countAge)
+}
+
+// found records how many series the stores have.
+func (c *choice) found(series int64) {
+	c.sharer.sizes.Put(c.sizeKey, seriesCount{series, monotonic.Now()}, 1)
+}
+
+// bar keeps the rows from being chosen for a while.
+func (c *choice) bar() {
+	c.sharer.mu.Lock()
+	defer c.sharer.mu.Unlock()
+	c.demand.barredUntil = monotonic.Now().Add(barTime)
+}
