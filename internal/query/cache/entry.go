@@ -111,10 +111,22 @@ func (n need) gaps() (gaps []steps.Grid) {
 			copy(missing[from:to], unclean[from:to])
 		}
 	}
-	for _, gap := range gapsIn(missing) {
+	for _, gap := range gapsIn(missing, n.bridge()) {
 		gaps = append(gaps, n.grid.Slice(gap[0], gap[1]))
 	}
 	return gaps
+}
+
+// bridge returns how many steps between two gaps cost less to compute again than one more fragment does.
+func (n need) bridge() int {
+	var series int64
+	for s := range n.old.within(n.reader, n.key, n.grid) {
+		series = max(series, s.series)
+	}
+	if series == 0 { // It is not known.
+		return 0
+	}
+	return int(FragmentPoints * int64(len(n.reader.View.Shards)) / series)
 }
 
 // refreshed is all the steps of a need, in parts that are not joined yet.
@@ -234,10 +246,14 @@ func spans[T comparable](flags []T) iter.Seq2[[2]int, T] {
 	}
 }
 
-// gapsIn returns up to maxGaps runs that hold all missing steps, and as few others as can be.
-func gapsIn(missing []bool) (gaps [][2]int) {
+// gapsIn returns up to maxGaps runs that hold all missing steps, and as few others as can be, but for those that bridge two.
+func gapsIn(missing []bool, bridge int) (gaps [][2]int) {
 	for run, isGap := range spans(missing) {
 		if !isGap {
+			continue
+		}
+		if last := len(gaps) - 1; last >= 0 && run[0]-gaps[last][1] <= bridge {
+			gaps[last][1] = run[1]
 			continue
 		}
 		if gaps = append(gaps, run); len(gaps) <= maxGaps {

@@ -53,7 +53,7 @@ type Version struct {
 	staleness time.Duration
 	// cost is the stores' price for its dearest read, or 0 if it came from another query node, which has it too.
 	cost time.Duration
-	// series is the most that one of its reads selected, or 0 likewise.
+	// series is the most that one of its reads selected, or 0 if that is not known.
 	series int64
 }
 
@@ -118,11 +118,12 @@ func (v Version) Encode(e *wire.Encoder, newest *feed.View) {
 	e.Varint(max(v.unheard, newest.Latest))
 	e.Varint(int64(monotonic.Since(v.since)))
 	e.Varint(int64(v.staleness))
+	e.Varint(v.series)
 }
 
 // DecodeVersion reads what Encode wrote at some time after asked.
 func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
-	return Version{asOf: d.Varint(), unheard: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint())}
+	return Version{asOf: d.Varint(), unheard: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint()), series: d.Varint()}
 }
 
 // anyPin is the pin of a value that has read nothing.
