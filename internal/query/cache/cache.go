@@ -183,21 +183,22 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	}
 }
 
-// find returns what a reader needs of the cache. Its entry is the key's if that has any step of g, or else one of
-// the same expression at a finer step.
+// find returns what a reader needs of the cache. Its entry is the key's, unless the same expression at a finer step
+// lacks far fewer steps of g.
 func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {
 	n := need{reader: r, key: key, grid: g}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.enter(r.View.Generation)
 	n.seen = c.entries[n.entryKey()]
-	t := n.seen
+	t, has := n.seen, n.seen.count(g)
 	for _, step := range c.stepsOf[key.Text] {
-		if !t.overlaps(g) {
-			t = c.entries[entryKey{key.Text, step, true}]
+		other := c.entries[entryKey{key.Text, step, true}]
+		if more := other.count(g) - has; more > 0 && (has == 0 || more > g.Len/8) {
+			t, has = other, has+more
 		}
 	}
-	if t.overlaps(g) {
+	if has > 0 {
 		n.old, n.popular = t, monotonic.Since(t.used) < refreshAhead
 		t.used, t.uses = monotonic.Now(), t.uses+1
 	}

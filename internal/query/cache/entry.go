@@ -48,7 +48,15 @@ type entry struct {
 	onDisk  bool
 }
 
-func (t *entry) overlaps(g steps.Grid) bool { return t != nil && t.table.Grid.Within(g).Len > 0 }
+// count returns how many steps of g the entry, which may be nil, has.
+func (t *entry) count(g steps.Grid) (n int) {
+	if t != nil {
+		for _, s := range t.extents {
+			n += s.grid.Within(g).Len
+		}
+	}
+	return n
+}
 
 // A basis is what a value depends on besides the writes. The feed reports no change when it moves.
 type basis struct {
@@ -198,6 +206,9 @@ func (t *entry) with(n need, account *budget.Account, fresh refreshed) (_ *entry
 		// A short query leaves a long entry whole, and a long one's gap adds to it, but sliding does not grow it.
 		have := t.table.Grid
 		margin := max(have.Len-g.Len, int(n.reader.Range/g.Step)+1-g.Len, spareSteps)
+		if slides := have.Start <= g.Start && g.Start <= have.At(have.Len); !slides { // as after a pan, whoever else watches the old range
+			margin = max(margin, t.worthKeeping()-g.Len)
+		}
 		ahead := min(max(g.Index(have.End())+1-g.Len, 0), margin)
 		behind := min(max(-g.Index(have.Start), 0), margin-ahead)
 		next := n.reader
@@ -211,6 +222,13 @@ func (t *entry) with(n need, account *budget.Account, fresh refreshed) (_ *entry
 	}
 	next.table, err = steps.Join(account, steps.Range(next.extents[0].grid.Start, next.extents[len(next.extents)-1].grid.End(), g.Step), parts...)
 	return next, err
+}
+
+// worthKeeping returns how many steps the entry may span, holes included, to keep what other ranges have computed. Each refresh
+// copies all of those, so they are bounded by a small part of what the entry cost.
+func (t *entry) worthKeeping() int {
+	const costOfPoint, mostPoints = time.Microsecond, 1 << 17
+	return int(min(t.cost/costOfPoint, mostPoints)) / max(len(t.table.Rows), 1)
 }
 
 // servable returns the extents of g that the reader may have, with clean neighbours joined.
