@@ -28,12 +28,18 @@ func (r Row) Has(i int) bool {
 
 // Empty reports whether the row has no sample at all.
 func (r Row) Empty() bool {
-	for i := range r.Floats {
-		if r.Has(i) {
+	const stride = 64 // A series that began late is found without going through all steps before.
+	for i := len(r.Floats) - 1; i >= 0; i -= stride {
+		if !IsAbsent(r.Floats[i]) {
 			return false
 		}
 	}
-	return true
+	for _, v := range r.Floats {
+		if !IsAbsent(v) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.Histograms, func(h *histogram.FloatHistogram) bool { return h != nil })
 }
 
 // SetHistogram puts h at a step that has no float.

@@ -21,6 +21,8 @@ import (
 const (
 	// A fragment counts towards the demand for some rows by a weight that fades over demandMemory.
 	demandMemory = 10 * time.Second
+	// Wider rows cost each query more, so they are chosen only if they are in widerDemand times the demand.
+	widerDemand = 3
 	// A row's labels cost as much to fetch as rowPoints of its points.
 	rowPoints = 100
 	// Each query goes through all of the shared rows. Beyond rowsPerShard, that costs this node more than a fragment does.
@@ -81,7 +83,7 @@ type choice struct {
 	cap        plan.Cap
 }
 
-// choose counts a fragment that needs a Scan on g. It returns the widening in most demand that is worth fetching, if any.
+// choose counts a fragment that needs a Scan on g. It returns the best widening that is worth fetching, if any.
 func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, shards int, limits budget.Limits) (best *choice) {
 	if !g.Aligned() || g.Len == 0 {
 		return nil
@@ -97,7 +99,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, shards int,
 	now := monotonic.Now()
 	for _, w := range widenings {
 		d := s.count(w.Rows+uint64(g.Step), query, now)
-		if d.fragments < s.leastDemand || best != nil && d.fragments <= best.demand.fragments {
+		if d.fragments < s.leastDemand || best != nil && d.fragments <= widerDemand*best.demand.fragments {
 			continue
 		}
 		paidFor := int64(d.fragments * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
