@@ -24,7 +24,7 @@ func TestNewFiltersAreFreshAndOfOneStateOnBusyNodes(t *testing.T) {
 		c, nodes := startPairOn(t, new(transporttest.Throttle), nil)
 		time.Sleep(5 * time.Second)
 		end, until := time.Now().Truncate(time.Second), time.Now().Add(12*time.Second)
-		var due, filters atomic.Int64
+		var due, filters, shared atomic.Int64
 		due.Store(50)
 		var all sync.WaitGroup
 		for i, n := range nodes {
@@ -35,11 +35,16 @@ func TestNewFiltersAreFreshAndOfOneStateOnBusyNodes(t *testing.T) {
 						text, least := texts[random.IntN(len(texts))], due.Load()
 						r := Request{Text: fmt.Sprintf(text, -filters.Add(1)), Start: end.UnixMilli() - 100_000, End: end.UnixMilli(), Step: 1000}
 						r.Linger = time.Duration(random.IntN(100)) * time.Millisecond
-						switch result, err := n.Query(t.Context(), r, nil); {
-						case !assert.NoError(t, err):
-						case text == count:
+						result, err := n.Query(t.Context(), r, nil)
+						if !assert.NoError(t, err) {
+							return
+						}
+						if result.Stats.Fragments == 0 {
+							shared.Add(1)
+						}
+						if text == count {
 							assert.GreaterOrEqual(t, result.Table.Rows[0].Floats[100], float64(least))
-						default:
+						} else {
 							assertOnes(t, result, r.Text)
 						}
 						time.Sleep(60 * time.Millisecond)
@@ -53,5 +58,6 @@ func TestNewFiltersAreFreshAndOfOneStateOnBusyNodes(t *testing.T) {
 			time.Sleep(time.Duration(random.IntN(800)) * time.Millisecond)
 		}
 		all.Wait()
+		assert.Greater(t, shared.Load(), filters.Load()/10, "too few queries share rows")
 	})
 }

@@ -458,3 +458,69 @@ func TestAPartOfARatioLeavesThePanelOfThatPartWhole(t *testing.T) {
 		require.Equal(t, g.Len, reused)
 	})
 }
+
+func TestACostlyEntryKeepsItsStepsThroughAPan(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, live := newWorld(), steps.Range(10_000, 11_000, 10)
+		w.latency = 2 * time.Millisecond // which is worth 2,000 steps
+		w.computes(t, live)
+		require.Equal(t, 50, w.computes(t, steps.Range(9500, 10_500, 10)), "a pan")
+		require.Equal(t, 101, w.computes(t, steps.Range(0, 1000, 10)), "a link into the past")
+		require.Equal(t, 0, w.computes(t, live))
+		require.Equal(t, 0, w.computes(t, steps.Range(0, 1000, 10)))
+		for range 300 {
+			live = live.Slice(1, live.Len+1)
+			require.Equal(t, 1, w.computes(t, live))
+		}
+		require.Less(t, w.entries[entryKey{"outer", 10, true}].table.Grid.Len, 300, "sliding drops the past, and does not grow the entry")
+		w.computes(t, steps.Range(-31_000, -30_000, 10))
+		require.Equal(t, 101, w.computes(t, live), "that range was too far away")
+	})
+}
+
+func TestAnyMixOfCostlyRangesGivesTheTruth(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for seed := range uint64(50) {
+			random, w := rand.New(rand.NewPCG(seed, 0)), newWorld()
+			w.latency = time.Duration(random.IntN(500)) * time.Microsecond
+			for range 60 {
+				w.write(random.Int64N(4000), false)
+				start := random.Int64N(60) * 60
+				w.computes(t, steps.Range(start, start+random.Int64N(600), 10*(1+random.Int64N(3))))
+			}
+		}
+	})
+}
+
+func TestAFinerStepServesWhereItHasMore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld()
+		w.computes(t, steps.Range(900, 1000, 20))
+		w.computes(t, steps.Range(0, 1000, 10))
+		require.Equal(t, 0, w.computes(t, steps.Range(0, 1000, 20)))
+	})
+}
+
+func TestGapsAreBridgedOnlyWhereSeriesAreFew(t *testing.T) {
+	for series, want := range map[int64]int64{10: 1, 1000: 2} {
+		bubble.Test(t, func(t *testing.T) {
+			w, g := newWorld(), steps.Range(0, 1000, 10)
+			var reads atomic.Int64
+			ask := func() {
+				r := w.reader()
+				r.View.Shards = slices.Grow(r.View.Shards, 3)[:3]
+				value, _, err := w.Reuse(t.Context(), r, count, g, func(_ context.Context, g steps.Grid) (Value, error) {
+					reads.Add(1)
+					return Value{w.truth(g), VersionOfRead(w.stamp, time.Now(), 0, series)}, nil
+				})
+				require.NoError(t, err)
+				require.Equal(t, w.truth(g), value.Table)
+			}
+			ask()
+			w.write(200, false)
+			w.write(990, false)
+			ask()
+			require.Equal(t, want, reads.Load()-1)
+		})
+	}
+}

@@ -69,6 +69,9 @@ func (r *root) sharedRows(ctx context.Context, n *plan.Node, g steps.Grid, c *ch
 	if err != nil {
 		return nil, err
 	}
+	if int64(len(value.Rows)) > r.stores.limits.Series { // The stores say whether the query is over its budget.
+		return nil, errUnshared
+	}
 	r.read.Add(value.Version)
 	return filter(r.Account.Until(ctx), value.Table, dropped)
 }

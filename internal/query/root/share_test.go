@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -100,4 +101,72 @@ func sharedFragments(t *testing.T, metrics *prometheus.Registry) float64 {
 		}
 	}
 	return 0
+}
+
+// threeJobs returns a cluster with a job of 8 series, one of 10,000, and one that has a native histogram.
+func threeJobs(t *testing.T) *querytest.Cluster {
+	c := querytest.New(t, 1, 0)
+	c.Sharer = root.NewSharer(3, 1<<30, nil)
+	var batch []promql.Sample
+	for job, size := range map[string]int{"small": 8, "large": 10_000, "odd": 2} {
+		for i := range size {
+			s := promql.Sample{Metric: labels.FromStrings("__name__", "load", "job", job, "host", fmt.Sprint(i)), F: 1}
+			if job == "odd" && i == 0 {
+				s.H = &histogram.FloatHistogram{}
+			}
+			batch = append(batch, s)
+		}
+	}
+	c.Load(batch)
+	return c
+}
+
+// sentFor returns the fragments that the stores answer for the last of 30 filters.
+func sentFor(t *testing.T, c *querytest.Cluster, text string) (sent []string) {
+	for i := range 30 {
+		answer, err := c.Ask(suite.Query{Text: fmt.Sprintf(text, i), End: 120_000, Step: 15_000})
+		require.NoError(t, err)
+		require.NotEmpty(t, answer.Value)
+		require.Empty(t, slices.Concat(answer.Warnings, answer.Infos))
+	}
+	for _, f := range c.Sent {
+		sent = append(sent, f.String())
+	}
+	return sent
+}
+
+func TestOnlyAFewRowsOfFloatsAreShared(t *testing.T) {
+	c := threeJobs(t)
+	bubble.Test(t, func(t *testing.T) {
+		require.Empty(t, sentFor(t, c, `sum(load{job="small",host!="%d"})`))
+		require.Empty(t, sentFor(t, c, `max by (host) (load{job="small",host!="%d"} * on (host) group_left load{job="small"})`))
+		require.Equal(t, []string{`sum(load{host!="29",job="large"})`}, sentFor(t, c, `sum(load{job="large",host!="%d"})`))
+		require.Equal(t, []string{`sum(load{host!~"0|x29",job="odd"})`}, sentFor(t, c, `sum(load{job="odd",host!~"0|x%d"})`))
+	})
+}
+
+func TestSharedRowsDoNotLiftABudget(t *testing.T) {
+	c := threeJobs(t)
+	c.Limits.Series = 4
+	bubble.Test(t, func(t *testing.T) {
+		for i := range 30 {
+			_, err := c.Ask(suite.Query{Text: fmt.Sprintf(`sum(load{job="small",host!~"[1-7]|x%d"})`, i), End: 120_000, Step: 15_000})
+			require.NoError(t, err)
+			_, err = c.Ask(suite.Query{Text: fmt.Sprintf(`sum(load{job="small",host!="x%d"})`, i), End: 120_000, Step: 15_000})
+			require.ErrorContains(t, err, "series")
+		}
+	})
+}
+
+func TestAStoreSelectsNothingBeyondTheCapOnCandidates(t *testing.T) {
+	c := threeJobs(t)
+	p, err := plan.New(`load{job="large",host!~".+"}`, 0, 0, 0, c.Options)
+	require.NoError(t, err)
+	f := plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil)
+	for candidates, declined := range map[int64]bool{100: true, 20_000: false} {
+		f.Cap.Candidates = candidates
+		result, err := c.Stores().Scatter(t.Context(), f)
+		require.NoError(t, err)
+		require.Equal(t, declined, result.Count != nil)
+	}
 }
