@@ -26,6 +26,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -158,6 +159,13 @@ func (s *store) answer(ctx context.Context, job scatter.Job, shards []scatter.Sh
 	f, err := plan.DecodeFragment(job.Fragment)
 	if err != nil {
 		return result, err
+	}
+	if f.Cap.Candidates > 0 { // The series are far too many for queries to share their rows.
+		result.Count, result.Price.Series, result.Size = &cardinality.Count{Stores: 1}, 1e6, scatter.Light
+		for _, shard := range shards {
+			result.Count.Shards.Add(shard.ID)
+		}
+		return result, nil
 	}
 	work, err := workOf(f)
 	if err != nil {

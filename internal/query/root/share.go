@@ -78,7 +78,7 @@ func (r *root) sharedRows(ctx context.Context, n *plan.Node, g steps.Grid, c *ch
 
 // readWider asks the stores for the rows of a wider Scan. They are not charged to the query that happens to come first.
 func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c *choice) (cache.Value, error) {
-	if !c.stands() { // Another query has just tried.
+	if !c.try() {
 		return cache.Value{}, errUnshared
 	}
 	f := plan.NewFragment(wider.Program(r.Lookback), g, nil)

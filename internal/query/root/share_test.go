@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
 	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -160,6 +161,8 @@ func TestSharedRowsDoNotLiftABudget(t *testing.T) {
 
 func TestAStoreSelectsNothingBeyondTheCapOnCandidates(t *testing.T) {
 	c := threeJobs(t)
+	c.Shards[0].Samples.Cut(samples.Checkpoint{Applied: 1})
+	require.NoError(t, c.Shards[0].Samples.Flush())
 	p, err := plan.New(`load{job="large",host!~".+"}`, 0, 0, 0, c.Options)
 	require.NoError(t, err)
 	f := plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil)

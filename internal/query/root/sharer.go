@@ -59,7 +59,7 @@ type demand struct {
 
 type seriesCount struct {
 	series int64
-	at     time.Time
+	until  time.Time
 }
 
 // NewSharer returns a Sharer that shares no rows for fewer recent fragments than leastDemand, nor any table over mostBytes.
@@ -139,12 +139,25 @@ func (c *choice) stands() bool {
 
 func (c *choice) standsAt(now time.Time) bool {
 	size, _ := c.sharer.sizes.Get(c.sizeKey)
-	return !now.Before(c.demand.barredUntil) && (size.series <= c.mostSeries || now.Sub(size.at) > countAge)
+	return !now.Before(c.demand.barredUntil) && (size.series <= c.mostSeries || now.After(size.until))
+}
+
+// try is stands for a query that is about to fetch the rows. If their number is not known, it keeps other
+// queries from waiting for them, since most such tries fail.
+func (c *choice) try() bool {
+	const longestTry = 5 * time.Second
+	if !c.stands() {
+		return false
+	}
+	if size, _ := c.sharer.sizes.Get(c.sizeKey); monotonic.Now().After(size.until) {
+		c.sharer.sizes.Put(c.sizeKey, seriesCount{math.MaxInt64, monotonic.Now().Add(longestTry)}, 1)
+	}
+	return true
 }
 
 // found records how many series the stores have.
 func (c *choice) found(series int64) {
-	c.sharer.sizes.Put(c.sizeKey, seriesCount{series, monotonic.Now()}, 1)
+	c.sharer.sizes.Put(c.sizeKey, seriesCount{series, monotonic.Now().Add(countAge)}, 1)
 }
 
 // bar keeps the rows from being chosen for a while.
