@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type gather struct {
 	halfway   time.Duration // when half of the shards were done; 0 until then
 	overdueAt time.Time     // when an attempt was first hedged for that
 	overtaken bool          // a slow attempt has lost to its hedge
+	race      *race
 	result    Result
 }
 
@@ -61,6 +63,8 @@ type attempt struct {
 	over     bool
 	err      error // why it did not cover all its shards
 	miss     Miss
+	took     time.Duration // for its store's Lag; 0 if it says nothing of that
+	price    float64
 }
 
 type target struct {
@@ -70,7 +74,7 @@ type target struct {
 
 // newGather returns a gather that has not begun.
 func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, race: new(race), result: Result{AsOf: math.MaxInt64}}
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	shards := make([]shardJob, len(routes))
 	g.shards = make([]*shardJob, len(routes))
@@ -103,6 +107,7 @@ func (g *gather) begin(calls *transport.Batch) {
 	g.credit.earn(len(g.shards))
 	g.inbox.outcomes = make([]outcome, 0, len(g.shards)/topology.Replicas+1)
 	g.askIn(calls, g.shards, first)
+	g.beginRace(calls)
 }
 
 func (g *gather) beginAlone() {
@@ -120,18 +125,26 @@ func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 	defer g.end()
 	checks := time.NewTimer(firstCheck)
 	defer checks.Stop()
+	var lagChecks <-chan time.Time
 	for g.done < len(g.shards) {
-		due := false
+		due, lagDue := false, g.race.median.Load() == 0
 		select {
 		case <-g.inbox.await(g.awaited()):
 		case <-checks.C:
 			due = true
+		case <-lagChecks:
+			lagDue = true
 		case <-g.ctx.Done():
 			return g.ctx.Err()
 		}
 		for _, o := range g.inbox.take() {
 			if err := g.settle(o); err != nil || g.tooHeavy() {
 				return err
+			}
+		}
+		if lagDue {
+			if again := g.hedgeLagging(); again > 0 {
+				lagChecks = time.After(again)
 			}
 		}
 		if due {
@@ -146,6 +159,7 @@ func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 
 func (g *gather) end() {
 	g.settleCredits()
+	g.noteLags()
 	defer g.cancel()
 	g.inbox.close()
 	g.requests.Close()
@@ -199,8 +213,12 @@ func (g *gather) askIn(calls *transport.Batch, shards []*shardJob, why reason) {
 			asked += len(a.shards)
 		}
 	}
-	if asked > 0 && !g.job.SizeOnly {
-		g.asked.WithLabelValues(string(why)).Add(float64(asked))
+	g.count(why, asked)
+}
+
+func (g *gather) count(why reason, shards int) {
+	if shards > 0 && !g.job.SizeOnly {
+		g.asked.WithLabelValues(string(why)).Add(float64(shards))
 	}
 }
 
@@ -209,7 +227,8 @@ func (g *gather) choose(t *shardJob) target {
 	if t.merger != nil {
 		return target{store: t.merger, merge: true}
 	}
-	var last target
+	var best, last target
+	margin := g.job.Ticket.Class.lagMargin()
 	for i, store := range t.stores {
 		// Heavy jobs spread over the zones, but those with one ticket meet, to share a pass.
 		if ticket := g.job.Ticket; ticket.Class >= Heavy && i < t.fit {
@@ -217,13 +236,16 @@ func (g *gather) choose(t *shardJob) target {
 		}
 		switch to := (target{store: store}); {
 		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
-		case !store.Doubtful():
-			return to
-		case last.store == nil:
-			last = to
+		case store.Doubtful():
+			last = cmp.Or(last, to)
+		case best.store == nil, i < t.fit && 2*store.Lag.Recent()+margin < best.store.Lag.Recent():
+			best = to
+		}
+		if best.store != nil && best.store.Lag.Recent() <= margin {
+			break
 		}
 	}
-	return last
+	return cmp.Or(best, last)
 }
 
 // wanting reports whether the shard is open, and every store that is at work on it has been hedged.
@@ -256,9 +278,12 @@ func (g *gather) start(calls *transport.Batch, a *attempt) {
 	})
 }
 
-// awaited returns how many outcomes are worth waking for: all, until something
+// awaited returns how many outcomes are worth waking for: half, and then the rest, until something
 // has gone wrong.
 func (g *gather) awaited() (n int) {
+	if r := g.race; r.stores > 0 && r.median.Load() == 0 && g.result.Hedges == 0 {
+		return (r.stores+1)/2 - r.replies
+	}
 	for _, a := range g.attempts {
 		if !a.over && g.result.Hedges == 0 {
 			n++
@@ -290,6 +315,9 @@ func (g *gather) settle(o outcome) error {
 		}
 		if err := g.merge(a, r); err != nil {
 			return err
+		}
+		if r.shards.Len() > 0 {
+			g.finished(a, o.came, r.price.CPU)
 		}
 	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData {
 		return a.err // every replica would say the same
@@ -352,6 +380,9 @@ func (g *gather) drop(a *attempt) {
 	}
 	a.over = true
 	a.call.Cancel()
+	if a.hedged != "" {
+		a.took = 2 * time.Since(a.started) // a guess
+	}
 	if a.hedged == slow && !a.merge {
 		a.store.Shun()
 		g.overtaken = true

@@ -86,6 +86,8 @@ const (
 	silent  reason = "silent"
 	slow    reason = "slow"
 	refused reason = "refused"
+	lagging reason = "lagging"
+	trial   reason = "trial"
 )
 
 // check hedges the attempts that need it, marks those that are given up, and
@@ -164,6 +166,9 @@ func (g *gather) overdueCredit() *credit { return &g.overdueCredits[g.job.Ticket
 func (g *gather) settleCredits() {
 	price := g.priceInShards()
 	g.credit.earn(price)
+	if g.job.Ticket.Class.small() && g.result.Size <= Light {
+		g.lagCredit.earn(price)
+	}
 	g.overdueCredit().earn(len(g.shards) + price)
 	switch took, class := time.Since(g.overdueAt), g.job.Ticket.Class; {
 	case g.overdueAt.IsZero():

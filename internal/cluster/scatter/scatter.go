@@ -12,6 +12,7 @@
 //	batch.go      when small fragments leave, so that they share messages
 //	gather.go     one job's calls, and their merge; inbox.go holds the replies
 //	hedge.go      when to ask another replica
+//	lag.go        which stores are slower than their like, and what is done about them
 //	pin.go        which state of each shard is read, and which replicas can serve it
 //	readindex.go  how far each log must be applied for a strong read
 //	serve.go      the store's end; encode.go has the bytes between the two
@@ -93,6 +94,7 @@ type Scatterer struct {
 
 	peers          *transport.Peers
 	credit         credit
+	lagCredit      credit
 	overdueCredits [Classes]credit
 	batchers       [Classes]batcher
 	routing        atomic.Pointer[routing] // of the last view
@@ -105,7 +107,7 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 		peers: peers,
 		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_fragment_shards_total",
-			Help: "Shards asked to run a fragment, by why: first, or because another replica was silent, was slow or refused.",
+			Help: "Shards asked to run a fragment, by why: first; because another replica was silent, slow or lagging, or refused; or as a trial of one that has lagged.",
 		}, []string{"reason"}),
 	}
 }

@@ -81,6 +81,8 @@ func (p *Peers) among(peers *sync.Map, name string) *Peer {
 
 // A Peer is another node, whether it is reachable or not.
 type Peer struct {
+	Lag Lag // whoever can compare the peer with others keeps it
+
 	peers *Peers
 	name  string
 
