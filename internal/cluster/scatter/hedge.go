@@ -78,6 +78,13 @@ func (c *credit) charge(shards int) {
 	c.owed += float64(shards)
 }
 
+// overdrawn reports whether charges have taken another whole burst.
+func (c *credit) overdrawn() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.owed >= 2*hedgeBurst
+}
+
 // A reason is why a store is asked.
 type reason string
 
@@ -180,7 +187,9 @@ func (g *gather) settleCredits() {
 }
 
 // priceInShards returns the price of the shards that are done, as the credit counts it.
-func (g *gather) priceInShards() int { return int(min(g.result.Price.CPU/shardPrice.Seconds(), 1<<30)) }
+func (g *gather) priceInShards() int { return inShards(g.result.Price.CPU) }
+
+func inShards(seconds float64) int { return int(min(seconds/shardPrice.Seconds(), 1<<30)) }
 
 // recall cancels the hedges of a store that answers again. They began later and would end later, so a
 // false alarm wastes work only for as long as the silence lasted. A second silence is no false alarm.

@@ -59,6 +59,9 @@ func (g *gather) beginRace(calls *transport.Batch) {
 		return
 	}
 	g.lagCredit.earn(len(g.shards))
+	if g.lagCredit.overdrawn() { // Trials go on for longer than hedges, since they make those fewer.
+		return
+	}
 	for _, a := range g.attempts {
 		t := a.shards[0]
 		for _, store := range t.stores[:slices.Index(t.stores, a.store)] {
@@ -74,7 +77,7 @@ func (c Class) small() bool { return c == Rule || c == Refresh || c == Light }
 
 // try has a store that was passed over run an attempt's shards too, and notes only how long that takes.
 func (g *gather) try(calls *transport.Batch, store *transport.Peer, a *attempt) {
-	job, race, began := g.job, g.race, g.started
+	job, race, credit, began := g.job, g.race, &g.lagCredit, g.started
 	if job.Ticket.Class == Refresh {
 		job.Ticket.Class = Light // so that the store declines it if it is not small
 	}
@@ -87,6 +90,7 @@ func (g *gather) try(calls *transport.Batch, store *transport.Peer, a *attempt) 
 		}
 		if r, err := decodeReply(b); err == nil && r.shards.Len() > 0 {
 			store.Lag.Note(began, race.excess(time.Since(began), r.price.CPU))
+			credit.charge(inShards(r.price.CPU))
 		}
 	})
 	time.AfterFunc(time.Second, func() {

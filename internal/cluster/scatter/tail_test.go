@@ -127,7 +127,7 @@ func tailIn(t *testing.T, stores, jobs int, weathers ...weather) tail {
 }
 
 func TestTheTail(t *testing.T) {
-	stores, jobs := 63, 300
+	stores, jobs := 63, 400
 	if *tailStores > 0 {
 		stores, jobs = *tailStores, 2000
 	}
@@ -171,9 +171,13 @@ func TestHedgesAndTrialsDoNotFeedAnOverload(t *testing.T) {
 			return scan, err
 		})
 		t.Logf("load %v: %+v", load, got)
-		const credits = 2 // for lagging stores and for slow ones
-		callPrice := topology.Replicas + load*float64(gap/shardPrice)
-		require.Less(t, got.extra, credits*(hedgeShare+hedgeBurst/callPrice/(jobs*stores/topology.Replicas)))
+		// The credit for lagging stores has two bursts, and that for slow ones has one.
+		const calls = jobs * stores / topology.Replicas
+		most := 2*hedgeShare + 3*hedgeBurst/(topology.Replicas+load*float64(gap/shardPrice))/calls
+		if got.p99 > Rule.overdueAfter() { // Those hedges are made before their price is known.
+			most += float64(hedgeBurst) / topology.Replicas / calls
+		}
+		require.Less(t, got.extra, most)
 	}
 }
 
