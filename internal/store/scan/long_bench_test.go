@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -107,7 +108,9 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 	}
 	var reply []byte
 	began, series := cpuTime(b), int64(0)
+	least := int64(math.MaxInt64) // on which other work on the machine tells least
 	for i := 0; b.Loop(); i++ {
+		before := cpuTime(b)
 		for _, request := range requests {
 			f, err := plan.DecodeFragment(request)
 			if err != nil {
@@ -119,7 +122,9 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 			}
 			reply, series = out.Partial.Encode(reply[:0]), series+out.Partial.Series
 		}
+		least = min(least, cpuTime(b)-before)
 	}
+	b.ReportMetric(float64(least)/1e6, "least-cpu-ms")
 	b.ReportMetric(float64(cpuTime(b)-began)/1e6/float64(b.N), "cpu-ms")
 	b.ReportMetric(float64(series)/float64(b.N), "series")
 }
