@@ -5,11 +5,10 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "avx512_amd64.h"
 
 DATA lanes<>+0(SB)/8, $0x0706050403020100
 GLOBL lanes<>(SB), RODATA|NOPTR, $8
-
-#define CONSTANT(value, reg) MOVQ value, AX; VPBROADCASTQ AX, reg
 
 // Comparisons that are false for NaN, as Go's are.
 #define LT $0x11
@@ -19,13 +18,6 @@ GLOBL lanes<>(SB), RODATA|NOPTR, $8
 
 // Greater than, for signed integers.
 #define ABOVE $6
-
-// DIVIDE divides x by a divisor whose rounded reciprocal is known. Correcting the product by its
-// exact remainder gives the same bits as a division (Markstein), in a fraction of the time.
-#define DIVIDE(x, divisor, reciprocal) \
-	VMULPD       reciprocal, x, Z3 \
-	VFNMADD231PD divisor, Z3, x    \
-	VFMADD213PD  Z3, reciprocal, x
 
 // A timing for each lane.
 #define BEFORE Z24

@@ -59,6 +59,10 @@ func (r *rates) one(i int) {
 // take extrapolates all windows through those of a stretch.
 func (r *rates) take(s *chunk.Stretch) {
 	r.upTo(s.From)
+	if s.Rises != nil {
+		r.takeRises(s)
+		return
+	}
 	usual, out := &r.usual, r.out[s.From:s.To]
 	if s.Before != usual.before || s.After != usual.after || s.Gaps != usual.gaps {
 		r.measure(usual, s.Before, s.After, s.Gaps)

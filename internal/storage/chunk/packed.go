@@ -68,12 +68,7 @@ func appendPacked(dst []byte, xs []int64, width uint) []byte {
 	return binary.LittleEndian.AppendUint64(dst, pending)[:end]
 }
 
-// slackAt is at, for a list that has Slack.
-func (p *packed) slackAt(i int) uint64 {
-	return bitsAt(p.bytes, uint(i)*p.width) & lowBits[uint8(p.width)]
-}
-
-// bitsAt returns the bits from a place in such a list: at least 57, and from the start of a byte 64.
+// bitsAt returns the bits from a place in a list that has Slack: at least 57, and from the start of a byte 64.
 func bitsAt(list []byte, bit uint) uint64 {
 	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(list)), bit>>3))[:]) >> (bit & 7)
 }
@@ -110,5 +105,19 @@ func (p *packed) accumulatePortable(from int, base, sum int64, out []int64) {
 	for i := range out {
 		sum += base + int64(bitsAt(list, bit)&mask)
 		out[i], bit = sum, bit+width
+	}
+}
+
+// addEveryPortable sets out[i] to base plus item from + i*every, times a sign, plus what it was if that is to be kept. The list has Slack.
+func (p *packed) addEveryPortable(out []int32, from, every int, base, sign int32, keep bool) {
+	list, mask, bit, stride := p.bytes, uint32(lowBits[uint8(p.width)]), uint(from)*p.width, uint(every)*p.width
+	if !keep {
+		for i := range out {
+			out[i], bit = sign*(base+int32(uint32(bitsAt(list, bit))&mask)), bit+stride
+		}
+		return
+	}
+	for i := range out {
+		out[i], bit = out[i]+sign*(base+int32(uint32(bitsAt(list, bit))&mask)), bit+stride
 	}
 }

@@ -3,42 +3,43 @@ package chunk
 import (
 	"math"
 	"math/bits"
+	"unsafe"
 )
 
 // A patched list has integers that are a base plus a packed item, which may have no bits at all. The
 // few that would make all items wide are patches instead, and their packed items are zero. All arithmetic wraps.
+//
+// The struct is the list's header, where it lies in a table, so that there is nothing to open. It must not be copied.
 type patched struct {
-	base    int64
-	items   packed
-	places  []byte // of the patches: ascending, 16 bits each
-	patches packed // each less the base, with its sign in the low bit
+	base              int64
+	placesAt, itemsAt uint16 // bytes from the header
+	patches           uint16
+	width, patchWidth uint8
 }
 
-// Where each field of a patched list's header is.
-const (
-	patchedBase       = 0 // int64
-	patchedCount      = 8 // uint16: of patches
-	patchedWidth      = 10
-	patchedPatchWidth = 11
-	patchedHeaderSize = 12
-)
-
-// open takes a list of n items from the start of b, which has Slack, and returns the bytes after it.
-func (p *patched) open(h *[patchedHeaderSize]byte, b []byte, n int) []byte {
-	count := int(le.Uint16(h[patchedCount:]))
-	p.base, p.places = int64(le.Uint64(h[patchedBase:])), b[:2*count]
-	b = p.patches.open(b[2*count:], count, uint(h[patchedPatchWidth]))
-	return p.items.open(b, n, uint(h[patchedWidth]))
+// list returns a packed one that begins so many bytes from p.
+func (p *patched) list(at uint16, width uint8) packed {
+	return packed{unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(p), at)), 1), uint(width)}
 }
 
-func (p *patched) patchCount() int { return len(p.places) / 2 }
+func (p *patched) items() packed { return p.list(p.itemsAt, p.width) }
 
-// place returns which item a patch is.
-func (p *patched) place(patch int) int { return int(le.Uint16(p.places[2*patch:])) }
+// bits returns an item of such a list.
+func (p *patched) bits(at uint16, width uint8, i int) uint64 {
+	bit := uint(i) * uint(width)
+	return le.Uint64((*[8]byte)(unsafe.Add(unsafe.Pointer(p), uint(at)+bit>>3))[:]) >> (bit & 7) & lowBits[width]
+}
 
-// excess returns a patch less the base.
+func (p *patched) patchCount() int { return int(p.patches) }
+
+// place returns which item a patch is. Places ascend, and have 16 bits each.
+func (p *patched) place(patch int) int {
+	return int(le.Uint16((*[2]byte)(unsafe.Add(unsafe.Pointer(p), int(p.placesAt)+2*patch))[:]))
+}
+
+// excess returns a patch less the base. The patches follow their places, with their signs in their low bits.
 func (p *patched) excess(patch int) int64 {
-	x := p.patches.slackAt(patch)
+	x := p.bits(p.placesAt+2*p.patches, p.patchWidth, patch)
 	return int64(x>>1) ^ -int64(x&1)
 }
 
@@ -62,14 +63,14 @@ func (p *patched) at(i int) int64 {
 	if patch := p.patchesBefore(i); patch < p.patchCount() && p.place(patch) == i {
 		return p.base + p.excess(patch)
 	}
-	return p.base + int64(p.items.slackAt(i))
+	return p.base + int64(p.bits(p.itemsAt, p.width, i))
 }
 
 // sum adds up the items from one up to, but not including, another.
 func (p *patched) sum(from, to int) int64 {
 	sum := p.base * int64(to-from)
-	for i := from; i < to && p.items.width > 0; i++ {
-		sum += int64(p.items.slackAt(i))
+	for i := from; i < to && p.width > 0; i++ {
+		sum += int64(p.bits(p.itemsAt, p.width, i))
 	}
 	for patch := p.patchesBefore(from); patch < p.patchCount() && p.place(patch) < to; patch++ {
 		sum += p.excess(patch)
@@ -79,7 +80,8 @@ func (p *patched) sum(from, to int) int64 {
 
 // unpack fills out, which is not empty, with the items from one on.
 func (p *patched) unpack(from int, out []int64) {
-	p.items.unpack(from, p.base, out)
+	items := p.items()
+	items.unpack(from, p.base, out)
 	for patch := p.patchesBefore(from); patch < p.patchCount() && p.place(patch)-from < len(out); patch++ {
 		out[p.place(patch)-from] = p.base + p.excess(patch)
 	}
@@ -87,6 +89,7 @@ func (p *patched) unpack(from int, out []int64) {
 
 // accumulate sets out[i] to sum plus the items from one through from+i.
 func (p *patched) accumulate(from int, sum int64, out []int64) {
+	items := p.items()
 	for patch := p.patchesBefore(from); len(out) > 0; {
 		if patch < p.patchCount() && p.place(patch) == from {
 			sum += p.excess(patch)
@@ -96,17 +99,36 @@ func (p *patched) accumulate(from int, sum int64, out []int64) {
 		if patch < p.patchCount() {
 			n = min(n, p.place(patch)-from)
 		}
-		p.items.accumulate(from, p.base, sum, out[:n])
+		items.accumulate(from, p.base, sum, out[:n])
 		from, sum, out = from+n, out[n-1], out[n:]
+	}
+}
+
+// addEvery sets out[i] to item from + i*every, times a sign, plus what it was if that is to be kept.
+// out is not empty, and has room for wideLanes more, which may be overwritten.
+func (p *patched) addEvery(out []int32, from, every int, sign int32, keep bool) {
+	items := p.items()
+	items.addEvery(out, from, every, int32(p.base), sign, keep)
+	if p.patches == 0 {
+		return
+	}
+	perStep := uint64(math.MaxUint32/uint32(every)) + 1 // times which a place is divided
+	for patch := p.patchesBefore(from); patch < p.patchCount(); patch++ {
+		at := p.place(patch) - from
+		i := int(uint64(at) * perStep >> 32)
+		if i >= len(out) {
+			return
+		}
+		out[i] += sign * int32(p.excess(patch)) &^ int32((i*every-at)>>63) // a branch would be taken at random
 	}
 }
 
 // A patchedEncoder is scratch space.
 type patchedEncoder struct{ patches []int64 }
 
-// append encodes xs, which it overwrites, and fills their header. The base is the least item
+// append encodes xs, which it overwrites, and returns their header, which will lie at a place in dst. The base is the least item
 // from floor on, or the usual one. It takes a patch to be as dear as so many bits.
-func (e *patchedEncoder) append(dst []byte, h *[patchedHeaderSize]byte, xs []int64, floor int64, patchBits int) []byte {
+func (e *patchedEncoder) append(dst []byte, headerAt int, xs []int64, floor int64, patchBits int) ([]byte, patched) {
 	base := int64(math.MaxInt64)
 	for _, x := range xs {
 		if x >= floor {
@@ -120,6 +142,7 @@ func (e *patchedEncoder) append(dst []byte, h *[patchedHeaderSize]byte, xs []int
 		}
 	}
 	var all uint64
+	h := patched{base: base, placesAt: uint16(len(dst) - headerAt), width: uint8(width)}
 	e.patches = e.patches[:0]
 	for i, x := range xs {
 		if x -= base; uint64(x) > lowBits[width] {
@@ -128,10 +151,9 @@ func (e *patchedEncoder) append(dst []byte, h *[patchedHeaderSize]byte, xs []int
 		}
 		xs[i] = x
 	}
-	le.PutUint64(h[patchedBase:], uint64(base))
-	le.PutUint16(h[patchedCount:], uint16(len(e.patches)))
-	h[patchedWidth], h[patchedPatchWidth] = byte(width), byte(widthOf(all))
-	return appendPacked(appendPacked(dst, e.patches, widthOf(all)), xs, width)
+	dst = appendPacked(dst, e.patches, widthOf(all))
+	h.itemsAt, h.patches, h.patchWidth = uint16(len(dst)-headerAt), uint16(len(e.patches)), uint8(widthOf(all))
+	return appendPacked(dst, xs, width), h
 }
 
 // cheapestWidth returns the width at which xs take the fewest bits above a base, and those bits.

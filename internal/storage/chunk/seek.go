@@ -39,6 +39,7 @@ type Seeker struct {
 	frames      frames
 	table       table
 	unpacked    unpacked
+	rises       Rises
 	stretch     Stretch
 	ts          []int64
 	vs          []float64
@@ -46,7 +47,7 @@ type Seeker struct {
 
 // Size returns roughly the bytes that k holds.
 func (k *Seeker) Size() int64 {
-	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 8*(cap(k.ts)+cap(k.vs)))
+	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 24*cap(k.rises.Changes) + 8*(cap(k.ts)+cap(k.vs)))
 }
 
 // A sample is one item of Samples.
@@ -92,16 +93,18 @@ func (k *Seeker) visit(s *Series, mint int64, take func(*Stretch)) {
 	mint = max(mint, s.Floor)
 	tables := s.Tables
 	for i := range s.Chunks {
-		for ; len(tables) > 0 && tables[0].MinT < s.Chunks[i].MinT; tables = tables[1:] {
-			k.visitTable(tables[0].Data, take)
+		if len(tables) > 0 {
+			tables = k.visitTables(tables, s.Chunks[i].MinT, take)
 		}
 		k.lookAhead(s.Chunks[i+1:])
 		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
 			k.visitRun(&k.run, s.Floor, mint, maxt)
 		}
 	}
-	for i := range tables {
-		k.visitTable(tables[i].Data, take)
+	if len(s.T) > 0 {
+		k.visitTables(tables, s.T[0], take)
+	} else {
+		k.visitTables(tables, math.MaxInt64, take)
 	}
 	k.visitSamples(s.T, s.V)
 	k.first.fill(k.first.Len, nothingAfter)

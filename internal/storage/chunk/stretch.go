@@ -4,11 +4,13 @@ package chunk
 // at the same distances from their edges, as punctual scrapes do. One factor extrapolates all of those.
 type Stretch struct {
 	From, To int // of the Seeker's windows
-	// Before and After are the distances. Gaps bounds the gaps between a window's samples: see gapsSuffice.
+	// Before and After are the distances. Gaps bounds the gaps between a window's samples: see GapsSuffice.
 	Before, After, Gaps int64
 	// Odd has a bit for each window from From on that is not like the rest. Only for those does
 	// the Seeker have First and Last, whose ranks may then also be just a bound.
 	Odd []uint64
+	// Rises, unless it is nil, stands in for Odd and for the values.
+	Rises *Rises
 
 	// The integers of window From+i are item i*every of these. Its first is firsts plus bridges, if there are any.
 	// Each list has room for 2*lanes more.
@@ -17,10 +19,10 @@ type Stretch struct {
 	divisor                float64
 }
 
-// gapsSuffice reports whether a bound on the gaps between a window's samples is as good to extrapolate by
+// GapsSuffice reports whether a bound on the gaps between a window's samples is as good to extrapolate by
 // as their count. That only decides whether an edge is over 1.1 mean gaps from its sample, and
 // if it is not with the most gaps, it is not with fewer. It is false for a window with under two samples.
-func gapsSuffice(most, width, before, after int64) bool {
+func GapsSuffice(most, width, before, after int64) bool {
 	return float64(max(before, after))*float64(most) < 1.09*float64(width-before-after)
 }
 

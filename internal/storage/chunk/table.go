@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
@@ -44,18 +45,48 @@ func ReachOf(g steps.Grid, width int64, need Need) Reach {
 // sample on either side, and the count of samples in the cell that ends there. It also lists all drops. That is all that
 // a Seeker needs for edges on boundaries. Stale markers do not count as samples.
 //
-// Boundary 0 is the first from minT on, and the last boundary is the first from maxT on.
+// Boundary 0 is the first from its first time on, and the last boundary is the first from its last time on.
 type table struct {
-	minT, maxT  int64 // with stale markers
-	origin      int64 // the time of boundary 0
-	boundaries  int
-	first, last sample // ranked from the series' first
-	start       int64  // first's integer
-	fullest     int64  // the most samples in a cell
-	divisor     float64
-	drops       []byte
-	columns     [columnCount]patched
+	*tableHeader
+	origin     int64 // the time of boundary 0
+	boundaries int
+	rank       int64 // of the first sample, in its series
+	divisor    float64
 }
+
+// A tableHeader is read in place. Its drops, its lows and the data of its columns follow it.
+type tableHeader struct {
+	minT                  int64  // with stale markers
+	first, last           int64  // the integers of those samples
+	length, firstT, lastT uint32 // from minT to the last time, and to those samples
+	samples               uint32
+	fullest               uint32 // the most samples in a cell
+	// steepest bounds each rise and bridge, once the values before its drops are added. It is
+	// notWhole unless the table can be read as Rises.
+	steepest            uint32
+	dropCount, lowCount uint16
+	decimals, twos      uint8 // as in a run
+	_                   uint16
+	columns             [columnCount]patched
+}
+
+const notWhole = math.MaxUint32
+
+type tableDrop struct {
+	from    float64 // the value before it
+	t       uint32  // from minT
+	cell    uint16  // the boundary that ends its cell
+	bridged uint16  // the first boundary that it is the sample ahead of, or else cell
+}
+
+// A low is some boundaries with no rise between them, at which a counter of whole numbers is so near zero that this may
+// shorten the extrapolation of a window. That takes a value below 1.1 times the mean rise from one of its samples to the next.
+type low struct {
+	from, through uint16
+	values        [2]uint32 // behind and ahead, or notLow
+}
+
+const notLow = math.MaxUint32
 
 // A table's columns have an item for each boundary. Where there is no sample on one side, the items about it mean nothing.
 const (
@@ -69,55 +100,36 @@ const (
 	columnCount
 )
 
-// Where each field of a table's header is. Times count from the first.
-const (
-	tableMinT       = 0  // int64
-	tableFirst      = 8  // int64: the first sample's integer
-	tableLast       = 16 // int64
-	tableMaxT       = 24 // uint32
-	tableFirstT     = 28 // uint32
-	tableLastT      = 32 // uint32
-	tableSamples    = 36 // uint32
-	tableFullest    = 40 // uint32
-	tableDrops      = 44 // uint16
-	tableDecimals   = 46 // as in a run
-	tableTwos       = 47
-	tableColumns    = 48 // the header of each
-	tableHeaderSize = tableColumns + columnCount*patchedHeaderSize
-
-	dropSize = 4 + 8 // its time, and the bits of the value before it
-)
+const tableHeaderSize = int(unsafe.Sizeof(tableHeader{}))
 
 // boundaryFrom returns the first boundary that is not earlier than t.
 func boundaryFrom(t int64) int64 { return t + (CellMillis-t%CellMillis)%CellMillis }
 
 // TableOf returns the table that a TableEncoder has made.
 func TableOf(data []byte) Chunk {
-	h := (*[tableHeaderSize]byte)(data)
-	mint := int64(le.Uint64(h[tableMinT:]))
-	return Chunk{mint, mint + int64(le.Uint32(h[tableMaxT:])), data}
+	h := headerOf(data)
+	return Chunk{h.minT, h.minT + int64(h.length), data}
 }
 
-// open takes a table that has Slack, and the rank of its first sample.
-func (t *table) open(data []byte, rank int64) {
-	h, b := (*[tableHeaderSize]byte)(data), data[tableHeaderSize:len(data)+Slack]
-	c := TableOf(data)
-	t.minT, t.maxT, t.origin = c.MinT, c.MaxT, boundaryFrom(c.MinT)
-	t.boundaries = t.boundary(t.maxT) + 1
-	t.divisor, t.start, t.fullest = divisorOf(h[tableDecimals], h[tableTwos]), int64(le.Uint64(h[tableFirst:])), int64(le.Uint32(h[tableFullest:]))
-	t.first = sample{t.minT + int64(le.Uint32(h[tableFirstT:])), toFloat(t.start, t.divisor), rank}
-	rank += int64(le.Uint32(h[tableSamples:])) - 1
-	t.last = sample{t.minT + int64(le.Uint32(h[tableLastT:])), toFloat(int64(le.Uint64(h[tableLast:])), t.divisor), rank}
-
-	t.drops = b[:dropSize*int(le.Uint16(h[tableDrops:]))]
-	b = b[len(t.drops):]
-	for i := range t.columns {
-		b = t.columns[i].open(columnHeader(h, i), b, t.boundaries)
-	}
+func headerOf(table []byte) *tableHeader {
+	return (*tableHeader)(unsafe.Pointer((*[tableHeaderSize]byte)(table)))
 }
 
-func columnHeader(h *[tableHeaderSize]byte, column int) *[patchedHeaderSize]byte {
-	return (*[patchedHeaderSize]byte)(h[tableColumns+column*patchedHeaderSize:])
+// open takes a table that has Slack, and the rank of its first sample. It returns that sample and the last.
+func (t *table) open(data []byte, rank int64) (first, last sample) {
+	h := headerOf(data[:len(data)+Slack])
+	t.tableHeader, t.origin, t.rank, t.divisor = h, boundaryFrom(h.minT), rank, divisorOf(h.decimals, h.twos)
+	t.boundaries = t.boundary(h.minT+int64(h.length)) + 1
+	return sample{h.minT + int64(h.firstT), toFloat(h.first, t.divisor), rank},
+		sample{h.minT + int64(h.lastT), toFloat(h.last, t.divisor), rank + int64(h.samples) - 1}
+}
+
+func (h *tableHeader) drops() []tableDrop {
+	return unsafe.Slice((*tableDrop)(unsafe.Add(unsafe.Pointer(h), tableHeaderSize)), h.dropCount)
+}
+
+func (h *tableHeader) lows() []low {
+	return unsafe.Slice((*low)(unsafe.Add(unsafe.Pointer(h), tableHeaderSize+int(h.dropCount)*int(unsafe.Sizeof(tableDrop{})))), h.lowCount)
 }
 
 // boundary returns the number of the first one from a time on, which is not before minT.
@@ -128,14 +140,15 @@ func (t *table) time(boundary int) int64 { return t.origin + int64(boundary)*Cel
 // rankBy returns that of the last sample by a boundary, or by the one before boundary 0. It counts from the nearer end.
 func (t *table) rankBy(boundary int) int64 {
 	if 2*boundary < t.boundaries {
-		return t.first.rank - 1 + t.columns[counts].sum(0, boundary+1)
+		return t.rank - 1 + t.columns[counts].sum(0, boundary+1)
 	}
-	return t.last.rank - t.columns[counts].sum(boundary+1, t.boundaries)
+	return t.rank + int64(t.samples) - 1 - t.columns[counts].sum(boundary+1, t.boundaries)
 }
 
-func (t *table) dropCount() int { return len(t.drops) / dropSize }
-
-func (t *table) drop(i int) Drop {
-	b := t.drops[i*dropSize:][:dropSize]
-	return Drop{t.minT + int64(le.Uint32(b)), math.Float64frombits(le.Uint64(b[4:]))}
+// integerBy is rankBy for that sample's integer.
+func (t *table) integerBy(boundary int) int64 {
+	if 2*boundary < t.boundaries {
+		return t.first + t.columns[rises].sum(0, boundary+1)
+	}
+	return t.last - t.columns[rises].sum(boundary+1, t.boundaries)
 }

@@ -56,6 +56,34 @@ func (c *crossing) choose(lead int64) {
 	}
 }
 
+// addEvery may write wideLanes past out.
+func (p *packed) addEvery(out []int32, from, every int, base, sign int32, keep bool) {
+	// Each item must lie in four bytes, and all that are taken at once in two vectors.
+	const widest, reach = 32 - 7, 8*(Slack-4) - 7
+	switch stride := every * int(p.width); {
+	case !hasAVX512 || p.width > widest || (lanes-1)*stride > reach:
+		p.addEveryPortable(out, from, every, base, sign, keep)
+	case (wideLanes-1)*stride > reach:
+		addEveryAVX512(p, &out[0], len(out), from, every, lanes, base, sign, keep)
+	default:
+		addEveryAVX512(p, &out[0], len(out), from, every, wideLanes, base, sign, keep)
+	}
+}
+
+func (r *Rises) chooseFirsts() {
+	if hasAVX512 {
+		chooseFirstsAVX512(r)
+	} else {
+		r.chooseFirstsPortable()
+	}
+}
+
+//go:noescape
+func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32, keep bool)
+
+//go:noescape
+func chooseFirstsAVX512(r *Rises)
+
 //go:noescape
 func accumulateAVX512(p *packed, from int, base, sum int64, out *int64, n int)
 

@@ -241,3 +241,123 @@ loop:
 	JLT       loop
 	VZEROUPPER
 	RET
+
+DATA wideLanes<>+0(SB)/8, $0x0706050403020100
+DATA wideLanes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+GLOBL wideLanes<>(SB), RODATA|NOPTR, $16
+
+#define CONSTANT32(value, reg) MOVL value, AX; VPBROADCASTD AX, reg
+
+// GATHER leaves the next items in Z0, with their base and sign.
+#define GATHER \
+	VMOVDQU32  (SI), Z0           \
+	VPERMT2B   64(SI), Z1, Z0     \
+	VPSRLVD    Z2, Z0, Z0         \
+	VPTERNLOGD $0x9a, Z4, Z3, Z0  \
+	VPADDD     Z5, Z0, Z0
+
+// func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32, keep bool)
+TEXT ·addEveryAVX512(SB), NOSPLIT, $0-57
+	MOVQ  p+0(FP), BX
+	MOVQ  out+8(FP), DI
+	MOVQ  n+16(FP), CX
+	MOVQ  atOnce+40(FP), R9
+	MOVQ  packed_width(BX), R8
+	MOVQ  from+24(FP), SI
+	IMULQ R8, SI
+	MOVQ  every+32(FP), DX
+	IMULQ R8, DX
+
+	// Z1 is the shuffle, Z2 the shift and Z3 the mask, inverted: see UNPACKER. A lane's first bit is below 2^16.
+	VPMOVZXBD    wideLanes<>(SB), Z1
+	VPBROADCASTD DX, Z0
+	VPMULLW      Z0, Z1, Z1
+	MOVL         SI, AX
+	ANDL         $7, AX
+	VPBROADCASTD AX, Z0
+	VPADDD       Z0, Z1, Z1
+	CONSTANT32($7, Z2)
+	VPANDD       Z1, Z2, Z2
+	VPSRLD       $3, Z1, Z1
+	VPMULLD.BCST eachByte<>(SB), Z1, Z1
+	VPADDD.BCST  lanes<>(SB), Z1, Z1
+	MOVL         $-1, AX
+	SHLXL        R8, AX, AX
+	VPBROADCASTD AX, Z3
+	SHRQ         $3, SI
+	ADDQ         packed_bytes(BX), SI
+	IMULQ        R9, DX
+	SHRQ         $3, DX
+
+	// An item is negated by inverting its bits, by Z4, and adding 1, to the base.
+	MOVL         sign+52(FP), AX
+	MOVL         base+48(FP), R8
+	IMULL        AX, R8
+	SARL         $31, AX
+	SUBL         AX, R8
+	VPBROADCASTD AX, Z4
+	VPBROADCASTD R8, Z5
+	CMPB         keep+56(FP), $0
+	JNE          add
+
+set:
+	GATHER
+	VMOVDQU32 Z0, (DI)
+	ADDQ      DX, SI
+	LEAQ      (DI)(R9*4), DI
+	SUBQ      R9, CX
+	JGT       set
+	VZEROUPPER
+	RET
+
+add:
+	CMPQ R9, $16
+	JNE  addEight
+
+addSixteen:
+	GATHER
+	VPADDD    (DI), Z0, Z0
+	VMOVDQU32 Z0, (DI)
+	ADDQ      DX, SI
+	ADDQ      $64, DI
+	SUBQ      $16, CX
+	JGT       addSixteen
+	VZEROUPPER
+	RET
+
+addEight:
+	GATHER
+	VPADDD  (DI), Y0, Y0
+	VMOVDQU Y0, (DI)
+	ADDQ    DX, SI
+	ADDQ    $32, DI
+	SUBQ    $8, CX
+	JGT     addEight
+	VZEROUPPER
+	RET
+
+// func chooseFirstsAVX512(r *Rises)
+TEXT ·chooseFirstsAVX512(SB), NOSPLIT, $0-8
+	MOVQ         r+0(FP), BX
+	MOVQ         Rises_Befores(BX), R8
+	MOVQ         Rises_Changes(BX), R9
+	MOVQ         Rises_bridges(BX), R10
+	MOVQ         Rises_behinds(BX), R11
+	MOVQ         (Rises_behinds+8)(BX), CX
+	VPBROADCASTD Rises_lead(BX), Z4
+	XORQ         DX, DX
+
+loop:
+	VMOVDQU32 (R11)(DX*4), Z0
+	VPCMPD    NOT_BELOW, Z4, Z0, K1 // the sample ahead is the first
+	VPSUBD    Z0, Z4, Z0
+	VPADDD    (R8)(DX*4), Z4, K1, Z0
+	VMOVDQU32 Z0, (R8)(DX*4)
+	VMOVDQU32 (R9)(DX*4), Z1
+	VPSUBD    (R10)(DX*4), Z1, K1, Z1
+	VMOVDQU32 Z1, (R9)(DX*4)
+	ADDQ      $16, DX
+	CMPQ      DX, CX
+	JLT       loop
+	VZEROUPPER
+	RET

@@ -3,6 +3,7 @@ package chunk
 import (
 	"math"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -18,9 +19,10 @@ var patchBits = [columnCount]int{behinds: 32, rises: 160, markers: 18, aheads: 3
 // A TableEncoder makes one table after another. The zero value is ready.
 type TableEncoder struct {
 	tally
-	values   []float64 // of the first sample; then behind and ahead of each boundary
-	drops    []byte    // as many as a counter may have
+	values   []float64   // of the first sample; then behind and ahead of each boundary
+	drops    []tableDrop // as many as a counter may have
 	columns  [columnCount][]int64
+	lows     []low
 	integers []int64
 	list     patchedEncoder
 }
@@ -34,7 +36,6 @@ type tally struct {
 	earlierT   int64 // of the sample before the last
 	last       float64
 	samples    int64
-	dropCount  int
 
 	end       int64 // of the open cell
 	before    int64 // samples in the cells before it
@@ -59,7 +60,7 @@ func (e *TableEncoder) Add(ts []int64, vs []float64) {
 		}
 		n := 1
 		if !isStale(vs[at]) {
-			n = untilChange(ts[at:], vs[at:], e.end, e.dropCount >= mostDrops)
+			n = untilChange(ts[at:], vs[at:], e.end, len(e.drops) == mostDrops)
 			e.addAlike(ts[at:at+n], vs[at:at+n])
 		}
 		at += n
@@ -96,9 +97,8 @@ func (e *TableEncoder) addAlike(ts []int64, vs []float64) {
 	switch {
 	case e.samples == 0:
 		e.firstT, e.values[0] = t, v
-	case v < e.last && e.dropCount < mostDrops:
-		e.drops = le.AppendUint64(le.AppendUint32(e.drops, uint32(t-e.minT)), math.Float64bits(e.last))
-		e.dropCount++
+	case v < e.last && len(e.drops) < mostDrops:
+		e.drops = append(e.drops, tableDrop{e.last, uint32(t - e.minT), uint16(len(e.columns[aheads])), uint16(e.awaiting)})
 	}
 	for ended := len(e.columns[aheads]); e.awaiting < ended; e.awaiting++ {
 		e.columns[aheads][e.awaiting] = t - e.end + int64(ended-e.awaiting)*CellMillis
@@ -132,7 +132,7 @@ func (e *TableEncoder) endCell() {
 }
 
 // Finish appends the table of the samples that were added, and makes e ready for another. It appends nothing, and returns
-// NoTable, if they are too sparse. A series that drops as often as a gauge does gets a table that has OnlyLatest.
+// NoTable, if they are too sparse, or would take over 64 KiB. A series that drops as often as a gauge does gets a table that has OnlyLatest.
 func (e *TableEncoder) Finish(dst []byte) ([]byte, Reach) {
 	if !e.begun {
 		return dst, NoTable
@@ -144,7 +144,7 @@ func (e *TableEncoder) Finish(dst []byte) ([]byte, Reach) {
 		return dst, NoTable
 	}
 	reach, columns, least := WholeCells+Reach(MaxLead-e.shortfall), columnCount, int64(0)
-	if e.dropCount >= min(3+boundaries/dropCells, mostDrops) {
+	if len(e.drops) >= min(3+boundaries/dropCells, mostDrops) {
 		reach, columns, least, e.drops = OnlyLatest, aheads, math.MinInt64, e.drops[:0]
 	}
 
@@ -156,23 +156,86 @@ func (e *TableEncoder) Finish(dst []byte) ([]byte, Reach) {
 		e.columns[rises][i], e.columns[bridges][i], last = behind-last, ahead-behind, behind
 	}
 
-	var h [tableHeaderSize]byte
-	le.PutUint64(h[tableMinT:], uint64(e.minT))
-	le.PutUint64(h[tableFirst:], uint64(e.integers[0]))
-	le.PutUint64(h[tableLast:], uint64(last))
-	le.PutUint32(h[tableMaxT:], uint32(e.maxT-e.minT))
-	le.PutUint32(h[tableFirstT:], uint32(e.firstT-e.minT))
-	le.PutUint32(h[tableLastT:], uint32(e.lastT-e.minT))
-	le.PutUint32(h[tableSamples:], uint32(e.samples))
-	le.PutUint32(h[tableFullest:], uint32(slices.Max(e.columns[counts])))
-	le.PutUint16(h[tableDrops:], uint16(len(e.drops)/dropSize))
-	h[tableDecimals], h[tableTwos] = byte(decimals), byte(twos)
+	h := tableHeader{
+		minT: e.minT, first: e.integers[0], last: last,
+		length: uint32(e.maxT - e.minT), firstT: uint32(e.firstT - e.minT), lastT: uint32(e.lastT - e.minT),
+		samples: uint32(e.samples), fullest: uint32(slices.Max(e.columns[counts])), steepest: notWhole,
+		dropCount: uint16(len(e.drops)), decimals: uint8(decimals), twos: uint8(twos),
+	}
+	e.lows = e.lows[:0]
+	if reach >= WholeCells && decimals == 0 && twos == 0 && e.addsUpExactly() {
+		h.steepest = e.findLows()
+		h.lowCount = uint16(len(e.lows))
+	}
 
 	start := len(dst)
-	dst = append(append(dst, h[:]...), e.drops...)
+	dst = append(dst, make([]byte, tableHeaderSize)...)
+	dst = append(append(dst, bytesOf(e.drops)...), bytesOf(e.lows)...)
 	for i := range columns {
-		dst = e.list.append(dst, columnHeader(&h, i), e.columns[i], least, patchBits[i])
+		headerAt := start + int(unsafe.Offsetof(h.columns)) + i*int(unsafe.Sizeof(patched{}))
+		dst, h.columns[i] = e.list.append(dst, headerAt, e.columns[i], least, patchBits[i])
 	}
-	copy(dst[start:], h[:])
+	if len(dst)-start > math.MaxUint16 {
+		return dst[:start], NoTable
+	}
+	*headerOf(dst[start:]) = h
 	return dst, reach
+}
+
+func bytesOf[T any](list []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(*new(T))))
+}
+
+// addsUpExactly reports whether the values before the drops are whole numbers, as the integers are, and
+// none is negative or so large that a change could round.
+func (e *TableEncoder) addsUpExactly() bool {
+	all := float64(slices.Max(e.integers))
+	for _, d := range e.drops {
+		if all += d.from; d.from < 0 || d.from != math.Floor(d.from) {
+			return false
+		}
+	}
+	return slices.Min(e.integers) >= 0 && all < 1<<52
+}
+
+// findLows fills e.lows, and returns the header's steepest.
+func (e *TableEncoder) findLows() uint32 {
+	var steepest, bridge int64 // into the cell
+	var mean float64           // bounds that of the rises from one sample to the next, in any window
+	drops := e.drops
+	for cell, count := range e.columns[counts] {
+		rise := e.columns[rises][cell]
+		for ; len(drops) > 0 && int(drops[0].cell) == cell; drops = drops[1:] {
+			if rise += int64(drops[0].from); int(drops[0].bridged) < cell {
+				bridge += int64(drops[0].from)
+			}
+		}
+		if count > 0 {
+			steepest = max(steepest, rise, -rise, rise-bridge, bridge-rise)
+			mean = max(mean, float64(max(rise, rise-bridge))/float64(max(count-1, 1)))
+		}
+		bridge = e.columns[bridges][cell]
+	}
+	if steepest > math.MaxInt32 {
+		return notWhole
+	}
+	limit := int64(math.Ceil(1.2 * mean))
+	for cell := range e.columns[counts] {
+		l := low{uint16(cell), uint16(cell), [2]uint32{notLow, notLow}}
+		for side, x := range e.integers[2*cell+1:][:2] {
+			if x < limit {
+				l.values[side] = uint32(x)
+			}
+		}
+		if l.values == [2]uint32{notLow, notLow} {
+			continue
+		}
+		dropped := slices.ContainsFunc(e.drops, func(d tableDrop) bool { return int(d.cell) == cell })
+		if n := len(e.lows) - 1; n >= 0 && e.lows[n].through == l.from-1 && e.lows[n].values == l.values && e.columns[rises][cell] == 0 && !dropped {
+			e.lows[n].through++
+		} else {
+			e.lows = append(e.lows, l)
+		}
+	}
+	return uint32(steepest)
 }

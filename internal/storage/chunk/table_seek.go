@@ -7,7 +7,7 @@ const minUnpacked = 6
 
 // unpacked are a table's columns, as far as a Seeker needs them.
 type unpacked struct {
-	integers []int64              // of the sample behind each boundary, from boundary 0 on
+	integers []int64              // of the sample behind each boundary, from boundary 0 on; empty until it is needed
 	columns  [columnCount][]int64 // scratch
 }
 
@@ -22,36 +22,67 @@ func (k *Seeker) column(column, from, n int) []int64 {
 	return *list
 }
 
-// visitTable is visitRun for a table that reaches as far as the windows need.
-func (k *Seeker) visitTable(data []byte, take func(*Stretch)) {
+// integers returns those of the samples behind k.table's boundaries, up to the last edge.
+func (k *Seeker) integers() []int64 {
+	if t, u := &k.table, &k.unpacked; len(u.integers) == 0 {
+		u.integers = roomy(u.integers, t.boundary(min(t.minT+int64(t.length), k.last.End()))+1)
+		t.columns[rises].accumulate(0, t.first, u.integers)
+	}
+	return k.unpacked.integers
+}
+
+// integer returns one of those. Windows that span two tables need only a few, near the ends.
+func (k *Seeker) integer(boundary int) int64 {
+	const near = 16
+	if t := &k.table; len(k.unpacked.integers) == 0 && min(boundary, t.boundaries-boundary) < near {
+		return t.integerBy(boundary)
+	}
+	return k.integers()[boundary]
+}
+
+// visitTables visits those that begin before a time, at which the series' next piece does, and returns the others.
+func (k *Seeker) visitTables(tables []Chunk, until int64, take func(*Stretch)) []Chunk {
+	for ; len(tables) > 0 && tables[0].MinT < until; tables = tables[1:] {
+		next := until
+		if len(tables) > 1 {
+			next = min(next, tables[1].MinT)
+		}
+		k.visitTable(&tables[0], next, take)
+	}
+	return tables
+}
+
+// visitTable is visitRun for a table that reaches as far as the windows need. The next piece begins at next.
+func (k *Seeker) visitTable(c *Chunk, next int64, take func(*Stretch)) {
 	t := &k.table
-	t.open(data, k.nextRank)
-	first, last := t.first, t.last
+	first, last := t.open(c.Data, k.nextRank)
 	if k.last.markers {
-		if first.t = t.minT; last.t < t.maxT {
-			last.t, last.v = t.maxT, stale()
+		if first.t = c.MinT; last.t < c.MaxT {
+			last.t, last.v = c.MaxT, stale()
 		}
 	}
 	k.enter(first)
 	earlier := len(k.Drops)
-	for i := 0; i < t.dropCount() && k.wantDrops; i++ {
-		k.Drops = append(k.Drops, t.drop(i))
+	if k.wantDrops {
+		for _, d := range t.drops() {
+			k.Drops = append(k.Drops, Drop{t.minT + int64(d.t), d.from})
+		}
 	}
-	k.latest, k.nextRank = last, last.rank+1
+	k.latest, k.nextRank, k.unpacked.integers = last, last.rank+1, k.unpacked.integers[:0]
 
-	starts, ends := k.first.Before(last.t), k.last.Before(last.t)
-	if k.first.done == starts && k.last.done == ends {
-		return
-	}
-	k.unpacked.integers = roomy(k.unpacked.integers, t.boundary(min(last.t, k.last.End()))+1)
-	t.columns[rises].accumulate(0, t.start, k.unpacked.integers)
-	if from := k.first.done; take != nil && from < ends && k.stretchOfTable(from, ends, k.Drops[earlier:]) {
-		k.settleEnds(from)
-		k.first.done, k.last.done = ends, ends
-		take(&k.stretch)
+	starts := k.first.Before(last.t)
+	if from := k.first.done; take != nil && from < starts {
+		// A window that ends on the last boundary is also inside, unless the next piece has begun by then.
+		to := min(starts, k.last.Before(min(next, t.time(t.boundaries-1)+1)))
+		if from < to && (k.risesOfTable(from, to) || k.stretchOfTable(from, to, k.Drops[earlier:])) {
+			k.settleEnds(from)
+			k.first.done, k.last.done = to, to
+			take(&k.stretch)
+			k.stretch.Rises = nil
+		}
 	}
 	k.settleStarts(starts)
-	k.settleEnds(ends)
+	k.settleEnds(k.last.Before(last.t))
 }
 
 // inTable returns the boundary of the first edge that is not settled, how far that edge is before it, and the boundaries from one edge to the next.
@@ -76,11 +107,11 @@ func (k *Seeker) settleEnds(to int) {
 	}
 	from, _, every := s.inTable(t)
 	ts, vs, ranks := s.T[s.done:to], s.V[s.done:to], s.Rank[s.done:to]
-	integers, n := k.unpacked.integers[from:], (len(ts)-1)*every+1
+	n := (len(ts)-1)*every + 1
 	if s.done = to; len(ts) < minUnpacked {
 		for i := range ts {
 			at := from + i*every
-			ts[i], vs[i], ranks[i] = t.time(at)-t.columns[behinds].at(at), toFloat(integers[i*every], t.divisor), t.rankBy(at)
+			ts[i], vs[i], ranks[i] = t.time(at)-t.columns[behinds].at(at), toFloat(k.integer(at), t.divisor), t.rankBy(at)
 			if s.markers && t.columns[markers].at(at) != 0 {
 				vs[i] = stale()
 			}
@@ -88,12 +119,12 @@ func (k *Seeker) settleEnds(to int) {
 		return
 	}
 	pick(ts, k.column(behinds, from, n), every, line{t.time(from), s.Step, -1})
-	pickValues(vs, integers, every, t.divisor)
+	pickValues(vs, k.integers()[from:], every, t.divisor)
 	if !s.markers {
 		pick(ranks, k.ranks(from, n), every, line{sign: 1})
 		return
 	}
-	if m := &t.columns[markers]; m.base == 0 && m.items.width == 0 {
+	if m := &t.columns[markers]; m.base == 0 && m.width == 0 {
 		for patch := m.patchesBefore(from); patch < m.patchCount(); patch++ {
 			if i, ok := stepAt(m.place(patch)-from, every); ok && i < len(vs) {
 				vs[i] = stale()
@@ -132,7 +163,7 @@ func (k *Seeker) settleStarts(to int) {
 	}
 	ts, vs, ranks := s.T[s.done:to], s.V[s.done:to], s.Rank[s.done:to]
 	n := (len(ts)-1)*every + 1
-	c := crossing{k.column(aheads, from, n), k.column(bridges, from, n), k.ranks(from, n), k.column(behinds, from, n), k.unpacked.integers[from:][:n]}
+	c := crossing{k.column(aheads, from, n), k.column(bridges, from, n), k.ranks(from, n), k.column(behinds, from, n), k.integers()[from:][:n]}
 	c.choose(lead)
 	pick(ts, c.aheads, every, line{t.time(from), s.Step, 1})
 	pickValues(vs, c.bridges, every, t.divisor)
@@ -142,7 +173,7 @@ func (k *Seeker) settleStarts(to int) {
 
 // firstAround returns the first sample of a window that starts a lead before a boundary of k.table. Its rank counts from the sample behind.
 func (k *Seeker) firstAround(boundary int, lead int64) sample {
-	t, x := &k.table, k.unpacked.integers[boundary]
+	t, x := &k.table, k.integer(boundary)
 	if lead > 0 {
 		if behind := t.columns[behinds].at(boundary); behind < lead {
 			return sample{t.time(boundary) - behind, toFloat(x, t.divisor), 0}
@@ -184,23 +215,23 @@ func pickValuesPortable(out []float64, from []int64, every int, divisor float64)
 func (k *Seeker) stretchOfTable(from, to int, drops []Drop) bool {
 	t, s := &k.table, &k.stretch
 	behind, ahead := &t.columns[behinds], &t.columns[aheads]
-	if behind.items.width|ahead.items.width != 0 || behind.patchCount()+ahead.patchCount() > 2+t.boundaries/6 {
+	if behind.width|ahead.width != 0 || behind.patchCount()+ahead.patchCount() > 2+t.boundaries/6 {
 		return false
 	}
 	start, lead, every := k.first.inTable(t)
 	width := k.last.Start - k.first.Start
 	cells, bridged := int(uint64(width)/CellMillis), behind.base >= lead
-	most := int64(cells) * t.fullest // the last sample's rank, from that of the sample behind the start
+	most := int64(cells) * int64(t.fullest) // the last sample's rank, from that of the sample behind the start
 	s.Before, s.After, s.Gaps = lead-behind.base, behind.base, most
 	if bridged {
 		s.Before, s.Gaps = lead+ahead.base, most-1
 	}
-	if !gapsSuffice(s.Gaps, width, s.Before, s.After) {
+	if !GapsSuffice(s.Gaps, width, s.Before, s.After) {
 		return false
 	}
 	n := (to-from-1)*every + 1
 	s.From, s.To, s.every, s.divisor = from, to, every, t.divisor
-	s.firsts, s.bridges, s.lasts = k.unpacked.integers[start:][:n], nil, k.unpacked.integers[start+cells:][:n]
+	s.firsts, s.bridges, s.lasts = k.integers()[start:][:n], nil, k.integers()[start+cells:][:n]
 	if bridged {
 		s.bridges = k.column(bridges, start, n)
 	}
@@ -249,7 +280,7 @@ func (k *Seeker) stretchOfTable(from, to int, drops []Drop) bool {
 	for word, odd := range s.Odd {
 		for ; odd != 0; odd &= odd - 1 {
 			i := 64*word + bits.TrailingZeros64(odd)
-			if at := from + i; !gapsSuffice(most-k.First.Rank[at], width, k.First.T[at]-k.first.At(at), k.last.At(at)-k.Last.T[at]) {
+			if at := from + i; !GapsSuffice(most-k.First.Rank[at], width, k.First.T[at]-k.first.At(at), k.last.At(at)-k.Last.T[at]) {
 				k.Last.Rank[at] = t.columns[counts].sum(start+i*every+1, start+i*every+1+cells)
 			}
 		}

@@ -1,0 +1,10 @@
+// What the AVX-512 files of rates share.
+
+#define CONSTANT(value, reg) MOVQ value, AX; VPBROADCASTQ AX, reg
+
+// DIVIDE divides x by a divisor whose rounded reciprocal is known. Correcting the product by its
+// exact remainder gives the same bits as a division (Markstein), in a fraction of the time. It overwrites Z3.
+#define DIVIDE(x, divisor, reciprocal) \
+	VMULPD       reciprocal, x, Z3 \
+	VFNMADD231PD divisor, Z3, x    \
+	VFMADD213PD  Z3, reciprocal, x
