@@ -86,6 +86,10 @@ func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
 	r.addCellCursors()
 	r.tables = slices.Grow(r.tables[:0], len(r.cells)*len(ids))[:len(r.cells)*len(ids)]
 	clear(r.tables)
+	r.numbers = slices.Grow(r.numbers[:0], len(r.tables))[:len(r.tables)]
+	for i := range r.cells {
+		r.cells[i].rankAll(ids, r.numbers[i*len(ids):])
+	}
 	evictions := mapped.Evictions()
 	for i := range r.cells {
 		c, tables := &r.cells[i], r.tables[i*len(ids):][:len(ids)]
@@ -93,8 +97,7 @@ func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
 		c.untabled = 0
 		origin := c.blocks[0].day
 		from, to := uint16((max(r.MinT, origin)-origin)/chunk.CellMillis), uint16((min(r.MaxT, origin+cellPeriod)-origin)/chunk.CellMillis)
-		for j, id := range ids {
-			rank := c.rank(id, &c.finger)
+		for j, rank := range r.numbers[i*len(ids):][:len(ids)] {
 			if rank < 0 {
 				continue
 			}
@@ -107,6 +110,20 @@ func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
 				t.data, t.sum = c.unchecked(e), e.sum
 				r.ahead.Want(c.File, t.data)
 			}
+		}
+	}
+}
+
+// rankAll finds the ranks of some series, and has the processor fetch their entries.
+func (c *cellCursor) rankAll(ids []ID, ranks []int32) {
+	const perLine = int32(64 / unsafe.Sizeof(cellEntry{}))
+	line := int32(-1)
+	for i, id := range ids {
+		if ranks[i] = c.rank(id, &c.finger); ranks[i] >= 0 && ranks[i]/perLine != line {
+			line = ranks[i] / perLine
+			entry, sum := c.entries.Unchecked(int(ranks[i]))
+			chunk.Prefetch(entry)
+			chunk.Prefetch(sum)
 		}
 	}
 }

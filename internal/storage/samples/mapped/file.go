@@ -144,6 +144,11 @@ func trailerChecksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 // extendSum takes the checksum of the body up to b. It is of the kind that Go computes with vector instructions.
 func extendSum(sum uint32, b []byte) uint32 { return crc32.Update(sum, crc32.IEEETable, b) }
 
+// copyAndSumPlain copies src to the start of dst, and extends a checksum by the copy.
+func copyAndSumPlain(dst, src []byte, sum uint32) uint32 {
+	return extendSum(sum, dst[:copy(dst[:len(src)], src)])
+}
+
 // Salt stands for a file's name, up to its first dot. It is XORed into every checksum of the body, so
 // the bytes of one file, however sound, never pass for another's.
 func Salt(path string) uint32 {
@@ -221,11 +226,11 @@ func (f *File) sumBefore(sector uint) uint32 {
 // copyRun copies the sectors from one up to another, verifies the copy, and returns its size. It panics on damage, for Catch.
 func (f *File) copyRun(dst []byte, from, to uint) int {
 	before, after := f.sumBefore(from), f.sumBefore(to)
-	n := copy(dst, f.run(from, to))
-	if extendSum(before, dst[:n]) != after {
+	run := f.run(from, to)
+	if copyAndSum(dst, run, before) != after {
 		panic(f.damageIn(from, to))
 	}
-	return n
+	return len(run)
 }
 
 func (f *File) damageIn(from, to uint) *CorruptError {

@@ -48,6 +48,11 @@ func (t *Table[T]) At(i int) T {
 	return *(*T)(unsafe.Add(unsafe.Pointer(&t.copy), at%lineSize))
 }
 
+// Unchecked returns where an item and its checksum begin, so that they can be prefetched.
+func (t *Table[T]) Unchecked(i int) (item, sum []byte) {
+	return Cast[byte](t.items[i : i+1])[:1], t.sums[4*(uint(i)*uint(unsafe.Sizeof(t.items[i]))/lineSize):][:1]
+}
+
 func (t *Table[T]) load(n uint) {
 	t.held = 0
 	if readLine(&t.copy, Cast[byte](t.items), n, t.use.file.salt) != binary.LittleEndian.Uint32(t.sums[4*n:]) {

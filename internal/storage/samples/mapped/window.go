@@ -83,7 +83,7 @@ func (u *Use) CopySummed(dst, record []byte, sum uint32) []byte {
 
 func (f *File) copySummed(dst, record []byte, sum uint32) (err error) {
 	defer Catch(debug.SetPanicOnFault(true), &err)
-	if copy(dst, record); Sum(dst) != sum {
+	if copyAndSum(dst, record, 0) != sum {
 		return &CorruptError{f.path, fmt.Sprintf("the record at byte %d fails its checksum", f.offset(record))}
 	}
 	return nil
