@@ -66,6 +66,9 @@ func (e *Ends) Reset(n int, g steps.Grid, width, floor int64, need Need) {
 	}
 }
 
+// NeedsLatest reports whether that is what e was Reset for.
+func (e *Ends) NeedsLatest() bool { return e.need == NeedLatest }
+
 // Size returns roughly the bytes that e holds.
 func (e *Ends) Size() int { return 48*cap(e.Last.T) + 16*cap(e.Resets) + 8*(cap(e.ts)+cap(e.vs)) }
 
@@ -121,7 +124,7 @@ func (e *Ends) Add(i, step, n int, firstT, lastT int64, firstV, lastV float64, r
 
 // noteReset reports whether it could note a drop. A chunk's runs end at a counter's resets, so most drops come here.
 func (e *Ends) noteReset(window int, before, after float64) bool {
-	const most = 8 // for each window, on average
+	const most = 32 // for each window, on average
 	if e.need != NeedRising || !(after < before) || len(e.Resets) >= most*len(e.Last.V) {
 		return false
 	}
@@ -143,6 +146,42 @@ func (e *Ends) AddChunk(i int, data []byte) {
 		case !e.addPlainRun(i, body):
 			r.open(body)
 			e.addRun(i, r)
+		}
+	}
+}
+
+// Common returns the times that all windows have. There are none if mint > maxt.
+func (e *Ends) Common() (mint, maxt int64) {
+	return e.windows[len(e.windows)-1].mint, e.windows[0].maxt
+}
+
+// EndsReach is what AddTable needs of a table. The samples from a boundary on are those of a window with a lead of one millisecond.
+const EndsReach = WholeCells + 1
+
+// AddTable adds to series i a table's samples from a boundary on, which must all be Common. The table has Slack, and the latest is not needed.
+func (e *Ends) AddTable(i int, data []byte, from int64) {
+	var t table
+	first, last := t.open(data, 0)
+	if last.t < from {
+		return
+	}
+	if first.t < from {
+		boundary := t.boundary(from)
+		first = t.firstAround(boundary, 1, t.integerBy(boundary))
+		first.rank += t.rankBy(boundary)
+	}
+	drops := t.drops()
+	for len(drops) > 0 && (e.need != NeedRising || t.minT+int64(drops[0].t) <= first.t) {
+		drops = drops[1:]
+	}
+	for step, w := range e.windows {
+		at := i*len(e.windows) + step
+		inOrder := e.Last.Rank[at] < 0 || e.Last.T[at] < first.t-w.maxt // as Resets must be
+		e.Add(i, step, int(last.rank-first.rank+1), first.t, last.t, first.v, last.v, inOrder || len(drops) == 0)
+		for _, d := range drops {
+			if !e.noteReset(at, d.from, math.Inf(-1)) {
+				e.Skip(i)
+			}
 		}
 	}
 }

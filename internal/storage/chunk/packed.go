@@ -108,6 +108,15 @@ func (p *packed) accumulatePortable(from int, base, sum int64, out []int64) {
 	}
 }
 
+// sumPortable adds up the items from one up to, but not including, another. The list has Slack.
+func (p *packed) sumPortable(from, to int) (sum int64) {
+	mask := lowBits[uint8(p.width)]
+	for bit := uint(from) * p.width; bit < uint(to)*p.width; bit += p.width {
+		sum += int64(bitsAt(p.bytes, bit) & mask)
+	}
+	return sum
+}
+
 // addEveryPortable sets out[i] to base plus item from + i*every, times a sign, plus what it was if that is to be kept. The list has Slack.
 func (p *packed) addEveryPortable(out []int32, from, every int, base, sign int32, keep bool) {
 	list, mask, bit, stride := p.bytes, uint32(lowBits[uint8(p.width)]), uint(from)*p.width, uint(every)*p.width

@@ -69,8 +69,13 @@ func (p *patched) at(i int) int64 {
 // sum adds up the items from one up to, but not including, another.
 func (p *patched) sum(from, to int) int64 {
 	sum := p.base * int64(to-from)
-	for i := from; i < to && p.width > 0; i++ {
-		sum += int64(p.bits(p.itemsAt, p.width, i))
+	if p.width > 0 && to-from > lanes {
+		items := p.items()
+		sum += items.sum(from, to)
+	} else if p.width > 0 {
+		for i := from; i < to; i++ {
+			sum += int64(p.bits(p.itemsAt, p.width, i))
+		}
 	}
 	for patch := p.patchesBefore(from); patch < p.patchCount() && p.place(patch) < to; patch++ {
 		sum += p.excess(patch)

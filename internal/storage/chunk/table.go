@@ -152,3 +152,14 @@ func (t *table) integerBy(boundary int) int64 {
 	}
 	return t.last - t.columns[rises].sum(boundary+1, t.boundaries)
 }
+
+// firstAround returns the first sample of a window that starts a lead before a boundary, given the integer
+// of the sample behind that. Its rank counts from that sample.
+func (t *table) firstAround(boundary int, lead, x int64) sample {
+	if lead > 0 {
+		if behind := t.columns[behinds].at(boundary); behind < lead {
+			return sample{t.time(boundary) - behind, toFloat(x, t.divisor), 0}
+		}
+	}
+	return sample{t.time(boundary) + t.columns[aheads].at(boundary), toFloat(x+t.columns[bridges].at(boundary), t.divisor), 1}
+}

@@ -22,6 +22,13 @@ func (p *packed) accumulate(from int, base, sum int64, out []int64) {
 	}
 }
 
+func (p *packed) sum(from, to int) int64 {
+	if hasAVX512 {
+		return sumAVX512(p, from, to-from)
+	}
+	return p.sumPortable(from, to)
+}
+
 // Scale sets out[i], from one on, to the last value of window From+i less its first, times a factor. It stops at
 // a window whose first value is below that difference times least, and returns which, or else len(out).
 func (s *Stretch) Scale(from int, factor, least float64, out []float64) int {
@@ -83,6 +90,9 @@ func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sig
 
 //go:noescape
 func chooseFirstsAVX512(r *Rises)
+
+//go:noescape
+func sumAVX512(p *packed, from, n int) int64
 
 //go:noescape
 func accumulateAVX512(p *packed, from int, base, sum int64, out *int64, n int)

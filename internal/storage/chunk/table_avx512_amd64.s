@@ -48,6 +48,37 @@ last:
 	VZEROUPPER
 	RET
 
+// func sumAVX512(p *packed, from, n int) int64
+TEXT ·sumAVX512(SB), NOSPLIT, $0-32
+	MOVQ        p+0(FP), BX
+	MOVQ        n+16(FP), CX
+	VPMOVZXBQ   lanes<>(SB), Z0
+	VPADDQ.BCST from+8(FP), Z0, Z0
+	UNPACKER
+	VPXORQ      Z1, Z1, Z1
+
+loop:
+	UNPACK
+	CMPQ   CX, $8
+	JLE    last
+	VPADDQ Z3, Z1, Z1
+	ADDQ   DX, SI
+	SUBQ   $8, CX
+	JMP    loop
+
+last:
+	FIRST_LANES(CX, K1)
+	VPADDQ  Z3, Z1, K1, Z1
+	VALIGNQ $4, Z1, Z1, Z2
+	VPADDQ  Z2, Z1, Z1
+	VALIGNQ $2, Z1, Z1, Z2
+	VPADDQ  Z2, Z1, Z1
+	VALIGNQ $1, Z1, Z1, Z2
+	VPADDQ  Z2, Z1, Z1
+	VMOVQ   X1, ret+24(FP)
+	VZEROUPPER
+	RET
+
 // The next two take every R8th item of a list. Two vectors hold R9 of those, up to eight, at the places in PLACES.
 // The next R9 begin R10 bytes on. K1 has their lanes.
 #define PLACES Z16

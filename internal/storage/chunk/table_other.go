@@ -8,6 +8,8 @@ func (p *packed) accumulate(from int, base, sum int64, out []int64) {
 	p.accumulatePortable(from, base, sum, out)
 }
 
+func (p *packed) sum(from, to int) int64 { return p.sumPortable(from, to) }
+
 // Scale is described in table_amd64.go.
 func (s *Stretch) Scale(from int, factor, least float64, out []float64) int {
 	return s.scalePortable(from, factor, least, out)

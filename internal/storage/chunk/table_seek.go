@@ -171,15 +171,9 @@ func (k *Seeker) settleStarts(to int) {
 	s.done = to
 }
 
-// firstAround returns the first sample of a window that starts a lead before a boundary of k.table. Its rank counts from the sample behind.
+// firstAround is table.firstAround for k.table.
 func (k *Seeker) firstAround(boundary int, lead int64) sample {
-	t, x := &k.table, k.integer(boundary)
-	if lead > 0 {
-		if behind := t.columns[behinds].at(boundary); behind < lead {
-			return sample{t.time(boundary) - behind, toFloat(x, t.divisor), 0}
-		}
-	}
-	return sample{t.time(boundary) + t.columns[aheads].at(boundary), toFloat(x+t.columns[bridges].at(boundary), t.divisor), 1}
+	return k.table.firstAround(boundary, lead, k.integer(boundary))
 }
 
 // A crossing has the samples on both sides of some boundaries, in roomy lists of one length.

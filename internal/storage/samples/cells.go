@@ -13,7 +13,8 @@ import (
 type cellCursor struct {
 	leasedCells
 	finger   finger
-	untabled int // series of the located batch that must be read from the file's blocks
+	first    *cursor // of the blocks that it stands for, which are the file's last ones
+	untabled int     // series of the located batch that must be read from the file's blocks
 }
 
 // A located table is what a cell file has of one series of a batch. If the series is untabled, its blocks are read instead.
@@ -59,31 +60,36 @@ func (r *Reader) PrefetchCells(ids []ID, reach chunk.Reach) {
 	r.prefetch(ids, reach)
 }
 
-// addCellCursors makes one for each cell file of the reader's blocks, unless it has done so since the Reset.
-func (r *Reader) addCellCursors() {
-	if r.hasCells {
+// addCellCursors has tables stand for those of the reader's blocks that lie within some times, along with all later blocks of their files.
+func (r *Reader) addCellCursors(within timeRange) {
+	if r.hasCells && r.cellsWithin == within {
 		return
 	}
-	r.cells = r.cells[:0]
+	r.cells, r.hasCells = r.cells[:0], false
+	for j := range r.cursors {
+		r.cursors[j].cells = -1
+	}
 	for i, f := range r.view.cells {
-		if !f.overlaps(r.MinT, r.MaxT) {
+		if !f.overlaps(r.MinT, r.MaxT) || f.blocks[len(f.blocks)-1].maxT > within.to {
 			continue
 		}
-		before := cap(r.cells)
-		r.cells = append(r.cells, cellCursor{leasedCells: f.read(r.view.useCells(i))})
-		r.copyBytes += int64(cap(r.cells)-before) * int64(unsafe.Sizeof(cellCursor{}))
-		for j := range r.cursors {
-			if c := &r.cursors[j]; slices.Contains(f.blocks, c.block) {
-				c.cells = len(r.cells) - 1
+		var first *cursor
+		for j := len(r.cursors) - 1; j >= 0; j-- {
+			if c := &r.cursors[j]; c.minT >= within.from && slices.Contains(f.blocks, c.block) {
+				first, c.cells = c, len(r.cells)
 			}
 		}
+		if first != nil {
+			before := cap(r.cells)
+			r.cells = append(r.cells, cellCursor{leasedCells: f.read(r.view.useCells(i)), first: first})
+			r.copyBytes += int64(cap(r.cells)-before) * int64(unsafe.Sizeof(cellCursor{}))
+		}
 	}
-	r.hasCells = true
+	r.hasCells, r.cellsWithin = true, within
 }
 
 // locateTables fills r.tables for a batch of series, and asks the disk for them.
 func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
-	r.addCellCursors()
 	r.tables = slices.Grow(r.tables[:0], len(r.cells)*len(ids))[:len(r.cells)*len(ids)]
 	clear(r.tables)
 	r.numbers = slices.Grow(r.numbers[:0], len(r.tables))[:len(r.tables)]
@@ -96,7 +102,7 @@ func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
 		c.Doubt(evictions)
 		c.untabled = 0
 		origin := c.blocks[0].day
-		from, to := uint16((max(r.MinT, origin)-origin)/chunk.CellMillis), uint16((min(r.MaxT, origin+cellPeriod)-origin)/chunk.CellMillis)
+		from, to := uint16((max(r.MinT, c.first.day)-origin)/chunk.CellMillis), uint16((min(r.MaxT, origin+cellPeriod)-origin)/chunk.CellMillis)
 		for j, rank := range r.numbers[i*len(ids):][:len(ids)] {
 			if rank < 0 {
 				continue
@@ -128,18 +134,44 @@ func (c *cellCursor) rankAll(ids []ID, ranks []int32) {
 	}
 }
 
+func (r *Reader) makeRoomForTables(size int) error {
+	if size += chunk.Slack; size <= len(r.tableCopies) {
+		return nil
+	}
+	if err := r.reserve(2 * size); err != nil {
+		return err
+	}
+	r.copyBytes += int64(2*size - len(r.tableCopies))
+	r.tableCopies = make([]byte, 2*size)
+	return nil
+}
+
+// addTableEnds adds a file's tables of the located batch.
+func (r *Reader) addTableEnds(c *cellCursor, tables []locatedTable, e *chunk.Ends) error {
+	const ahead = 2
+	for i := -ahead; i < len(tables); i++ {
+		if i+ahead < len(tables) && len(tables[i+ahead].data) > 0 {
+			chunk.Prefetch(tables[i+ahead].data)
+		}
+		if i < 0 || len(tables[i].data) == 0 {
+			continue
+		}
+		if err := r.makeRoomForTables(len(tables[i].data)); err != nil {
+			return err
+		}
+		e.AddTable(i, c.use.CopySummed(r.tableCopies, tables[i].data, tables[i].sum), c.first.day)
+	}
+	return nil
+}
+
 // readTables copies those of a series, given its place in the prefetched batch.
 func (r *Reader) readTables(nth int) error {
-	n, size := len(r.prefetched), chunk.Slack
+	n, size := len(r.prefetched), 0
 	for i := nth; i < len(r.tables); i += n {
 		size += len(r.tables[i].data)
 	}
-	if size > len(r.tableCopies) {
-		if err := r.reserve(2 * size); err != nil {
-			return err
-		}
-		r.copyBytes += int64(2*size - len(r.tableCopies))
-		r.tableCopies = make([]byte, 2*size)
+	if err := r.makeRoomForTables(size); err != nil {
+		return err
 	}
 	room := r.tableCopies
 	for i := range r.cells {

@@ -17,17 +17,37 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		return r.refusal
 	}
 	mint, maxt := e.Bounds()
-	r.locate(ids, chunk.NoTable, e.Overlaps)
+	// A long window needs only the ends and the resets of the blocks in its middle, which their tables have.
+	reach, cells := chunk.NoTable, r.cells[:0]
+	if from, to := e.Common(); worthTables(from, to) && !e.NeedsLatest() {
+		r.addCellCursors(timeRange{from, to})
+		reach, cells = chunk.EndsReach, r.cells
+	}
+	r.locate(ids, reach, e.Overlaps)
+	r.ahead.Wait()
+	added := 0
+	addTablesBefore := func(place int) (err error) {
+		for ; added < len(cells) && cells[added].first.place < place && err == nil; added++ {
+			err = r.addTableEnds(&cells[added], r.tables[added*len(ids):][:len(ids)], e)
+		}
+		return err
+	}
 	for _, s := range r.slots[:min(len(r.slots), lookAhead)] {
 		s.prefetch()
 	}
 	for i, b := range r.blocks {
+		if err := addTablesBefore(b.place); err != nil {
+			return err
+		}
 		places := r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], mint, maxt)
 		r.want(&b.leasedBlock, places)
 		r.ahead.Wait()
 		if err := r.addEnds(b, places, e); err != nil {
 			return err
 		}
+	}
+	if err := addTablesBefore(len(r.cursors)); err != nil {
+		return err
 	}
 	for i, h := range r.slotHeads {
 		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {

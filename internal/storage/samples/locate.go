@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -12,6 +13,9 @@ import (
 func (r *Reader) Prefetch(ids []ID) { r.PrefetchCells(ids, chunk.NoTable) }
 
 func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
+	if reach != chunk.NoTable {
+		r.addCellCursors(timeRange{math.MinInt64, math.MaxInt64})
+	}
 	r.locate(ids, reach, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
 	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 	for _, s := range r.slots {

@@ -40,6 +40,7 @@ type Reader struct {
 
 	cells       []cellCursor // made on demand
 	hasCells    bool
+	cellsWithin timeRange // see addCellCursors
 	tableCopies []byte
 
 	// These are for a pinned view.
@@ -115,6 +116,7 @@ func (r *Reader) reserve(more int) error {
 type cursor struct {
 	leasedBlock
 	finger finger
+	place  int // among the reader's
 	entry  int
 	cells  int            // which of the reader's stands for the block, or -1
 	window *mapped.Window // holds what the Reader has copied from the block
@@ -125,7 +127,7 @@ func (r *Reader) addCursor(b *leasedBlock) {
 	if len(r.windows) == len(r.cursors) {
 		r.windows, r.copyBytes = append(r.windows, new(mapped.Window)), r.copyBytes+cursorBytes
 	}
-	r.cursors = append(r.cursors, cursor{leasedBlock: *b, cells: -1, window: r.windows[len(r.cursors)]})
+	r.cursors = append(r.cursors, cursor{leasedBlock: *b, place: len(r.cursors), cells: -1, window: r.windows[len(r.cursors)]})
 }
 
 // verified returns a copy of some of a block's data, which is valid for this turn.

@@ -23,7 +23,7 @@ const cellPeriod = 4 * dayMillis
 // worthTables reports whether samples over so long should have tables. Shorter chunks are read as quickly without.
 func worthTables(mint, maxt int64) bool {
 	const farthest = 1 << 62
-	return -farthest < mint && maxt < farthest && maxt-mint >= hourMillis
+	return -farthest < mint && mint < maxt && maxt < farthest && maxt-mint >= hourMillis
 }
 
 // worthCells reports whether a block should have a cell file. One late sender makes even a flush span hours.

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/chunk/chunktest"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -70,8 +71,12 @@ func FuzzCells(f *testing.F) {
 		hidden := chunktest.Pick(rng, math.MinInt64, start+rng.Int64N(cells*chunk.CellMillis), start+rng.Int64N(cells)*chunk.CellMillis)
 		db.Expire(hidden, math.MinInt64)
 		reference.Load(slices.DeleteFunc(all, func(s promql.Sample) bool { return s.T < hidden }))
-		for range 24 {
+		for i := range 36 {
 			g, width := chunktest.CellWindows(rng, start, start+cells*chunk.CellMillis)
+			if i%3 == 0 { // a rule, or a panel's last steps, whose windows have whole blocks
+				end := start + cells*chunk.CellMillis + rng.Int64N(60*minute)
+				g, width = steps.Range(end, end+rng.Int64N(3)*minute, minute), (cells/2+rng.Int64N(cells))*chunk.CellMillis+rng.Int64N(minute)
+			}
 			offset := chunktest.Pick(rng, "", "", " offset 1h")
 			name := chunktest.Pick(rng, "rate", "rate", "increase", "delta", "resets", "count_over_time", "last_over_time")
 			text := fmt.Sprintf("%s(x_total[%dms]%s)", name, width, offset)
