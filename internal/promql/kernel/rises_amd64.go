@@ -2,14 +2,22 @@
 
 package kernel
 
-import "github.com/fanoutdb/fanout/internal/storage/chunk"
+import (
+	"golang.org/x/sys/cpu"
 
-// Each function here does what its portable twin does, eight windows at once where the processor can.
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+)
+
+// Each function here does what its portable twin does, eight or four windows at once where the processor can.
 
 func scaleChanges(out []float64, changes []int32, factor float64) {
-	if hasAVX512 {
-		scaleChangesAVX512(&out[0], &changes[:len(out)][0], len(out), factor)
-	} else {
+	switch n := len(out); {
+	case hasAVX512:
+		scaleChangesAVX512(&out[0], &changes[:n][0], n, factor)
+	case hasAVX2 && n >= 4:
+		scaleChangesAVX2(&out[0], &changes[:n][0], n&^3, factor)
+		scaleChangesPortable(out[n&^3:], changes[n&^3:], factor)
+	default:
 		scaleChangesPortable(out, changes, factor)
 	}
 }
@@ -17,6 +25,11 @@ func scaleChanges(out []float64, changes []int32, factor float64) {
 func (x *extrapolation) timeEach(r *chunk.Rises, mostGaps int64, from int, out []float64) int {
 	if n := len(out); hasAVX512 && from < n {
 		return timeEachAVX512(x, &r.Changes[:n][0], &r.Befores[:n][0], &r.Afters[:n][0], float64(mostGaps), &out[0], from, n)
+	}
+	if n := from + (len(out)-from)&^3; hasAVX2 && cpu.X86.HasFMA && from < n {
+		if from = timeEachAVX2(x, &r.Changes[:n][0], &r.Befores[:n][0], &r.Afters[:n][0], float64(mostGaps), &out[0], from, n); from < n {
+			return from
+		}
 	}
 	return x.timeEachPortable(r, mostGaps, from, out)
 }
@@ -26,3 +39,9 @@ func scaleChangesAVX512(out *float64, changes *int32, n int, factor float64)
 
 //go:noescape
 func timeEachAVX512(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int) (done int)
+
+//go:noescape
+func scaleChangesAVX2(out *float64, changes *int32, n int, factor float64)
+
+//go:noescape
+func timeEachAVX2(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int) (done int)

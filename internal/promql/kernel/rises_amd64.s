@@ -104,3 +104,81 @@ few:
 	BZHIQ CX, AX, AX
 	KMOVB AX, K1
 	JMP   step
+
+// The last two take whole vectors of four.
+
+// func scaleChangesAVX2(out *float64, changes *int32, n int, factor float64)
+TEXT ·scaleChangesAVX2(SB), NOSPLIT, $0-32
+	MOVQ         out+0(FP), DI
+	MOVQ         changes+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSD factor+24(FP), Y1
+	XORQ         DX, DX
+
+loop:
+	VCVTDQ2PD (SI)(DX*4), Y0
+	VMULPD    Y1, Y0, Y0
+	VMOVUPD   Y0, (DI)(DX*8)
+	ADDQ      $4, DX
+	CMPQ      DX, CX
+	JLT       loop
+	VZEROUPPER
+	RET
+
+#define FOUR_OF(value, reg) MOVQ value, AX; VMOVQ AX, X3; VPBROADCASTQ X3, reg
+#define DIVIDE_FOUR(x, divisor, reciprocal) VMULPD reciprocal, x, Y3; VFNMADD231PD divisor, Y3, x; VFMADD213PD Y3, reciprocal, x
+
+// func timeEachAVX2(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int) (done int)
+//
+// Y8 to Y13 are WIDTH to MOST_GAPS.
+TEXT ·timeEachAVX2(SB), NOSPLIT, $0-72
+	MOVQ         x+0(FP), BX
+	MOVQ         changes+8(FP), SI
+	MOVQ         befores+16(FP), R8
+	MOVQ         afters+24(FP), R9
+	MOVQ         out+40(FP), DI
+	MOVQ         from+48(FP), DX
+	MOVQ         n+56(FP), CX
+	FOUR_OF($0x3ff0000000000000, Y0)
+	VCVTSI2SDQ   extrapolation_width(BX), X0, X8
+	VBROADCASTSD X8, Y8
+	VBROADCASTSD extrapolation_seconds(BX), Y9
+	VDIVPD       Y9, Y0, Y10
+	FOUR_OF($0x408f400000000000, Y11)
+	FOUR_OF($0x3f50624dd2f1a9fc, Y12)
+	FOUR_OF($0x3fed5b98a919d5b9, Y13)
+	VBROADCASTSD mostGaps+32(FP), Y0
+	VMULPD       Y0, Y13, Y13
+
+loop:
+	VCVTDQ2PD (R8)(DX*4), Y0
+	VCVTDQ2PD (R9)(DX*4), Y1
+	VSUBPD    Y0, Y8, Y2
+	VSUBPD    Y1, Y2, Y2
+	VMAXPD    Y0, Y1, Y4
+	VMULPD    Y13, Y4, Y4
+	VCMPPD    $0x1d, Y2, Y4, Y4
+	DIVIDE_FOUR(Y0, Y11, Y12)
+	DIVIDE_FOUR(Y1, Y11, Y12)
+	DIVIDE_FOUR(Y2, Y11, Y12)
+	VADDPD    Y0, Y2, Y0
+	VADDPD    Y1, Y0, Y0
+	VDIVPD    Y2, Y0, Y0
+	DIVIDE_FOUR(Y0, Y9, Y10)
+	VCVTDQ2PD (SI)(DX*4), Y1
+	VMULPD    Y0, Y1, Y1
+	VMOVUPD   Y1, (DI)(DX*8)
+	VMOVMSKPD Y4, AX
+	TESTL     AX, AX
+	JNZ       stop
+	ADDQ      $4, DX
+	CMPQ      DX, CX
+	JLT       loop
+	MOVL      $1, AX
+
+stop:
+	BSFL AX, AX
+	ADDQ AX, DX
+	MOVQ DX, done+64(FP)
+	VZEROUPPER
+	RET

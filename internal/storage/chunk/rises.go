@@ -79,12 +79,18 @@ func (r *Rises) stepsBefore(cells int) int {
 func (r *Rises) sumRises(n int) {
 	r.Changes = roomy32(r.Changes, n)
 	changes, column := r.Changes, &r.table.columns[rises]
-	if r.cells <= 2*r.every+2 {
+	const mostPasses = 24 // over all windows, each of which takes one cell of each
+	switch passes := min(r.cells, 2*r.every+2); {
+	case passes > min(n, mostPasses):
+		for i := range changes {
+			changes[i] = int32(column.sum(r.start+i*r.every+1, r.start+i*r.every+1+r.cells))
+		}
+	case passes == r.cells:
 		for c := range r.cells {
 			column.addEvery(changes, r.start+1+c, r.every, 1, c > 0)
 		}
-	} else { // Each window differs from the one before by a step's cells at either end.
-		for c := 0; c < r.every && n > 1; c++ {
+	default: // Each window differs from the one before by a step's cells at either end.
+		for c := range r.every {
 			column.addEvery(changes[1:], r.start+1+r.cells+c, r.every, 1, c > 0)
 			column.addEvery(changes[1:], r.start+1+c, r.every, -1, true)
 		}

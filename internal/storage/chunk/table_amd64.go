@@ -2,9 +2,13 @@
 
 package chunk
 
-import "unsafe"
+import (
+	"unsafe"
 
-// Each function here does what its portable twin does, eight items at once where the processor can.
+	"golang.org/x/sys/cpu"
+)
+
+// Each function here does what its portable twin does, several items at once where the processor can.
 
 func (p *packed) unpack(from int, base int64, out []int64) {
 	if hasAVX512 {
@@ -68,6 +72,8 @@ func (p *packed) addEvery(out []int32, from, every int, base, sign int32, keep b
 	// Each item must lie in four bytes, and all that are taken at once in two vectors.
 	const widest, reach = 32 - 7, 8*(Slack-4) - 7
 	switch stride := every * int(p.width); {
+	case !hasAVX512 && cpu.X86.HasAVX2 && p.width <= widest && stride <= 32: // four in 16 bytes
+		addEveryAVX2(p, &out[0], len(out), from, every, base, sign, keep)
 	case !hasAVX512 || p.width > widest || (lanes-1)*stride > reach:
 		p.addEveryPortable(out, from, every, base, sign, keep)
 	case (wideLanes-1)*stride > reach:
@@ -87,6 +93,9 @@ func (r *Rises) chooseFirsts() {
 
 //go:noescape
 func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32, keep bool)
+
+//go:noescape
+func addEveryAVX2(p *packed, out *int32, n, from, every int, base, sign int32, keep bool)
 
 //go:noescape
 func chooseFirstsAVX512(r *Rises)
