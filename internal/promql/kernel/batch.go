@@ -107,17 +107,21 @@ func lastChange(kind int64) func(*batch, []float64) {
 				out[i] = steps.Absent
 				continue
 			}
-			before, last := b.vs[hi-2], b.vs[hi-1]
-			change := last - before
-			if kind&counter != 0 && last < before {
-				change = last
-			}
-			if kind&perSecond != 0 {
-				change /= seconds(b.ts[hi-1] - b.ts[hi-2])
-			}
-			out[i] = change
+			out[i] = changeOver(kind, b.vs[hi-2], b.vs[hi-1], seconds(b.ts[hi-1]-b.ts[hi-2]))
 		}
 	}
+}
+
+// changeOver is the change from one sample to the next, which is so many seconds later.
+func changeOver(kind int64, before, last, seconds float64) float64 {
+	change := last - before
+	if kind&counter != 0 && last < before {
+		change = last
+	}
+	if kind&perSecond != 0 {
+		change /= seconds
+	}
+	return change
 }
 
 func changes(b *batch, out []float64) {

@@ -6,7 +6,9 @@ import (
 )
 
 // Select is the Func of a plain selector.
-func Select(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
+var Select = byPairs(chunk.Newest, selectPaired, selectSought)
+
+func selectSought(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 	w.seeker.Latest(s, at.Grid, at.Width)
 	last, from := &w.seeker.Last, at.Start-at.Width
 	copy(out, last.V) // a stale marker is steps.Absent already
@@ -20,7 +22,7 @@ func Select(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 
 // Timestamp is the Func of timestamp() around a plain selector.
 func Timestamp(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
-	Select(w, s, at, out)
+	selectSought(w, s, at, out)
 	for i, t := range w.seeker.Last.T {
 		if !steps.IsAbsent(out[i]) {
 			out[i] = seconds(t)

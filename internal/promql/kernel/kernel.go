@@ -56,22 +56,24 @@ func (at *Windows) param(p, step int) float64 { return at.Params[p][min(step, le
 
 // Scratch is a Func's working memory, for one goroutine. The zero value is ready.
 type Scratch struct {
-	seeker chunk.Seeker
-	batch  batch
-	levels []chunk.Level
-	folds  []compensated
+	seeker   chunk.Seeker
+	pairs    chunk.Pairs
+	unpaired Windows
+	batch    batch
+	levels   []chunk.Level
+	folds    []compensated
 }
 
 // Size returns roughly the bytes that w holds. It grows with the steps and the widest window.
 func (w *Scratch) Size() int64 {
-	return w.batch.size() + w.seeker.Size() + int64(16*(cap(w.levels)+cap(w.folds)))
+	return w.batch.size() + w.seeker.Size() + w.pairs.Size() + int64(16*(cap(w.levels)+cap(w.folds)))
 }
 
 var funcs = map[string]Func{
 	// These need only the samples at a window's edges.
-	"rate":                  extrapolated(counter | perSecond),
-	"increase":              extrapolated(counter),
-	"delta":                 extrapolated(0),
+	"rate":                  byPairs(chunk.WithDrops, extrapolatePaired(counter|perSecond), extrapolated(counter|perSecond)),
+	"increase":              byPairs(chunk.WithDrops, extrapolatePaired(counter), extrapolated(counter)),
+	"delta":                 byPairs(chunk.FirstAndLast, extrapolatePaired(0), extrapolated(0)),
 	"resets":                resets,
 	"count_over_time":       ofEdges(count),
 	"present_over_time":     ofEdges(present),
@@ -81,8 +83,8 @@ var funcs = map[string]Func{
 	"ts_of_last_over_time":  ofEdges(lastTime),
 
 	// Over long windows, these read each sample once or twice, however many windows it is in.
-	"irate":               decoded(lastChange(counter | perSecond)),
-	"idelta":              decoded(lastChange(0)),
+	"irate":               byPairs(chunk.LastTwo, lastChangePaired(counter|perSecond), decoded(lastChange(counter|perSecond))),
+	"idelta":              byPairs(chunk.LastTwo, lastChangePaired(0), decoded(lastChange(0))),
 	"changes":             byLevels(levelChanges, decoded(changes)),
 	"sum_over_time":       byLevels(levelTotals(false), decoded(totals)),
 	"avg_over_time":       byLevels(levelTotals(true), decoded(means)),

@@ -5,6 +5,7 @@
 #include "go_asm.h"
 #include "textflag.h"
 #include "avx512_amd64.h"
+#include "frame_amd64.h"
 
 // func unpackAVX512(p *packed, from int, base, stride int64, out *int64, n int)
 TEXT ·unpackAVX512(SB), NOSPLIT, $0-48
@@ -54,17 +55,6 @@ last:
 #define ZERO Z23
 
 #define EACH_GROUP(do) do(0, Z0); do(1, Z1); do(2, Z2); do(3, Z3); do(4, Z4); do(5, Z5); do(6, Z6); do(7, Z7)
-
-// ITEM loads item R8 of a packed list, and the bits after it. It leaves the width in DX.
-#define ITEM(list, out) \
-	MOVQ  (run_values+list+packed_width)(BX), DX \
-	MOVQ  DX, AX                                 \
-	IMULQ R8, AX                                 \
-	MOVQ  AX, out                                \
-	SHRQ  $3, out                                \
-	ADDQ  (run_values+list+packed_bytes)(BX), out \
-	ANDQ  $7, AX                                 \
-	SHRXQ AX, (out), out
 
 // UNSLICE turns the next planes at SI, eight or the R10 that are left, into a byte for each
 // difference: a transposition of bytes, and then one of bits. It leaves them on the stack, and
@@ -126,20 +116,9 @@ TEXT ·readValuesAVX512(SB), $128-32
 	VPXORQ       Z0, Z1, EARLIER           // word l has l bytes set
 
 frame:
-	// This is column.frame: R11 is the anchor, SI the planes, R10 how many, and R12 the bias.
-	ITEM(column_anchors, R11)
-	BZHIQ DX, R11, R11
-	ADDQ  (run_values+column_base)(BX), R11
-	ITEM(column_starts, SI)
-	SHRXQ DX, SI, R10
-	BZHIQ DX, SI, SI
-	BZHIQ DX, R10, R10
-	SUBQ  SI, R10
-	SHLQ  $3, SI
-	ADDQ  (run_values+column_planes)(BX), SI
-	MOVQ  $1, R12
-	SHLXQ R10, R12, R12 // a shift by 64 is one by 0, which leaves no bias, as in Go
-	SHRQ  $1, R12
+	FRAME
+	ADDQ (run_values+column_base)(BX), R11
+	BIAS
 
 	UNSLICE
 	VMOVDQA64 Z9, TOTALS

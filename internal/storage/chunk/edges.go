@@ -206,9 +206,14 @@ func (r *run) fetchPortable(slots []int64, vs []float64) {
 	}
 }
 
+// quickerToDecode reports whether to decode a span of slots, of which some are wanted. Fetching one value takes as
+// long as decoding so many slots, plus one for each byte that a slot takes.
+func (r *run) quickerToDecode(span, wanted, slotsPerValue int) bool {
+	return wanted >= frameLen/2 && span < wanted*(slotsPerValue+len(r.values.planes)/r.slots)
+}
+
 // fetchByDecoding gives the located edges their values, and says so, if it is quicker to decode all
-// that lies between them. Fetching one value takes as long as decoding so many slots, plus one for
-// each byte that a slot takes.
+// that lies between them.
 func (k *Seeker) fetchByDecoding(r *run, slotsPerValue int) bool {
 	from, last, wanted := maxSlots, 0, 0
 	for _, slots := range [...][]int64{k.first.sweep.slots, k.last.sweep.slots} {
@@ -216,7 +221,7 @@ func (k *Seeker) fetchByDecoding(r *run, slotsPerValue int) bool {
 			from, last, wanted = min(from, int(slots[0])), max(last, int(slots[len(slots)-1])), wanted+len(slots)
 		}
 	}
-	if wanted < frameLen/2 || last-from >= wanted*(slotsPerValue+len(r.values.planes)/r.slots) {
+	if !r.quickerToDecode(last-from, wanted, slotsPerValue) {
 		return false
 	}
 	k.vs = resize(k.vs, last+1-from)

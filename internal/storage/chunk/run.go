@@ -144,7 +144,7 @@ func (r *run) decode(mint, maxt int64, markers bool, ts []int64, vs []float64) (
 	newTs, newVs := ts[len(ts):len(ts)+n], vs[len(vs):len(vs)+n]
 	r.readTimes(from, newTs)
 	if r.flags&someLate != 0 {
-		r.delaySome(from, newTs)
+		delaySome(r, from, newTs)
 	}
 	r.readValues(from, newVs)
 
@@ -188,13 +188,13 @@ func (r *run) readTimesPortable(from int, out []int64) {
 }
 
 // delaySome completes what readTimes began.
-func (r *run) delaySome(from int, out []int64) {
+func delaySome[T int32 | int64](r *run, from int, out []T) {
 	const stride = 56 // the bits that one load is sure to have
 	item := r.lateBefore(from)
 	for at := 0; at < len(out); at += stride {
 		late := load(r.lateSlots[(from+at)>>3:]) >> ((from + at) & 7) & lowBits[min(stride, len(out)-at)]
 		for ; late != 0; late, item = late&(late-1), item+1 {
-			out[at+bits.TrailingZeros64(late)] += int64(r.late.at(item))
+			out[at+bits.TrailingZeros64(late)] += T(r.late.at(item))
 		}
 	}
 }

@@ -78,12 +78,11 @@ func (k *Seeker) fetchAVX512(r *run) {
 		return
 	}
 	dense := last-from < slotsPerFetch*wanted
-	if c, f, n := &r.values, from>>frameShift, last>>frameShift-from>>frameShift+1; dense {
+	if dense {
 		k.vs = resize(k.vs, last+1-from+pickReach)
 		readValuesAVX512(r, from, &k.vs[0], last+1-from)
 	} else {
-		unpackAVX512(&c.anchors, f, c.base, 0, &k.frames.anchors[f], n)
-		unpackAVX512(&c.starts, f, 0, 0, &k.frames.starts[f], n+1)
+		k.frames.unpack(&r.values, from, last)
 	}
 	for _, s := range sides {
 		switch slots := s.sweep.slots; {
@@ -94,6 +93,13 @@ func (k *Seeker) fetchAVX512(r *run) {
 			fetchAVX512(r, &k.frames, &slots[0], &s.V[s.done], len(slots))
 		}
 	}
+}
+
+// unpack reads the frames that have the slots from the first to the last.
+func (fs *frames) unpack(c *column, first, last int) {
+	f, n := first>>frameShift, last>>frameShift-first>>frameShift+1
+	unpackAVX512(&c.anchors, f, c.base, 0, &fs.anchors[f], n)
+	unpackAVX512(&c.starts, f, 0, 0, &fs.starts[f], n+1)
 }
 
 func (r *run) fetchAVX2(slots []int64, vs []float64) {
