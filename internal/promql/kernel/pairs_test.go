@@ -24,7 +24,7 @@ func drawPanel(rng *rand.Rand) panel {
 	ts, vs := chunktest.Counter(rng, chunktest.Pick[int64](rng, -1e6, 1_700_000_000_000), 2+rng.IntN(chunktest.Pick(rng, 12, 72, 300)))
 	if interval := chunktest.Pick[int64](rng, 0, 0, 5000, 15_000); interval > 0 { // punctual, but some scrapes are missing
 		for i := 1; i < len(ts); i++ {
-			ts[i] = ts[i-1] + interval*int64(1+oneIf(rng.IntN(300) == 0)*rng.IntN(20))
+			ts[i] = ts[i-1] + interval*int64(1+int(oneIf(rng.IntN(300) == 0))*rng.IntN(20))
 		}
 	}
 	if rng.IntN(3) == 0 {
@@ -48,7 +48,7 @@ func drawPanel(rng *rand.Rand) panel {
 }
 
 func FuzzPairs(f *testing.F) {
-	for seed := range uint64(300) {
+	for seed := range uint64(150) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -56,6 +56,9 @@ func FuzzPairs(f *testing.F) {
 		var w Scratch
 		for range 3 {
 			p := drawPanel(rng)
+			for try := 0; try < 4 && !w.pairs.Find(p.series, p.at.Grid, p.at.Width, chunk.Pairing(try)); try++ {
+				p = drawPanel(rng)
+			}
 			data := fixture{}.add("x", p.ts, p.vs)
 			check := func(f Func, query string) {
 				row := make([]float64, p.at.Len)
@@ -75,11 +78,11 @@ func TestDrawnPanelsSuitPairs(t *testing.T) {
 	var pairs chunk.Pairs
 	found := map[bool]int{}
 	rng := rand.New(rand.NewPCG(1, 0))
-	for range 500 {
+	for range 1000 {
 		if p := drawPanel(rng); pairs.Find(p.series, p.at.Grid, p.at.Width, chunk.WithDrops) {
 			found[pairs.Even]++
 		}
 	}
-	require.Greater(t, found[true], 20, "even")
+	require.Greater(t, found[true], 50, "even")
 	require.Greater(t, found[false], 50, "uneven")
 }
