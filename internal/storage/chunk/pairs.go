@@ -87,11 +87,17 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, pairing Pairing) bool
 	if !p.findFlaws(pairing == WithDrops) || !p.findOdd() {
 		return false
 	}
-	if p.Even = p.spread == 0 && g.Step%p.interval == 0; p.Even {
-		p.findEven()
-	} else {
-		p.findUneven()
+	multiple := g.Step%p.interval == 0
+	if p.Even = multiple && p.spread == 0; !p.Even {
+		p.locateAll()
 	}
+	if !multiple || !p.wantEvenly() {
+		p.byQuads, p.Last.V = false, p.want(0, p.Last.Slots, 0)
+		if pairing != Newest {
+			p.First.V = p.want(1, p.First.Slots, 0)
+		}
+	}
+	p.pickAll(&p.strip, g.Step)
 	return true
 }
 
@@ -138,8 +144,16 @@ func (p *Pairs) firstEdge() (t int64, after int) {
 	return p.grid.At(p.From) - p.width, 1
 }
 
-// findEven serves punctual scrapes, at a step that is a multiple of their interval.
-func (p *Pairs) findEven() {
+// wantEvenly asks for the values at a step that is a multiple of the interval, unless lateness may put some sample on the other side of an edge.
+func (p *Pairs) wantEvenly() bool {
+	last, sure := p.place(&p.Last, p.grid.At(p.From), 0)
+	first := last
+	if t, after := p.firstEdge(); sure && p.pairing != Newest {
+		first, sure = p.place(&p.First, t, after)
+	}
+	if !sure {
+		return false
+	}
 	n, every := p.To-p.From, int(p.grid.Step/p.interval)
 	if every != p.every || len(p.evenly) < 2*n+stripLanes {
 		p.every, p.evenly = every, resize(p.evenly, 2*n+stripLanes)
@@ -147,48 +161,45 @@ func (p *Pairs) findEven() {
 			p.evenly[i] = int32(min(i*every, beyondSlots))
 		}
 	}
-	place := func(s *Side, t int64, after int) int {
-		slot := int((t-p.origin)/p.interval) + after
-		s.Ages, s.Slots = append(s.Ages[:0], int32(t-p.due(slot))), append(s.Slots[:0], int32(slot))
-		return slot
-	}
-	last := place(&p.Last, p.grid.At(p.From), 0)
-	first := last
-	if p.pairing != Newest {
-		t, after := p.firstEdge()
-		first = place(&p.First, t, after)
-	}
+	p.byQuads = every%4 == 0
 	// Often each window's first sample is the last of an earlier one.
 	if lag := (last - first) / every; lag*every == last-first && lag <= n {
-		p.First.V = p.want(0, p.evenly[:n+lag], first)
-		p.First.V, p.Last.V = p.First.V[:n], p.First.V[lag:]
+		both := p.want(0, p.evenly[:n+lag], first)
+		p.First.V, p.Last.V = both[:n], both[lag:]
 	} else {
 		p.First.V = p.want(0, p.evenly[:n], first)
 		p.Last.V = p.want(1, p.evenly[:n], last)
 	}
-	p.pickAll(&p.strip, p.grid.Step)
+	return true
+}
+
+// place returns the slot that is so many after the last that is due by t, and whether no lateness can change that.
+func (p *Pairs) place(s *Side, t int64, after int) (slot int, sure bool) {
+	slot = int((t-p.origin)/p.interval) + after
+	if p.Even {
+		s.Ages, s.Slots = append(s.Ages[:0], int32(t-p.due(slot))), append(s.Slots[:0], int32(slot))
+	}
+	return slot, t-p.due(slot-after) >= p.spread
 }
 
 // padding follows a list of slots.
 var padding = [stripLanes]int32(slices.Repeat([]int32{beyondSlots}, stripLanes))
 
-func (p *Pairs) findUneven() {
+// locateAll lists each window's Slots and Ages.
+func (p *Pairs) locateAll() {
 	if p.spread > 0 {
 		p.readLate()
 	}
-	place := func(side int, s *Side, t int64, after int) {
+	locate := func(s *Side, t int64, after int) {
 		n := p.To - p.From
 		s.Ages, s.Slots = resize(s.Ages, n+stripLanes)[:n], resize(s.Slots, n+stripLanes)[:n]
 		p.locate(t-p.origin, p.grid.Step, after, s)
 		*(*[stripLanes]int32)(s.Slots[n : n+stripLanes]) = padding
-		s.V = p.want(side, s.Slots, 0)
 	}
-	place(0, &p.Last, p.grid.At(p.From), 0)
-	if p.pairing != Newest {
-		t, after := p.firstEdge()
-		place(1, &p.First, t, after)
+	locate(&p.Last, p.grid.At(p.From), 0)
+	if t, after := p.firstEdge(); p.pairing != Newest {
+		locate(&p.First, t, after)
 	}
-	p.pickAll(&p.strip, p.grid.Step)
 }
 
 // locatePortable fills a side's Slots and Ages for the edges x, x+step and so on, which count from the origin.

@@ -61,7 +61,7 @@ func (k *picker) pick(c *piece, first, last, n int) {
 			}
 		}
 	default:
-		k.frames.unpack(&c.values, first, last)
+		k.frames.unpack(&c.values, first, last, c.values.base)
 		for j := range k.count {
 			if w := &k.sides[j]; w.from < w.to {
 				fetchAVX512(&c.run, &k.frames, k.widen(c, w), &w.vs[w.from], w.to-w.from)
@@ -97,7 +97,11 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 	}
 	frame, frames := first>>frameShift, last>>frameShift-first>>frameShift+1
 	k.offsets = resize(k.offsets, frames*frameLen+permuteReach+stripLanes)
-	offsets, wide := &k.offsets[-uintptr(unsafe.Pointer(&k.offsets[0]))%64/4], c.useAVX512()
+	aligned := k.offsets[-uintptr(unsafe.Pointer(&k.offsets[0]))%64/4:]
+	offsets, wide := &aligned[0], c.useAVX512()
+	if wide && k.byQuads && frames > 2 {
+		return k.pickQuads(c, first, last, aligned)
+	}
 	if wide && !readOffsetsAVX512(&c.run, frame, offsets, frames) || !wide && !readOffsetsAVX2(&c.run, frame, offsets, frames) {
 		return false
 	}
@@ -106,13 +110,35 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 		switch shift := w.shift - c.shift - frame<<frameShift; {
 		case w.from == w.to:
 		case wide:
-			pickOffsetsAVX512(&c.run, offsets, shift, k.reach, &w.slots[w.from], &w.vs[w.from], w.to-w.from)
+			pickOffsetsAVX512(&c.run, offsets, shift, k.reach, &w.slots[w.from], &w.vs[w.from], w.to-w.from, 0)
 		default:
 			pickOffsetsAVX2(&c.run, offsets, shift, &w.slots[w.from], &w.vs[w.from], w.to-w.from)
 		}
 	}
 	return true
 }
+
+// pickQuads is pickOffsets where each side wants at most one slot of each four, and always the same. It decodes only those.
+func (k *picker) pickQuads(c *piece, first, last int, offsets []int32) bool {
+	const perFrame = frameLen / 4
+	frame, frames := first>>frameShift, last>>frameShift-first>>frameShift+1
+	one, other := k.sides[0].shift-c.shift, k.sides[k.count-1].shift-c.shift
+	k.frames.unpack(&c.values, first, last, 0)
+	if !readQuadsAVX512(&c.run, &k.frames, frame, frames, &offsets[0], &offsets[(k.count-1)*frames*perFrame], one&3, other&3) {
+		return false
+	}
+	for j := range k.count {
+		if w := &k.sides[j]; w.from < w.to {
+			pickOffsetsAVX512(&c.run, &offsets[j*frames*perFrame], (w.shift-c.shift)>>2-frame*perFrame, k.reach/4, &w.slots[w.from], &w.vs[w.from], w.to-w.from, 2)
+		}
+	}
+	return true
+}
+
+// readQuadsAVX512 is readOffsetsAVX512 for the items 4i+phase alone, and likewise for another phase.
+//
+//go:noescape
+func readQuadsAVX512(r *run, f *frames, frame, frames int, out, otherOut *int32, phase, otherPhase int) (ok bool)
 
 // readOffsetsAVX512 fills out with the integers of some frames, less the base. It fails at a frame of over maxOffsetPlanes.
 //
@@ -122,10 +148,10 @@ func readOffsetsAVX512(r *run, frame int, out *int32, frames int) (ok bool)
 //go:noescape
 func readOffsetsAVX2(r *run, frame int, out *int32, frames int) (ok bool)
 
-// pickOffsetsAVX512 sets vs[i] to the value of offsets[slots[i]+shift]. See picker.reach.
+// pickOffsetsAVX512 sets vs[i] to the value of offsets[slots[i]>>thinning+shift]. See picker.reach.
 //
 //go:noescape
-func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n int)
+func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n, thinning int)
 
 //go:noescape
 func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n int)

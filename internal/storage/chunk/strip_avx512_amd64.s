@@ -136,6 +136,95 @@ wider:
 	JGT    wider
 	JMP    store
 
+// PHASES leaves in a and b one item of each quad, for each of the two phases.
+#define PHASES(a, b) VMOVDQA32 Z5, a; VMOVDQA32 Z5, b; VPDPBUSD Z24, Z4, a; VPDPBUSD Z25, Z4, b
+
+// func readQuadsAVX512(r *run, f *frames, frame, frames int, out, otherOut *int32, phase, otherPhase int) (ok bool)
+TEXT ·readQuadsAVX512(SB), NOSPLIT, $0-65
+	MOVQ r+0(FP), BX
+	MOVQ (run_values+column_signed)(BX), R13
+	MOVQ (run_values+column_planes)(BX), BX
+	MOVQ f+8(FP), R8
+	MOVQ frame+16(FP), AX
+	LEAQ (R8)(AX*8), R8
+	MOVQ frames+24(FP), CX
+	MOVQ out+32(FP), DI
+	MOVQ otherOut+40(FP), R11
+	SUBQ DI, R11
+	MOVQ $-1, R9
+
+	VMOVDQU64    transpose<>(SB), TRANSPOSE
+	CONSTANT($0x8040201008040201, EACH_BIT)
+	VPBROADCASTQ eachByte<>(SB), EACH_BYTE
+	VPXORD       ZERO, ZERO, ZERO
+	EACH_LANE_Q($8, EIGHT)
+	VPMOVZXBD    sixteen<>(SB), LANES
+	VPSLLD       $2, LANES, LANES
+	LEAQ         earlier<>(SB), DX
+	EACH_LANE_Q(phase+48(FP), Z26)
+	VPBROADCASTD (DX)(AX*4), Z24
+	VPADDD       LANES, Z26, Z26            // the items' places in the frame
+	EACH_LANE_Q(otherPhase+56(FP), Z27)
+	VPBROADCASTD (DX)(AX*4), Z25
+	VPADDD       LANES, Z27, Z27
+
+frame:
+	MOVQ         frames_starts(R8), SI
+	MOVQ         (frames_starts+8)(R8), R10
+	SUBQ         SI, R10
+	LEAQ         (BX)(SI*8), SI
+	VPBROADCASTD frames_anchors(R8), Z7
+	QUADS(Z7)
+	PHASES(Z0, Z1)
+	TESTQ        R13, R13
+	JNZ          signed
+
+unbiased:
+	CMPQ R10, $8
+	JGT  wide
+
+store:
+	VMOVDQA32 Z0, (DI)
+	VMOVDQA32 Z1, (DI)(R11*1)
+	ADDQ      $8, R8
+	ADDQ      $64, DI
+	DECQ      CX
+	JNZ       frame
+
+done:
+	TESTQ CX, CX
+	SETEQ ok+64(FP)
+	VZEROUPPER
+	RET
+
+signed:
+	LEAQ    -1(R10), AX // the bias is a shift by this; one by -1 leaves 0
+	VMOVQ   AX, X6
+	VPSLLD  X6, Z26, Z7
+	VPSUBD  Z7, Z0, Z0
+	VPSLLD  X6, Z27, Z7
+	VPSUBD  Z7, Z1, Z1
+	JMP     unbiased
+
+wide:
+	CMPQ      R10, $const_maxOffsetPlanes
+	JGT       done
+	VMOVDQA32 ZERO, SHIFT
+
+wider:
+	SUBQ    $8, R10
+	ADDQ    $64, SI
+	VPADDD  EIGHT, SHIFT, SHIFT
+	QUADS(ZERO)
+	PHASES(Z2, Z3)
+	VPSLLVD SHIFT, Z2, Z2
+	VPSLLVD SHIFT, Z3, Z3
+	VPADDD  Z2, Z0, Z0
+	VPADDD  Z3, Z1, Z1
+	CMPQ    R10, $8
+	JGT     wider
+	JMP     store
+
 #define THIRTY_TWO Z28
 
 // PICK leaves in Z2 the items of the list at SI whose numbers are in a vector. They ascend from AX, by R11 at most.
@@ -165,8 +254,8 @@ far:                                       \
 	VPGATHERDD   (SI)(numbers*4), K1, Z2   \
 picked:
 
-// func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n int)
-TEXT ·pickOffsetsAVX512(SB), NOSPLIT, $0-56
+// func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n, thinning int)
+TEXT ·pickOffsetsAVX512(SB), NOSPLIT, $0-64
 	MOVQ r+0(FP), BX
 	MOVQ offsets+8(FP), SI
 	MOVQ shift+16(FP), AX
@@ -177,6 +266,8 @@ TEXT ·pickOffsetsAVX512(SB), NOSPLIT, $0-56
 	LEAQ (SI)(AX*4), SI
 
 	EACH_LANE_Q($32, THIRTY_TWO)
+	MOVQ           thinning+56(FP), R9
+	VPBROADCASTD   R9, Z12
 	VPBROADCASTD   -4(R8)(CX*4), Z8                  // the last slot
 	VCVTQQ2PD.BCST (run_values+column_base)(BX), Z9
 	MOVQ           ONE_POINT_ZERO, R13
@@ -188,7 +279,9 @@ TEXT ·pickOffsetsAVX512(SB), NOSPLIT, $0-56
 
 loop:
 	MOVL          (R8), AX
+	SHRXL         R9, AX, AX
 	VPMINUD       (R8), Z8, Z0
+	VPSRLVD       Z12, Z0, Z0
 	PICK(Z0, more, far, picked)
 	VEXTRACTI64X4 $1, Z2, Y1
 	VCVTDQ2PD     Y2, Z0

@@ -82,7 +82,7 @@ func (k *Seeker) fetchAVX512(r *run) {
 		k.vs = resize(k.vs, last+1-from+pickReach)
 		readValuesAVX512(r, from, &k.vs[0], last+1-from)
 	} else {
-		k.frames.unpack(&r.values, from, last)
+		k.frames.unpack(&r.values, from, last, r.values.base)
 	}
 	for _, s := range sides {
 		switch slots := s.sweep.slots; {
@@ -95,10 +95,10 @@ func (k *Seeker) fetchAVX512(r *run) {
 	}
 }
 
-// unpack reads the frames that have the slots from the first to the last.
-func (fs *frames) unpack(c *column, first, last int) {
+// unpack reads the frames that have the slots from the first to the last, and adds a base to their anchors.
+func (fs *frames) unpack(c *column, first, last int, base int64) {
 	f, n := first>>frameShift, last>>frameShift-first>>frameShift+1
-	unpackAVX512(&c.anchors, f, c.base, 0, &fs.anchors[f], n)
+	unpackAVX512(&c.anchors, f, base, 0, &fs.anchors[f], n)
 	unpackAVX512(&c.starts, f, 0, 0, &fs.starts[f], n+1)
 }
 
