@@ -21,12 +21,27 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 	for _, s := range r.slots {
 		s.prefetch()
 	}
+	r.long = append(r.long[:0], make([][]byte, len(r.firsts))...)
 	for i, b := range r.blocks {
 		places := r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT)
 		r.want(&b.leasedBlock, places)
-		b.prefetch(places, r.MinT, r.MaxT)
+		b.prefetch(b.setLongAside(places, r.long[i*len(ids):]), r.MinT, r.MaxT)
 	}
 	r.ahead.Wait()
+}
+
+// setLongAside returns the places whose data is short, and notes the others' by series. A batch of those would not fit in the processor's cache.
+func (b *leasedBlock) setLongAside(places []place, long [][]byte) []place {
+	const longest = 8 << 10 // after which the processor has seen the pattern
+	short := places[:0]
+	for _, p := range places {
+		if data := b.at(p); len(data) > chunk.PrefetchedWhole && p.series > 0 {
+			long[p.series] = b.Sectors(data[:min(len(data), longest)])
+		} else {
+			short = append(short, p)
+		}
+	}
+	return short
 }
 
 // locate finds a batch of series in the blocks and the heads whose times are wanted. It leaves out a block

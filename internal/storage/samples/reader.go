@@ -63,6 +63,7 @@ type Reader struct {
 	prefetched      []ID // the batch whose first entries firsts has, for each of blocks
 	prefetchedRead  int  // how many of it have been read since
 	prefetchedReach chunk.Reach
+	long            [][]byte       // beside firsts: the data of an entry that is too long to prefetch with its batch
 	tables          []locatedTable // for each series of it, that in one of cells, then in the next
 
 	account                    *budget.Account
@@ -237,8 +238,12 @@ func (r *Reader) readFiles(id ID, reach chunk.Reach) (err error) {
 		err = r.readTables(nth)
 	}
 	for i := 0; i < len(r.blocks) && err == nil; i++ {
-		if first := r.firsts[i*len(r.prefetched)+nth]; first >= 0 {
+		at := i*len(r.prefetched) + nth
+		if first := r.firsts[at]; first >= 0 {
 			err = r.readBlock(r.blocks[i], int(first))
+		}
+		if nth+1 < len(r.prefetched) && r.long[at+1] != nil {
+			chunk.Prefetch(r.long[at+1]) // it arrives while this series is evaluated
 		}
 	}
 	return err
