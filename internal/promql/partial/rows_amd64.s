@@ -64,6 +64,37 @@ TEXT ·addPairsAVX512(SB), NOSPLIT, $0-40
 	VPXORQ       Z12, Z12, Z12           // +0
 	XORQ         AX, AX
 
+	VPTERNLOGQ   $0xff, Z13, Z13, Z13
+	VPSRLQ       $1, Z13, Z13            // all but the sign
+
+// ADD_CARRY leaves lo plus Z0 in Z4, which is exact if taking either term away leaves the other: if Z5 is Z1, and Z6 is Z0.
+#define ADD_CARRY \
+	VMOVUPD (DX)(AX*8), Z1 \
+	VADDPD  Z0, Z1, Z4     \
+	VSUBPD  Z0, Z4, Z5     \
+	VSUBPD  Z1, Z4, Z6
+
+smaller:
+	// While each sum is above the size of its value, as nearly all are, its rounding error takes two subtractions (Dekker).
+	VMOVUPD  (SI)(AX*8), Z0
+	VMOVUPD  (DI)(AX*8), Z1
+	VPANDQ   Z13, Z0, Z3
+	VCMPPD   $0x1e, Z3, Z1, K1 // greater, and no NaN
+	VADDPD   Z0, Z1, Z2
+	VSUBPD   Z1, Z2, Z3
+	VSUBPD   Z3, Z0, Z0
+	ADD_CARRY
+	VCMPPD   $0, Z1, Z5, K1, K1
+	VCMPPD   $0, Z0, Z6, K1, K1
+	KORTESTB K1, K1
+	JCC      loop
+	VMOVUPD  Z2, (DI)(AX*8)
+	VMOVUPD  Z4, (DX)(AX*8)
+	ADDQ     $8, AX
+	CMPQ     AX, CX
+	JLT      smaller
+	JMP      done
+
 loop:
 	// K1 has the values that are present. Any other becomes +0, and is not stored.
 	VMOVUPD  (SI)(AX*8), Z0
@@ -71,12 +102,7 @@ loop:
 	VADDPD.Z Z12, Z0, K1, Z0
 	VMOVUPD  (DI)(AX*8), Z1
 	TWOSUM(Z1, Z0, Z2, Z3)
-
-	// A sum is exact if taking either term away leaves the other.
-	VMOVUPD  (DX)(AX*8), Z1
-	VADDPD   Z0, Z1, Z4
-	VSUBPD   Z0, Z4, Z5
-	VSUBPD   Z1, Z4, Z6
+	ADD_CARRY
 	VCMPPD   $4, Z1, Z5, K2 // not equal, or NaN
 	VCMPPD   $4, Z0, Z6, K3
 	KORTESTB K2, K3
