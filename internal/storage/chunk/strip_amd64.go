@@ -29,7 +29,7 @@ func (p *strip) readLateOf(c *piece, r ramp, out []int32) {
 }
 
 func (p *strip) locate(x, step int64, after int, s *Side) {
-	if hasAVX512 {
+	if p.pieces[0].useAVX512() {
 		locateStripAVX512(p, x, step, stripLanes*step/p.interval, after, &s.Slots[0], &s.Ages[0], len(s.Ages))
 	} else {
 		p.locatePortable(x, step, after, s)
