@@ -30,6 +30,12 @@ type outbox struct {
 	extra int             // of size, the errors that came when it was full
 	sent  []chan struct{} // of those frames
 	room  chan struct{}   // closed when a full outbox is emptied; nil while there is room
+
+	conn    io.Writer // nil until drain begins
+	writing bool      // some goroutine is, and has the spare buffer
+	missed  bool      // a flush came meanwhile
+	spare   []byte
+	err     error // of a write
 }
 
 func newOutbox() *outbox { return &outbox{ready: make(chan struct{}, 1)} }
@@ -98,43 +104,67 @@ func (o *outbox) put(ctx context.Context, gone <-chan struct{}, f frame) bool {
 	}
 }
 
-// take empties the outbox, which goes on with spare as its buffer.
-func (o *outbox) take(spare []byte) (parts net.Buffers, tail []byte, sent []chan struct{}) {
+// take empties the outbox for a write, unless another is under way or none can be made.
+func (o *outbox) take() (parts net.Buffers, tail []byte, sent []chan struct{}, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.missed = o.writing || o.conn == nil || o.err != nil; o.missed {
+		return nil, nil, nil, false
+	}
 	parts, tail, sent = o.parts, o.tail.B, o.sent
-	o.parts, o.tail.B, o.sent, o.size, o.extra = nil, spare, nil, 0, 0
+	o.parts, o.tail.B, o.sent, o.size, o.extra = nil, o.spare, nil, 0, 0
+	o.writing, o.spare = true, nil
 	if o.room != nil {
 		close(o.room)
 		o.room = nil
 	}
-	return parts, tail, sent
+	return parts, tail, sent, true
+}
+
+// write is flush for a caller that can wait for a slow peer. It spares waking another thread, which costs as much as the write.
+func (o *outbox) write() {
+	parts, tail, sent, ok := o.take()
+	if !ok {
+		return
+	}
+	var err error
+	if parts != nil {
+		all := append(parts, tail)
+		_, err = all.WriteTo(o.conn)
+	} else if len(tail) > 0 {
+		_, err = o.conn.Write(tail)
+	}
+	for i := 0; i < len(sent) && err == nil; i++ {
+		close(sent[i])
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.writing, o.err = false, err
+	if cap(tail) <= readBytes {
+		o.spare = tail[:0]
+	}
+	if o.missed || err != nil {
+		o.flush()
+	}
 }
 
 // drain writes what is flushed, until ctx ends or the connection fails.
 func (o *outbox) drain(ctx context.Context, conn io.Writer) (err error) {
-	var spare []byte
-	for {
+	o.mu.Lock()
+	if o.conn = conn; o.missed {
+		o.flush()
+	}
+	o.mu.Unlock()
+	for err == nil {
 		select {
 		case <-o.ready:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		parts, tail, sent := o.take(spare)
-		if parts != nil {
-			parts = append(parts, tail)
-			_, err = parts.WriteTo(conn)
-		} else if len(tail) > 0 {
-			_, err = conn.Write(tail)
-		}
-		if err != nil {
-			return err
-		}
-		for _, c := range sent {
-			close(c)
-		}
-		if spare = tail[:0]; cap(spare) > readBytes {
-			spare = nil
-		}
+		o.write()
+		o.mu.Lock()
+		err = o.err
+		o.mu.Unlock()
 	}
+	return err
 }

@@ -96,6 +96,7 @@ type call struct {
 
 func (sl *serverLink) handle(frames []frame) {
 	var a *arrival
+	pinged := false
 	for i, f := range frames {
 		if a == nil && (f.kind == kindCall || f.kind == kindPing) {
 			a = &arrival{calls: make([]call, 0, len(frames)-i)}
@@ -104,6 +105,7 @@ func (sl *serverLink) handle(frames []frame) {
 		switch f.kind {
 		case kindPing:
 			sl.outbox.offer(frame{kind: kindPong})
+			pinged = true
 		case kindMessage:
 			if r := sl.server.receivers[f.method]; r != nil && sl.mayUse(f.method) && f.refused == nil {
 				r(sl.name, f.body)
@@ -121,10 +123,16 @@ func (sl *serverLink) handle(frames []frame) {
 		}
 		f.release()
 	}
-	if a != nil {
-		if sl.answered(a, false); len(a.calls) > 0 {
-			sl.start(a)
-		}
+	if a == nil {
+		return
+	}
+	if a.unanswered.Add(-1) == 0 {
+		sl.flush()
+	} else if pinged {
+		sl.hold()
+	}
+	if len(a.calls) > 0 {
+		sl.start(a)
 	}
 }
 
@@ -155,12 +163,21 @@ func (sl *serverLink) work(a *arrival) {
 	}
 }
 
-// answered sees to it that a reply leaves: with the last one of its arrival, or else after replyWait.
-func (sl *serverLink) answered(a *arrival, large bool) {
-	if a.unanswered.Add(-1) == 0 || large {
+// answered sees to it that a reply of some size leaves: with the last one of its arrival, or else after replyWait.
+func (sl *serverLink) answered(c call, a *arrival, size int) {
+	switch last := a.unanswered.Add(-1) == 0; {
+	case size >= copyBytes, last && c.refused != nil: // The link's reader may be who refuses, and must go on reading.
 		sl.flush()
-		return
+	case last:
+		sl.endHold()
+		sl.outbox.write()
+	default:
+		sl.hold()
 	}
+}
+
+// hold has what is in the outbox leave after replyWait at the latest.
+func (sl *serverLink) hold() {
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
 	if !sl.holding {
@@ -170,13 +187,17 @@ func (sl *serverLink) answered(a *arrival, large bool) {
 }
 
 func (sl *serverLink) flush() {
+	sl.endHold()
+	sl.outbox.flush()
+}
+
+func (sl *serverLink) endHold() {
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
 	if sl.holding {
 		sl.holding = false
 		sl.timer.Stop()
 	}
-	sl.outbox.flush()
 }
 
 func (sl *serverLink) mayUse(method string) bool {
@@ -222,7 +243,7 @@ func (sl *serverLink) answer(c call, a *arrival) {
 		reply.sent = make(chan struct{})
 	}
 	queued := c.ctx.Err() == nil && sl.outbox.put(c.ctx, nil, reply)
-	sl.answered(a, len(reply.body) >= copyBytes)
+	sl.answered(c, a, len(reply.body))
 	// A handler's memory may stay reserved until its context ends. So end the context only once the
 	// reply has left, however slow the link is.
 	if queued && reply.sent != nil {

@@ -156,6 +156,18 @@ func (v *View) index() index.Index {
 	return v.leasedIndex
 }
 
+// indexFrom returns the parts that have the series from an id on. For one that is new, that maps no file.
+func (v *View) indexFrom(id ID) index.Index {
+	if last := len(v.segments) - 1; last >= 0 && id <= v.segments[last].Last() {
+		return v.index()
+	}
+	x := make(index.Index, len(v.recent))
+	for i, r := range v.recent {
+		x[i] = r
+	}
+	return x
+}
+
 func readSegments(files []*index.SegmentFile, lease *mapped.Lease) (segments []*index.Segment) {
 	for _, f := range files {
 		segments = append(segments, f.Read(lease))
@@ -230,7 +242,7 @@ func (v *View) Prefetch(digests []*Digest) {
 // reserved in account.
 func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (ids []ID, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
-	ids, err = v.index().Select(withoutHidden(ms), index.Bounds{From: from, To: v.next}, account)
+	ids, err = v.indexFrom(from).Select(withoutHidden(ms), index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 

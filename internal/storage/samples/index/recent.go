@@ -3,6 +3,7 @@ package index
 import (
 	"sync"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -74,6 +75,9 @@ func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budge
 	defer scope.Close()
 	for _, m := range ms {
 		matchers = append(matchers, pattern.Matcher{Matcher: m})
+		if last := len(matchers) - 1; m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual { // which begins a key, and rules out most
+			matchers[0], matchers[last] = matchers[last], matchers[0]
+		}
 	}
 	for id := max(in.From, r.base); id < min(in.To, r.base+ID(len(keys))); id++ {
 		matches := true
