@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -48,8 +50,11 @@ func BenchmarkIndex(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var spent, price float64
 			for i := -jobs; i < b.N; i++ {
-				f := next()
+				var request wire.Encoder
+				next().Encode(&request)
 				began := cpuTime(b)
+				f, err := plan.DecodeFragment(request.B)
+				require.NoError(b, err)
 				out, err := scan.Answer(b.Context(), f, shards, nil, schedule)
 				if require.NoError(b, err); i >= 0 {
 					spent, price = spent+float64(cpuTime(b)-began), price+out.Price.CPU
@@ -88,6 +93,13 @@ func BenchmarkIndex(b *testing.B) {
 	prepare("new_instances", `sum by (instance) (rate(http_requests_total{$new}[5m]))`, hour)
 	prepare("new_job", `sum by (status) (rate(http_requests_total{$new,job=~"$job",region=~".+",instance=~".+"}[5m]))`, hour)
 	prepare("new_ratio", `sum(http_request_duration_seconds_sum{$new} / http_request_duration_seconds_count{$new})`, hour)
+	var instances []string
+	for s := range fleet.Select(end, end, labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")) {
+		instances = append(instances, regexp.QuoteMeta(s.Labels().Get("instance")))
+	}
+	list := fmt.Sprintf("instance=~`(%s)`", strings.Join(instances[:min(len(instances), 400)], "|"))
+	prepare("new_list", `sum(up{$new,`+list+`})`, hour)
+	prepare("kept_list", `sum(up{`+list+`})`, hour)
 	prepare("kept_fleet", `sum by (region) (rate(http_requests_total[5m]))`, 0)
 	prepare("kept_job", `sum by (status) (rate(http_requests_total{job="$job"}[5m]))`, 0)
 	prepare("kept_job_week", `sum by (status) (rate(http_requests_total{job="$job"}[5m]))`, week)
