@@ -34,6 +34,8 @@ type Matcher struct {
 	size      int            // 0 until it is needed
 	looks     bool           // it may have a dot that is no newline
 	stoppable *regexp.Regexp // likewise
+	listed    bool           // Values has been called
+	values    []string
 }
 
 // Within reports whether matching a value is sure to take no more than so many steps, beside one look at the expression.
@@ -65,7 +67,7 @@ func (m *Matcher) Match(account *budget.Account, value string) (bool, error) {
 	if err := account.Err(); err != nil {
 		return false, err
 	}
-	if m.Within(quickSteps, value) {
+	if m.Within(quickSteps, value) || len(m.Values()) > 0 {
 		return m.Matches(value), nil
 	}
 	if m.stoppable == nil {

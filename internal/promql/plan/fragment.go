@@ -102,7 +102,7 @@ type Fragment struct {
 }
 
 // Matchers returns those of one of f's Scans. The nodes of a decoded program do not have
-// them, since many fragments share it.
+// them, since many fragments share it. Those of a decoded fragment must be matched by way of a pattern.Matcher.
 func (f *Fragment) Matchers(n *Node) []*labels.Matcher {
 	switch {
 	case f.selectors != nil:

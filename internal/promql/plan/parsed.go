@@ -5,6 +5,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 )
 
 // Rules and dashboards make tens of thousands of fragments out of a few hundred
@@ -35,7 +37,11 @@ func programOf(encoded []byte) (*Program, error) {
 	return p, err
 }
 
+// newPattern does not compile a list of values, which only a pattern.Matcher can then match.
 func newPattern(t labels.MatchType, name, value string) (*labels.Matcher, error) {
+	if pattern.IsList(value) {
+		return &labels.Matcher{Type: t, Name: name, Value: value}, nil
+	}
 	key := labels.Matcher{Type: t, Name: name, Value: value}
 	if m, ok := patterns.Get(key); ok {
 		return m, nil

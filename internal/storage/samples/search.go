@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -48,7 +49,8 @@ func isHidden(metric string) bool {
 func withoutHidden(ms []*labels.Matcher) []*labels.Matcher {
 	for _, not := range notHidden {
 		if !slices.ContainsFunc(ms, func(m *labels.Matcher) bool {
-			return m.Name == nameLabel && (!m.Matches(not.Value) || m.Type == labels.MatchEqual && m.Value == ImportedTenant)
+			matcher := pattern.Matcher{Matcher: m}
+			return m.Name == nameLabel && (!matcher.Matches(not.Value) || m.Type == labels.MatchEqual && m.Value == ImportedTenant)
 		}) {
 			ms = append(slices.Clip(ms), not)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -68,7 +69,14 @@ func testSegmentAgreesWithRecent(t *testing.T, cache *Cache) {
 		}
 		from, to := ID(r.IntN(2)*r.IntN(n+2*first)), ID(n+2*first-r.IntN(2)*r.IntN(n+2*first))
 		want, _ := recent.match(nil, ms, Bounds{From: from, To: to}, nil)
-		got, _ := s.match(nil, ms, Bounds{From: from, To: to}, nil)
+		for i, m := range ms { // as a store has them
+			if pattern.IsList(m.Value) && from%2 == 0 {
+				ms[i] = &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}
+			}
+		}
+		got, _ := recent.match(nil, ms, Bounds{From: from, To: to}, nil)
+		require.True(t, slices.Equal(want, got), "%v", ms)
+		got, _ = s.match(nil, ms, Bounds{From: from, To: to}, nil)
 		require.True(t, slices.Equal(slices.DeleteFunc(want, func(id ID) bool { return dropped[id] }), got), "%v in [%d, %d)", ms, from, to)
 	}
 

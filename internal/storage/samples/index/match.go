@@ -40,14 +40,14 @@ func (s *Segment) resolve(pairs []uint32, m *labels.Matcher) (term, []uint32) {
 	t := term{Matcher: pattern.Matcher{Matcher: m}, column: s.column(m.Name), rows: math.MaxInt}
 	negated := m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp
 	switch {
-	case m.Type == labels.MatchRegexp && m.Value == ".*", t.values() == 0 && m.Matches(""):
+	case m.Type == labels.MatchRegexp && m.Value == ".*", t.values() == 0 && t.Matches(""):
 		t.kind = excluded
 	case t.values() == 0:
 		t = s.listed(t, nil)
 	case m.Type == labels.MatchRegexp && m.Value == ".+", negated && m.Value == "":
 		t.kind = labelled
 	default:
-		if more, ok := s.literals(pairs, m, t.column); ok && negated {
+		if more, ok := s.literals(pairs, &t.Matcher, t.column); ok && negated {
 			t.kind, t.pairs, pairs = excluded, more[len(pairs):], more
 		} else if ok {
 			t, pairs = s.listed(t, more[len(pairs):]), more
@@ -180,14 +180,8 @@ func (s *Segment) rangeOf(terms []term) idRange {
 }
 
 // literals appends the pairs of a matcher that spells out the values that it takes or leaves, none of them empty.
-func (s *Segment) literals(pairs []uint32, m *labels.Matcher, c column) (_ []uint32, ok bool) {
-	var values []string
-	switch m.Type {
-	case labels.MatchEqual, labels.MatchNotEqual:
-		values = []string{m.Value}
-	case labels.MatchRegexp, labels.MatchNotRegexp:
-		values = m.SetMatches()
-	}
+func (s *Segment) literals(pairs []uint32, m *pattern.Matcher, c column) (_ []uint32, ok bool) {
+	values := m.Values()
 	if len(values) == 0 || slices.Contains(values, "") {
 		return pairs, false
 	}
@@ -197,7 +191,6 @@ func (s *Segment) literals(pairs []uint32, m *labels.Matcher, c column) (_ []uin
 			pairs = append(pairs, pair)
 		}
 	}
-	slices.Sort(pairs[start:])
 	return pairs[:start+len(slices.Compact(pairs[start:]))], true
 }
 
