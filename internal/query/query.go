@@ -105,6 +105,7 @@ func New(config Config) *Node {
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
 	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
+	n.sharer.ShortOfCores = config.ShortOfCores
 	n.repinned = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "fanout_query_restarts_total",
 		Help: "Queries that began again because no replica in reach could serve the state of a shard that they had pinned.",

@@ -54,6 +54,8 @@ type Cluster struct {
 	Uncached bool
 	// Sharer, if it is set, lets queries share rows.
 	Sharer *root.Sharer
+	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
+	Seal int64
 	// Delayed makes each reply take a time that follows from the seed. On a fake
 	// clock, that decides the order in which a query's goroutines go on.
 	Delayed bool
@@ -76,7 +78,7 @@ type Cluster struct {
 // New returns an empty cluster, which is closed when the test ends.
 func New(t testing.TB, shards int, seed uint64) *Cluster {
 	c := &Cluster{
-		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)),
+		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)), Seal: math.MinInt64,
 		t: t, dir: t.TempDir(), cache: cache.New(1<<34, time.Hour, nil), onTime: map[apart]bool{},
 		stamp: 1 << 50, // long after every sample
 	}
@@ -197,7 +199,7 @@ func (c *Cluster) ask(q suite.Query, seed func() uint64, fuser *root.Fuser) (sui
 		_, maxt := p.Window()
 		from.Cache, from.Reader = c.cache, cache.Reader{
 			Arrived: time.UnixMilli(p.Grid.End()), // so that no step is computed ahead
-			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: math.MinInt64, Present: math.MaxInt64 / 2},
+			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: c.Seal, Present: math.MaxInt64 / 2},
 			Pin:     feed.Pin{AsOf: c.stamp},
 			Demand:  feed.Demand{SafeTime: c.stamp, MaxT: maxt}, // so that no stale step is served
 		}

@@ -29,23 +29,24 @@ var errUnshared = errors.New("the rows cannot be shared")
 // fromSharedRows returns the value of n, which would be pushed down, if all its Scans have shared rows. Otherwise it returns nil.
 func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	readsPart := r.whole != nil || r.only != nil || r.partition.Count > 0
-	if r.from.Sharer == nil || r.from.Cache == nil || !r.plan.Grid.Aligned() || n.Once || readsPart || r.unshared.Load() {
+	if r.from.Sharer == nil || r.from.Cache == nil || !r.plan.Grid.Aligned() || !g.Aligned() || n.Once || !n.Divisible || readsPart || r.unshared.Load() {
 		return nil, nil
 	}
-	here, complete := map[*plan.Node]*choice{}, true
-	n.Walk(g, func(n *plan.Node, g steps.Grid) {
-		here[n] = nil
-		if n.Kind == plan.Scan {
-			here[n] = r.from.Sharer.choose(r.plan, n, g, r.stores.Shards(), r.stores.limits)
-			complete = complete && here[n] != nil
-		}
+	open := r.openFrom(g.Step)
+	parts := slices.DeleteFunc([]steps.Grid{g.Slice(0, g.Before(open)), g.Slice(g.Before(open), g.Len)}, func(g steps.Grid) bool { return g.Len == 0 })
+	choices, complete := map[steps.Grid]map[*plan.Node]*choice{}, true
+	for _, part := range parts {
+		choices[part] = r.chooseRows(n, part, open)
+		complete = complete && choices[part] != nil
+	}
+	if !complete || r.from.Sharer.lacksCores() {
+		return nil, nil
+	}
+	t, err := r.joinSteps(g, parts, func(part steps.Grid) (*steps.Table, error) {
+		local := *r
+		local.here = choices[part]
+		return local.applyHere(ctx, n, part)
 	})
-	if !complete {
-		return nil, nil
-	}
-	local := *r
-	local.here = here
-	t, err := local.applyHere(ctx, n, g)
 	_, large := errors.AsType[tooLarge](err)
 	if kind := failure.KindOf(err); large || errors.Is(err, errUnshared) || kind == failure.Execution || kind == failure.Busy {
 		r.unshared.Store(true) // or each operator above would try both ways again
@@ -58,12 +59,42 @@ func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (
 	return t, err
 }
 
+// openFrom returns where shared rows are cut in two entries: a little before the seal. A refresh copies its whole entry, so the
+// steps that writes still touch are kept apart from the many that they do not, and from the series that have ended.
+func (r *root) openFrom(step int64) int64 {
+	const stride = 32 // steps by which it moves
+	seal := max(r.from.Reader.View.Seal, 0)
+	return seal / step / stride * stride * step
+}
+
+// chooseRows returns a root's here for n on g, which lies on one side of open, or nil unless all its Scans have a choice.
+func (r *root) chooseRows(n *plan.Node, g steps.Grid, open int64) map[*plan.Node]*choice {
+	here, complete, sealed := map[*plan.Node]*choice{}, true, g.Start < open
+	n.Walk(g, func(n *plan.Node, g steps.Grid) {
+		here[n] = nil
+		if n.Kind == plan.Scan {
+			here[n] = r.from.Sharer.choose(r.plan, n, g, sealed, r.stores)
+			complete = complete && here[n] != nil
+		}
+	})
+	if !complete {
+		return nil
+	}
+	return here
+}
+
 // sharedRows returns the rows of a Scan, out of those of the wider one that was chosen for it.
 func (r *root) sharedRows(ctx context.Context, n *plan.Node, g steps.Grid, c *choice) (*steps.Table, error) {
 	wider, dropped := c.Scan()
 	reader := r.from.Reader
 	reader.Refreshing, reader.Role = true, r.plan.RoleOf(n)
-	value, _, err := r.from.Cache.Reuse(ctx, reader, *wider.Key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
+	key := *wider.Key
+	if c.sealed {
+		key.Text = "#sealed " + key.Text
+	} else {
+		reader.Range = min(reader.Range, r.plan.Grid.End()-r.openFrom(g.Step))
+	}
+	value, _, err := r.from.Cache.Reuse(ctx, reader, key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
 		return r.readWider(ctx, wider, g, c)
 	})
 	if err != nil {

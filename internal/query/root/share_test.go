@@ -57,7 +57,7 @@ func TestACrowdGetsTheBytesThatEachWouldAlone(t *testing.T) {
 		g := newGenerator(seed)
 		c, samples := querytest.New(t, 1+g.IntN(6), seed), g.samples()
 		j := newJudge(t, samples)
-		j.exact, c.Delayed = g.whole, true
+		j.exact, c.Delayed, c.Seal = g.whole, true, g.origin+g.Int64N(dataSpan)
 		metrics := prometheus.NewRegistry()
 		c.Sharer = root.NewSharer(float64(seed%3), 1<<30, metrics)
 		var queries []suite.Query
@@ -144,6 +144,12 @@ func TestOnlyAFewRowsOfFloatsAreShared(t *testing.T) {
 		require.Equal(t, []string{`sum(load{host!="29",job="large"})`}, sentFor(t, c, `sum(load{job="large",host!="%d"})`))
 		require.Equal(t, []string{`sum(load{host!~"0|x29",job="odd"})`}, sentFor(t, c, `sum(load{job="odd",host!~"0|x%d"})`))
 	})
+}
+
+func TestANodeThatIsShortOfCoresLeavesTheWorkToTheStores(t *testing.T) {
+	c := threeJobs(t)
+	c.Sharer.ShortOfCores = func() bool { return true }
+	require.Len(t, sentFor(t, c, `sum(load{job="small",host!="%d"})`), 1)
 }
 
 func TestSharedRowsDoNotLiftABudget(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
@@ -40,6 +39,10 @@ const (
 // A Sharer decides which rows the queries of one node share (share.go). It goes by rent or buy: rows are fetched
 // once the fragments that they would have saved lately have cost as much as they will. It is safe for concurrent use.
 type Sharer struct {
+	// ShortOfCores, unless it is nil, reports whether the node's work is waiting for cores. Nothing is shared then, since
+	// only fragments wait their turn and can be refused.
+	ShortOfCores func() bool
+
 	leastDemand float64
 	mostBytes   int64
 	outcomes    *prometheus.CounterVec
@@ -73,9 +76,12 @@ func NewSharer(leastDemand float64, mostBytes int64, registerer prometheus.Regis
 	}
 }
 
+func (s *Sharer) lacksCores() bool { return s.ShortOfCores != nil && s.ShortOfCores() }
+
 // A choice is a widening whose rows are worth fetching, if they are no more than mostSeries.
 type choice struct {
 	plan.Widening
+	sealed     bool // see openFrom
 	sharer     *Sharer
 	demand     *demand
 	sizeKey    uint64
@@ -84,9 +90,14 @@ type choice struct {
 }
 
 // choose counts a fragment that needs a Scan on g. It returns the best widening that is worth fetching, if any.
-func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, shards int, limits budget.Limits) (best *choice) {
+func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool, stores *stages) (best *choice) {
 	if !g.Aligned() || g.Len == 0 {
 		return nil
+	}
+	shards, limits := stores.Shards(), stores.limits
+	entry := uint64(g.Step)
+	if sealed {
+		entry = -entry
 	}
 	widenings, query := p.Widenings(scan), xxhash.Sum64String(p.Text)
 	// With churn, a longer range has more series.
@@ -98,12 +109,12 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, shards int,
 	defer s.mu.Unlock()
 	now := monotonic.Now()
 	for _, w := range widenings {
-		d := s.count(w.Rows+uint64(g.Step), query, now)
+		d := s.count(w.Rows+entry, query, now)
 		if d.fragments < s.leastDemand || best != nil && d.fragments <= widerDemand*best.demand.fragments {
 			continue
 		}
 		paidFor := int64(d.fragments * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
-		c := choice{Widening: w, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
+		c := choice{Widening: w, sealed: sealed, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
 		if c.mostSeries > 0 && c.standsAt(now) {
 			best = &c
 		}
