@@ -31,7 +31,7 @@ func (w *Watcher) SilentQueryNodes() (names []string) {
 // followQueryPeer keeps the link to another query node open, and notes whether it answers pings.
 // It also relays refusals, while no store does.
 func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *transport.Peer) {
-	for ok := true; ok; ok = sleep(ctx, retryAfter) {
+	for ok := true; ok; ok = sleep(ctx, untilNext(retryAfter, monotonic.Now())) {
 		if peer.Probe() < transport.Silent && peer.Linked() {
 			w.mu.Lock()
 			s.heardAt = monotonic.Now()
@@ -43,6 +43,12 @@ func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *trans
 			}
 		}
 	}
+}
+
+// untilNext returns how long it is until the first multiple of a period after some time. Work that
+// waits for that falls together on all nodes, and waking a process costs more than most such work.
+func untilNext(period time.Duration, after time.Time) time.Duration {
+	return period - time.Duration(after.UnixNano())%period - monotonic.Since(after)
 }
 
 // sleep reports whether ctx has outlasted the wait.

@@ -219,7 +219,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			polled = s.rest(ctx, gap)
 			gap *= 2
 		default:
-			polled = s.rest(ctx, pollTime-time.Duration(sent.UnixNano())%pollTime-monotonic.Since(sent))
+			polled = s.rest(ctx, untilNext(pollTime, sent))
 		}
 	}
 }
@@ -301,6 +301,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		w.void(s)
 		return
 	}
+	resum := false // Going through all shards for each report would cost the square of their number.
 	for _, replica := range s.replicas {
 		if !replica.Serving {
 			continue
@@ -327,6 +328,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 			}
 		}
 		best := &w.shards[replica.Shard].best
+		resum = resum || best.SafeTime == w.heard && replica.SafeTime > w.heard || w.shards[replica.Shard].clock.trusted != w.trustsClocks.Load()
 		if replica.SafeTime >= best.SafeTime {
 			best.HiddenBefore = replica.HiddenBefore
 		}
@@ -334,6 +336,15 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		best.Written, best.Settled = max(best.Written, replica.Written), max(best.Settled, replica.Settled)
 	}
 	w.changes.trim()
+	if resum {
+		w.sumUpShards()
+	}
+	if s.heardAt.After(w.stalledTill) {
+		w.writable = w.heard
+	}
+}
+
+func (w *Watcher) sumUpShards() {
 	w.heard = math.MaxInt64
 	trusted := true
 	for shard := range w.shards {
@@ -341,9 +352,6 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		trusted = trusted && w.shards[shard].clock.trusted
 	}
 	w.trustsClocks.Store(trusted)
-	if s.heardAt.After(w.stalledTill) {
-		w.writable = w.heard
-	}
 }
 
 // awaits reports whether a store's first report may be on its way. Unless it has come, that lasts only as long as it takes to notice a loss.
