@@ -74,7 +74,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 // serveTask is the other end of askHelp.
 func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	view := n.View()
+	view := n.OwnView()
 	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), feed.DecodePin(d, len(view.Shards)), shuffle.DecodeTask(d)
 	histories := d.Uint64()
 	if err := d.Finish(); err != nil {

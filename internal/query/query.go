@@ -119,6 +119,8 @@ func New(config Config) *Node {
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
 	config.Server.InTurn(feed.MemoryMethod)
 	config.Server.Handle(feed.RelayMethod, n.ServeRelay)
+	config.Server.Handle(feed.ForwardMethod, n.ServeForward)
+	config.Server.InTurn(feed.ForwardMethod)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
 	config.Server.Handle(transport.MethodEcho, n.serveEcho)

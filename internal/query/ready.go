@@ -106,7 +106,7 @@ func (n *Node) ownFault(ctx context.Context) error {
 // horizon returns this node's horizon. It first checks that even the least demanding read would be
 // answered.
 func (n *Node) horizon(ctx context.Context) (int64, error) {
-	view, _, err := n.Cover(ctx, math.MinInt64, math.MinInt64, math.MinInt64)
+	view, err := n.CouldCover(ctx)
 	if err != nil {
 		return noHorizon, err
 	}

@@ -98,7 +98,7 @@ func (n *Node) shareReadIndexes(ctx context.Context, read *dispatch.Read) error 
 // The read then goes by that pin, and takes no step that lacks one of its writes.
 func (n *Node) allowCache(ctx context.Context, read *dispatch.Read) {
 	mark := n.CatchUp(ctx)
-	view := n.View()
+	view := n.OwnView()
 	pin := view.Pin(read.Demand)
 	if view.Generation != read.View.Generation || pin.Watermark == 0 {
 		return

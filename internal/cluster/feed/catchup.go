@@ -95,6 +95,7 @@ func (w *Watcher) catchUp() Mark {
 	defer cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.wake()
 	generation := w.generation
 	heard := w.pollAll(ctx)
 	w.view = w.build(monotonic.Now())
@@ -211,14 +212,23 @@ func (s *store) pollNow(polled chan<- *store) {
 	s.hurry <- polled
 }
 
+// pollSoon is pollNow for a caller that waits for nothing, and does not displace one that does.
+func (s *store) pollSoon() {
+	select {
+	case s.hurry <- nil:
+	default: // a poll is about to begin anyway
+	}
+}
+
 // rest waits for the time of a store's next poll. If pollNow cuts that short, it returns whom to tell of the poll's end.
-func (s *store) rest(ctx context.Context, d time.Duration) (polled chan<- *store) {
+func (s *store) rest(ctx context.Context, d time.Duration) (polled chan<- *store, hurried bool) {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
 	case polled = <-s.hurry:
+		return polled, true
 	case <-timer.C:
 	case <-ctx.Done():
 	}
-	return polled
+	return nil, false
 }

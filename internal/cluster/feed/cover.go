@@ -30,9 +30,19 @@ const (
 // for a query ending at end and reading [mint, maxt], and the demand that
 // those replicas meet. Otherwise it names the shards that have none.
 func (w *Watcher) Cover(ctx context.Context, mint, maxt, end int64) (*View, Demand, error) {
+	return w.cover(ctx, mint, maxt, end, w.OwnView)
+}
+
+// CouldCover is Cover for the least demanding read, by a caller that will not read. It leaves an idle node idle.
+func (w *Watcher) CouldCover(ctx context.Context) (*View, error) {
+	v, _, err := w.cover(ctx, math.MinInt64, math.MinInt64, math.MinInt64, w.View)
+	return v, err
+}
+
+func (w *Watcher) cover(ctx context.Context, mint, maxt, end int64, view func() *View) (*View, Demand, error) {
 	began := monotonic.Now()
 	for {
-		v := w.View()
+		v := view()
 		now := monotonic.Now()
 		if v.ClockIsOff() {
 			return nil, Demand{}, failure.New(failure.Unavailable, "the clock of %s is %s off the stores': set it right", w.name, v.skew.Round(time.Second))
@@ -83,7 +93,7 @@ func (w *Watcher) Now(ctx context.Context) (time.Time, error) {
 // returns the error for the shards that are lost instead, or nil. If ctx ends first, it is in doubt, and returns nil.
 func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 	for {
-		v, now := w.View(), monotonic.Now()
+		v, now := w.OwnView(), monotonic.Now()
 		var lost []int
 		heard := 0
 		for shard, holders := range v.Shards {

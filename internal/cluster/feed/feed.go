@@ -11,6 +11,8 @@
 // Each read is pinned at an index of each shard that the reports name (pin.go). It may first
 // have all stores polled at once, so as to miss no write (catchup.go).
 //
+// An idle query node gets most reports from another, and not from the stores (idle.go).
+//
 // The seal that clients are told covers only writes that every replica which answers must have (seal.go).
 package feed
 

@@ -199,7 +199,7 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 	var savedAt time.Time
 	histories, failing := digestOf(nil), false
 	for running := true; running; {
-		running = sleep(w.ctx, idleViewLife)
+		running = sleep(w.ctx, w.pace(idleViewLife))
 		all := w.memories()
 		var ids []uint64
 		for _, m := range all {
@@ -227,13 +227,13 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	logs := make([][]Timeline, len(w.shards))
+	logs, now := make([][]Timeline, len(w.shards)), monotonic.Now()
 	for _, s := range w.stores {
 		for _, r := range s.replicas {
 			known := &w.shards[r.Shard]
 			if r.Serving && !r.strays && r.History == known.history && r.Root == known.root && known.timeline.Reaches(r.Timeline.End()) {
 				logs[r.Shard] = append(logs[r.Shard], r.Timeline)
-				if w.isAlone(s, r.Shard) {
+				if w.isAlone(s, r.Shard, now) {
 					logs[r.Shard] = append(logs[r.Shard], s.goneOnFrom(r)...)
 				}
 			}
@@ -262,9 +262,9 @@ func (w *Watcher) memories() []memory {
 }
 
 // isAlone reports whether no other store that should have a shard has been heard for a while.
-func (w *Watcher) isAlone(s *store, shard int) bool {
-	return monotonic.Since(w.began) >= aloneAfter && !slices.ContainsFunc(w.shards[shard].placed, func(other *store) bool {
-		return other != s && !other.heardAt.IsZero() && monotonic.Since(other.heardAt) < aloneAfter
+func (w *Watcher) isAlone(s *store, shard int, now time.Time) bool {
+	return now.Sub(w.began) >= aloneAfter && !slices.ContainsFunc(w.shards[shard].placed, func(other *store) bool {
+		return other != s && !other.heardAt.IsZero() && now.Sub(other.heardAt) < aloneAfter
 	})
 }
 

@@ -105,16 +105,21 @@ func (r *Replica) proto() *feedpb.Replica {
 	for _, era := range r.Timeline {
 		m.EraIds, m.EraEntries = append(m.EraIds, era.ID), append(m.EraEntries, era.Entries)
 	}
-	for _, c := range r.Changes {
-		var shared wire.Encoder
-		shared.Labels(c.Shared)
-		m.Changes = append(m.Changes, &feedpb.Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: shared.B})
-	}
+	m.Changes = Changes(r.Changes).proto()
 	return m
 }
 
+func (cs Changes) proto() (all []*feedpb.Change) {
+	for _, c := range cs {
+		var shared wire.Encoder
+		shared.Labels(c.Shared)
+		all = append(all, &feedpb.Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: shared.B})
+	}
+	return all
+}
+
 // set is the inverse of proto.
-func (r *Replica) set(m *feedpb.Replica) error {
+func (r *Replica) set(m *feedpb.Replica) (err error) {
 	p, u := m.Progress, m.Uptime
 	if p == nil || u == nil || p.Lag < 0 || p.Ahead < 0 || len(m.EraIds) > MostEras || len(m.EraIds) != len(m.EraEntries) {
 		return wire.ErrMalformed
@@ -132,12 +137,17 @@ func (r *Replica) set(m *feedpb.Replica) error {
 	for i, id := range m.EraIds {
 		r.Timeline = append(r.Timeline, Era{id, m.EraEntries[i]})
 	}
-	for _, c := range m.Changes {
+	r.Changes, err = changesOf(m.Changes)
+	return err
+}
+
+func changesOf(all []*feedpb.Change) (cs []Change, err error) {
+	for _, c := range all {
 		shared := wire.NewDecoder(c.Shared)
-		r.Changes = append(r.Changes, Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: shared.Labels()})
+		cs = append(cs, Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: shared.Labels()})
 		if err := shared.Finish(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return cs, nil
 }

@@ -31,7 +31,7 @@ func (w *Watcher) SilentQueryNodes() (names []string) {
 // followQueryPeer keeps the link to another query node open, and notes whether it answers pings.
 // It also relays refusals, while no store does.
 func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *transport.Peer) {
-	for ok := true; ok; ok = sleep(ctx, untilNext(retryAfter, monotonic.Now())) {
+	for ok := true; ok; ok = sleep(ctx, untilNext(w.pace(retryAfter), monotonic.Now())) {
 		if peer.Probe() < transport.Silent && peer.Linked() {
 			w.mu.Lock()
 			s.heardAt = monotonic.Now()

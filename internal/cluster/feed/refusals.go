@@ -22,6 +22,7 @@ const RelayMethod = "relay-refusals"
 func (w *Watcher) TurnedAway() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.wake()
 	w.unstamped = monotonic.Now()
 	w.stampRefusal()
 }

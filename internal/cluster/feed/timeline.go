@@ -109,6 +109,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	heard := func() bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		w.wake()
 		return w.shards[shard].timeline.End().ID == era || w.shards[shard].timeline.Reaches(Era{era, entries})
 	}
 	if heard() {
@@ -118,10 +119,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	defer cancel()
 	w.mu.Lock()
 	for _, s := range w.shards[shard].placed {
-		select {
-		case s.hurry <- nil:
-		default: // a poll is about to begin anyway
-		}
+		s.pollSoon()
 	}
 	w.mu.Unlock()
 	for sleep(ctx, leastGap) && !heard() {
@@ -164,7 +162,8 @@ func (w *Watcher) forget(now time.Time) {
 
 // void takes nothing from a store's last report but which replicas it has. Queries then wait for its next.
 func (w *Watcher) void(s *store) {
-	s.leased, s.replicas = time.Time{}, slices.Clone(s.replicas)
+	s.endLease()
+	s.replicas = slices.Clone(s.replicas)
 	for i, r := range s.replicas {
 		s.replicas[i].Progress, s.replicas[i].strays = Progress{}, r.strays || r.Serving && !w.shards[r.Shard].timeline.Reaches(r.Timeline.End())
 	}

@@ -78,6 +78,12 @@ type Watcher struct {
 	relayedClock clockCopy // another query node's copy of the shards' clock
 
 	settings heardSettings
+
+	// See idle.go.
+	usedAt         time.Time         // of the last read or write
+	takesForwarded bool              // it has been offered a report since
+	forwarders     []string          // the query nodes before this one
+	spareable      map[string]*store // by name: those that are not alwaysPolled
 }
 
 // A store is what is known of one store. Watcher.mu guards it.
@@ -98,6 +104,14 @@ type store struct {
 
 	tardyUntil time.Time // see pollAll
 
+	// See idle.go.
+	ownLease    time.Time // leased, unless replicas came in a forwarded report
+	seenUntil   time.Time // leased, but a read does not void it
+	writtenBy   time.Time // its last report was written no later
+	forwardedAt time.Time
+	last        report
+	forwardable []byte // made of last, or nil
+
 	pollers map[string]int64 // as in its report
 
 	earlier map[int]Timeline // by shard; see goneOnFrom
@@ -110,6 +124,7 @@ type store struct {
 // Watch starts to poll every store, as the query node of that name. memoryPath is its MemoryFile, or "" to keep none.
 func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers, now func() time.Time) *Watcher {
 	w := &Watcher{name: name, cluster: t.Cluster, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}}
+	w.usedAt = w.began
 	w.ctx, w.close = context.WithCancel(context.Background())
 	w.shards = newShardRecords(len(t.Shards))
 	w.frontier = NewFrontier(w.timelines())
@@ -131,8 +146,9 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.consulted <- time.Time{}
 	w.SetTopology(t)
 	w.polls.Go(w.runRounds)
+	w.polls.Go(w.followForwarders)
 	w.polls.Go(func() {
-		for sleep(w.ctx, idleViewLife) {
+		for sleep(w.ctx, w.pace(idleViewLife)) {
 			w.View()
 			w.held.review()
 		}
@@ -172,6 +188,16 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 		for _, shard := range s.placed {
 			w.shards[shard].placed = append(w.shards[shard].placed, s)
 		}
+	}
+	w.spareable, w.forwarders = map[string]*store{}, nil
+	for _, s := range w.stores[min(alwaysPolled, len(w.stores)):] {
+		w.spareable[s.node.Name] = s
+	}
+	for _, node := range t.WithRole(topology.Query) {
+		if node.Name == w.name {
+			break
+		}
+		w.forwarders = append(w.forwarders, node.Name)
 	}
 	for _, s := range gone {
 		s.stop()
@@ -216,10 +242,23 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 		case r.epoch != epoch: // the next poll acknowledges it
 			epoch, gap = r.epoch, leastGap
 		case gap < pollTime:
-			polled = s.rest(ctx, gap)
+			polled, _ = s.rest(ctx, gap)
 			gap *= 2
 		default:
-			polled = s.rest(ctx, untilNext(pollTime, sent))
+			polled = w.awaitBeat(ctx, s, peer, sent)
+		}
+	}
+}
+
+// awaitBeat is rest until the first beat after some time at which the store must be polled.
+func (w *Watcher) awaitBeat(ctx context.Context, s *store, peer *transport.Peer, after time.Time) chan<- *store {
+	for {
+		if polled, hurried := s.rest(ctx, untilNext(pollTime, after)); hurried || ctx.Err() != nil || !w.spares(s) {
+			return polled
+		}
+		after = monotonic.Now()
+		if untilNext(pingTime, after) > pingTime-pollTime {
+			peer.Probe()
 		}
 	}
 }
@@ -282,9 +321,17 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	defer w.mu.Unlock()
 	s.askedAt = time.Time{}
 	if s.problem = err; err != nil {
-		s.leased = time.Time{}
+		s.endLease()
 		return
 	}
+	s.writtenBy, s.ownLease = monotonic.Now(), sent.Add(Lease)
+	w.takeReport(s, r, sent)
+}
+
+func (s *store) endLease() { s.leased, s.ownLease, s.seenUntil = time.Time{}, time.Time{}, time.Time{} }
+
+// takeReport is for a caller that holds mu.
+func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	if r.epoch != s.epoch { // The next poll acknowledges a backfill, so no later pin may go by the last report.
 		s.epoch, w.view = r.epoch, nil
 	}
@@ -294,6 +341,8 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	s.pollers, w.turnedAway = r.pollers, max(w.turnedAway, r.turnedAway)
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
+	r.replicas = s.replicas
+	s.last, s.forwardable, s.seenUntil = r, nil, s.leased
 	for i, replica := range s.replicas {
 		s.replicas[i] = w.vet(s, replica)
 	}
@@ -321,12 +370,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		if replica.Stalls {
 			w.stalledTill = s.heardAt.Add(Lease)
 		}
-		for _, c := range replica.Changes {
-			// The next poll acknowledges a backfill, so no query may miss it.
-			if w.changes.add(c); c.Backfill {
-				w.view = nil
-			}
-		}
+		w.addChanges(replica.Changes)
 		best := &w.shards[replica.Shard].best
 		resum = resum || best.SafeTime == w.heard && replica.SafeTime > w.heard || w.shards[replica.Shard].clock.trusted != w.trustsClocks.Load()
 		if replica.SafeTime >= best.SafeTime {
@@ -335,13 +379,22 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
 		best.Written, best.Settled = max(best.Written, replica.Written), max(best.Settled, replica.Settled)
 	}
-	w.changes.trim()
 	if resum {
 		w.sumUpShards()
 	}
 	if s.heardAt.After(w.stalledTill) {
 		w.writable = w.heard
 	}
+}
+
+func (w *Watcher) addChanges(changes []Change) {
+	for _, c := range changes {
+		w.changes.add(c)
+		if c.Backfill {
+			w.view = nil // The next poll acknowledges it, so no query may miss it.
+		}
+	}
+	w.changes.trim()
 }
 
 func (w *Watcher) sumUpShards() {
@@ -436,10 +489,14 @@ func (w *Watcher) Clocks() (earlier, later time.Time) {
 	}
 }
 
-// View returns what is known now, give or take viewLife.
+// View returns what is known now, give or take viewLife. A read needs Cover or OwnView.
 func (w *Watcher) View() *View {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	return w.currentView()
+}
+
+func (w *Watcher) currentView() *View {
 	if now := monotonic.Now(); w.view == nil || now.Sub(w.view.built) > viewLife || jumped(w.view.wall, w.Wall(), now.Sub(w.view.built)) {
 		w.view = w.build(now)
 	}
@@ -577,7 +634,7 @@ func (w *Watcher) Stores() []StoreStatus {
 	all := make([]StoreStatus, len(w.stores))
 	for i, s := range w.stores {
 		// A query finds a link broken before the next poll does.
-		reachable := monotonic.Now().Before(s.leased) && w.peers.Get(s.node.Name).Linked()
+		reachable := monotonic.Now().Before(s.seenUntil) && w.peers.Get(s.node.Name).Linked()
 		all[i] = StoreStatus{Name: s.node.Name, Zone: s.node.Zone, Reachable: reachable, Age: monotonic.Since(s.heardAt), Shards: s.replicas, IgnoredFlags: s.ignoredFlags, SetAside: s.setAside}
 	}
 	return all

@@ -846,6 +846,172 @@ func (x *Relay) GetShardsClock() int64 {
 	return 0
 }
 
+// A ForwardRequest is what an idle query node sends to another in place of most polls.
+type ForwardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"` // the stamp from which changes are wanted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRequest) Reset() {
+	*x = ForwardRequest{}
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRequest) ProtoMessage() {}
+
+func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ForwardRequest) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+// Forwarded is the answer.
+type Forwarded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*ForwardedReport     `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	Changes       []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"` // of all shards, up to the safe times in those reports
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forwarded) Reset() {
+	*x = Forwarded{}
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forwarded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forwarded) ProtoMessage() {}
+
+func (x *Forwarded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
+func (*Forwarded) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Forwarded) GetReports() []*ForwardedReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *Forwarded) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type ForwardedReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Report        []byte                 `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`                      // a Report
+	SentAgo       int64                  `protobuf:"varint,3,opt,name=sent_ago,json=sentAgo,proto3" json:"sent_ago,omitempty"`    // nanoseconds since its poll was sent
+	HeardAgo      int64                  `protobuf:"varint,4,opt,name=heard_ago,json=heardAgo,proto3" json:"heard_ago,omitempty"` // and since it came
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedReport) Reset() {
+	*x = ForwardedReport{}
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedReport) ProtoMessage() {}
+
+func (x *ForwardedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedReport.ProtoReflect.Descriptor instead.
+func (*ForwardedReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ForwardedReport) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *ForwardedReport) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ForwardedReport) GetSentAgo() int64 {
+	if x != nil {
+		return x.SentAgo
+	}
+	return 0
+}
+
+func (x *ForwardedReport) GetHeardAgo() int64 {
+	if x != nil {
+		return x.HeardAgo
+	}
+	return 0
+}
+
 var File_internal_cluster_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
@@ -931,7 +1097,17 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05Relay\x12\x1f\n" +
 	"\vturned_away\x18\x01 \x01(\x03R\n" +
 	"turnedAway\x12!\n" +
-	"\fshards_clock\x18\x02 \x01(\x03R\vshardsClockB9Z7github.com/fanoutdb/fanout/internal/cluster/feed/feedpbb\x06proto3"
+	"\fshards_clock\x18\x02 \x01(\x03R\vshardsClock\"&\n" +
+	"\x0eForwardRequest\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\"r\n" +
+	"\tForwarded\x126\n" +
+	"\areports\x18\x01 \x03(\v2\x1c.fanout.feed.ForwardedReportR\areports\x12-\n" +
+	"\achanges\x18\x02 \x03(\v2\x13.fanout.feed.ChangeR\achanges\"w\n" +
+	"\x0fForwardedReport\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x16\n" +
+	"\x06report\x18\x02 \x01(\fR\x06report\x12\x19\n" +
+	"\bsent_ago\x18\x03 \x01(\x03R\asentAgo\x12\x1b\n" +
+	"\theard_ago\x18\x04 \x01(\x03R\bheardAgoB9Z7github.com/fanoutdb/fanout/internal/cluster/feed/feedpbb\x06proto3"
 
 var (
 	file_internal_cluster_feed_feedpb_feed_proto_rawDescOnce sync.Once
@@ -945,7 +1121,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_feed_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Poll)(nil),                // 0: fanout.feed.Poll
 	(*ShardPoll)(nil),           // 1: fanout.feed.ShardPoll
@@ -956,23 +1132,28 @@ var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Change)(nil),              // 6: fanout.feed.Change
 	(*Pin)(nil),                 // 7: fanout.feed.Pin
 	(*Relay)(nil),               // 8: fanout.feed.Relay
-	nil,                         // 9: fanout.feed.Report.PollersEntry
-	(*settingspb.Settings)(nil), // 10: fanout.settings.Settings
+	(*ForwardRequest)(nil),      // 9: fanout.feed.ForwardRequest
+	(*Forwarded)(nil),           // 10: fanout.feed.Forwarded
+	(*ForwardedReport)(nil),     // 11: fanout.feed.ForwardedReport
+	nil,                         // 12: fanout.feed.Report.PollersEntry
+	(*settingspb.Settings)(nil), // 13: fanout.settings.Settings
 }
 var file_internal_cluster_feed_feedpb_feed_proto_depIdxs = []int32{
-	10, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
+	13, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
 	1,  // 1: fanout.feed.Poll.shards:type_name -> fanout.feed.ShardPoll
-	9,  // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
+	12, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
 	3,  // 3: fanout.feed.Report.replicas:type_name -> fanout.feed.Replica
-	10, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
+	13, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
 	4,  // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
 	5,  // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
 	6,  // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 8: fanout.feed.Forwarded.reports:type_name -> fanout.feed.ForwardedReport
+	6,  // 9: fanout.feed.Forwarded.changes:type_name -> fanout.feed.Change
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_feed_feedpb_feed_proto_init() }
@@ -986,7 +1167,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_feed_feedpb_feed_proto_rawDesc), len(file_internal_cluster_feed_feedpb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
