@@ -26,27 +26,37 @@ const (
 func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var wait time.Duration
 	cmd.Flag("wait", "Wait up to this long for the cluster to be whole, and to stay so for 3 s.").PlaceHolder("10m").SetValue(duration{&wait, 0})
+	all := cmd.Flag("all", "List every store, shard and problem, even in a cluster of over 30 stores.").Bool()
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		if wait == 0 {
-			return showStatus(ctx, c, os.Stdout)
+		s := statusAsker{c, terminal.PrintShortStatus}
+		if *all {
+			s.print = terminal.PrintStatus
 		}
-		return awaitWhole(ctx, c, wait)
+		if wait == 0 {
+			return s.show(ctx, os.Stdout)
+		}
+		return s.awaitWhole(ctx, wait)
 	})
 }
 
-func showStatus(ctx context.Context, c *client.Client, out io.Writer) error {
+type statusAsker struct {
+	client *client.Client
+	print  func(io.Writer, api.ClusterStatus) (whole bool)
+}
+
+func (s statusAsker) show(ctx context.Context, out io.Writer) error {
 	var status api.ClusterStatus
-	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
+	if _, err := s.client.Get(ctx, "status/cluster", nil, &status); err != nil {
 		return err
 	}
-	if !terminal.PrintStatus(out, status) {
+	if !s.print(out, status) {
 		return errors.New("the cluster is not whole: do not restart a store that is serving")
 	}
 	return nil
 }
 
 // awaitWhole prints only the last status that it saw.
-func awaitWhole(ctx context.Context, c *client.Client, limit time.Duration) error {
+func (s statusAsker) awaitWhole(ctx context.Context, limit time.Duration) error {
 	var shown bytes.Buffer
 	defer func() { fmt.Print(&shown) }()
 	began := time.Now()
@@ -54,7 +64,7 @@ func awaitWhole(ctx context.Context, c *client.Client, limit time.Duration) erro
 	for {
 		shown.Reset()
 		try, cancel := context.WithTimeout(ctx, statusTimeout)
-		err := showStatus(try, c, &shown)
+		err := s.show(try, &shown)
 		cancel()
 		switch {
 		case err == nil && time.Since(lastFailed) >= wholeFor:

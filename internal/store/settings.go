@@ -145,7 +145,9 @@ func (n *Node) decidingLeader() string {
 
 // callDecided returns the zero decision if the call fails.
 func (n *Node) callDecided(ctx context.Context, store string, own settings.Settings) decision {
-	reply, err := n.config.Peers.Get(store).Call(ctx, methodDecided, encodeSettings(own))
+	peer := n.config.Peers.Apart(store)
+	defer peer.HangUp() // or else every store would ping the deciding shard's for ever
+	reply, err := peer.Call(ctx, methodDecided, encodeSettings(own))
 	if err != nil {
 		return decision{}
 	}

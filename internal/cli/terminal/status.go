@@ -14,24 +14,41 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
+// mostListed is how many stores, shards or problems a short status names in one list.
+const mostListed = 30
+
 // PrintStatus writes a line for each store and a verdict. It reports whether
 // any one zone may be restarted: every shard has a leader, and three replicas
 // that are caught up and can write, and writes neither stall nor fall behind the seal.
 func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
+	return printStatus(w, c, math.MaxInt)
+}
+
+// PrintShortStatus is PrintStatus, but sums up the stores of a large cluster that are well, and cuts its long lists.
+func PrintShortStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
+	if len(c.Stores) <= mostListed {
+		return PrintStatus(w, c)
+	}
+	return printStatus(w, c, mostListed)
+}
+
+func printStatus(w io.Writer, c api.ClusterStatus, most int) (healthy bool) {
 	table := columns(w)
 	defer table.Flush()
 	fmt.Fprintf(table, "Cluster %s, topology %d, as %s sees it.\n\n", c.Cluster, c.TopologyVersion, c.Node)
 	fmt.Fprintln(table, "STORE\tZONE\tSTATE\tLAG\tSHARDS (* leads)")
-	for _, s := range c.Stores {
-		fmt.Fprintln(table, storeLine(s))
-	}
+	printStores(table, c.Stores, most)
 	fmt.Fprintln(table)
-	printProblems(table, c.Stores)
+	printSome(table, most, func(w io.Writer) { printProblems(w, c.Stores) })
 	printAlertProblems(table, c.AlertProblems)
 	printGap(table, c.Settings)
 	report := func(shards []int, what string) {
 		if len(shards) > 0 {
-			fmt.Fprintf(table, "%d of %d shards %s: %v\n", len(shards), c.Shards, what, shards)
+			named := fmt.Sprint(shards[:min(len(shards), most)])
+			if len(shards) > most {
+				named += " and others"
+			}
+			fmt.Fprintf(table, "%d of %d shards %s: %s\n", len(shards), c.Shards, what, named)
 		}
 	}
 	h := c.Health()
@@ -39,7 +56,7 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 	report(h.Leaderless, "have no leader, so writes wait")
 	report(h.Short, "lack a replica, but take writes and answer queries")
 	report(h.Moving, "are moving between stores")
-	stalled := printStalls(table, c.Stores)
+	stalled := printSome(table, most, func(w io.Writer) { printStalls(w, c.Stores) })
 	if c.SealAheadSeconds > 0 {
 		fmt.Fprintf(table, "The seal is %s ahead of %s's clock, so current samples are refused. Set all clocks right, wait until they pass the seal, and backfill what was refused.\n",
 			time.Duration(math.Ceil(c.SealAheadSeconds))*time.Second, c.Node)
@@ -54,6 +71,43 @@ func PrintStatus(w io.Writer, c api.ClusterStatus) (healthy bool) {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy
+}
+
+// printSome writes the first of the lines that print writes, and reports whether there are any.
+func printSome(w io.Writer, most int, print func(io.Writer)) bool {
+	var all strings.Builder
+	print(&all)
+	lines := slices.Collect(strings.Lines(all.String()))
+	fmt.Fprint(w, strings.Join(lines[:min(len(lines), most)], ""))
+	if len(lines) > most {
+		fmt.Fprintf(w, "... and %d more, which --all shows\n", len(lines)-most)
+	}
+	return len(lines) > 0
+}
+
+// printStores writes a line for each store, unless there are too many. It then counts those of each zone
+// and state, and lists only those that do not simply serve.
+func printStores(w io.Writer, stores []api.StoreStatus, most int) {
+	if len(stores) > most {
+		alike := map[string][]api.StoreStatus{}
+		for _, s := range stores {
+			columns := s.Zone + "\t" + stateOf(s)
+			alike[columns] = append(alike[columns], s)
+		}
+		for _, columns := range slices.Sorted(maps.Keys(alike)) {
+			var replicas []api.ReplicaStatus
+			for _, s := range alike[columns] {
+				replicas = append(replicas, s.Replicas...)
+			}
+			fmt.Fprintf(w, "%d in all\t%s\t%s\t%d in all\n", len(alike[columns]), columns, worstLag(replicas), len(replicas))
+		}
+		stores = slices.DeleteFunc(slices.Clone(stores), func(s api.StoreStatus) bool { return stateOf(s) == "serving" && len(s.Replicas) > 0 })
+	}
+	printSome(w, most, func(w io.Writer) {
+		for _, s := range stores {
+			fmt.Fprintln(w, storeLine(s))
+		}
+	})
 }
 
 func printProblems(w io.Writer, stores []api.StoreStatus) {
@@ -80,8 +134,8 @@ func printAlertProblems(w io.Writer, byNode map[string][]string) {
 	}
 }
 
-// printStalls names the leaders whose writes take seconds, and reports whether there are any.
-func printStalls(w io.Writer, stores []api.StoreStatus) (found bool) {
+// printStalls names the leaders whose writes take seconds.
+func printStalls(w io.Writer, stores []api.StoreStatus) {
 	for _, s := range stores {
 		var shards []int
 		var syncSeconds float64
@@ -91,15 +145,12 @@ func printStalls(w io.Writer, stores []api.StoreStatus) (found bool) {
 			}
 		}
 		if len(shards) > 0 {
-			found = true
 			fmt.Fprintf(w, "Writes to shards %v stall. Their leader is %s, whose disk takes %.0f ms to sync.\n", shards, s.Name, 1000*syncSeconds)
 		}
 	}
-	return found
 }
 
 func storeLine(s api.StoreStatus) string {
-	state, lag, worst := "serving", "-", -1.0
 	var shards []string
 	for _, r := range s.Replicas {
 		name := fmt.Sprint(r.Shard)
@@ -107,20 +158,31 @@ func storeLine(s api.StoreStatus) string {
 			name += "*"
 		}
 		shards = append(shards, name)
-		if !r.Serving {
-			state = "catching up"
-		} else if r.Problem != "" && state == "serving" {
-			state = "degraded"
-		}
+	}
+	return strings.Join([]string{s.Name, s.Zone, stateOf(s), worstLag(s.Replicas), strings.Join(shards, " ")}, "\t")
+}
+
+func stateOf(s api.StoreStatus) string {
+	switch {
+	case !s.Reachable:
+		return "unreachable"
+	case slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return !r.Serving }):
+		return "catching up"
+	case slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return r.Problem != "" }):
+		return "degraded"
+	}
+	return "serving"
+}
+
+func worstLag(replicas []api.ReplicaStatus) string {
+	lag, worst := "-", -1.0
+	for _, r := range replicas {
 		if r.LagSeconds != nil && *r.LagSeconds > worst {
 			worst = *r.LagSeconds
 			lag = fmt.Sprintf("%.1fs", worst)
 		}
 	}
-	if !s.Reachable {
-		state = "unreachable"
-	}
-	return strings.Join([]string{s.Name, s.Zone, state, lag, strings.Join(shards, " ")}, "\t")
+	return lag
 }
 
 // PrintQueries writes a line for each running query.

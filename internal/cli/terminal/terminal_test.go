@@ -2,6 +2,7 @@ package terminal
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -70,5 +71,41 @@ func TestStatusFailsUnlessARestartIsSafe(t *testing.T) {
 		var out strings.Builder
 		require.Equal(t, harm == nil, PrintStatus(&out, c), want)
 		require.Contains(t, out.String(), want)
+	}
+}
+
+func TestTheStatusOfALargeClusterIsShort(t *testing.T) {
+	c := api.ClusterStatus{Cluster: "x", TopologyVersion: 1, Node: "query-0", Shards: 1200}
+	for i := range c.Shards {
+		s := api.StoreStatus{Name: fmt.Sprint("store-", i), Zone: string(rune('a' + i%3)), Reachable: true}
+		for shard := range 3 {
+			s.Replicas = append(s.Replicas, api.ReplicaStatus{Shard: i/3*3 + shard, Serving: true, Leader: i%3 == 0, LagSeconds: new(0.2)})
+		}
+		c.Stores = append(c.Stores, s)
+	}
+	var out strings.Builder
+	require.True(t, PrintShortStatus(&out, c))
+	require.Equal(t, `Cluster x, topology 1, as query-0 sees it.
+
+STORE       ZONE  STATE    LAG   SHARDS (* leads)
+400 in all  a     serving  0.2s  1200 in all
+400 in all  b     serving  0.2s  1200 in all
+400 in all  c     serving  0.2s  1200 in all
+
+All 1200 shards have a leader and 3 replicas.
+`, out.String())
+
+	for i := 2; i < len(c.Stores); i += 3 {
+		c.Stores[i].Reachable = false
+		for j := range 3 {
+			c.Stores[i].Replicas[j].Serving = false
+		}
+	}
+	c.Stores[1000].Replicas[0].Problem = "cannot write the log"
+	out.Reset()
+	require.False(t, PrintShortStatus(&out, c))
+	require.Less(t, out.Len(), 3000)
+	for _, want := range []string{`400 in all +c +unreachable`, `1 in all +b +degraded`, `store-2 +c +unreachable`, `and 371 more`, `Shard 999 on store-1000: cannot`, `1200 of 1200 shards lack a replica`} {
+		require.Regexp(t, want, out.String())
 	}
 }
