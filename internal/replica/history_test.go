@@ -617,3 +617,31 @@ func TestNothingIsCopiedFromAPeerThatHasChangedItsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestOldDisksPassTheLatestTermWhateverTheyDraw(t *testing.T) {
+	t.Parallel()
+	w, a, _, _ := busyWorld(t, 1)
+	w.manyHistories = true
+	var old []disk
+	for _, s := range w.stores {
+		old = append(old, s.disk.clone())
+	}
+	before := a.process.group(0).log.term
+	for _, s := range w.stores {
+		s.kill()
+		w.run(3 * time.Second)
+		s.start()
+		w.untilBack(10*time.Second, w.stores...)
+	}
+	latest := a.process.group(0).log.term
+	require.Greater(t, latest, before+1)
+	for _, s := range w.stores {
+		s.kill()
+	}
+	for i, s := range w.stores {
+		s.restartWith(old[i])
+		s.process.incarnation &^= (termSpread - 1) << 1
+	}
+	w.untilBack(10*time.Second, w.stores...)
+	require.Greater(t, a.process.group(0).log.term, latest)
+}

@@ -184,8 +184,8 @@ func (rs reports) isFollowed(leader *report) bool {
 	return with >= quorumOf(len(voters))
 }
 
-// termSpread is how many terms a shard may skip when none of its replicas runs.
-const termSpread = 256
+// When none of its replicas runs, a shard skips leastSkip terms, and up to termSpread more.
+const leastSkip, termSpread = 16, 256
 
 // join takes the steps from polling to joined, as far as their guards allow.
 func (g *Group) join() {
@@ -199,8 +199,8 @@ func (g *Group) join() {
 	if len(p.silent) == 0 && !p.showsLoss(g.knownCommit) && (g.phase == polling || p.best.before(g.rejoinAt)) {
 		if g.phase == polling && !p.anyJoined && p.best.term > foundingTerm {
 			// Were two disks old copies, the next term could be one that the shard has had already, and
-			// the logs of the two would pass for the same when the latest disk is found.
-			p.term += g.core.incarnation >> 1 % termSpread
+			// the logs of the two would pass for the same when the latest disk is found. Or that disk would have the better log, and both others give way.
+			p.term += leastSkip + g.core.incarnation>>1%termSpread
 		}
 		if g.phase == polling && !g.current {
 			g.bornThrough = max(g.bornThrough, p.best.index)
