@@ -28,6 +28,7 @@ import (
 type world struct {
 	*Cache
 	owner    *Cache       // if not nil, another node, which is asked for the steps that are lacking
+	writing  sync.Mutex   // for changes and stamp, which a flight that nobody awaits may read
 	changes  feed.Changes // one for each sample
 	stamp    int64
 	seal     int64
@@ -50,11 +51,15 @@ func newWorld() *world {
 }
 
 func (w *world) write(t int64, backfill bool) {
+	w.writing.Lock()
+	defer w.writing.Unlock()
 	w.changes = slices.Insert(slices.Clone(w.changes), 0, feed.Change{MinT: t, MaxT: t, Stamp: w.stamp, Backfill: backfill})
 	w.stamp++
 }
 
 func (w *world) truth(g steps.Grid) *steps.Table {
+	w.writing.Lock()
+	defer w.writing.Unlock()
 	row := steps.Row{Labels: labels.EmptyLabels(), Floats: make([]float64, g.Len)}
 	for i := range row.Floats {
 		for _, c := range w.changes {
@@ -67,13 +72,15 @@ func (w *world) truth(g steps.Grid) *steps.Table {
 }
 
 func (w *world) compute(_ context.Context, g steps.Grid) (Value, error) {
-	started, stamp, table := time.Now(), w.stamp, w.truth(g)
+	started, stamp, table := time.Now(), w.view().Heard, w.truth(g)
 	time.Sleep(w.latency)
 	w.computed.Add(int64(g.Len))
 	return Value{table, VersionOfRead(stamp, started, w.latency, 0)}, nil
 }
 
 func (w *world) view() *feed.View {
+	w.writing.Lock()
+	defer w.writing.Unlock()
 	frontier := feed.NewFrontier([]feed.Timeline{w.timeline})
 	frontier.Add(w.read)
 	return &feed.View{
@@ -83,7 +90,8 @@ func (w *world) view() *feed.View {
 }
 
 func (w *world) reader() Reader {
-	return Reader{Arrived: time.Now(), View: w.view(), Pin: feed.Pin{AsOf: w.stamp}, Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
+	view := w.view()
+	return Reader{Arrived: time.Now(), View: view, Pin: feed.Pin{AsOf: view.Heard}, Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
