@@ -167,6 +167,7 @@ Add a line here for each new entry; a test checks that.
 | [151](151-bound-catching-up-by-the-backlogs-end.md) | Bound catching up by the end of the backlog, and name a group's phases |
 | [185](185-expand-cut-annotations-again.md) | Expand annotations again that were cut short, and sweep the rules' simulations |
 | [186](186-stagger-groups-that-record-from-each-other.md) | Stagger groups that record from each other by a millisecond |
+| [187](187-make-fewer-writes-in-a-row.md) | Make fewer writes in a row while rule groups catch up |
 | [152](152-index-what-each-rule-writes.md) | Find which groups read which by an inverted index, while the files load |
 | [153](153-skip-clear-of-the-seal.md) | Skip clear of the seal, and give the fault `rules` its cores |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |

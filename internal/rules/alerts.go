@@ -145,10 +145,11 @@ func (r *rule) isDue(a *alert) bool { return time.Since(a.LastSentAt) >= resendD
 
 func (r *rule) isDueOrFiring(a *alert) bool { return r.isDue(a) || a.active() || r.untold(a) }
 
-// unheard returns the alerts that have fired for one evaluation only, which another node made and may not have told.
+// unheard returns the alerts that have fired, or have been resolved, for one evaluation only, which another node made and may not have told.
 func (r *rule) unheard(next alerts) (brief []*prom.Alert) {
 	for hash, a := range r.alerts() {
-		if now := next[hash]; a.State == prom.StateFiring && a.LastSentAt.IsZero() && a.FiredAt.Equal(r.at) && now != nil && !now.active() {
+		changed := a.State == prom.StateFiring && a.FiredAt.Equal(r.at) || a.ResolvedAt.Equal(r.at)
+		if now := next[hash]; changed && a.LastSentAt.IsZero() && now != nil && now.active() != a.active() && !r.untold(a) {
 			brief = append(brief, new(a.Alert))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,4 +82,54 @@ func TestAGroupDoesNotTrailTheSeal(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		require.Greater(w, len(w.points("x", began)), 30, "of the 60 that it had time for")
 	})
+}
+
+// Only the two rules that must follow each other cost a write each. The group's state takes a part of a third.
+func TestCatchingUpWaitsForFewWrites(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const writeTime, span = 100 * time.Millisecond, 20 * time.Second
+		w.save("rules", `groups: [{name: g, rules: [{record: beat, expr: time()}, {record: echo, expr: beat}, {alert: A, expr: vector(1)}]}]`)
+		w.before = func(string, promql.Vector) error { time.Sleep(writeTime); return nil }
+		w.start("a")
+		time.Sleep(30 * time.Second)
+		began := time.Now()
+		w.loseQuorum(2 * time.Minute)
+		time.Sleep(mostRetryWait + 5*time.Second)
+		before := len(w.points("echo", began))
+		time.Sleep(span)
+		each := span / time.Duration(len(w.points("echo", began))-before)
+		t.Log(each, "for an evaluation")
+		require.Less(w, each, 2*queryTime+writeTime*5/2)
+	})
+}
+
+// The series is in one result only, and a late sample has changed that by the time the next owner makes the evaluation again.
+func TestATakeoverEndsWhatWasStoredAheadOfItsMark(t *testing.T) {
+	for second := range 2 * marksTogether {
+		inWorld(t, func(w *world) {
+			w.save("rules", `groups: [{name: g, rules: [{record: down, expr: up == 0}]}]`)
+			at := time.Now().Add(time.Duration(40+second) * time.Second)
+			w.put(at.Add(-tick), 0, "up")
+			w.put(at.Add(tick), 1, "up")
+			var dead atomic.Bool
+			w.before = func(node string, samples promql.Vector) error {
+				if node == "a" && dead.Load() {
+					return errNoQuorum
+				}
+				dead.CompareAndSwap(false, samples[0].Metric.Get("__name__") == "down")
+				return nil
+			}
+			w.start("a")
+			time.Sleep(30 * time.Second)
+			w.loseQuorum(time.Minute)
+			for !dead.Load() {
+				time.Sleep(tick)
+			}
+			w.kill("a")
+			w.put(at, 1, "up")
+			w.start("b")
+			time.Sleep(2 * time.Minute)
+			require.True(w, w.isStale("down"), second)
+		})
+	}
 }

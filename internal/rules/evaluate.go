@@ -35,6 +35,8 @@ type rule struct {
 	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
 	text       *rulefile.Rule
 	key        string                     // names it in the stored state
+	place      int                        // in its group
+	follows    int                        // how many of the group's first rules must have ended before it begins
 	readsAhead bool                       // it may read what it or a later rule of its group wrote at the evaluation before
 	selects    bool                       // it reads series, so it needs the round to the leaders that a strong read begins with
 	listing    bool                       // its stored state has members
@@ -169,7 +171,7 @@ type evaluation struct {
 
 // run evaluates the rules. Each keeps its own error. The one returned says that the cluster was out of reach, or is errReplaced.
 func (e *evaluation) run(ctx context.Context) (unreachable error) {
-	g := e.group
+	g, began := e.group, time.Now()
 	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
 	var definitions promql.Vector
 	for _, r := range g.rules {
@@ -177,47 +179,68 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 			definitions = append(definitions, g.definitionSample(r, e.at))
 		}
 	}
-	for _, batch := range g.batches {
-		errs := g.each(batch, func(r *rule) error {
-			if !r.resumed || !r.at.Before(e.at) { // Resume has said why not, or the rule has made this evaluation.
-				return nil
-			}
-			if !r.inForce && r.at.IsZero() { // It has no alerts to carry.
-				return nil
-			}
-			return e.evaluate(ctx, r)
-		})
-		if ctx.Err() != nil { // Whatever the rules' errors say, the next owner must make this evaluation.
-			return ctx.Err()
+	var stopped atomic.Bool
+	errs := g.inOrder(func(r *rule) error {
+		switch {
+		case r.follows > 0 && (stopped.Load() || ctx.Err() != nil): // What it reads may be missing.
+			return nil
+		case !r.resumed || !r.at.Before(e.at): // Resume has said why not, or the rule has made this evaluation.
+			return nil
+		case !r.inForce && r.at.IsZero(): // It has no alerts to carry.
+			return nil
 		}
-		if slices.Contains(errs, errReplaced) {
-			unreachable = errReplaced
-		} else if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
-			unreachable = errs[i]
+		err := e.evaluate(ctx, r)
+		if e.stopsAt(err) {
+			stopped.Store(true)
 		}
-		if e.stopsAt(unreachable) {
-			break
-		}
+		return err
+	})
+	if ctx.Err() != nil { // Whatever the rules' errors say, the next owner must make this evaluation.
+		return ctx.Err()
+	}
+	if slices.Contains(errs, errReplaced) {
+		unreachable = errReplaced
+	} else if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
+		unreachable = errs[i]
 	}
 	for _, r := range g.rules {
 		g.orphans.remove(r.series)
 	}
-	last := e.marks
 	whole := !e.stopsAt(unreachable)
+	g.unwritten = append(g.unwritten, e.marks...)
 	if whole {
-		last = slices.Concat(last, promql.Vector{g.groupMark(e.at)}, definitions, g.orphans.staleMarkers(e.at.Add(-g.offset)))
+		g.unwritten = slices.Concat(g.unwritten, promql.Vector{g.groupMark(e.at)}, definitions, g.orphans.staleMarkers(e.at.Add(-g.offset)))
 	}
-	conflict, err := g.ruler.record(ctx, last)
+	if unreachable == nil && len(madeBefore) == 0 && e.marksMayWait(time.Since(began)) {
+		return nil
+	}
+	conflict, err := g.writeMarks(ctx)
 	if whole && !outOfReach(err) {
 		if g.orphans = (seriesSet{}); !conflict && !e.second.Load() {
 			g.stored = e.at
-			for _, r := range madeBefore { // Whoever made them did not get this far, and may not have told.
-				g.tell(ctx, r, r.isDue)
-			}
+			g.announce(ctx, madeBefore, e.at.Add(g.interval))
 		}
 	}
 	g.outdated = g.outdated || conflict || e.second.Load()
 	return unreachable
+}
+
+// marksMayWait reports whether the marks of a whole evaluation can go with those of the next. That must
+// follow at once, and this one must be cheap to make again, with the same results.
+func (e *evaluation) marksMayWait(took time.Duration) bool {
+	g := e.group
+	if !e.hurry || e.at.Sub(g.stored) >= marksTogether*g.interval || len(g.orphans) > 0 || e.second.Load() {
+		return false
+	}
+	cheap := took < deadAfter && len(g.unwritten) < membersInAWrite
+	return cheap && !slices.ContainsFunc(g.rules, func(r *rule) bool { return r.alerting == nil && r.readsAhead })
+}
+
+// writeMarks stores the marks that have been waiting.
+func (g *group) writeMarks(ctx context.Context) (conflict bool, _ error) {
+	marks := g.unwritten
+	g.unwritten = nil
+	return g.ruler.record(ctx, marks)
 }
 
 // stopsAt reports whether an error ends the evaluation, so that it must be made again.

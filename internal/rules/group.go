@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
@@ -38,15 +39,16 @@ type group struct {
 	standby atomic.Bool            // another node has its state, and speaks for it
 	heir    atomic.Pointer[string] // the node that would take it over, or ""
 
-	spec     *rulefile.Group
-	interval time.Duration
-	offset   time.Duration // how long before its time an evaluation reads and writes
-	rules    []*rule
-	batches  [][]*rule
-	orphans  seriesSet // of rules that are gone, until they are marked as stale
-	memory   memory
-	logger   *slog.Logger
-	writer   uint32 // tells its marks from those of other nodes
+	spec      *rulefile.Group
+	interval  time.Duration
+	offset    time.Duration // how long before its time an evaluation reads and writes
+	rules     []*rule
+	batches   [][]*rule
+	orphans   seriesSet     // of rules that are gone, until they are marked as stale
+	unwritten promql.Vector // marks and definitions; see marksTogether
+	memory    memory
+	logger    *slog.Logger
+	writer    uint32 // tells its marks from those of other nodes
 
 	// These are times of evaluations.
 	due         time.Time // the next
@@ -188,12 +190,12 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 	g.due = g.dueAfter(previous)
 }
 
-// announce tells Alertmanager what the last owner may have stored and not told. If an evaluation
+// announce tells Alertmanager what the last owner may have stored of some rules, and not told. If their next evaluation
 // is due it leaves that to whichever node makes it, since another may already have, and ended the alerts.
-func (g *group) announce(ctx context.Context) {
+func (g *group) announce(ctx context.Context, rules []*rule, next time.Time) {
 	now, _ := g.ruler.cluster.Clocks()
-	for _, r := range g.rules {
-		if !g.standby.Load() && r.resumed && now.Before(g.due) {
+	for _, r := range rules {
+		if r.resumed && now.Before(next) {
 			g.tell(ctx, r, r.isDue)
 		}
 	}

@@ -48,6 +48,10 @@ const (
 	writerBits, membersInAWrite = 24, 2000
 )
 
+// marksTogether is for how many evaluations a group that is catching up stores its own marks, and those of its recording rules, in one write.
+// Whoever takes it over in between makes those evaluations again.
+const marksTogether = 4
+
 // A mark is the last of one rule.
 type mark struct {
 	at      time.Time
@@ -225,7 +229,7 @@ func store[T any](ctx context.Context, r *Ruler, batch promql.Vector, all []T, m
 type state struct {
 	mark
 	alerts alerts
-	series seriesSet // that have not ended, among them those of a later evaluation which was stored only in part
+	series seriesSet // that have not ended, among them those of later evaluations which were stored only in part
 }
 
 // readState returns the state that a mark stands for. The series of a rule that has no members may have others among them.
@@ -236,9 +240,12 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 		from, selector = m.at.Add(-m.offset), rulefile.SelectorOf(m.common)
 	}
 	s.count = 0
-	next := g.dueAfter(m.at).Sub(m.at)
-	err := g.ruler.read(ctx, from, from.Add(next), strong, selector, func(stored promql.Series) {
-		for _, after := range []time.Duration{0, next} {
+	steps := []time.Duration{0, g.dueAfter(m.at).Sub(m.at)} // to the evaluations that may have stored something
+	for !m.alerting() && len(steps) <= marksTogether {
+		steps = append(steps, steps[len(steps)-1]+g.interval)
+	}
+	err := g.ruler.read(ctx, from, from.Add(steps[len(steps)-1]), strong, selector, func(stored promql.Series) {
+		for _, after := range steps {
 			t, sampleTime := from.Add(after).UnixMilli(), m.at.Add(after-m.offset)
 			h := slices.IndexFunc(stored.Histograms, func(p promql.HPoint) bool { return p.T == t })
 			if h < 0 && !slices.ContainsFunc(stored.Floats, func(p promql.FPoint) bool { return p.T == t && !value.IsStaleNaN(p.F) }) {

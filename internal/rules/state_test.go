@@ -451,3 +451,23 @@ func TestAnAlertThatIsKeptFiringGetsTheAnnotationsThatWereCutShort(t *testing.T)
 		require.Equal(w, "7", w.lastHeard("A").Annotations.Get("a"))
 	})
 }
+
+// The alert ends for one evaluation. The node that stores that stops before it tells, and the next owner is late.
+func TestALateOwnerTellsOfAnEndThatTheLastHadOnlyStored(t *testing.T) {
+	inWorld(t, func(w *world) {
+		ends := time.Now().Add(30 * time.Second)
+		w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: vector(time()) != %d}]}]`, ends.Unix())
+		w.before = func(node string, samples promql.Vector) error {
+			if node == "a" && samples[0].Metric.Get(partLabel) == listingPart && samples[0].T == ends.UnixMilli() {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(time.Until(ends) + tick)
+		w.kill("a")
+		w.start("b")
+		time.Sleep(time.Minute)
+		w.set(func() { require.Equal(w, 2, w.fired["A"]) })
+	})
+}

@@ -77,7 +77,9 @@ func (g *group) tryToResume(ctx context.Context, s situation) (wait time.Duratio
 	if err != nil && (!s.mayEvaluate() || !g.placed() || time.Now().Before(g.resumeBy)) {
 		return g.repeat(ctx, err)
 	}
-	g.announce(ctx)
+	if !g.standby.Load() {
+		g.announce(ctx, g.rules, g.due)
+	}
 	if !g.due.Equal(s.due) {
 		g.allowCatchUp()
 		return 0
