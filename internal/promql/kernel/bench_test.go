@@ -123,13 +123,16 @@ func BenchmarkCells(b *testing.B) {
 // tabled returns f with a table in place of every four chunks. It leaves out series whose tables do not serve $__rate_interval.
 func (f family) tabled() family {
 	tabled, all := family{samples: f.samples}, make([]byte, 0, f.bytes+chunk.Slack)
+	var e chunk.TableEncoder
+	var ts []int64
+	var vs []float64
 	for _, s := range f.series {
 		var tables []chunk.Chunk
 		least := chunk.Reach(math.MaxUint16)
 		for days := range slices.Chunk(s.Chunks, 4) {
-			var e chunk.TableEncoder
 			for _, c := range days {
-				e.Add(chunk.Decode(c.Data, c.MinT, c.MaxT, nil, nil))
+				ts, vs = chunk.Decode(c.Data, c.MinT, c.MaxT, ts[:0], vs[:0])
+				e.Add(ts, vs)
 			}
 			var reach chunk.Reach
 			if all, reach = e.Finish(all); reach != chunk.NoTable {
@@ -178,4 +181,13 @@ func BenchmarkKinds(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkTabulate derives tables of cells from chunks, as compaction does.
+func BenchmarkTabulate(b *testing.B) {
+	f := load(b, "small", 4, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total"), labels.MustNewMatcher(labels.MatchEqual, "region", dataset.Region(0)))
+	for b.Loop() {
+		f.tabled()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*f.samples), "ns/sample")
 }

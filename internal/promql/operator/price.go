@@ -183,6 +183,10 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 		out.histograms, out.everHistograms, sweep = histograms, load.Histograms, sweep*sweepHistogram
 	}
 	out.nanos += sweep
+	if load.Tabled > 0 && fewSteps(g) && kernel.LookupAcross(nameOf(n)) != nil {
+		const day = 24 * 3600_000 // at a window's start, which is read from chunks
+		out.nanos -= sweep * (1 - cellsShare) * load.Tabled / load.Samples * max(span-2*stepped-day, 0) / span
+	}
 	if load.Tabled > 0 && !fewSteps(g) {
 		g.Start = maxt - (g.End() - g.Start) // for an offset
 		if kernel.ReachOf(nameOf(n), g, g.Start-mint+1) != chunk.NoTable {

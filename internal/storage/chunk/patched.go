@@ -134,11 +134,14 @@ type patchedEncoder struct{ patches []int64 }
 // append encodes xs, which it overwrites, and returns their header, which will lie at a place in dst. The base is the least item
 // from floor on, or the usual one. It takes a patch to be as dear as so many bits.
 func (e *patchedEncoder) append(dst []byte, headerAt int, xs []int64, floor int64, patchBits int) ([]byte, patched) {
-	base := int64(math.MaxInt64)
+	base, differ := int64(math.MaxInt64), int64(0)
 	for _, x := range xs {
-		if x >= floor {
+		if differ |= x ^ xs[0]; x >= floor {
 			base = min(base, x)
 		}
+	}
+	if differ == 0 {
+		return dst, patched{base: xs[0]}
 	}
 	width, cost := cheapestWidth(xs, base, patchBits)
 	if usual := majority(xs); usual != base {
@@ -165,7 +168,13 @@ func (e *patchedEncoder) append(dst []byte, headerAt int, xs []int64, floor int6
 func cheapestWidth(xs []int64, base int64, patchBits int) (width uint, cost int) {
 	var needing [65]int // by width
 	for _, x := range xs {
-		needing[bits.Len64(uint64(x-base))]++
+		if x != base { // or each count of the usual item would wait for the last
+			needing[bits.Len64(uint64(x-base))]++
+		}
+	}
+	needing[0] = len(xs)
+	for _, n := range needing[1:] {
+		needing[0] -= n
 	}
 	cost, wider := math.MaxInt, len(xs)
 	for w, n := range needing {
