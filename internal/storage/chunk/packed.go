@@ -110,23 +110,38 @@ func (p *packed) accumulatePortable(from int, base, sum int64, out []int64) {
 
 // sumPortable adds up the items from one up to, but not including, another. The list has Slack.
 func (p *packed) sumPortable(from, to int) (sum int64) {
-	mask := lowBits[uint8(p.width)]
-	for bit := uint(from) * p.width; bit < uint(to)*p.width; bit += p.width {
-		sum += int64(bitsAt(p.bytes, bit) & mask)
+	list, width, mask, bit := p.bytes, p.width, lowBits[uint8(p.width)], uint(from)*p.width
+	for ; to-from >= 4 && 4*width <= 57; from, bit = from+4, bit+4*width {
+		a := bitsAt(list, bit)
+		b := a >> (width & 63)
+		c := b >> (width & 63)
+		sum += int64(a&mask + b&mask + c&mask + c>>(width&63)&mask)
+	}
+	for ; from < to; from, bit = from+1, bit+width {
+		sum += int64(bitsAt(list, bit) & mask)
 	}
 	return sum
 }
 
 // addEveryPortable sets out[i] to base plus item from + i*every, times a sign, plus what it was if that is to be kept. The list has Slack.
 func (p *packed) addEveryPortable(out []int32, from, every int, base, sign int32, keep bool) {
-	list, mask, bit, stride := p.bytes, uint32(lowBits[uint8(p.width)]), uint(from)*p.width, uint(every)*p.width
 	if !keep {
-		for i := range out {
-			out[i], bit = sign*(base+int32(uint32(bitsAt(list, bit))&mask)), bit+stride
-		}
-		return
+		clear(out)
+	}
+	// Inverting an item's bits takes it from the mask.
+	list, mask, bit, stride := p.bytes, uint32(lowBits[uint8(p.width)]), uint(from)*p.width, uint(every)*p.width
+	invert := uint64(int64(sign) >> 63)
+	base = sign*base - int32(mask&uint32(invert))
+	for ; len(out) >= 4 && 3*stride+p.width <= 57; out, bit = out[4:], bit+4*stride {
+		a := bitsAt(list, bit) ^ invert
+		b := a >> (stride & 63)
+		c := b >> (stride & 63)
+		out[0] += base + int32(uint32(a)&mask)
+		out[1] += base + int32(uint32(b)&mask)
+		out[2] += base + int32(uint32(c)&mask)
+		out[3] += base + int32(uint32(c>>(stride&63))&mask)
 	}
 	for i := range out {
-		out[i], bit = out[i]+sign*(base+int32(uint32(bitsAt(list, bit))&mask)), bit+stride
+		out[i], bit = out[i]+base+int32(uint32(bitsAt(list, bit)^invert)&mask), bit+stride
 	}
 }
