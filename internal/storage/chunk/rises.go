@@ -4,7 +4,7 @@ import "math"
 
 // Rises are the windows of a Stretch that lies in a table of small whole numbers, as most counters' tables are.
 // Those add up without rounding, so a window's change is the sum of its cells' rises, and no value is ever formed.
-// That takes a sixth of the instructions, since only the cells inside windows are read, and in 32 bits.
+// That takes a sixth of the instructions, since it is done in 32 bits, and for short windows reads only their own cells.
 type Rises struct {
 	// Changes has each window's last value less its first, plus the value before each of its drops.
 	// It may be wrong for a window that is Odd. Like Befores and Afters, it has room for vector code to read past it.
@@ -15,11 +15,11 @@ type Rises struct {
 	// Odd are the windows for which Window must be asked, in no order.
 	Odd []int32
 
-	table               *table
-	start, every, cells int // the boundary at which the first window starts; cells in a step; cells in a window
-	lead                int64
-	drops               []tableDrop
-	bridges, behinds    []int32 // scratch
+	table                    *table
+	start, every, cells      int // the boundary at which the first window starts; cells in a step; cells in a window
+	lead                     int64
+	drops                    []tableDrop
+	totals, bridges, behinds []int32 // scratch
 }
 
 const (
@@ -79,30 +79,38 @@ func (r *Rises) stepsBefore(cells int) int {
 func (r *Rises) sumRises(n int) {
 	r.Changes = roomy32(r.Changes, n)
 	changes, column := r.Changes, &r.table.columns[rises]
-	const mostPasses = 24 // over all windows, each of which takes one cell of each
-	switch passes := min(r.cells, 2*r.every+2); {
-	case passes > min(n, mostPasses):
-		for i := range changes {
-			changes[i] = int32(column.sum(r.start+i*r.every+1, r.start+i*r.every+1+r.cells))
-		}
-	case passes == r.cells:
+	const fewCells, manyCells = 4, 48
+	switch {
+	case r.cells <= fewCells:
 		for c := range r.cells {
 			column.addEvery(changes, r.start+1+c, r.every, 1, c > 0)
 		}
-	default: // Each window differs from the one before by a step's cells at either end.
-		for c := range r.every {
-			column.addEvery(changes[1:], r.start+1+r.cells+c, r.every, 1, c > 0)
-			column.addEvery(changes[1:], r.start+1+c, r.every, -1, true)
+	case r.every >= max(r.cells, manyCells):
+		for i := range changes {
+			changes[i] = int32(column.sum(r.start+i*r.every+1, r.start+i*r.every+1+r.cells))
 		}
-		sum := int32(column.sum(r.start+1, r.start+1+r.cells))
-		changes[0] = 0
-		for i, difference := range changes {
-			sum += difference
-			changes[i] = sum
-		}
+	default:
+		r.totals = roomy32(r.totals, (n-1)*r.every+r.cells+1)
+		column.addEvery(r.totals, r.start, 1, 1, false)
+		differences(changes, r.totals, r.every, r.cells)
 	}
 	for _, d := range r.drops {
 		r.addToStarts(changes, int(d.cell)-r.cells, int(d.cell), int32(int64(d.from)))
+	}
+}
+
+// differences turns rises into their running totals, which may wrap. It sets out[i] to the sum of so many rises after number i*every.
+func differences(out, rises []int32, every, cells int) {
+	var sum int32
+	for rest := rises[:(len(rises)+3)&^3]; len(rest) >= 4; rest = rest[4:] {
+		first := sum + rest[0]
+		second := first + rest[1]
+		third := second + rest[2]
+		sum = third + rest[3]
+		rest[0], rest[1], rest[2], rest[3] = first, second, third, sum
+	}
+	for i := range out {
+		out[i] = rises[i*every+cells] - rises[i*every]
 	}
 }
 

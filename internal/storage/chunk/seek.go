@@ -47,7 +47,7 @@ type Seeker struct {
 
 // Size returns roughly the bytes that k holds.
 func (k *Seeker) Size() int64 {
-	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 24*cap(k.rises.Changes) + 8*(cap(k.ts)+cap(k.vs)))
+	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 24*cap(k.rises.Changes) + 4*cap(k.rises.totals) + 8*(cap(k.ts)+cap(k.vs)))
 }
 
 // A sample is one item of Samples.

@@ -167,5 +167,5 @@ func CellWindows(rng *rand.Rand, mint, maxt int64) (g steps.Grid, width int64) {
 	start := mint - mint%cell + cell*Pick(rng, -3, rng.Int64N(9))
 	end := max(start, maxt+cell*Pick(rng, 5, -rng.Int64N(9)))
 	lead := Pick[int64](rng, 0, 0, 0, 1, 10_000, 15_000, 15_000, 15_000, 30_000, 60_000, chunk.MaxLead)
-	return steps.Range(start, end, cell*Pick[int64](rng, 1, 1, 2, 2, 3, 4, 12)), cell*Pick[int64](rng, 1, 1, 2, 3, 4, 12, 100) + lead
+	return steps.Range(start, end, cell*Pick[int64](rng, 1, 1, 1, 2, 2, 2, 3, 4, 12, 48)), cell*Pick[int64](rng, 1, 1, 2, 3, 4, 12, 100) + lead
 }
