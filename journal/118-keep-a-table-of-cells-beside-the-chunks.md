@@ -58,3 +58,5 @@ The last befalls half of the series that are scraped every 10 s, if Grafana beli
 ## Wrong guesses
 
 We expected the loop over punctual windows to be most of what is left. It is 6%. The rest is spread thinly over opening tables, midnights, late scrapes and adding rows.
+
+[221](221-keep-tables-of-cells-in-files-that-span-days.md) replaced these tables.

@@ -113,6 +113,8 @@ Add a line here for each new entry; a test checks that.
 | [122](122-read-a-run-of-steps-in-one-pass.md) | Read a short run of steps in one pass over a batch |
 | [068](068-keep-a-metric-together.md) | Keep a metric's series together, and read ahead exactly |
 | [118](118-keep-a-table-of-cells-beside-the-chunks.md) | Keep the samples around every fifth minute in a table beside the chunks |
+| [221](221-keep-tables-of-cells-in-files-that-span-days.md) | Keep tables of cells in files of their own, which span four days |
+| [222](222-sum-rises-in-32-bits.md) | Sum a counter's rises in 32 bits, and what still stands between a scan and its roofline |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
 | [089](089-merge-short-blocks-sooner.md) | Merge short blocks sooner; where the bytes of `standin` go |

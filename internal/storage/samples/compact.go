@@ -27,11 +27,8 @@ func (db *DB) maintain(ctx context.Context) {
 			return
 		case <-ticker.C:
 			db.patrol(&p)
-			// A folder of version 1 has no cell files, and may never be written to.
-			if contents := db.Contents(); contents != tabulated {
-				if done, err := db.tabulate(ctx); done || err != nil {
-					tabulated = contents
-				}
+			if contents := db.Contents(); contents != tabulated && contents.Err() == nil && db.tabulateUnwritten(ctx) {
+				tabulated = contents
 			}
 		case <-db.wake:
 			db.scrub(part)

@@ -88,6 +88,16 @@ func (db *DB) tabulate(ctx context.Context) (done bool, err error) {
 	return false, err
 }
 
+// tabulateUnwritten is tabulate for a folder that may never be flushed, such as one of version 1, which has no
+// cell files. It reports that there is no more to do, or that the rest is left until a flush.
+func (db *DB) tabulateUnwritten(ctx context.Context) bool {
+	done, err := db.tabulate(ctx)
+	if err != nil && ctx.Err() == nil {
+		db.options.Logger.Warn("cannot make tables of cells", "dir", db.dir, "err", err)
+	}
+	return done || err != nil
+}
+
 // addCells puts f in place of the files that have any of its blocks, and reports whether l still has all of those.
 func (l *layout) addCells(f *cellFile) bool {
 	l.cells = append(slices.DeleteFunc(slices.Clone(l.cells), func(other *cellFile) bool {
