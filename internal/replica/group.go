@@ -31,6 +31,7 @@ type Group struct {
 	panel            []string      // see core.panelOf
 	clock            shardClock
 	announced        summary
+	unsynced         unsynced
 	acked            position              // the term and index of the last acknowledgement sent
 	removalAcks      map[string]removalAck // the latest, by store
 
@@ -182,6 +183,7 @@ func (g *Group) startRaft() {
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          1 << 20, // heartbeats queue behind this much on a slow link
 		CheckQuorum:               true,    // so that no vote is given while a leader is heard
+		AsyncStorageWrites:        true,    // see sync.go
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
@@ -193,7 +195,15 @@ func (g *Group) startRaft() {
 	g.campaignIn(0)
 }
 
-func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
+// stopRaft leaves the log as it is on disk. Like a crash, it drops what has not begun to be written, and every message that waits.
+func (g *Group) stopRaft() {
+	g.raft, g.leader = nil, raft.None
+	if u := &g.unsynced; len(u.syncing.entries) > 0 {
+		u.syncing.onceSynced = nil
+		g.core.awaitSync()
+	}
+	g.unsynced = unsynced{}
+}
 
 // step passes a peer's message to Raft, if Raft is running. The message was sent age ticks ago, so it
 // shows only that the sender was alive then.
@@ -205,6 +215,9 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 		return fmt.Errorf("a %s is not from it to this store", m.GetType())
 	}
 	if g.steer(); g.raft == nil {
+		return nil
+	}
+	if m.GetTerm() > g.log.term && g.handsOverBesideStalledSync() {
 		return nil
 	}
 	kind := m.GetType()
@@ -274,18 +287,15 @@ func (g *Group) isNews(m *raftpb.Message) bool {
 	return g.acked != last
 }
 
-// advance follows up a Ready that is now on disk.
-func (g *Group) advance(rd raft.Ready) {
+// advance follows up a ready that is now on disk, or is held for a sync.
+func (g *Group) advance(rd ready) {
 	g.queue(rd.Messages, false)
-	if g.leadsThisTerm() {
-		g.ledTo = position{g.leaderTerm, g.log.commit}
-	}
+	g.followCommit()
 	named := false // the history has just got its identity, and so can have entries
 	for _, e := range rd.CommittedEntries {
 		if next, ok := configurationIn(e); ok {
 			previous := g.log.configurationAt(e.GetIndex() - 1)
 			named = named || previous.identity != next.identity
-			g.log.dirty = true // peers count on its knowing the configuration
 			change, ok := previous.changeTo(next)
 			if !ok { // as after `fanout recover`: Raft starts again, with the configuration that the log has
 				g.stopRaft()
@@ -294,11 +304,12 @@ func (g *Group) advance(rd raft.Ready) {
 			g.raft.ApplyConfChange(change)
 		}
 	}
-	g.raft.Advance(rd)
+	g.deliver(rd.onceSynced)
+	g.deliver(rd.onceApplied)
 	if named {
 		g.proposeTick()
 	}
-	for _, m := range rd.Messages {
+	for _, m := range slices.Concat(rd.Messages, rd.onceSynced) {
 		switch m.GetType() {
 		case raftpb.MsgSnap:
 			// So the leader repeats it on each heartbeat, and need not track the transfer.
