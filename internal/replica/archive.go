@@ -199,7 +199,7 @@ func (c *core) readArchive(f archiveFile, index uint64, maxBytes int, done func(
 // entries, and those that any other replica lacks are in the archive.
 func (c *core) compact() {
 	c.pruneArchive()
-	if c.file.Segments() <= 1 || c.writeErr != nil || c.archive.writing || c.cutUnsaved || c.sync != nil && c.sync.savesCut {
+	if c.file.Segments() <= 1 || c.writeErr != nil || c.archive.writing {
 		return
 	}
 	oldest, free := c.file.Oldest(), true
@@ -210,24 +210,12 @@ func (c *core) compact() {
 		return
 	}
 	for _, l := range c.logs {
-		dirty := l.dirty
+		// Even a log with no entry in the segment may have its state there.
 		l.cut(l.baseAt(l.lastIn(oldest)))
-		l.dirty = dirty // Nothing waits for this cut, since a restart that finds the entries again does no harm.
 	}
-	c.cutUnsaved = true
-}
-
-// stateRecords returns the states that must be saved. After a cut that is all of them, since even a log with no entry in the oldest segment may have its state there.
-func (c *core) stateRecords() (records [][]byte) {
-	for shard, l := range c.logs {
-		if l.dirty || c.cutUnsaved || c.writeErr != nil {
-			records = append(records, l.records(shard)...)
-		}
+	if !c.save(nil) {
+		return
 	}
-	return records
-}
-
-func (c *core) dropOldestSegment() {
 	if err := c.file.DropOldest(); err != nil {
 		c.logger.Warn("cannot delete a segment of the log", "err", err)
 	}
@@ -268,10 +256,9 @@ func (g *Group) release(index uint64, segments int) bool {
 // rewriteUncommitted moves the entries that cannot be cut to the log's newest
 // segment. A replica that has fallen behind may never hear that they were committed.
 func (g *Group) rewriteUncommitted() {
-	g.core.awaitSyncs()
 	l := g.log
 	if entries, _ := l.Entries(l.commit+1, l.last().index+1, math.MaxUint64); l.damage == nil {
-		g.core.save([]ready{{Group: g, Ready: raft.Ready{Entries: entries, MustSync: true}}})
+		g.core.save([]ready{{g, raft.Ready{Entries: entries, MustSync: true}}})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -59,8 +60,6 @@ type host interface {
 	post(ctx context.Context, f func(done func(error))) error
 	// run calls job on another goroutine, and then what job returns.
 	run(job func() func())
-	// begin calls job on another goroutine, and has the core flush afterwards. wait returns once job has.
-	begin(job func()) (wait func())
 	// fetchExcerpt asks a peer's giveExcerpt for what follows an index.
 	fetchExcerpt(shard int, from string, after uint64, done func(excerpt, error))
 	// fetchSnapshot copies a snapshot from one of the sources, preferably the first,
@@ -94,7 +93,7 @@ type core struct {
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
 	holdUps     holdUps
-	advancedAt  atomic.Int64 // the uptime at which the groups last published their status, or the sync under way began
+	publishedAt atomic.Int64 // the uptime at which the groups last published their status
 	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
@@ -115,13 +114,11 @@ type core struct {
 
 	marks replicapb.Marks
 
-	file       *wal.Log
-	sync       *logWrite // the one that another goroutine is making, if any
-	cutUnsaved bool      // every log has been cut past the oldest segment, which goes after the next write
-	archive    archive
-	syncs      syncTimes
-	written    atomic.Int64 // bytes of log, since the start
-	damages    atomic.Int64 // times that entries were given up
+	file    *wal.Log
+	archive archive
+	syncs   syncTimes
+	written atomic.Int64 // bytes of log, since the start
+	damages atomic.Int64 // times that entries were given up
 	// tombstones are the erased logs of shards that have moved away. Each keeps the configuration that
 	// replaced this store, to tell a peer whose own is out of date. Otherwise two such peers could
 	// take this store for a third member with an empty disk, and revive the old group.
@@ -285,7 +282,6 @@ func (c *core) place(t *topology.Topology) (err error) {
 
 func (c *core) tick() {
 	c.ticks++
-	c.timeSync()
 	c.noticeLeap()
 	now := c.host.uptime()
 	// One late tick may be chance, and one long gap may be a pause. A second stall soon after means
@@ -340,19 +336,17 @@ func (c *core) flush() {
 		g.unflushed = false
 		g.publish()
 	}
-	if c.sync != nil {
-		c.advancedAt.Store(int64(c.sync.began))
-	} else {
-		c.advancedAt.Store(int64(c.host.uptime()))
-	}
+	c.publishedAt.Store(int64(c.host.uptime()))
 	c.send()
 }
 
+type ready struct {
+	*Group
+	raft.Ready
+}
+
 func (c *core) round() bool {
-	c.endSync()
-	if c.sync == nil { // A sync holds up writes, though not the loop.
-		c.holdUps.look(c.host.uptime())
-	}
+	c.holdUps.look(c.host.uptime())
 	var readies []ready
 	for _, g := range c.held() {
 		g.giveWayIfLimping()
@@ -360,10 +354,10 @@ func (c *core) round() bool {
 		if g.steer(); g.leadsThisTerm() {
 			g.reshape()
 		}
-		var r ready
+		var rd raft.Ready
 		if g.raft != nil && g.raft.HasReady() {
-			r = g.takeReady()
-			readies = append(readies, r)
+			rd = g.raft.Ready()
+			readies = append(readies, ready{g, rd})
 		}
 		if g.log.damage != nil && g.raft != nil {
 			g.logger.Error("cannot read the log; the replica takes no writes until it can, or its peers have replaced it", "err", g.log.damage.err)
@@ -371,36 +365,30 @@ func (c *core) round() bool {
 			g.avoidLeading()
 			readies = slices.DeleteFunc(readies, func(r ready) bool { return r.Group == g })
 		} else {
-			g.queue(r.Messages, true)
+			g.queue(rd.Messages, true)
 		}
 	}
 	c.send() // a leader's followers can sync while it does
-	if c.maySyncAside(readies) {
-		for i := range readies {
-			readies[i].holdForSync()
-		}
-		c.beginSync(c.cutUnsaved)
-	} else {
-		c.finishSyncs()
-		if !c.save(readies) {
-			return false
-		}
+	if !c.save(readies) {
+		return false
 	}
 	for _, r := range readies {
-		if r.raft != nil { // or else a sync has failed meanwhile
-			r.advance(r)
-		}
+		r.advance(r.Ready)
 	}
 	return len(readies) > 0
 }
 
 // save makes the readies durable, along with every state that has changed.
 func (c *core) save(readies []ready) bool {
-	c.awaitSyncs()
 	if c.writeErr != nil && c.ticks < c.writeAfter {
 		return false
 	}
-	records := c.stateRecords()
+	var records [][]byte
+	for shard, l := range c.logs {
+		if l.dirty || c.writeErr != nil {
+			records = append(records, l.records(shard)...)
+		}
+	}
 	starts := make([]int, len(readies))
 	for i, r := range readies {
 		if r.MustSync {
@@ -416,7 +404,10 @@ func (c *core) save(readies []ready) bool {
 		return false
 	}
 	for i, r := range readies {
-		r.addSynced(r.Entries, positions[starts[i]:])
+		for j, e := range r.Entries {
+			r.log.add(e, positions[starts[i]+j])
+			r.writes.count(len(e.Data))
+		}
 		if r.log.state = r.log.with(r.HardState); r.MustSync {
 			r.log.savedCommit = r.log.commit
 		}
@@ -434,27 +425,15 @@ func (s state) with(hs *raftpb.HardState) state {
 	return s
 }
 
-// write is given records that include every state that has changed.
+// write treats a failure as a crash of Raft alone: each group drops what it had
+// not synced, keeps answering reads, and starts again once a write succeeds.
 func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	if len(records) == 0 {
 		return nil, true
 	}
-	w := c.newWrite(records, c.cutUnsaved)
-	c.carryOut(w)
-	if !c.noteWrite(w) {
-		return nil, false
-	}
-	for _, l := range c.logs {
-		l.dirty = false
-	}
-	return w.positions, true
-}
-
-// noteWrite treats a failure as a crash of Raft alone: each group drops what it had
-// not synced, keeps answering reads, and starts again once a write succeeds.
-func (c *core) noteWrite(w *logWrite) (ok bool) {
-	err := w.err
-	c.syncs.add(w.took)
+	began := c.host.uptime()
+	positions, err := c.file.Append(records)
+	c.syncs.add(c.host.uptime() - began)
 	if err != nil && c.writeErr == nil {
 		c.logger.Error("cannot write the log; this store takes no writes until it can", "err", err)
 	} else if err == nil && c.writeErr != nil {
@@ -463,19 +442,18 @@ func (c *core) noteWrite(w *logWrite) (ok bool) {
 	c.writeErr, c.writeAfter = err, c.ticks+heartbeatTicks
 	if err != nil {
 		for _, g := range c.held() {
-			g.unsynced = unsynced{}
 			g.stopRaft()
 			g.avoidLeading()
 		}
-		return false
+		return nil, false
 	}
-	if w.savesCut {
-		c.dropOldestSegment()
+	for _, l := range c.logs {
+		l.dirty = false
 	}
-	for _, record := range w.records {
+	for _, record := range records {
 		c.written.Add(int64(len(record)))
 	}
-	return true
+	return positions, true
 }
 
 // logs yields the log of each group, and then each tombstone.

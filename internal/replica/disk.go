@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// SlowSync is the time of a sync from which a leader stalls writes. A write waits for up to two.
+	// SlowSync is the time of a sync from which a leader stalls writes. A write waits for about six
+	// of them, since the core does nothing else meanwhile.
 	SlowSync = 250 * time.Millisecond
 	// slowFactor is how much quicker another disk must be to be worth a change of leader. Load slows
 	// all disks, or the processes that wait for them, by about as much.

@@ -31,7 +31,6 @@ type Group struct {
 	panel            []string      // see core.panelOf
 	clock            shardClock
 	announced        summary
-	unsynced         unsynced
 	acked            position              // the term and index of the last acknowledgement sent
 	removalAcks      map[string]removalAck // the latest, by store
 
@@ -183,7 +182,6 @@ func (g *Group) startRaft() {
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          1 << 20, // heartbeats queue behind this much on a slow link
 		CheckQuorum:               true,    // so that no vote is given while a leader is heard
-		AsyncStorageWrites:        true,    // see sync.go
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
@@ -195,15 +193,7 @@ func (g *Group) startRaft() {
 	g.campaignIn(0)
 }
 
-// stopRaft leaves the log as it is on disk. Like a crash, it drops what has not begun to be written, and every message that waits.
-func (g *Group) stopRaft() {
-	g.raft, g.leader = nil, raft.None
-	if u := &g.unsynced; len(u.syncing.entries) > 0 {
-		u.syncing.onceSynced = nil
-		g.core.awaitSync()
-	}
-	g.unsynced = unsynced{}
-}
+func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }
 
 // step passes a peer's message to Raft, if Raft is running. The message was sent age ticks ago, so it
 // shows only that the sender was alive then.
@@ -215,9 +205,6 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 		return fmt.Errorf("a %s is not from it to this store", m.GetType())
 	}
 	if g.steer(); g.raft == nil {
-		return nil
-	}
-	if m.GetTerm() > g.log.term && g.handsOverBesideStalledSync() {
 		return nil
 	}
 	kind := m.GetType()
@@ -287,15 +274,18 @@ func (g *Group) isNews(m *raftpb.Message) bool {
 	return g.acked != last
 }
 
-// advance follows up a ready that is now on disk, or is held for a sync.
-func (g *Group) advance(rd ready) {
+// advance follows up a Ready that is now on disk.
+func (g *Group) advance(rd raft.Ready) {
 	g.queue(rd.Messages, false)
-	g.followCommit()
+	if g.leadsThisTerm() {
+		g.ledTo = position{g.leaderTerm, g.log.commit}
+	}
 	named := false // the history has just got its identity, and so can have entries
 	for _, e := range rd.CommittedEntries {
 		if next, ok := configurationIn(e); ok {
 			previous := g.log.configurationAt(e.GetIndex() - 1)
 			named = named || previous.identity != next.identity
+			g.log.dirty = true // peers count on its knowing the configuration
 			change, ok := previous.changeTo(next)
 			if !ok { // as after `fanout recover`: Raft starts again, with the configuration that the log has
 				g.stopRaft()
@@ -304,12 +294,11 @@ func (g *Group) advance(rd ready) {
 			g.raft.ApplyConfChange(change)
 		}
 	}
-	g.deliver(rd.onceSynced)
-	g.deliver(rd.onceApplied)
+	g.raft.Advance(rd)
 	if named {
 		g.proposeTick()
 	}
-	for _, m := range slices.Concat(rd.Messages, rd.onceSynced) {
+	for _, m := range rd.Messages {
 		switch m.GetType() {
 		case raftpb.MsgSnap:
 			// So the leader repeats it on each heartbeat, and need not track the transfer.

@@ -57,7 +57,7 @@ func (g *Group) handOver() {
 		if !rep.rank.fit() && !(rep.rank.calm() && g.core.unreached()) {
 			continue
 		}
-		if own == rankLagging && !surplus && !g.wouldNotLag(name, rep) {
+		if own == rankLagging && !surplus && !rep.rank.calm() && g.lag.waited < stalledTicks {
 			continue
 		}
 		if urgent || g.mayReturnLead(name) {
@@ -68,12 +68,6 @@ func (g *Group) handOver() {
 			return
 		}
 	}
-}
-
-// wouldNotLag reports whether a follower would do better than this leader, which lags. It and a quorum must have all that
-// any store had a tick ago, since writes pause for a handover to a store that has died, or for one that needs a stalled disk's vote.
-func (g *Group) wouldNotLag(name string, r *report) bool {
-	return (r.rank.calm() || g.lag.waited >= stalledTicks) && g.hasSynced(name, g.syncedAtTick) && g.raft.BasicStatus().GetCommit() >= g.syncedAtTick
 }
 
 // isReady reports whether a leader's follower could answer writes at once. One that is busy would soon hand the lead on again.
@@ -103,13 +97,6 @@ func (g *Group) mayReturnLead(name string) bool {
 // isSteady reports whether a store has been neither silent nor slow for some time.
 func (c *core) isSteady(name string, d time.Duration) bool {
 	return c.host.uptime()-c.peer(name).steadySince >= d
-}
-
-// handsOverBesideStalledSync reports whether this store has just begun to give up its leads for a sync that does not end. For that
-// moment it takes in no new term, since saving one would hold up the loop, and with it the handovers of its other shards.
-func (g *Group) handsOverBesideStalledSync() bool {
-	w := g.core.sync
-	return w != nil && w.ticks >= syncLagTicks && w.ticks <= syncLagTicks+1 && g.hearsAll() && g.raft.BasicStatus().LeadTransferee != raft.None
 }
 
 // leave readies the node to stop, by handing over every lead.

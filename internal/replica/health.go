@@ -108,8 +108,8 @@ func (g *Group) couldLead(better func(name string, r *report) bool) bool {
 	})
 }
 
-// stuck reports whether the event loop or the log stands still. It may be called from any goroutine.
-func (c *core) stuck() bool { return c.host.uptime()-time.Duration(c.advancedAt.Load()) > stuckAfter }
+// stuck reports whether the event loop stands still. It may be called from any goroutine.
+func (c *core) stuck() bool { return c.host.uptime()-time.Duration(c.publishedAt.Load()) > stuckAfter }
 
 func (g *Group) hearsAll() bool {
 	holders := g.log.configuration().holders

@@ -248,7 +248,7 @@ func TestAStoreThatWakesAnswersOneHeartbeatOfMany(t *testing.T) {
 		require.NoError(t, g.step(leader, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leader.id, To: new(idOf("c")), Term: new(g.log.term)}, 0))
 	}
 	leader.outbox = nil
-	g.advance(g.takeReady())
+	g.advance(g.raft.Ready())
 	require.Len(t, leader.outbox, 1)
 	w.untilWritesSucceed()
 }

@@ -10,8 +10,6 @@ import (
 const (
 	// A replica whose work has waited for lagTicks is not fit to lead.
 	lagTicks = 4
-	// Nor is one whose sync has lasted for syncLagTicks. Sound disks stall for half a second now and then.
-	syncLagTicks = 7
 	// One whose work has waited for busyTicks is not calm. So a burst that slows all replicas alike moves no lead.
 	busyTicks = 2
 	// A leader whose work has waited for stalledTicks hands over to any replica that is fit, calm or not.
@@ -44,14 +42,10 @@ func (g *Group) measureLag() {
 	if g.applied >= min(m.commit, g.log.commit) && m.prepared.Load() >= m.preparations {
 		m.commit, m.preparations, m.waited = g.log.commit, m.begun.Load(), 0
 	}
-	syncing := 0
-	if w := g.core.sync; w != nil {
-		syncing = w.ticks
-	}
-	if max(m.waited, syncing) >= busyTicks {
+	if m.waited >= busyTicks {
 		m.busyTill = g.core.ticks + steadyTicks
 	}
-	if m.waited >= lagTicks || syncing >= syncLagTicks {
+	if m.waited >= lagTicks {
 		m.lagsTill = g.core.ticks + readyTicks
 	}
 }

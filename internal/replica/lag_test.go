@@ -57,7 +57,7 @@ func TestStoresWhoseMachinesAreAllSlowKeepTheirLeader(t *testing.T) {
 		term := w.term()
 		for range 5 {
 			for _, s := range w.stores {
-				s.jobTime = 600*time.Millisecond + w.upTo(400*time.Millisecond)
+				s.jobTime = 400*time.Millisecond + w.upTo(400*time.Millisecond)
 			}
 			w.run(3 * time.Second)
 			for _, s := range w.stores {
@@ -114,15 +114,12 @@ func TestALeaderThatOnlyOneFollowerCannotPingStays(t *testing.T) {
 	require.Equal(t, term, w.term())
 }
 
-func TestSimulationWithPingsAndSlowerDisks(t *testing.T) {
+func TestSimulationWithPings(t *testing.T) {
 	for seed := range *seeds / 6 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, "d", "e", "f")
 			w.pings = true
-			for _, s := range w.stores {
-				s.syncTime = func() time.Duration { return w.upTo(30 * time.Millisecond) } // so that many faults fall into a sync
-			}
 			w.simulate()
 		})
 	}

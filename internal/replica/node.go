@@ -253,16 +253,6 @@ func (n *Node) hangUp(to string)                { n.cfg.Peers.Get(to).HangUp() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
 func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
 
-func (n *Node) begin(job func()) (wait func()) {
-	ended := make(chan struct{})
-	n.run(func() func() {
-		job()
-		close(ended)
-		return func() {}
-	})
-	return func() { <-ended }
-}
-
 func (n *Node) muteFor(peer string) time.Duration {
 	if overdue := n.cfg.Peers.Get(peer).Overdue(); overdue > 0 {
 		return overdue - 8*n.cfg.Peers.Delay()

@@ -293,11 +293,6 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	}
 	if p.incarnation != v.incarnation {
 		c.flush() // what was meant for the old incarnation must not reach the new
-		// A leader may yet count what the old one has acknowledged. So its reports must show those entries, for the repair to copy.
-		for c.sync != nil {
-			c.awaitSyncs()
-			c.flush()
-		}
 		p.incarnation, p.clock, p.reports, p.foreign, p.outbox, p.owed = v.incarnation, peerClock{}, nil, nil, nil, true
 	}
 	now := c.host.uptime()

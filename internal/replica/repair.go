@@ -135,5 +135,5 @@ func (g *Group) contradicted(index uint64) error {
 // saveEntries writes to the log of a replica whose Raft node is not running.
 func (g *Group) saveEntries(entries []*raftpb.Entry, commit uint64) bool {
 	state := &raftpb.HardState{Term: new(g.log.term), Vote: new(g.log.vote), Commit: &commit}
-	return g.core.save([]ready{{Group: g, Ready: raft.Ready{HardState: state, Entries: entries, MustSync: true}}})
+	return g.core.save([]ready{{g, raft.Ready{HardState: state, Entries: entries, MustSync: true}}})
 }

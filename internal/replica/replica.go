@@ -14,7 +14,6 @@
 //
 //	node.go, copy.go      the real world: goroutines and sockets, and the calls of package transfer
 //	core.go               one turn of all groups, and their one write to disk
-//	sync.go               which writes to disk the loop does not wait for
 //	peer.go, clock.go     what stores tell each other, and what time it is
 //	group.go              one replica; the files below each hold a part of it
 //	survey.go             what it knows when it decides whom to wait for, and which history to follow

@@ -494,11 +494,6 @@ func (h *searchHost) run(job func() func()) {
 	})
 }
 
-func (h *searchHost) begin(job func()) (wait func()) {
-	job()
-	return func() {}
-}
-
 // fetchSnapshot succeeds at once, since outside a family every peer's snapshot is the shard's first state, as it was founded or restored.
 func (h *searchHost) fetchSnapshot(shard int, sources []string, atLeast uint64, done func(string, string, base, error)) {
 	if h.family != nil {

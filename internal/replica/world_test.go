@@ -221,7 +221,6 @@ type process struct {
 	busyUntil time.Duration // syncing, or paused
 	sendsAt   time.Duration // until then, what it sends waits for the CPU
 	syncing   time.Duration // how long a slow disk has held up its present turn
-	aside     bool          // it is in a job that begin was given
 	inbox     []func()
 	stuckAt   uint64         // if set, its machines can apply nothing from this index on
 	doomed    bool           // the power goes at its next sync
@@ -247,9 +246,6 @@ func (s *store) start() {
 	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger} // with no bystanders, or so few stores would all be asked
 	p.archive.disk = s.disk.archive
 	s.disk.log.OnSync = func() {
-		if p.aside && !p.doomed {
-			return // begin has taken the time
-		}
 		if s.syncTime != nil {
 			p.syncing += s.syncTime()
 			p.busyUntil, p.sendsAt = s.time+p.syncing, s.time+p.syncing
@@ -275,16 +271,10 @@ func (w *world) simulatedTime(_ []string, a slog.Attr) slog.Attr {
 
 func (s *store) kill() {
 	s.say("kill %s", s.name)
-	if p := s.process; p != nil && p.sync != nil && !p.doomed {
-		p.sync.wait() // The kernel has the bytes, and the next start syncs them.
-	}
 	s.process = nil
 }
 
 func (s *store) powerCut() {
-	if s.process != nil {
-		s.process.doomed = true
-	}
 	s.kill()
 	s.marks = nil
 	s.disk.log.PowerCut(s.rand)
@@ -401,28 +391,6 @@ func (p *process) run(job func() func()) {
 		limit = time.Second
 	}
 	p.store.after(p.store.jobTime+p.store.upTo(limit), func() { p.do(func() { p.later(limit, job()) }) })
-}
-
-// begin writes only at the end of the sync's time, so a power cut before then leaves nothing.
-func (p *process) begin(job func()) (wait func()) {
-	s := p.store
-	end := s.time + p.syncing + s.upTo(3*time.Millisecond)
-	if s.syncTime != nil {
-		end = max(end, s.time+p.syncing+s.syncTime())
-	}
-	wait = func() {
-		if job == nil {
-			return
-		}
-		if end > s.time+p.syncing {
-			p.syncing, p.busyUntil, p.sendsAt = end-s.time, end, max(p.sendsAt, end)
-		}
-		p.aside = true
-		job()
-		job, p.aside = nil, false
-	}
-	s.after(end-s.time, func() { p.do(wait) })
-	return wait
 }
 
 func (p *process) recoveryAsked(shard int) bool {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -45,14 +44,12 @@ type segment struct {
 	records int
 }
 
-// A Log is not safe for concurrent use, except that Read, OldestReader, Oldest and Segments may be called during an Append.
+// A Log is not safe for concurrent use.
 type Log struct {
 	disk         Disk
 	segmentBytes int
-	rolling      sync.Mutex // is held while Append adds a segment
 	segments     []*segment // with consecutive ids
 	ragged       bool       // a failed write may have left bytes behind the last batch
-	dropped      bool       // a segment has been deleted since the folder was synced
 	damage       error
 }
 
@@ -201,9 +198,6 @@ func (l *Log) Damage() error { return l.damage }
 // Append writes one or more records as a batch, and syncs once. After an error
 // the batch may or may not survive a crash, and the log can still be used.
 func (l *Log) Append(records [][]byte) ([]Position, error) {
-	if err := l.syncDrop(); err != nil {
-		return nil, err
-	}
 	if l.ragged {
 		if err := l.trim(); err != nil {
 			return nil, err
@@ -263,16 +257,8 @@ func (l *Log) roll() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.rolling.Lock()
-	defer l.rolling.Unlock()
 	l.segments = append(l.segments, s)
 	return nil
-}
-
-func (l *Log) listed() []*segment {
-	l.rolling.Lock()
-	defer l.rolling.Unlock()
-	return l.segments
 }
 
 func (l *Log) newest() *segment {
@@ -283,11 +269,11 @@ func (l *Log) newest() *segment {
 }
 
 // Read returns a record of a segment that has not been dropped.
-func (l *Log) Read(p Position) ([]byte, error) { return l.listed()[p.Segment-l.Oldest()].read(p) }
+func (l *Log) Read(p Position) ([]byte, error) { return l.segments[p.Segment-l.Oldest()].read(p) }
 
 // OldestReader returns a Read for the first segment that any goroutine may call,
 // until that segment is dropped.
-func (l *Log) OldestReader() func(Position) ([]byte, error) { return l.listed()[0].read }
+func (l *Log) OldestReader() func(Position) ([]byte, error) { return l.segments[0].read }
 
 func (s *segment) read(p Position) ([]byte, error) {
 	record := make([]byte, p.size)
@@ -301,30 +287,19 @@ func (s *segment) read(p Position) ([]byte, error) {
 }
 
 // Segments returns how many segments the log has.
-func (l *Log) Segments() int { return len(l.listed()) }
+func (l *Log) Segments() int { return len(l.segments) }
 
 // Oldest returns the number of the first segment. The log must have one.
-func (l *Log) Oldest() uint32 { return l.listed()[0].id }
+func (l *Log) Oldest() uint32 { return l.segments[0].id }
 
-// DropOldest deletes the first segment, which must not be the only one. A crash before the next Append may bring it back.
+// DropOldest deletes the first segment, which must not be the only one.
 func (l *Log) DropOldest() error {
-	if err := l.syncDrop(); err != nil { // or else a crash could leave a gap
-		return err
-	}
 	s := l.segments[0]
 	if err := l.disk.Remove(nameOf(s.id)); err != nil {
 		return err
 	}
-	l.segments, l.dropped = l.segments[1:], true
-	return s.file.Close()
-}
-
-func (l *Log) syncDrop() (err error) {
-	if l.dropped {
-		err = l.disk.Sync()
-		l.dropped = err != nil
-	}
-	return err
+	l.segments = l.segments[1:]
+	return errors.Join(l.disk.Sync(), s.file.Close())
 }
 
 func (l *Log) remove(id uint32) error {
