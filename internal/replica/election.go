@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -38,6 +39,7 @@ type election struct {
 	avoidLeadTill     int // the core's tick until which others make better leaders
 	restsTill         int // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
+	syncedAtTick      uint64         // the furthest that any store had, at a leader's last tick
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
 	returnAt          map[uint64]int // by heir: the value of led from which it may have the lead back
 	followers         map[uint64]follower
@@ -186,6 +188,8 @@ func (g *Group) tickLeader() {
 	}
 	g.watchHeirs()
 	g.handOver()
+	g.syncedAtTick = 0
+	g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { g.syncedAtTick = max(g.syncedAtTick, p.Match) })
 }
 
 func (g *Group) isRejoining(name string) bool {

@@ -57,7 +57,7 @@ func (g *Group) handOver() {
 		if !rep.rank.fit() && !(rep.rank.calm() && g.core.unreached()) {
 			continue
 		}
-		if own == rankLagging && !surplus && !rep.rank.calm() && g.lag.waited < stalledTicks {
+		if own == rankLagging && !surplus && !g.wouldNotLag(name, rep) {
 			continue
 		}
 		if urgent || g.mayReturnLead(name) {
@@ -68,6 +68,12 @@ func (g *Group) handOver() {
 			return
 		}
 	}
+}
+
+// wouldNotLag reports whether a follower would do better than this leader, which lags. It and a quorum must have all that
+// any store had a tick ago, since writes pause for a handover to a store that has died, or for one that needs a stalled disk's vote.
+func (g *Group) wouldNotLag(name string, r *report) bool {
+	return (r.rank.calm() || g.lag.waited >= stalledTicks) && g.hasSynced(name, g.syncedAtTick) && g.raft.BasicStatus().GetCommit() >= g.syncedAtTick
 }
 
 // isReady reports whether a leader's follower could answer writes at once. One that is busy would soon hand the lead on again.

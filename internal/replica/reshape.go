@@ -150,9 +150,11 @@ func (g *Group) couldCommit(r configuration) bool {
 func quorumOf(voters int) int { return voters/2 + 1 }
 
 // keepsUp reports whether a member has all that was committed one heartbeat ago.
-func (g *Group) keepsUp(name string) (ok bool) {
+func (g *Group) keepsUp(name string) bool { return g.hasSynced(name, g.commitAtHeartbeat) }
+
+func (g *Group) hasSynced(name string, index uint64) (ok bool) {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		ok = ok || id == idOf(name) && p.Match >= g.commitAtHeartbeat
+		ok = ok || id == idOf(name) && p.Match >= index
 	})
 	return ok
 }
