@@ -57,7 +57,7 @@ func TestStoresWhoseMachinesAreAllSlowKeepTheirLeader(t *testing.T) {
 		term := w.term()
 		for range 5 {
 			for _, s := range w.stores {
-				s.jobTime = 400*time.Millisecond + w.upTo(400*time.Millisecond)
+				s.jobTime = 600*time.Millisecond + w.upTo(400*time.Millisecond)
 			}
 			w.run(3 * time.Second)
 			for _, s := range w.stores {
