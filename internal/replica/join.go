@@ -49,7 +49,8 @@ type rejoin struct {
 	// rejoinAt is the end of the best log in a conclusive poll, one that every voter has answered. Any
 	// such poll is safe, so rejoinAt keeps the earliest end: under load, a target that kept rising
 	// could never be reached.
-	rejoinAt position
+	rejoinAt      position
+	foundByQuorum uint64 // see heldByQuorum
 	// knownCommit is the latest entry that any replica has reported as committed. It is used only to
 	// detect loss: if no voter's log reaches it, two disks have lost it.
 	knownCommit position
@@ -207,6 +208,9 @@ func (g *Group) join() {
 		}
 		g.phase, g.rejoinAt, g.current = repairing, p.best, false
 		g.log.enterTerm(p.term, idOf(g.core.name))
+	}
+	if g.phase == repairing {
+		g.noteFoundByQuorum()
 	}
 	switch {
 	case g.phase == polling:

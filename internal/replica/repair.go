@@ -109,17 +109,24 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 // heldByQuorum returns the commit index or, during a repair, a later one that this log and another voter's both had when
 // they started. Those entries may have been acknowledged, although neither had time to save that they were committed.
 func (g *Group) heldByQuorum() uint64 {
-	l, held := g.log, g.log.commit
-	own := l.configurationAt(l.last().index)
-	if g.phase != repairing || !own.votes(g.core.name) || quorumOf(len(own.voters)) > 2 {
-		return held
+	if g.phase == repairing && g.log.has(g.found) {
+		return max(g.log.commit, g.foundByQuorum)
+	}
+	return g.log.commit
+}
+
+// noteFoundByQuorum keeps what reports say of that, since the store drops them whenever another of its shards gives way.
+func (g *Group) noteFoundByQuorum() {
+	own := g.log.configurationAt(g.log.last().index)
+	if !own.votes(g.core.name) || quorumOf(len(own.voters)) > 2 {
+		g.foundByQuorum = 0
+		return
 	}
 	for _, name := range own.voters {
-		if r := g.reportOf(name); r != nil && r.found.term == g.found.term && l.has(g.found) {
-			held = max(held, min(r.found.index, g.found.index))
+		if r := g.reportOf(name); r != nil && r.found.term == g.found.term {
+			g.foundByQuorum = max(g.foundByQuorum, min(r.found.index, g.found.index))
 		}
 	}
-	return held
 }
 
 // contradicted handles a better log of the same history that lacks a committed entry. The shard has then gone on

@@ -371,6 +371,26 @@ func TestAFolderThatIsPutBackIsJudgedBeforeItsSnapshotComes(t *testing.T) {
 	require.True(t, b.keepsLastWrite())
 }
 
+// A store drops all reports when another of its shards gives way.
+func TestAFolderThatIsPutBackIsJudgedByItsPollThoughReportsAreDropped(t *testing.T) {
+	t.Parallel()
+	w, latest := goOnWithoutLastWrite(t)
+	a, b := w.store("a"), w.store("b")
+	w.run(time.Minute)
+	a.restartWith(latest[a])
+	w.run(5 * time.Second)
+	b.restartWith(latest[b])
+	for start := w.time; b.process.group(0).phase == polling; w.run(time.Microsecond) {
+		require.Less(t, w.time-start, time.Second)
+	}
+	w.cutBetween(a, b)
+	b.process.newIncarnationInRun()
+	w.run(5 * time.Second)
+	clear(w.cut)
+	w.untilWhole()
+	require.True(t, b.keepsLastWrite())
+}
+
 func TestKnownAFolderThatIsPutBackAloneKeepsItsLastWrite(t *testing.T) {
 	t.Parallel()
 	w, latest := goOnWithoutLastWrite(t)
