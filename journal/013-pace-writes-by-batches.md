@@ -53,6 +53,7 @@ none of the three quite kept up, and 3 to 16% of requests got 503.
 It costs latency: under load a request waits up to shards / 500 seconds, which is 0.6 s with 300 shards, so senders need
 that many requests in flight. Waiting samples hold memory, so pacing stops when they have a quarter of the node's pool, and
 new requests get 503 at a half. A leader also does three shards' look-ups while its two peers do none.
+[195](195-give-each-leader-a-turn-in-every-round.md) bounds that wait.
 
 **We missed 3 µs.** The next step, not tried, is to send a 128-bit hash of the labels, and the labels only when the leader
 does not know it. We estimate that it saves 1 to 1.5 µs, and most of the memory of waiting samples. It needs a second round

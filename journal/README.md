@@ -26,6 +26,9 @@ Add a line here for each new entry; a test checks that.
 | [009](009-ask-both-peers.md) | A replica that starts asks both peers how far it had got |
 | [013](013-pace-writes-by-batches.md) | Pace writes by batches, and give a triple one leader |
 | [080](080-name-a-series-by-its-digest.md) | Name a series by its digest, and gather a leader's proposals |
+| [195](195-give-each-leader-a-turn-in-every-round.md) | Give each leader a turn in every round |
+| [196](196-let-senders-take-turns.md) | Let senders take turns |
+| [197](197-pause-young-bodies.md) | On a full link, pause the youngest bodies |
 | [081](081-divide-sample-time-among-ha-senders.md) | Divide sample time among an HA group's senders |
 | [095](095-elect-a-sender-for-each-series.md) | Elect an HA sender for each series, in its shard |
 | [096](096-list-ha-senders-on-query-nodes.md) | List HA senders on the query nodes, and know a sender by its requests |
@@ -41,6 +44,9 @@ Add a line here for each new entry; a test checks that.
 | [179](179-audit-with-a-second-judge.md) | Audit release 0.2.0 with a second judge |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |
 | [024](024-ask-the-kernel-who-is-slow.md) | Ask the kernel whether the link or the process is slow |
+| [193](193-let-only-a-ready-replica-lead.md) | Let only a replica that is ready lead |
+| [194](194-replace-a-leader-that-answers-no-ping.md) | Replace a leader that answers no ping |
+| [198](198-keep-syncs-on-the-event-loop-for-now.md) | Keep syncs on the event loop, for now |
 | [025](025-fence-late-copies-and-leavers.md) | Fence late copies of a batch, and replicas that were dropped unawares |
 | [029](029-remember-leavers-in-the-roster.md) | Keep a dropped replica in the roster until it says that it has stopped |
 | [032](032-stop-on-the-evidence-of-a-commit.md) | Stop for two bad disks on the evidence of a commit |

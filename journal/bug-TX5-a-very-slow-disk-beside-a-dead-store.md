@@ -18,3 +18,5 @@ and a new slow leader takes nine syncs to its first receipt. To mend that, the s
 **Test.** `replica.TestAVerySlowDiskBesideADeadStoreKeepsItsLeader` and `TestAnElectionBesideARejoiningStoreWaitsForAVerySlowDisk`. `TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong` and `TestKnownAnElectionBetweenTwoSlowDisksTakesLong` are expected to fail.
 
 **Cost.** A number in the reports between stores.
+
+[198](198-keep-syncs-on-the-event-loop-for-now.md) took the syncs out of the loop, and found that this does not end it.
