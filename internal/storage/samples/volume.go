@@ -12,11 +12,17 @@ type Volume struct {
 	Lived float64
 }
 
-// Looks returns how many of some series are worth a look, to estimate their volume in a window: one for each
-// day of all their windows together. A look costs about what reading the series does, so beyond a few, only one in seriesPerLook gets one.
+// Looks returns how many of some series are worth a look, to estimate their volume in a window: one
+// for each day of all their windows together. For a rule, a look at each would cost as much as the scan.
 func Looks(series float64, mint, maxt int64) int {
-	const few, most, seriesPerLook = 2, 16, 64
-	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, few-1+series/seriesPerLook, most-1))
+	const most = 16
+	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, most-1))
+}
+
+// QuickLooks is Looks for the price of every fragment. A look costs about what reading the series does, so beyond two, few series get one.
+func QuickLooks(series float64, mint, maxt int64) int {
+	const few, seriesPerLook = 2, 64
+	return min(Looks(series, mint, maxt), few+int(series/seriesPerLook))
 }
 
 // spread returns the ith of n ids that are spread evenly over a list.
@@ -32,12 +38,20 @@ func (v *View) meanLifetime(ids []ID, n int, mint, maxt int64) float64 {
 	return interval + sum/float64(n)
 }
 
-// Volume estimates that from the entries of a few of the series, and reads no chunk. The series
+// Volume estimates that from the entries of a few of the series, and reads no chunk.
+func (v *View) Volume(ids []ID, mint, maxt int64) Volume { return v.volume(ids, mint, maxt, Looks) }
+
+// QuickVolume is Volume by QuickLooks.
+func (v *View) QuickVolume(ids []ID, mint, maxt int64) Volume {
+	return v.volume(ids, mint, maxt, QuickLooks)
+}
+
+// volume scales what it finds by lifetimes. The series
 // of a selector differ most in how long they lived, so it looks at the spans of many more.
-func (v *View) Volume(ids []ID, mint, maxt int64) (all Volume) {
+func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int64) int) (all Volume) {
 	const spansPerLook = 16
 	mint = max(mint, v.floor)
-	looked := min(len(ids), Looks(float64(len(ids)), mint, maxt))
+	looked := min(len(ids), looks(float64(len(ids)), mint, maxt))
 	for i := range looked {
 		id := spread(ids, i, looked)
 		var one Volume

@@ -153,12 +153,12 @@ func (s *Scan) load(l leaf) (load operator.Load) {
 	if load.Classes = load.Series; s.projects {
 		load.Classes = float64(len(s.readings[l.reading].classes))
 	}
-	if load.Series > 0 && samples.Looks(load.Series, mint, maxt) <= len(s.parts) {
-		load.Add(s.parts[largest].view.Volume(ids(largest), mint, maxt), load.Series/float64(len(ids(largest))))
+	if load.Series > 0 && samples.QuickLooks(load.Series, mint, maxt) <= len(s.parts) {
+		load.Add(s.parts[largest].view.QuickVolume(ids(largest), mint, maxt), load.Series/float64(len(ids(largest))))
 		return load
 	}
 	for i := range s.parts {
-		load.Add(s.parts[i].view.Volume(ids(i), mint, maxt), 1)
+		load.Add(s.parts[i].view.QuickVolume(ids(i), mint, maxt), 1)
 	}
 	return load
 }
