@@ -1,6 +1,6 @@
 # Hedge on silence, and take the hedge back
 
-Since [078](078-one-account-of-a-peers-health.md), these bounds are kept in `transport`, for all reads.
+Since [078](078-one-account-of-a-peers-health.md), these bounds are kept in `transport`, for all reads. [230](230-pass-over-stores-that-lag.md) hedges small jobs sooner.
 
 ## Problem
 

@@ -128,6 +128,10 @@ Add a line here for each new entry; a test checks that.
 | | Under load |
 | --- | --- |
 | [008](008-hedge-on-silence.md) | Hedge on silence, and take the hedge back |
+| [230](230-pass-over-stores-that-lag.md) | Pass over stores that lag, and hedge the last few |
+| [229](229-keep-columns-and-windows-in-memory.md) | Keep the labels that queries test as packed columns, and class only live series |
+| [231](231-price-look-ups-by-their-kind.md) | Price look-ups by their kind, and count a tally by numbers |
+| [232](232-what-a-call-costs.md) | What a call costs a store, and two things that it need not do |
 | [014](014-shuffle-in-stateless-pieces.md) | Shuffle in stateless pieces, on the query nodes |
 | [015](015-trust-first-then-estimate.md) | Send every fragment on trust, and estimate only those that turn out large |
 | [016](016-cache-steps-until-a-write-touches-them.md) | Cache steps until a write touches them |
