@@ -19,7 +19,7 @@ A posting is 4 bytes, copied and verified at 10 GB/s: 0.4 ns. A test of a few bi
 2. **Packed columns.** A label's value number for every row, in as few bits as it takes, is made from that label's postings in one verified pass.
 3. **The series of a window,** as far as blocks have them, are kept as a bitmap until the blocks change. Windows are rounded outward, so sliding ones share it. Heads are asked directly, so a series that comes back needs no invalidation.
 4. **A selection keeps all ids, but classes and pairs a series only once a window has had it.** A month of churn no longer counts as a flood, which was selected anew for each query.
-5. **A price looks at two series and one in 64,** up to 16, and scales by the lifetimes of 16 times as many.
+5. **A price looks at four series of a shard and one in 64,** up to 16. A count that may refuse a query still looks at 16.
 
 Columns and bitmaps are made only once going without them has cost as much as making them. They share the selections' 3/32 of the memory limit, take at most half of it, and go after 90 to 180 s without use, when another is added.
 
@@ -41,9 +41,14 @@ Milliseconds of CPU on one store, before any sample is read. The machine was bus
 | Kept: one job, now | 0.47 | 0.11 to 0.19 | 3 |
 | Kept: one job's week | 1.3 | 0.4 to 0.7 | 3 |
 
-Changes 1, 2 and 4 were not timed apart, except for pairing only live series: a new ratio of two metrics went from 26 ms to 6.8. The rows of kept selections are 3 and 5 alone. The gain of 5 was lost in the noise; its mean prices moved by under 4%.
+Changes 1, 2 and 4 were not timed apart, except for pairing only live series: a new ratio of two metrics went from 26 ms to 6.8. The rows of kept selections are 3 and 5 alone. The gain of 5 was lost in the noise, and it was timed in the form that failed.
 
 New selectors are still about eight times their roofline. The profile is flat: leaving out forgotten series, the window's bitmap, the grouping's columns and copying the record each take a seventh to a fifth, mostly in cache misses.
+
+## What failed
+
+The commit "Price look-ups by their kind, count a tally by numbers, and pair only live series" scaled a few series' samples by the lifetimes of many more. But one backfilled sample makes a series of a minute live for days.
+Three faults then ended with a small read refused, as needing 240 MiB. "Do not scale an estimate by lifetimes" removed it.
 
 ## Not built
 

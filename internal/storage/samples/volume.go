@@ -19,23 +19,10 @@ func Looks(series float64, mint, maxt int64) int {
 	return 1 + int(min(series*max(float64(maxt)-float64(mint), 0)/dayMillis, most-1))
 }
 
-// QuickLooks is Looks for the price of every fragment. A look costs about what reading the series does, so beyond two, few series get one.
+// QuickLooks is Looks for the price of every fragment. A look costs about what reading the series does, so beyond four, few series get one.
 func QuickLooks(series float64, mint, maxt int64) int {
-	const few, seriesPerLook = 2, 64
+	const few, seriesPerLook = 4, 64
 	return min(Looks(series, mint, maxt), few+int(series/seriesPerLook))
-}
-
-// spread returns the ith of n ids that are spread evenly over a list.
-func spread(ids []ID, i, n int) ID { return ids[(2*i+1)*len(ids)/(2*n)] }
-
-// meanLifetime returns how long n of some series lived in a window. Each gets a usual interval more, since one sample takes no time.
-func (v *View) meanLifetime(ids []ID, n int, mint, maxt int64) float64 {
-	const interval = 15_000
-	var sum float64
-	for i := range n {
-		sum += v.Lifetime(spread(ids, i, n), mint, maxt)
-	}
-	return interval + sum/float64(n)
 }
 
 // Volume estimates that from the entries of a few of the series, and reads no chunk.
@@ -46,14 +33,11 @@ func (v *View) QuickVolume(ids []ID, mint, maxt int64) Volume {
 	return v.volume(ids, mint, maxt, QuickLooks)
 }
 
-// volume scales what it finds by lifetimes. The series
-// of a selector differ most in how long they lived, so it looks at the spans of many more.
 func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int64) int) (all Volume) {
-	const spansPerLook = 16
 	mint = max(mint, v.floor)
 	looked := min(len(ids), looks(float64(len(ids)), mint, maxt))
 	for i := range looked {
-		id := spread(ids, i, looked)
+		id := ids[(2*i+1)*len(ids)/(2*looked)]
 		var one Volume
 		for b := range v.blocksIn(mint, maxt) {
 			own := *b
@@ -66,10 +50,6 @@ func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int
 			one.Lived = share(mint, maxt, first, last)
 		}
 		all.Add(one, float64(len(ids))/float64(looked))
-	}
-	if looked > 1 && looked < len(ids) {
-		longer := v.meanLifetime(ids, min(len(ids), spansPerLook*looked), mint, maxt) / v.meanLifetime(ids, looked, mint, maxt)
-		all.Samples, all.Bytes, all.Tabled, all.Lived = longer*all.Samples, longer*all.Bytes, longer*all.Tabled, min(longer*all.Lived, all.Histograms)
 	}
 	return all
 }

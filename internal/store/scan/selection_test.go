@@ -159,3 +159,17 @@ func TestARuleIsPricedForAllItsShards(t *testing.T) {
 	require.Equal(t, 7.0, price.Series)
 	require.InEpsilon(t, 7*600, price.Samples, 0.01)
 }
+
+// A series' span says nothing of its samples: these lived for days, and have two each.
+func TestOneOldSampleDoesNotInflateAnEstimate(t *testing.T) {
+	const series, end = 300, 6 * 24 * hour
+	s := newSelectionShard(t)
+	s.write(0, 3, 0)
+	s.flush()
+	s.write(0, series, end)
+	v := s.db.View()
+	defer v.Close()
+	ids := s.find(end).ids
+	require.InEpsilon(t, series, v.Volume(ids, 0, end).Samples, 0.2)
+	require.InEpsilon(t, series, v.QuickVolume(ids, 0, end).Samples, 0.2)
+}
