@@ -23,7 +23,7 @@ In a loop, preparing a fragment that selects nothing takes 6 to 10 µs, and a st
 
     go test ./internal/cluster/transport -run XXX -bench Call
 
-@CALL@
+That gives the CPU of both ends, beside a bare socket.
 
 ## What was changed
 
