@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"math"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
@@ -13,6 +14,9 @@ const laneOverlap = 6
 // zeros of either sign, it is the first. It is a NaN only if all are.
 func extremes(sign float64) func(*batch, []float64) {
 	return func(b *batch, out []float64) {
+		if b.extremesByRanges(sign, out) {
+			return
+		}
 		l := lanes{vs: b.vs, lo: b.lo, hi: b.hi, p: sign, a: out, b: out}
 		if b.Width <= laneOverlap*b.Step && b.Len > 2 && foldLanes(&l, maxima) {
 			for i, lo := range b.lo {
@@ -45,6 +49,55 @@ func extremes(sign float64) func(*batch, []float64) {
 			}
 		}
 	}
+}
+
+// extremesByRanges is extremes for steps of many samples, and reports whether it served. It passes over each window in
+// vectors. In a long window it takes the extreme of each whole block of samples in place of those.
+func (b *batch) extremesByRanges(sign float64, out []float64) bool {
+	const fewest, block, long = 8, 64, 512 // samples
+	if !findsGreatestQuickly() || len(b.vs) < fewest*b.Len {
+		return false
+	}
+	vs, blocks := b.vs, b.floats[:0]
+	for i, lo := range b.lo {
+		hi, most := b.hi[i], 0.0
+		if hi-lo < long || b.Len <= 2 {
+			most = greatest(vs[lo:hi], sign)
+		} else {
+			from, to := lo/block+1, (hi-1)/block
+			for len(blocks) < to {
+				blocks = append(blocks, greatest(vs[block*len(blocks):][:block], sign))
+			}
+			most = max(greatest(vs[lo:lo+block], sign), greatest(blocks[from:to], 1), greatest(vs[hi-block:hi], sign))
+		}
+		if out[i] = sign * most; most == 0 || math.IsInf(most, -1) {
+			out[i] = firstEqual(vs[lo:hi], out[i])
+		}
+	}
+	b.floats = blocks
+	return true
+}
+
+// firstEqual returns a zero with the sign of the first, and tells an infinity from a window of NaNs or an empty one.
+func firstEqual(vs []float64, v float64) float64 {
+	if j := slices.Index(vs, v); j >= 0 {
+		return vs[j]
+	}
+	if len(vs) == 0 {
+		return steps.Absent
+	}
+	return math.NaN()
+}
+
+// greatestPortable returns the greatest of vs times sign, and of -Inf. It passes over NaNs. A zero may have either sign.
+func greatestPortable(vs []float64, sign float64) float64 {
+	most := math.Inf(-1)
+	for _, v := range vs {
+		if sign*v > most {
+			most = sign * v
+		}
+	}
+	return most
 }
 
 // nanCount is how many NaNs there are of each sign. In the order of flip they lie beyond the

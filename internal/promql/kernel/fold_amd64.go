@@ -61,3 +61,28 @@ func (o ordered) replaceInLanes(leaving, entering []int64) bool {
 
 //go:noescape
 func replaceAVX512(keys *int64, room int, leaving, entering *int64, n int)
+
+func findsGreatestQuickly() bool { return hasAVX2 }
+
+// greatest is greatestPortable, eight values at once where the processor can.
+func greatest(vs []float64, sign float64) float64 {
+	if hasAVX2 && len(vs) >= 8 {
+		return greatestAVX2(&vs[0], len(vs), sign)
+	}
+	return greatestPortable(vs, sign)
+}
+
+//go:noescape
+func greatestAVX2(vs *float64, n int, sign float64) float64
+
+// prefixSums is prefixSumsPortable, eight values at once where the processor can.
+func prefixSums(vs []float64, before []int64) (size int64, ok bool) {
+	if hasAVX512 && len(vs) >= 8 {
+		before[0] = 0
+		return prefixSumsAVX512(&vs[0], &before[1:][:len(vs)][0], len(vs))
+	}
+	return prefixSumsPortable(vs, before)
+}
+
+//go:noescape
+func prefixSumsAVX512(vs *float64, sums *int64, n int) (size int64, ok bool)

@@ -45,3 +45,32 @@ sample:
 	VMOVUPD Y4, (AX)
 	VZEROUPPER
 	RET
+
+// KEEP takes eight values into the greatest so far, which a NaN leaves as they are.
+#define KEEP(at) VMULPD (at), Y4, Y2; VMULPD 32(at), Y4, Y3; VMAXPD Y0, Y2, Y0; VMAXPD Y1, Y3, Y1
+
+// func greatestAVX2(vs *float64, n int, sign float64) float64
+TEXT ·greatestAVX2(SB), NOSPLIT, $0-32
+	MOVQ         vs+0(FP), SI
+	MOVQ         n+8(FP), CX
+	LEAQ         -64(SI)(CX*8), CX        // the last eight, which may overlap those before
+	VBROADCASTSD sign+16(FP), Y4
+	MOVQ         $0xfff0000000000000, AX  // -Inf
+	VMOVQ        AX, X0
+	VBROADCASTSD X0, Y0
+	VMOVAPD      Y0, Y1
+
+loop:
+	KEEP(SI)
+	ADDQ         $64, SI
+	CMPQ         SI, CX
+	JCS          loop
+	KEEP(CX)
+	VMAXPD       Y0, Y1, Y0
+	VEXTRACTF128 $1, Y0, X1
+	VMAXPD       X0, X1, X0
+	VUNPCKHPD    X0, X0, X1
+	VMAXSD       X0, X1, X0
+	VMOVSD       X0, ret+24(FP)
+	VZEROUPPER
+	RET

@@ -364,3 +364,60 @@ last:
 	JNZ  pair
 	VZEROUPPER
 	RET
+
+// func prefixSumsAVX512(vs *float64, sums *int64, n int) (size int64, ok bool)
+//
+// Z5 has the sum so far in each lane, and Z6 gathers the size.
+TEXT ·prefixSumsAVX512(SB), NOSPLIT, $0-33
+	MOVQ   vs+0(FP), SI
+	MOVQ   sums+8(FP), DI
+	MOVQ   n+16(FP), CX
+	ZERO(Z4)
+	ZERO(Z5)
+	ZERO(Z6)
+	CONSTANT($7, Z7)
+	KXNORB K1, K1, K1
+
+loop:
+	CMPQ  CX, $8
+	JGE   eight
+	MOVQ  $-1, AX
+	BZHIQ CX, AX, AX
+	KMOVB AX, K1
+
+eight:
+	VMOVUPD.Z  (SI), K1, Z0
+	VCVTTPD2QQ Z0, Z1
+	VCVTQQ2PD  Z1, Z2
+	VCMPPD     DIFFERS, Z0, Z2, K2
+	KORTESTB   K2, K2
+	JNZ        done
+	VPSRAQ     $63, Z1, Z2
+	VPTERNLOGQ $0xf6, Z2, Z1, Z6 // or x^x>>63
+	VALIGNQ    $7, Z4, Z1, Z2
+	VPADDQ     Z2, Z1, Z1
+	VALIGNQ    $6, Z4, Z1, Z2
+	VPADDQ     Z2, Z1, Z1
+	VALIGNQ    $4, Z4, Z1, Z2
+	VPADDQ     Z2, Z1, Z1
+	VPADDQ     Z5, Z1, Z2
+	VMOVDQU64  Z2, K1, (DI)
+	VPERMQ     Z1, Z7, Z1
+	VPADDQ     Z1, Z5, Z5
+	ADDQ       $64, SI
+	ADDQ       $64, DI
+	SUBQ       $8, CX
+	JGT        loop
+
+done:
+	TESTQ   CX, CX
+	SETLE   ok+32(FP)
+	VALIGNQ $4, Z6, Z6, Z2
+	VPORQ   Z2, Z6, Z6
+	VALIGNQ $2, Z6, Z6, Z2
+	VPORQ   Z2, Z6, Z6
+	VALIGNQ $1, Z6, Z6, Z2
+	VPORQ   Z2, Z6, Z6
+	VMOVQ   X6, size+24(FP)
+	VZEROUPPER
+	RET

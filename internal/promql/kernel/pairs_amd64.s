@@ -5,6 +5,7 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "avx512_amd64.h"
 
 DATA thousand<>+0(SB)/8, $1000.0
 GLOBL thousand<>(SB), RODATA|NOPTR, $8
@@ -19,9 +20,6 @@ GLOBL nearGaps<>(SB), RODATA|NOPTR, $8
 #define LT $0x11
 #define GE $0x1d
 
-// DIVIDE is that of rate_avx512_amd64.s.
-#define DIVIDE(x, divisor, reciprocal) VMULPD reciprocal, x, Z7; VFNMADD231PD divisor, Z7, x; VFMADD213PD Z7, reciprocal, x
-
 #define LISTS \
 	MOVQ first_v+8(FP), R8       \
 	MOVQ first_ages+16(FP), R9   \
@@ -31,14 +29,14 @@ GLOBL nearGaps<>(SB), RODATA|NOPTR, $8
 	MOVQ last_slots+48(FP), R13  \
 	MOVQ out+56(FP), DI
 
-// SCALE leaves the changes times the factors (Z3) in Z1, and the windows that are near zero in K2.
+// SCALE leaves the changes times the factors (Z7) in Z1, and the windows that are near zero in K2.
 #define SCALE \
 	VMOVUPD (R8)(DX*8), Z0  \
 	VMOVUPD (R11)(DX*8), Z1 \
 	VSUBPD  Z0, Z1, Z1      \
 	VMULPD  Z8, Z0, Z2      \
 	VCMPPD  LT, Z1, Z2, K2  \
-	VMULPD  Z3, Z1, Z1
+	VMULPD  Z7, Z1, Z1
 
 // NEXT stores a vector and goes on, unless it is the last or K2 stops it.
 #define NEXT(loop) \
@@ -60,7 +58,7 @@ TEXT ·fillRatesAVX512(SB), NOSPLIT, $0-88
 	MOVQ         n+72(FP), CX
 	LEAQ         -8(CX), SI
 	VBROADCASTSD pairedRates_reach(BX), Z8
-	VBROADCASTSD pairedRates_factor(BX), Z3
+	VBROADCASTSD pairedRates_factor(BX), Z7
 	CMPQ         pairedRates_factor(BX), $0
 	JEQ          uneven
 
@@ -94,10 +92,10 @@ measure:
 	DIVIDE(Z4, Z9, Z10)
 	DIVIDE(Z5, Z9, Z10)
 	DIVIDE(Z6, Z9, Z10)
-	VADDPD    Z4, Z6, Z3
-	VADDPD    Z5, Z3, Z3
-	VDIVPD    Z6, Z3, Z3
-	DIVIDE(Z3, Z11, Z12)
+	VADDPD    Z4, Z6, Z7
+	VADDPD    Z5, Z7, Z7
+	VDIVPD    Z6, Z7, Z7
+	DIVIDE(Z7, Z11, Z12)
 	SCALE
 	KORB      K3, K2, K2
 	NEXT(measure)
@@ -188,7 +186,7 @@ TEXT ·lastRatesAVX512(SB), NOSPLIT, $0-72
 	LISTS
 	MOVQ         n+64(FP), CX
 	MOVQ         over+0(FP), SI
-	VPBROADCASTQ SI, Z3
+	VPBROADCASTQ SI, Z7
 	VBROADCASTSD thousand<>(SB), Z9
 	VBROADCASTSD thousandth<>(SB), Z10
 	XORQ         DX, DX
@@ -198,8 +196,8 @@ loop:
 	JNZ       timed
 	VMOVDQU   (R9)(DX*4), Y3
 	VPSUBD    (R12)(DX*4), Y3, Y3
-	VCVTDQ2PD Y3, Z3
-	DIVIDE(Z3, Z9, Z10)
+	VCVTDQ2PD Y3, Z7
+	DIVIDE(Z7, Z9, Z10)
 
 timed:
 	VMOVUPD (R8)(DX*8), Z0
@@ -207,7 +205,7 @@ timed:
 	VCMPPD  LT, Z0, Z1, K1
 	VSUBPD  Z0, Z1, Z2
 	VMOVAPD Z1, K1, Z2
-	VDIVPD  Z3, Z2, Z2
+	VDIVPD  Z7, Z2, Z2
 	VMOVUPD Z2, (DI)(DX*8)
 	ADDQ    $8, DX
 	CMPQ    DX, CX

@@ -12,3 +12,9 @@ func (ordered) replacesQuickly() bool            { return false }
 func (ordered) replaceInLanes(_, _ []int64) bool { return false }
 
 func combineInLanes(bucketOp, []float64, []float64, float64) int { return 0 }
+
+func findsGreatestQuickly() bool { return false }
+
+func greatest(vs []float64, sign float64) float64 { return greatestPortable(vs, sign) }
+
+func prefixSums(vs []float64, before []int64) (int64, bool) { return prefixSumsPortable(vs, before) }

@@ -202,11 +202,11 @@ func (b *batch) wholeTotals(mean bool, out []float64) bool {
 	return true
 }
 
-// prefixSums sets before[j] to the sum of vs[:j], which may wrap, if all are whole. No value's
+// prefixSumsPortable sets before[j] to the sum of vs[:j], which may wrap, if all are whole. No value's
 // magnitude is over size + 1.
 //
 //go:noinline // inlined, its loop spills registers
-func prefixSums(vs []float64, before []int64) (size int64, ok bool) {
+func prefixSumsPortable(vs []float64, before []int64) (size int64, ok bool) {
 	var sum int64
 	before[0], before = 0, before[1:][:len(vs)]
 	for j, v := range vs {
