@@ -82,7 +82,7 @@ func (e *enricher) enrich(rows []row) (_ []row, err error) {
 		}
 	}
 	for _, matchers := range e.selectors(rows, isInfo) {
-		found, err := e.fetch(e.ctx, slices.Concat(matchers, e.data, e.names), e.grid.Start-e.lookback.Milliseconds()+1, e.grid.End())
+		found, err := e.fetch(e.ctx, slices.Concat(matchers, e.data, e.names), e.grid.Start-e.node.InfoOffset-e.lookback.Milliseconds()+1, e.grid.End()-e.node.InfoOffset)
 		for i := 0; i < len(found) && err == nil; i++ {
 			err = e.addSeries(found[i], rows)
 		}
@@ -140,7 +140,7 @@ func (e *enricher) addSeries(s promql.Series, rows []row) error {
 		if err := e.account.Err(); err != nil {
 			return err
 		}
-		now := e.grid.At(step)
+		now := e.grid.At(step) - e.node.InfoOffset
 		for floats < len(s.Floats) && s.Floats[floats].T <= now {
 			floats++
 		}

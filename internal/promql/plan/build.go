@@ -246,6 +246,7 @@ func (b *builder) call(e *parser.Call) {
 		}
 	case enriches: // What it selects, and may then refuse, depends on all steps.
 		b.Place, b.Ordered, b.Divisible, b.reads = Root, false, false, true
+		b.InfoOffset = infoOffset(e.Args[0]).Milliseconds()
 	}
 	b.counts = b.counts || b.Counts()
 	if class == perHistogram || b.Counts() {

@@ -77,6 +77,9 @@ type Node struct {
 	// signatures of the series that its other input selects.
 	Narrows bool
 
+	// InfoOffset is the offset, in milliseconds, at which the function info selects its series.
+	InfoOffset int64
+
 	// Key is set if the node's value is worth caching.
 	Key *Key
 	// Span is a Raw node's range.

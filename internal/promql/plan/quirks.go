@@ -36,7 +36,7 @@ func quirky(expr parser.Expr, s Span) bool {
 		switch e.Func.Name {
 		case "info":
 			// info selects its series at the time at which its operand does.
-			return contains(e.Args[0], func(node parser.Node) bool { return pinned(node) || shifted(node) })
+			return contains(e.Args[0], pinned)
 		case "absent_over_time":
 			// It refuses these modifiers by its own name. Nor can it be planned over a last_over_time that is quirky.
 			selector := selectorOf(e)
@@ -50,6 +50,41 @@ func quirky(expr parser.Expr, s Span) bool {
 		}
 	}
 	return false
+}
+
+// infoOffset returns the offset at which info selects its series, for an operand without an @. That is
+// the offset of the operand's selectors, if all its vectors come from selectors with the same, and else 0.
+func infoOffset(operand parser.Expr) time.Duration {
+	if offset, common := commonOffset(operand); common {
+		return offset
+	}
+	return 0
+}
+
+func commonOffset(expr parser.Node) (offset time.Duration, common bool) {
+	children := parser.Children(expr)
+	switch e := expr.(type) {
+	case *parser.VectorSelector:
+		return e.OriginalOffset, true
+	case *parser.SubqueryExpr:
+		offset, common = commonOffset(e.Expr)
+		return offset + e.OriginalOffset, common
+	case *parser.Call:
+		if classes[e.Func.Name] == enriches {
+			children = children[:1]
+		}
+	}
+	for _, child := range children {
+		if kind := child.(parser.Expr).Type(); kind != parser.ValueTypeVector && kind != parser.ValueTypeMatrix {
+			continue
+		}
+		own, ok := commonOffset(child)
+		if !ok || common && own != offset {
+			return 0, false
+		}
+		offset, common = own, true
+	}
+	return offset, common
 }
 
 func breaksTies(expr parser.Expr) bool {

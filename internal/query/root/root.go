@@ -177,6 +177,7 @@ func (r *root) operands(n *plan.Node, g steps.Grid, inputs []operator.Input) ope
 		f := plan.NewLookup(plan.SendSamples, l)
 		if n.Kind != plan.Raw { // info needs only the times of the samples that its steps see
 			f.Grid = g
+			f.Grid.Start -= n.InfoOffset
 		}
 		merged, err := r.received(r.stores.run(ctx, f, r.hasRoom))
 		if err != nil {
