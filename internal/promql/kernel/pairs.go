@@ -16,7 +16,7 @@ const (
 )
 
 // byPairs is a Func that fills its row from w.pairs where the series suits them. Elsewhere it falls back on another, which gives the same bits.
-func byPairs(pairing chunk.Pairing, quick func(p *chunk.Pairs, g steps.Grid, width int64, out []float64), general Func) Func {
+func byPairs(choice chunk.Choice, quick func(p *chunk.Pairs, g steps.Grid, width int64, out []float64), general Func) Func {
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 		if at.Len < chunk.MinPairs || len(s.Chunks) == 0 || len(s.Tables) > 0 {
 			general(w, s, at, out)
@@ -28,7 +28,7 @@ func byPairs(pairing chunk.Pairing, quick func(p *chunk.Pairs, g steps.Grid, wid
 				n /= 2
 			}
 			switch g := at.Grid.Slice(from, from+n); {
-			case w.pairs.Find(s, g, at.Width, pairing):
+			case w.pairs.Find(s, g, at.Width, choice):
 				quick(&w.pairs, g, at.Width, out[from:from+n])
 			default:
 				w.unpaired = at.Slice(from, from+n)

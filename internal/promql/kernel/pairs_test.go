@@ -56,7 +56,7 @@ func FuzzPairs(f *testing.F) {
 		var w Scratch
 		for range 3 {
 			p := drawPanel(rng)
-			for try := 0; try < 4 && !w.pairs.Find(p.series, p.at.Grid, p.at.Width, chunk.Pairing(try)); try++ {
+			for try := 0; try < 4 && !w.pairs.Find(p.series, p.at.Grid, p.at.Width, chunk.Choice(try)); try++ {
 				p = drawPanel(rng)
 			}
 			data := fixture{}.add("x", p.ts, p.vs)

@@ -6,11 +6,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
 
-// A Pairing says which samples of a window a function needs.
-type Pairing int
+// A Choice says which samples of a window a function needs.
+type Choice int
 
 const (
-	FirstAndLast Pairing = iota
+	FirstAndLast Choice = iota
 	// WithDrops is FirstAndLast for a counter.
 	WithDrops
 	LastTwo
@@ -31,11 +31,11 @@ type Pairs struct {
 	Odd []Range
 
 	strip
-	grid    steps.Grid
-	width   int64
-	pairing Pairing
-	every   int     // slots from one even window to the next
-	evenly  []int32 // the multiples of every
+	grid   steps.Grid
+	width  int64
+	choice Choice
+	every  int     // slots from one even window to the next
+	evenly []int32 // the multiples of every
 	picker
 }
 
@@ -66,7 +66,7 @@ const (
 )
 
 // Find reads the windows (t-width, t] at each step t of g. It reports false, having decoded nothing, if s or g do not suit it.
-func (p *Pairs) Find(s *Series, g steps.Grid, width int64, pairing Pairing) bool {
+func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 	mint, maxt := g.Start-width+1, g.End()
 	if g.Len < MinPairs || len(s.Tables) > 0 || uint64(maxt-mint) >= maxStripSpan-2*stripLanes*uint64(min(g.Step, maxStripSpan/(2*stripLanes))) {
 		return false
@@ -77,14 +77,14 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, pairing Pairing) bool
 		to, _ := slices.BinarySearch(ts, maxt+1)
 		ts, vs = ts[from:max(from, to)], vs[from:max(from, to)]
 	}
-	p.grid, p.width, p.pairing = g, width, pairing
+	p.grid, p.width, p.choice = g, width, choice
 	if len(ts) > maxStripSlots || !p.open(s, mint, maxt) || width < 2*p.interval || !p.lay(ts, vs) {
 		return false
 	}
-	if pairing == LastTwo && width < 2*p.interval+p.spread || pairing != LastTwo && p.spread > 0 && g.Step > maxLateStride*p.interval {
+	if choice == LastTwo && width < 2*p.interval+p.spread || choice != LastTwo && p.spread > 0 && g.Step > maxLateStride*p.interval {
 		return false
 	}
-	if !p.findFlaws(pairing == WithDrops) || !p.findOdd() {
+	if !p.findFlaws(choice == WithDrops) || !p.findOdd() {
 		return false
 	}
 	multiple := g.Step%p.interval == 0
@@ -93,7 +93,7 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, pairing Pairing) bool
 	}
 	if !multiple || !p.wantEvenly() {
 		p.byQuads, p.Last.V = false, p.want(0, p.Last.Slots, 0)
-		if pairing != Newest {
+		if choice != Newest {
 			p.First.V = p.want(1, p.First.Slots, 0)
 		}
 	}
@@ -106,10 +106,10 @@ func (p *Pairs) findOdd() bool {
 	ends, starts := p.grid, p.grid
 	starts.Start -= p.width
 	behind := 1 // slots, from a window's last to the earliest that is read from its end on
-	if p.pairing == LastTwo {
+	if p.choice == LastTwo {
 		behind = 2
 	}
-	if p.pairing <= WithDrops {
+	if p.choice <= WithDrops {
 		p.From = starts.Before(p.origin)
 	} else {
 		p.From = ends.Before(p.due(behind) + p.spread)
@@ -126,7 +126,7 @@ func (p *Pairs) findOdd() bool {
 	add(p.To, ends.Len)
 	for _, h := range p.holes {
 		add(ends.Before(p.due(h)), ends.Before(p.due(h+behind)+p.spread))
-		if p.pairing <= WithDrops {
+		if p.choice <= WithDrops {
 			add(starts.Before(p.due(h-1)), starts.Before(p.due(h)+p.spread))
 		}
 	}
@@ -138,7 +138,7 @@ func (p *Pairs) findOdd() bool {
 
 // firstEdge returns where the first window inside looks for its first sample: so many slots after the last that is not later than t.
 func (p *Pairs) firstEdge() (t int64, after int) {
-	if p.pairing == LastTwo {
+	if p.choice == LastTwo {
 		return p.grid.At(p.From), -1
 	}
 	return p.grid.At(p.From) - p.width, 1
@@ -148,7 +148,7 @@ func (p *Pairs) firstEdge() (t int64, after int) {
 func (p *Pairs) wantEvenly() bool {
 	last, sure := p.place(&p.Last, p.grid.At(p.From), 0)
 	first := last
-	if t, after := p.firstEdge(); sure && p.pairing != Newest {
+	if t, after := p.firstEdge(); sure && p.choice != Newest {
 		first, sure = p.place(&p.First, t, after)
 	}
 	if !sure {
@@ -197,7 +197,7 @@ func (p *Pairs) locateAll() {
 		*(*[stripLanes]int32)(s.Slots[n : n+stripLanes]) = padding
 	}
 	locate(&p.Last, p.grid.At(p.From), 0)
-	if t, after := p.firstEdge(); p.pairing != Newest {
+	if t, after := p.firstEdge(); p.choice != Newest {
 		locate(&p.First, t, after)
 	}
 }
@@ -224,7 +224,7 @@ func (p *strip) locatePortable(x, step int64, after int, s *Side) {
 	}
 }
 
-// A Pair is what a Pairing asks of one window.
+// A Pair is what a Choice asks of one window.
 type Pair struct {
 	FirstT, LastT int64
 	FirstV, LastV float64
@@ -239,7 +239,7 @@ func (p *Pairs) At(window int, out *Pair) bool {
 	first, last := p.slotAt(end-p.width)+1, p.slotAt(end)
 	to, _ := slices.BinarySearch(p.holes, last+1)
 	for ; to > 0 && p.holes[to-1] == last; to, last = to-1, last-1 {
-		if p.pairing == Newest {
+		if p.choice == Newest {
 			if _, marked := slices.BinarySearch(p.markers, last); marked {
 				return false
 			}
@@ -250,7 +250,7 @@ func (p *Pairs) At(window int, out *Pair) bool {
 	}
 	out.LastT, out.LastV = p.time(last), p.value(last)
 	from := to // the holes from here up to there are between the two
-	switch p.pairing {
+	switch p.choice {
 	case Newest:
 		return true
 	case LastTwo:
