@@ -34,8 +34,7 @@ type Pairs struct {
 	grid   steps.Grid
 	width  int64
 	choice Choice
-	every  int     // slots from one even window to the next
-	evenly []int32 // the multiples of every
+	evenly []int32 // the multiples of some number, kept for the next series
 	picker
 }
 
@@ -92,7 +91,7 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 		p.locateAll()
 	}
 	if !multiple || !p.wantEvenly() {
-		p.byQuads, p.Last.V = false, p.want(0, p.Last.Slots, 0)
+		p.every, p.Last.V = 0, p.want(0, p.Last.Slots, 0)
 		if choice != Newest {
 			p.First.V = p.want(1, p.First.Slots, 0)
 		}
@@ -155,13 +154,13 @@ func (p *Pairs) wantEvenly() bool {
 		return false
 	}
 	n, every := p.To-p.From, int(p.grid.Step/p.interval)
-	if every != p.every || len(p.evenly) < 2*n+stripLanes {
-		p.every, p.evenly = every, resize(p.evenly, 2*n+stripLanes)
+	if len(p.evenly) < 2*n+stripLanes || int(p.evenly[1]) != every {
+		p.evenly = resize(p.evenly, 2*n+stripLanes)
 		for i := range p.evenly {
 			p.evenly[i] = int32(min(i*every, beyondSlots))
 		}
 	}
-	p.byQuads = every%4 == 0
+	p.every = every
 	// Often each window's first sample is the last of an earlier one.
 	if lag := (last - first) / every; lag*every == last-first && lag <= n {
 		both := p.want(0, p.evenly[:n+lag], first)

@@ -5,8 +5,7 @@ type picker struct {
 	sides [2]wanted
 	count int // of sides
 	reach int // bounds the distance from the first to the last of stripLanes wanted slots
-	// byQuads says that the lists of slots have only multiples of four.
-	byQuads bool
+	every int // if it is not 0, the lists of slots are its multiples
 
 	// These are scratch.
 	offsets []int32

@@ -99,7 +99,7 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 	k.offsets = resize(k.offsets, frames*frameLen+permuteReach+stripLanes)
 	aligned := k.offsets[-uintptr(unsafe.Pointer(&k.offsets[0]))%64/4:]
 	offsets, wide := &aligned[0], c.useAVX512()
-	if wide && k.byQuads && frames > 2 {
+	if wide && k.every > 0 && k.every%4 == 0 && frames > 2 {
 		return k.pickQuads(c, first, last, aligned)
 	}
 	if wide && !readOffsetsAVX512(&c.run, frame, offsets, frames) || !wide && !readOffsetsAVX2(&c.run, frame, offsets, frames) {
@@ -110,7 +110,7 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 		switch shift := w.shift - c.shift - frame<<frameShift; {
 		case w.from == w.to:
 		case wide:
-			pickOffsetsAVX512(&c.run, offsets, shift, k.reach, &w.slots[w.from], &w.vs[w.from], w.to-w.from, 0)
+			k.pickSide(c, w, aligned, shift, 0)
 		default:
 			pickOffsetsAVX2(&c.run, offsets, shift, &w.slots[w.from], &w.vs[w.from], w.to-w.from)
 		}
@@ -129,11 +129,25 @@ func (k *picker) pickQuads(c *piece, first, last int, offsets []int32) bool {
 	}
 	for j := range k.count {
 		if w := &k.sides[j]; w.from < w.to {
-			pickOffsetsAVX512(&c.run, &offsets[j*frames*perFrame], (w.shift-c.shift)>>2-frame*perFrame, k.reach/4, &w.slots[w.from], &w.vs[w.from], w.to-w.from, 2)
+			k.pickSide(c, w, offsets[j*frames*perFrame:], (w.shift-c.shift)>>2-frame*perFrame, 2)
 		}
 	}
 	return true
 }
+
+// pickSide gives each wanted slot the value of offsets[slot>>thinning+shift].
+func (k *picker) pickSide(c *piece, w *wanted, offsets []int32, shift, thinning int) {
+	if every := k.every >> thinning; every == 1 || every == 2 {
+		pickDenseAVX512(&c.run, &offsets[w.from*every+shift], every, &w.vs[w.from], w.to-w.from)
+	} else {
+		pickOffsetsAVX512(&c.run, &offsets[0], shift, k.reach>>thinning, &w.slots[w.from], &w.vs[w.from], w.to-w.from, thinning)
+	}
+}
+
+// pickDenseAVX512 takes all offsets, or every second.
+//
+//go:noescape
+func pickDenseAVX512(r *run, offsets *int32, every int, vs *float64, n int)
 
 // readQuadsAVX512 is readOffsetsAVX512 for the items 4i+phase alone, and likewise for another phase.
 //

@@ -254,6 +254,30 @@ far:                                       \
 	VPGATHERDD   (SI)(numbers*4), K1, Z2   \
 picked:
 
+// SCALER leaves the base of the run at BX in Z9. R13 is 0 for whole numbers; else Z10 has the divisor, and Z11 its reciprocal.
+#define SCALER(ready) \
+	VCVTQQ2PD.BCST (run_values+column_base)(BX), Z9 \
+	MOVQ           ONE_POINT_ZERO, R13              \
+	VPBROADCASTQ   R13, Z11                         \
+	XORQ           run_divisor(BX), R13             \
+	JZ             ready                            \
+	VBROADCASTSD   run_divisor(BX), Z10             \
+	VDIVPD         Z10, Z11, Z11
+
+// STORE_VALUES takes sixteen offsets as floats, in Z0 and Z1. It stores their values at DI, moves on, and counts CX down.
+#define STORE_VALUES(store) \
+	VADDPD  Z9, Z0, Z0       \
+	VADDPD  Z9, Z1, Z1       \
+	TESTQ   R13, R13         \
+	JZ      store            \
+	DIVIDE(Z0, Z10, Z11, Z3) \
+	DIVIDE(Z1, Z10, Z11, Z3) \
+store:                       \
+	VMOVUPD Z0, (DI)         \
+	VMOVUPD Z1, 64(DI)       \
+	ADDQ    $128, DI         \
+	SUBQ    $16, CX
+
 // func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n, thinning int)
 TEXT ·pickOffsetsAVX512(SB), NOSPLIT, $0-64
 	MOVQ r+0(FP), BX
@@ -269,13 +293,7 @@ TEXT ·pickOffsetsAVX512(SB), NOSPLIT, $0-64
 	MOVQ           thinning+56(FP), R9
 	VPBROADCASTD   R9, Z12
 	VPBROADCASTD   -4(R8)(CX*4), Z8                  // the last slot
-	VCVTQQ2PD.BCST (run_values+column_base)(BX), Z9
-	MOVQ           ONE_POINT_ZERO, R13
-	VPBROADCASTQ   R13, Z11
-	XORQ           run_divisor(BX), R13              // 0 for whole numbers
-	JZ             loop
-	VBROADCASTSD   run_divisor(BX), Z10
-	VDIVPD         Z10, Z11, Z11
+	SCALER(loop)
 
 loop:
 	MOVL          (R8), AX
@@ -286,22 +304,42 @@ loop:
 	VEXTRACTI64X4 $1, Z2, Y1
 	VCVTDQ2PD     Y2, Z0
 	VCVTDQ2PD     Y1, Z1
-	VADDPD        Z9, Z0, Z0
-	VADDPD        Z9, Z1, Z1
-	TESTQ         R13, R13
-	JZ            store
-	DIVIDE(Z0, Z10, Z11, Z3)
-	DIVIDE(Z1, Z10, Z11, Z3)
-
-store:
-	VMOVUPD Z0, (DI)
-	VMOVUPD Z1, 64(DI)
-	ADDQ    $64, R8
-	ADDQ    $128, DI
-	SUBQ    $16, CX
-	JGT     loop
+	ADDQ          $64, R8
+	STORE_VALUES(store)
+	JGT           loop
 	VZEROUPPER
 	RET
+
+// func pickDenseAVX512(r *run, offsets *int32, every int, vs *float64, n int)
+TEXT ·pickDenseAVX512(SB), NOSPLIT, $0-40
+	MOVQ r+0(FP), BX
+	MOVQ offsets+8(FP), SI
+	MOVQ every+16(FP), DX
+	MOVQ vs+24(FP), DI
+	MOVQ n+32(FP), CX
+	SHLQ $6, DX
+	CONSTANT($1, Z8)
+	SCALER(loop)
+
+loop:
+	CMPQ      DX, $64
+	JNE       second
+	VCVTDQ2PD (SI), Z0
+	VCVTDQ2PD 32(SI), Z1
+
+picked:
+	ADDQ DX, SI
+	STORE_VALUES(store)
+	JGT  loop
+	VZEROUPPER
+	RET
+
+second:
+	VPMULDQ   (SI), Z8, Z0 // which widens every second item
+	VPMULDQ   64(SI), Z8, Z1
+	VCVTQQ2PD Z0, Z0
+	VCVTQQ2PD Z1, Z1
+	JMP       picked
 
 // func widenAVX512(slots *int32, shift int, out *int64, n int)
 TEXT ·widenAVX512(SB), NOSPLIT, $0-32
