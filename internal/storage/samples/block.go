@@ -167,9 +167,13 @@ func idleUnlessFailed(f *mapped.File, err error) {
 
 // unchecked returns the data of the entries from first to last, which only a mapped.Window may read.
 func (b *leasedBlock) unchecked(first, last int) []byte {
-	var start uint64
-	if first > 0 {
-		start = b.entries.At(first - 1).end
+	return b.data[b.startOf(first):b.entries.At(last).end]
+}
+
+// startOf returns where an entry's data starts.
+func (b *leasedBlock) startOf(at int) uint64 {
+	if at == 0 {
+		return 0
 	}
-	return b.data[start:b.entries.At(last).end]
+	return b.entries.At(at - 1).end
 }

@@ -17,31 +17,58 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 		r.addCellCursors(timeRange{math.MinInt64, math.MaxInt64})
 	}
 	r.locate(ids, reach, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
-	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 	for _, s := range r.slots {
 		s.prefetch()
 	}
-	r.long = append(r.long[:0], make([][]byte, len(r.firsts))...)
+	r.soles = slices.Grow(r.soles[:0], len(r.firsts))[:len(r.firsts)]
 	for i, b := range r.blocks {
-		places := r.placesIn(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.MinT, r.MaxT)
-		r.want(&b.leasedBlock, places)
-		b.prefetch(b.setLongAside(places, r.long[i*len(ids):]), r.MinT, r.MaxT)
+		r.prefetchBlock(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.soles[i*len(ids):][:len(ids)])
 	}
 	r.ahead.Wait()
+	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 }
 
-// setLongAside returns the places whose data is short, and notes the others' by series. A batch of those would not fit in the processor's cache.
-func (b *leasedBlock) setLongAside(places []place, long [][]byte) []place {
-	const longest = 8 << 10 // after which the processor has seen the pattern
-	short := places[:0]
-	for _, p := range places {
-		if data := b.at(p); len(data) > chunk.PrefetchedWhole && p.series > 0 {
-			long[p.series] = b.Sectors(data[:min(len(data), longest)])
-		} else {
-			short = append(short, p)
+// A sole is the entry of a series that has only one in a block, as nearly all have. With it, the series is
+// read without verifying the lines of the block's tables again. The zero value stands for any other series.
+type sole struct {
+	entry
+	start uint64 // of its data
+}
+
+// isLong reports whether a batch of such entries would overflow the processor's cache.
+func (s *sole) isLong() bool { return s.end-s.start > chunk.PrefetchedWhole }
+
+// prefetchBlock takes the first entry of each series, and fills soles. It leaves long ones to prefetchLong.
+func (r *Reader) prefetchBlock(b *leasedBlock, firsts []int32, soles []sole) {
+	for i, first := range firsts {
+		s := &soles[i]
+		*s = sole{}
+		if first < 0 {
+			continue
+		}
+		if b.nextEntry(int(first)) >= 0 {
+			places := r.placesIn(b, firsts[i:i+1], r.MinT, r.MaxT)
+			r.want(b, places)
+			b.prefetch(places, r.MinT, r.MaxT)
+			continue
+		}
+		s.start, s.entry = b.startOf(int(first)), b.entries.At(int(first))
+		if mint, maxt := s.times(b.day); maxt < r.MinT || r.MaxT < mint {
+			continue
+		}
+		r.ahead.Want(b.File, b.data[s.start:s.end])
+		if !s.isLong() {
+			chunk.Prefetch(b.data[s.start:s.end])
 		}
 	}
-	return short
+}
+
+// prefetchLong asks for all the sectors of a long entry, which then arrive while the series before it is evaluated.
+func (b *leasedBlock) prefetchLong(s *sole) {
+	const most = 8 << 10 // after which the processor has seen the pattern
+	if s.isLong() {
+		chunk.Prefetch(b.Sectors(b.data[s.start:min(s.end, s.start+most)]))
+	}
 }
 
 // locate finds a batch of series in the blocks and the heads whose times are wanted. It leaves out a block

@@ -63,7 +63,7 @@ type Reader struct {
 	prefetched      []ID // the batch whose first entries firsts has, for each of blocks
 	prefetchedRead  int  // how many of it have been read since
 	prefetchedReach chunk.Reach
-	long            [][]byte       // beside firsts: the data of an entry that is too long to prefetch with its batch
+	soles           []sole         // beside firsts
 	tables          []locatedTable // for each series of it, that in one of cells, then in the next
 
 	account                    *budget.Account
@@ -239,11 +239,13 @@ func (r *Reader) readFiles(id ID, reach chunk.Reach) (err error) {
 	}
 	for i := 0; i < len(r.blocks) && err == nil; i++ {
 		at := i*len(r.prefetched) + nth
-		if first := r.firsts[at]; first >= 0 {
-			err = r.readBlock(r.blocks[i], int(first))
+		if b, s := r.blocks[i], &r.soles[at]; s.end > 0 {
+			err = r.readData(b, s.entry, s.start)
+		} else if first := r.firsts[at]; first >= 0 {
+			err = r.readBlock(b, int(first))
 		}
-		if nth+1 < len(r.prefetched) && r.long[at+1] != nil {
-			chunk.Prefetch(r.long[at+1]) // it arrives while this series is evaluated
+		if nth+1 < len(r.prefetched) {
+			r.blocks[i].prefetchLong(&r.soles[at+1])
 		}
 	}
 	return err
@@ -262,10 +264,8 @@ func (r *Reader) readBlock(b *cursor, first int) error {
 		if at == first+manyEntries {
 			return r.searchBlock(b, at)
 		}
-		if mint, maxt := b.entries.At(at).times(b.day); r.MinT <= maxt && mint <= r.MaxT {
-			if err := r.readEntry(b, at, mint, maxt); err != nil {
-				return err
-			}
+		if err := r.readEntry(b, at); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -277,11 +277,10 @@ func (r *Reader) searchBlock(b *cursor, from int) error {
 	for _, end := range b.stretchesFrom(from) {
 		at := from + sort.Search(end-from, func(i int) bool { _, maxt := b.entries.At(from + i).times(b.day); return maxt >= r.MinT })
 		for ; at < end; at++ {
-			mint, maxt := b.entries.At(at).times(b.day)
-			if mint > r.MaxT {
+			if mint, _ := b.entries.At(at).times(b.day); mint > r.MaxT {
 				break
 			}
-			if err := r.readEntry(b, at, mint, maxt); err != nil {
+			if err := r.readEntry(b, at); err != nil {
 				return err
 			}
 		}
@@ -290,8 +289,17 @@ func (r *Reader) searchBlock(b *cursor, from int) error {
 	return nil
 }
 
-func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
-	e := b.entries.At(at)
+func (r *Reader) readEntry(b *cursor, at int) error {
+	start := b.startOf(at)
+	return r.readData(b, b.entries.At(at), start)
+}
+
+// readData takes an entry, and where its data starts.
+func (r *Reader) readData(b *cursor, e entry, start uint64) error {
+	mint, maxt := e.times(b.day)
+	if maxt < r.MinT || r.MaxT < mint {
+		return nil
+	}
 	if e.maxT&histogramRun != 0 && !r.wantsRuns && (r.inside(mint) || r.inside(maxt)) {
 		r.Histograms = true
 		return nil
@@ -299,7 +307,7 @@ func (r *Reader) readEntry(b *cursor, at int, mint, maxt int64) error {
 	if e.maxT&histogramRun == 0 {
 		r.floatBytes += e.decodedBytes()
 	}
-	data, err := r.verified(b, b.unchecked(at, at))
+	data, err := r.verified(b, b.data[start:e.end])
 	if err != nil {
 		return err
 	}
