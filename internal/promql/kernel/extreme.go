@@ -51,11 +51,14 @@ func extremes(sign float64) func(*batch, []float64) {
 	}
 }
 
+// RangeStep is the fewest samples to a step for which extremesByRanges serves.
+const RangeStep = 8
+
 // extremesByRanges is extremes for steps of many samples, and reports whether it served. It passes over each window in
 // vectors. In a long window it takes the extreme of each whole block of samples in place of those.
 func (b *batch) extremesByRanges(sign float64, out []float64) bool {
-	const fewest, block, long = 8, 64, 512 // samples
-	if !findsGreatestQuickly() || len(b.vs) < fewest*b.Len {
+	const block, long = 64, 512 // samples
+	if !findsGreatestQuickly() || len(b.vs) < RangeStep*b.Len {
 		return false
 	}
 	vs, blocks := b.vs, b.floats[:0]

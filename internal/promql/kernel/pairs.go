@@ -15,6 +15,15 @@ const (
 	pairedSpan    = 8 * 24 * 60 * 60_000
 )
 
+// ReadsPairs reports whether a function's kernel reads a chunk.Pairs at such steps. The empty name stands for Select.
+func ReadsPairs(name string, g steps.Grid) bool {
+	switch name {
+	case "", "rate", "increase", "delta", "irate", "idelta":
+		return g.Len >= chunk.MinPairs
+	}
+	return false
+}
+
 // byPairs is a Func that fills its row from w.pairs where the series suits them. Elsewhere it falls back on another, which gives the same bits.
 func byPairs(choice chunk.Choice, quick func(p *chunk.Pairs, g steps.Grid, width int64, out []float64), general Func) Func {
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {

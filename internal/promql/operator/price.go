@@ -28,18 +28,21 @@ type Load struct {
 const FragmentTime = 500 * time.Microsecond
 
 const (
-	findSeries = 300  // to find a series' samples
-	findEnds   = 150  // the same, across a batch
-	seekEnds   = 10   // beside seekWindow, across a batch
-	readLabels = 1500 // to read and group all its labels
-	passRow    = 20   // for an operator to take a row
-	sweepByte  = 0.35 // to pass over a byte of a chunk
-	seekWindow = 8    // to find a window's edges, and a value from them
-	cellsShare = 0.25 // of sweepByte and seekWindow together, where tables of cells are read
-	passPoint  = 1.5  // for an operator to make a value
-	keepPoint  = 90   // to keep a group's value in the partial of each worker, merge those and encode it
-	sendPoint  = 45   // to keep a value in a row of its own, and encode it
-	slidePoint = 25   // to move a long window on
+	findSeries  = 300  // to find a series' samples
+	findEnds    = 150  // the same, across a batch
+	seekEnds    = 10   // beside seekWindow, across a batch
+	readLabels  = 1500 // to read and group all its labels
+	passRow     = 20   // for an operator to take a row
+	sweepByte   = 0.35 // to pass over a byte of a chunk
+	seekWindow  = 8    // to find a window's edges, and a value from them
+	pairWindow  = 3    // in its place, for a function that reads a chunk.Pairs
+	pairSample  = 0.12 // beside that, for each sample
+	rangeSample = 0.8  // to pass over a sample for an extreme, where a step has many
+	cellsShare  = 0.25 // of sweepByte and seekWindow together, where tables of cells are read
+	passPoint   = 1.5  // for an operator to make a value
+	keepPoint   = 90   // to keep a group's value in the partial of each worker, merge those and encode it
+	sendPoint   = 45   // to keep a value in a row of its own, and encode it
+	slidePoint  = 25   // to move a long window on
 
 	receiveByte = 1.5  // of a build side, to take it from the network
 	inflateByte = 1.7  // to decompress a byte of it
@@ -168,6 +171,11 @@ func price(n *plan.Node, g steps.Grid, lookback time.Duration, loadOf func(*plan
 func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) priced {
 	mint, maxt := n.Window(g, lookback)
 	out := priced{rows: load.Series, classes: load.Classes, nanos: priceWindows(n, g, load, float64(maxt)-float64(mint)+1)}
+	g.Start = maxt - (g.End() - g.Start) // for an offset
+	tabled := load.Tabled > 0 && !fewSteps(g) && kernel.ReachOf(nameOf(n), g, g.Start-mint+1) != chunk.NoTable
+	if !tabled && !fewSteps(g) && kernel.ReadsPairs(nameOf(n), g) && !n.Selector.Anchored && !n.Selector.Smoothed {
+		out.nanos = min(out.nanos, load.Series*float64(g.Len)*pairWindow+load.Samples*pairSample)
+	}
 	if fewSteps(g) && kernel.LookupAcross(nameOf(n)) != nil {
 		out.nanos += (load.Series - load.Histograms) * (findEnds - findSeries + seekEnds*float64(g.Len))
 	}
@@ -187,11 +195,8 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 		const day = 24 * 3600_000 // at a window's start, which is read from chunks
 		out.nanos -= sweep * (1 - cellsShare) * load.Tabled / load.Samples * max(span-2*stepped-day, 0) / span
 	}
-	if load.Tabled > 0 && !fewSteps(g) {
-		g.Start = maxt - (g.End() - g.Start) // for an offset
-		if kernel.ReachOf(nameOf(n), g, g.Start-mint+1) != chunk.NoTable {
-			out.nanos *= 1 - (1-cellsShare)*load.Tabled/load.Samples
-		}
+	if tabled {
+		out.nanos *= 1 - (1-cellsShare)*load.Tabled/load.Samples
 	}
 	out.nanos += load.Series * findSeries
 	return out
@@ -214,6 +219,9 @@ func priceWindows(n *plan.Node, g steps.Grid, load Load, span float64) float64 {
 			return points * (levelPoint + window*fold*fractionShare)
 		}
 		return points * levelPoint
+	}
+	if (name == "min_over_time" || name == "max_over_time") && load.Samples >= kernel.RangeStep*points {
+		return points*slidePoint + min(load.Samples, points*window)*rangeSample
 	}
 	if window <= shortWindow || cost.slide == 0 {
 		return points * (seekWindow + window*cost.read)
