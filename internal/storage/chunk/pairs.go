@@ -58,8 +58,8 @@ func (p *Pairs) Size() int64 {
 const (
 	// MinPairs is the fewest windows that repay laying a strip.
 	MinPairs = 16
-	// maxLateStride is the most slots to a step for which reading the lateness of all beats a Seeker.
-	maxLateStride = 24
+	// maxStride is the most slots to a step for which a strip beats a Seeker.
+	maxStride = 12
 	// beyondSlots is above any slot.
 	beyondSlots = 2 * maxStripSlots
 )
@@ -68,6 +68,10 @@ const (
 func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 	mint, maxt := g.Start-width+1, g.End()
 	if g.Len < MinPairs || len(s.Tables) > 0 || uint64(maxt-mint) >= maxStripSpan-2*stripLanes*uint64(min(g.Step, maxStripSpan/(2*stripLanes))) {
+		return false
+	}
+	// The first run's interval is a good guess at the strip's. No Seeker finds the last two samples.
+	if len(s.Chunks) == 0 || choice != LastTwo && g.Step > maxStride*int64(le.Uint32(s.Chunks[0].Data[atInterval:])) {
 		return false
 	}
 	ts, vs := s.T, s.V
@@ -80,7 +84,7 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 	if len(ts) > maxStripSlots || !p.open(s, mint, maxt) || width < 2*p.interval || !p.lay(ts, vs) {
 		return false
 	}
-	if choice == LastTwo && width < 2*p.interval+p.spread || choice != LastTwo && p.spread > 0 && g.Step > maxLateStride*p.interval {
+	if choice == LastTwo && width < 2*p.interval+p.spread {
 		return false
 	}
 	if !p.findFlaws(choice == WithDrops) || !p.findOdd() {

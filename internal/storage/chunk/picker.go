@@ -86,7 +86,7 @@ func (w *wanted) pickLoose(loose []looseSample) {
 
 // pickPortable serves the n wanted slots of a piece, which lie from the first to the last of its run's slots.
 func (k *picker) pickPortable(c *piece, first, last, n int) {
-	if c.quickerToDecode(last-first, n, 3) {
+	if k.wantsAll() || c.quickerToDecode(last-first, n, 3) {
 		k.decodeAndPick(c, first, last)
 		return
 	}
@@ -96,7 +96,14 @@ func (k *picker) pickPortable(c *piece, first, last, n int) {
 	}
 }
 
+// wantsAll reports whether there is one side, which wants every slot.
+func (k *picker) wantsAll() bool { return k.every == 1 && k.count == 1 }
+
 func (k *picker) decodeAndPick(c *piece, first, last int) {
+	if w := &k.sides[0]; k.wantsAll() {
+		c.readValues(first, w.vs[w.from:w.to])
+		return
+	}
 	k.decoded = resize(k.decoded, last+1-first)
 	c.readValues(first, k.decoded)
 	for j := range k.count {

@@ -52,6 +52,8 @@ func (k *picker) pick(c *piece, first, last, n int) {
 	case !c.useAVX512():
 		k.pickAVX2(c, first, last, n)
 	case span < offsetsPerFetch*n && k.pickOffsets(c, first, last):
+	case k.wantsAll():
+		k.decodeAndPick(c, first, last)
 	case span < slotsPerFetch*n:
 		k.decoded = resize(k.decoded, span+1+pickReach)
 		readValuesAVX512(&c.run, first, &k.decoded[0], span+1)
@@ -73,7 +75,7 @@ func (k *picker) pick(c *piece, first, last, n int) {
 func (k *picker) pickAVX2(c *piece, first, last, n int) {
 	switch span := last - first; {
 	case span < offsetsPerFetchAVX2*n && cpu.X86.HasBMI2 && k.pickOffsets(c, first, last):
-	case c.quickerToDecode(span, n, 1):
+	case k.wantsAll() || c.quickerToDecode(span, n, 1):
 		k.decodeAndPick(c, first, last)
 	default:
 		for j := range k.count {
