@@ -42,10 +42,10 @@ var bugs = map[string][]edit{
 	},
 	"a mean is a last bit short": {{"promql/partial/total.go", "= t.meanOf(cell)", "= t.meanOf(cell) * (1 - 0x1p-53)"}},
 	"a variance is slightly off": {{"promql/partial/total.go", "return deviations/n + 0", "return deviations/n*(1+1e-8) + 0"}},
-	"a tie loses both series": {{"promql/partial/rank.go", "		for _, s := range sorted {\n", `		for j, s := range sorted {
-			if r.sign != 0 && j > 0 && sorted[j-1].value == s.value { continue }
+	"a tie loses both series": {{"promql/partial/rank.go", "		for _, s := range heap {\n", `		for j, s := range heap {
+			if r.sign != 0 && j > 0 && heap[j-1].value == s.value { continue }
 `}},
-	"limitk keeps one too few":                   {{"promql/partial/rank.go", "	heap := r.heaps[cell]\n", "	heap := r.heaps[cell]\n	if r.sign == 0 && k >= 2 { k-- }\n"}},
+	"limitk keeps one too few":                   {{"promql/partial/rank.go", "	switch heap := r.heap(cell); {\n", "	if r.sign == 0 && k >= 2 { k-- }\n	switch heap := r.heap(cell); {\n"}},
 	"a mixed sum does not warn":                  {{"promql/partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
 	"a rare error has the wrong text":            {{"promql/operator/match.go", `"grouping labels must ensure unique matches"`, `"no"`}},
 	"two metrics of one unit never meet":         {{"promql/plan/unit.go", "return combines || mixed", "return combines"}},
