@@ -29,7 +29,7 @@ type benchShard struct {
 
 	samples, scrapes                   int
 	headBytes, diskBytes               int64 // summed over the scrapes
-	mergedBytes                        int64
+	flushedBytes, mergedBytes          int64
 	appending, cutting, flush, merging time.Duration
 }
 
@@ -44,7 +44,7 @@ func newBenchShard(b *testing.B) *benchShard {
 			s.series, s.keys = append(s.series, series), append(s.keys, AppendKey(nil, ls))
 		}
 	}
-	s.DB = openTest(b, b.TempDir(), Options{})
+	s.DB = openTest(b, b.TempDir(), Options{HeadBytes: func() int64 { return 64 << 20 }})
 	for _, key := range s.keys {
 		id, err := s.Create(key)
 		require.NoError(b, err)
@@ -98,6 +98,7 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 			timed(&s.cutting, func() { s.Cut(Checkpoint{}) })
 			timed(&s.flush, func() { require.NoError(b, s.Flush()) })
 			flushed := s.layout.Load().blocks
+			s.flushedBytes += flushed[len(flushed)-1].Size() + s.layout.Load().spanFile.Size()
 			timed(&s.merging, func() { require.NoError(b, s.compact(b.Context())) })
 			if blocks := s.layout.Load().blocks; len(blocks) < len(flushed) {
 				s.mergedBytes += blocks[len(blocks)-1].Size()
@@ -118,6 +119,7 @@ func BenchmarkWrite(b *testing.B) {
 	b.ReportMetric(s.cutting.Seconds()*1000/float64(s.flushes.Load()-1), "ms/cut")
 	b.ReportMetric(float64(s.headBytes)/float64(s.scrapes*len(s.ids)), "head-B/series")
 	b.ReportMetric(float64(s.diskBytes)/float64(s.scrapes*len(s.ids)), "mean-disk-B/series")
+	b.ReportMetric(float64(s.flushedBytes)/float64(s.samples), "flushed-B/sample")
 	b.ReportMetric(float64(s.mergedBytes)/float64(s.samples), "merged-B/sample")
 	b.ReportMetric(float64(s.Stats().DiskBytes)/float64(s.samples), "disk-B/sample")
 }
