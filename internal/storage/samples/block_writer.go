@@ -22,6 +22,7 @@ import (
 type blockWriter struct {
 	dir     string
 	days    map[int64]*dayWriter
+	last    *dayWriter      // the one of days that was used last
 	tables  *mapped.Scratch // holds each day's ids, entries and directory
 	encoded []byte
 
@@ -96,11 +97,15 @@ func (w *blockWriter) add(id ID, c chunk.Chunk, samples, decodedBytes int, kind 
 
 // day returns the writer of a header's day. A new one starts with that header.
 func (w *blockWriter) day(h blockHeader) *dayWriter {
+	if w.last != nil && w.last.day == h.day {
+		return w.last
+	}
 	d := w.days[h.day]
 	if d == nil {
 		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h}
 		w.days[h.day] = d
 	}
+	w.last = d
 	return d
 }
 
@@ -192,6 +197,7 @@ func (w *blockWriter) abort() {
 		d.Abort()
 	}
 	clear(w.days)
+	w.last = nil
 }
 
 // copyTo writes everything that r holds of a series to w.

@@ -147,6 +147,9 @@ func (r *Reader) verified(b *cursor, data []byte) ([]byte, error) {
 // after the last series', and is found without a look at the directory.
 func (c *cursor) first(id ID) int {
 	const nearby = 8
+	if c.ids.At(c.entry) == id { // a merge asks twice
+		return c.entry
+	}
 	at, end := c.entry+1, min(c.entry+nearby, c.ids.Len())
 	for at < end && c.ids.At(at) < id {
 		at++
