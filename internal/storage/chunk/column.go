@@ -166,6 +166,7 @@ func addUp[Field uint8 | uint16 | uint32 | uint64](out []float64, m *bitMatrix, 
 type columnEncoder struct {
 	anchors, starts []int64
 	planes          []byte
+	differences     [frameLen]uint64
 }
 
 // append encodes xs, of which there are at most maxSlots, and describes them in their run's header.
@@ -176,13 +177,13 @@ func (e *columnEncoder) append(dst []byte, h *[headerSize]byte, xs []int64) []by
 	}
 	e.anchors, e.starts, e.planes = e.anchors[:0], append(e.starts[:0], 0), e.planes[:0]
 	for items := range slices.Chunk(xs, frameLen) {
-		var differences [frameLen]uint64
-		width := differ(&differences, items, drops)
+		differences := e.differences[:len(items)-1]
+		width := differ(differences, items, drops)
 		if width > narrowPlanes {
 			h[atFlags] &^= narrow
 		}
 		for p := 0; p < width; p += 8 {
-			e.planes = appendPlanes(e.planes, &differences, uint(p), min(8, width-p))
+			e.planes = appendPlanes(e.planes, differences, uint(p), min(8, width-p))
 		}
 		e.anchors, e.starts = append(e.anchors, items[0]), append(e.starts, int64(len(e.planes)/8))
 	}
@@ -200,40 +201,34 @@ func (e *columnEncoder) append(dst []byte, h *[headerSize]byte, xs []int64) []by
 }
 
 // differ fills ds with a frame's differences, as they are stored, and returns their width.
-func differ(ds *[frameLen]uint64, xs []int64, drops bool) (width int) {
+func differ(ds []uint64, xs []int64, drops bool) (width int) {
 	var all uint64
-	used := ds[:len(xs)-1]
 	for j, x := range xs[1:] {
 		d := uint64(x - xs[j])
-		used[j], all = d, all|d
+		ds[j], all = d, all|d
 	}
 	if !drops || all == 0 {
 		return bits.Len64(all)
 	}
 	all = 0
-	for _, d := range used {
+	for _, d := range ds {
 		all |= d ^ uint64(int64(d)>>63)
 	}
 	width = bits.Len64(all) + 1
-	for j := range used {
-		used[j] += 1 << width >> 1
+	for j := range ds {
+		ds[j] += 1 << width >> 1
 	}
 	return width
 }
 
 // appendPlanes appends n planes of ds, up to 8, from plane first on.
-func appendPlanes(dst []byte, ds *[frameLen]uint64, first uint, n int) []byte {
-	var bytes [frameLen]byte
-	for j := range ds {
-		bytes[j] = byte(ds[j] >> (first & 63))
+func appendPlanes(dst []byte, ds []uint64, first uint, n int) []byte {
+	var m [8]uint64 // as in a bitMatrix with fields of 8 bits
+	bytes := (*[frameLen]byte)(unsafe.Pointer(&m))
+	for j, d := range ds {
+		bytes[(j&7<<3|j>>3)&(frameLen-1)] = byte(d >> (first & 63))
 	}
-	for p := range n {
-		var plane uint64
-		for k := frameLen - 8; k >= 0; k -= 8 {
-			// The product has the low bit of each of 8 bytes side by side in its top byte.
-			plane = plane<<8 | binary.LittleEndian.Uint64(bytes[k:])>>(p&7)&0x0101010101010101*0x0102040810204080>>56
-		}
-		dst = binary.LittleEndian.AppendUint64(dst, plane)
-	}
-	return dst
+	transposeBytes(&m)
+	end := len(dst) + 8*n
+	return append(dst, bytes[:]...)[:end]
 }

@@ -18,7 +18,10 @@ type encoder struct {
 	schedule schedule
 	column   columnEncoder
 	slotted  []float64
-	integers []int64
+
+	// These are what toIntegers has made of the next values, if they are not empty.
+	integers       []int64
+	decimals, twos int
 }
 
 // Encode appends to dst a chunk with the given samples, whose timestamps must increase.
@@ -26,7 +29,7 @@ func Encode(dst []byte, ts []int64, vs []float64) []byte {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	for len(ts) > 0 {
-		for alike := untilOdd(vs); alike > 0; {
+		for alike := e.untilOdd(vs); alike > 0; {
 			n, flags := untilReset(vs[:min(alike, maxSlots)])
 			n = e.schedule.fit(ts[:n])
 			dst = e.appendRun(dst, ts[:n], vs[:n], flags)
@@ -41,7 +44,12 @@ const minScaled = 64
 
 // untilOdd returns how many of vs should be stored alike: as scaled integers, or as raw bits. So a
 // NaN, or a value with all its decimals, does not make its neighbours take eight bytes each.
-func untilOdd(vs []float64) int {
+func (e *encoder) untilOdd(vs []float64) int {
+	if len(vs) <= maxSlots { // Nearly always one scale suits all, and they are one run.
+		if e.convert(vs); e.decimals != rawBits || len(vs) <= minScaled {
+			return len(vs)
+		}
+	}
 	if n := scalable(vs); n >= min(minScaled, len(vs)) {
 		return n
 	}
@@ -95,16 +103,18 @@ func untilReset(vs []float64) (n int, flags byte) {
 // appendRun appends the run whose times e.schedule has just fitted.
 func (e *encoder) appendRun(dst []byte, ts []int64, vs []float64, flags byte) []byte {
 	vs = e.intoSlots(vs)
-	e.integers = resize(e.integers, len(vs))
-	decimals, twos := toIntegers(e.integers, vs)
+	if len(e.integers) != len(vs) || len(e.schedule.missing) > 0 {
+		e.convert(vs)
+	}
 
 	var h [headerSize]byte
 	start := len(dst)
 	dst = appendHoles(append(dst, h[:]...), vs, e.schedule.missing)
 	le.PutUint16(h[atHoles:], uint16((len(dst)-start-headerSize)/2))
 	dst, lateFlag := e.schedule.appendLate(dst)
-	h[atFlags], h[atDecimals], h[atTwos] = flags|lateFlag, byte(decimals), byte(twos)
+	h[atFlags], h[atDecimals], h[atTwos] = flags|lateFlag, byte(e.decimals), byte(e.twos)
 	dst = e.column.append(dst, &h, e.integers)
+	e.integers = e.integers[:0]
 
 	le.PutUint64(h[atMinT:], uint64(ts[0]))
 	le.PutUint32(h[atLength:], uint32(ts[len(ts)-1]-ts[0]))
@@ -113,6 +123,11 @@ func (e *encoder) appendRun(dst []byte, ts []int64, vs []float64, flags byte) []
 	le.PutUint16(h[atSlots:], uint16(len(vs)))
 	copy(dst[start:], h[:])
 	return dst
+}
+
+func (e *encoder) convert(vs []float64) {
+	e.integers = resize(e.integers, len(vs))
+	e.decimals, e.twos = toIntegers(e.integers, vs)
 }
 
 // intoSlots returns a value for each slot. A missing slot gets a stale marker.
