@@ -40,6 +40,8 @@ type block struct {
 	series int // in the directory
 	flush  int // the count of flushes since Open when its newest sample was written
 
+	claimed bool // see DB.claim
+
 	stretches sync.Map // what stretchesFrom has returned
 }
 

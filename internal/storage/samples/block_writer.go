@@ -1,9 +1,6 @@
 package samples
 
 import (
-	"cmp"
-	"context"
-	"iter"
 	"maps"
 	"math"
 	"math/bits"
@@ -25,6 +22,9 @@ type blockWriter struct {
 	last    *dayWriter      // the one of days that was used last
 	tables  *mapped.Scratch // holds each day's ids, entries and directory
 	encoded []byte
+
+	mainDay     int64 // the tables of this day start with room for so many entries
+	mainEntries int
 
 	encoder      native.Encoder
 	histogramDay int64 // of the run that encoder has under way
@@ -51,22 +51,6 @@ func (s *tableSum) add(id ID, e entry) {
 
 func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
 	return &blockWriter{dir: dir, days: map[int64]*dayWriter{}, tables: tables}
-}
-
-// writeBlocks copies to new blocks what r holds of some series, in their order.
-func writeBlocks(ctx context.Context, dir string, r *Reader, ids iter.Seq[ID], files *draft) (blocks []*block, err error) {
-	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
-		w := newBlockWriter(dir, scratch)
-		defer w.abort()
-		for id := range ids {
-			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
-				return err
-			}
-		}
-		blocks, err = w.finish(files)
-		return err
-	})
-	return blocks, err
 }
 
 // addFloats takes a series' next floats, in time order.
@@ -103,6 +87,9 @@ func (w *blockWriter) day(h blockHeader) *dayWriter {
 	d := w.days[h.day]
 	if d == nil {
 		d = &dayWriter{Writer: mapped.Create(newPath(w.dir, blockSuffix), blockFormat), blockHeader: h}
+		if h.day == w.mainDay {
+			d.ids, d.entries = mapped.Make[ID](w.tables, w.mainEntries)[:0], mapped.Make[entry](w.tables, w.mainEntries)[:0]
+		}
 		w.days[h.day] = d
 	}
 	w.last = d

@@ -162,7 +162,7 @@ func (b *Builder) tabulate(built *layout, files *draft) error {
 		}
 	}
 	for blocks := built.pickCells(0, math.MinInt64); blocks != nil; blocks = built.pickCells(0, math.MinInt64) {
-		f, err := writeCells(context.Background(), b.dir, blocks, built.segments, b.next, files)
+		f, err := writeCells(context.Background(), b.dir, blocks, built.segments, b.next, nil, files)
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
-	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // maintain scrubs and compacts after each flush, and patrols in between, until ctx ends. What fails is
@@ -62,11 +61,17 @@ func (db *DB) compact(ctx context.Context) error {
 			}
 			continue
 		}
-		held, next := layout{contents: v.contents, segments: v.segments, blocks: inputs.blocks}, v.next
+		if !db.claim(inputs.blocks) { // A flush has one, and its end will start the next compaction.
+			v.Close()
+			return nil
+		}
+		job := rewrite{blocks: inputs.blocks, mint: math.MinInt64, segments: v.segments, next: v.next, pacer: &db.mergePacer}
+		held := layout{contents: v.contents, segments: v.segments, blocks: inputs.blocks}
 		held.each(resource.Retain)
 		v.Close()
 		start := time.Now()
-		err = errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, inputs.blocks, held.segments, next, math.MinInt64))
+		err = errors.Join(db.mergeSegments(inputs.segments, live), db.mergeBlocks(ctx, job))
+		db.unclaim(inputs.blocks)
 		held.each(resource.Release)
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
@@ -175,28 +180,33 @@ func pickMerge(blocks []*block, quiet int) []*block {
 // whole frame in a block, however few samples it has, and so two short blocks are about twice the size
 // of one that has both. Those are merged sooner, though not for a trickle of samples.
 func (b *block) worthMerging(after int64) bool {
-	const shortSamples = 128 // for each series: two frames of a chunk
-	if b.samples+after <= shortSamples*int64(b.series) {
+	if b.shortWith(after) {
 		return b.samples <= 7*after
 	}
 	return 4*b.samples <= 5*after
 }
 
-// mergeBlocks replaces consecutive blocks of one day by one, which has their samples from mint on. Their series
-// are below next, and have their names in segments. The caller keeps all these mapped.
-func (db *DB) mergeBlocks(ctx context.Context, inputs []*block, segments []*index.SegmentFile, next ID, mint int64) error {
+// shortWith reports whether a block would still be short with so many more samples.
+func (b *block) shortWith(more int64) bool {
+	const shortSamples = 128 // for each series: two frames of a chunk
+	return b.samples+more <= shortSamples*int64(b.series)
+}
+
+// mergeBlocks replaces consecutive blocks of one day by one.
+func (db *DB) mergeBlocks(ctx context.Context, job rewrite) error {
+	inputs := job.blocks
 	if len(inputs) == 0 {
 		return nil
 	}
 	files := new(draft)
 	defer files.close()
-	merged, err := writeMerged(ctx, db.dir, inputs, segments, next, mint, files)
+	merged, err := db.write(ctx, job, files)
 	if err != nil {
 		return err
 	}
-	merged.flush = inputs[len(inputs)-1].flush
+	merged[0].flush = inputs[len(inputs)-1].flush
 	return db.replace(files, func(l *layout) (found bool) {
-		l.blocks, found = replaced(l.blocks, inputs, merged)
+		l.blocks, found = replaced(l.blocks, inputs, merged...)
 		return found
 	})
 }
@@ -206,26 +216,4 @@ func catchAnyPanic(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("the writing of blocks panicked: %v\n%s", cause, debug.Stack())
 	}
-}
-
-func writeMerged(ctx context.Context, dir string, inputs []*block, segments []*index.SegmentFile, next ID, mint int64, files *draft) (_ *block, err error) {
-	defer catchAnyPanic(&err)
-	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
-	var lease mapped.Lease
-	defer lease.Close()
-	var leased []*leasedBlock
-	for _, b := range inputs {
-		if err := b.Verify(); err != nil { // which also reads it ahead
-			return nil, err
-		}
-		leased = append(leased, b.read(&lease))
-	}
-	present := seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next)
-	var r Reader
-	r.reset(leased, nil, mint, math.MaxInt64)
-	blocks, err := writeBlocks(ctx, dir, &r, index.ByMetric(readSegments(segments, &lease), present), files)
-	if err != nil {
-		return nil, err
-	}
-	return blocks[0], nil
 }

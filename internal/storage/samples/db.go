@@ -78,12 +78,16 @@ type DB struct {
 	durable    atomic.Pointer[manifest]
 	flushes    atomic.Int64
 
-	quietFlushes int   // without a write to a day, after which it becomes one block
-	mergeBytes   int64 // the most of segments to merge, since offsets in one have 32 bits
-	staleShare   int64 // living series for each forgotten one, below which cached selections are made anew
-	wake         chan struct{}
-	stop         context.CancelFunc
-	background   sync.WaitGroup
+	claiming               sync.Mutex // see claim
+	flushPacer, mergePacer pacer
+
+	extendSamples int   // the fewest of a head whose flush may extend a block
+	quietFlushes  int   // without a write to a day, after which it becomes one block
+	mergeBytes    int64 // the most of segments to merge, since offsets in one have 32 bits
+	staleShare    int64 // living series for each forgotten one, below which cached selections are made anew
+	wake          chan struct{}
+	stop          context.CancelFunc
+	background    sync.WaitGroup
 }
 
 // Open returns the DB in dir as of its last flushed checkpoint, or an empty one.
@@ -126,7 +130,7 @@ func open(dir string, o Options) (*DB, error) {
 	}
 	// These are random because every shard's day ends at the same time, and all forget series on the
 	// same hour. They should not all rewrite that day, or empty their caches, at once.
-	db := &DB{dir: dir, options: o, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
+	db := &DB{dir: dir, options: o, extendSamples: minCutSamples, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)
 	db.install(l, m.Applied)
@@ -165,6 +169,7 @@ func (db *DB) Close() error {
 
 // lockFolder waits for any flush, and keeps all others from changing the folder.
 func (db *DB) lockFolder() (unlock func()) {
+	db.Hurry()
 	db.flushing.Lock()
 	db.committing.Lock()
 	return func() {

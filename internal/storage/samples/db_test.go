@@ -381,7 +381,7 @@ func TestOpenSweepsUpAfterACrash(t *testing.T) {
 	checkpoint(t, db, 1)
 	scrape(t, db, 0, 3, 1)
 	var files draft
-	_, err := writeHead(dir, db.writer.head, 0, nil, &files)
+	_, err := db.write(t.Context(), rewrite{heads: []*head{db.writer.head}, next: db.writer.head.table.end()}, &files)
 	require.NoError(t, err)
 	defer files.close()
 	require.NoError(t, db.Close())

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"runtime/debug"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
-	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A Checkpoint is the place in the caller's log that a DB's files reflect.
@@ -35,6 +34,9 @@ func (db *DB) Due() bool {
 	w := &db.writer
 	switch limit := db.options.HeadBytes(); {
 	case db.pending.Load() != nil:
+		if w.head.due(int(w.spans.count.Load())) {
+			db.Hurry()
+		}
 		return false
 	case w.overdrawn || w.head.full(limit):
 		if !w.cramped && w.head.bytes.Load() >= limit && int64(w.head.spillBytes) < limit/2 {
@@ -54,6 +56,9 @@ func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
 	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
+	calm := time.Since(w.head.began) >= calmHeadAge
+	db.mergePacer.on.Store(calm)
+	db.flushPacer.on.Store(calm && w.head.slotsFilled()) // Any other cut was asked for, or memory is short.
 	v := db.View()
 	defer v.Close()
 	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.lease)))
@@ -100,13 +105,12 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	if err != nil {
 		return err
 	}
-	var blocks []*block
-	for _, h := range heads {
-		written, err := writeHead(db.dir, h, c.floor, slices.Concat(v.segments, segments), files)
-		if err != nil {
-			return err
-		}
-		blocks = append(blocks, written...)
+	short := db.claimShort(v.blocks, c.head)
+	defer db.unclaim(short)
+	job := rewrite{blocks: short, heads: heads, mint: c.floor, segments: slices.Concat(v.segments, segments), next: v.next, pacer: &db.flushPacer}
+	blocks, err := db.write(context.Background(), job, files)
+	if err != nil {
+		return err
 	}
 	spansPath := files.newPath(db.dir, spansSuffix)
 	if err := c.spans.write(spansPath); err != nil {
@@ -127,7 +131,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	}
 	now := db.layout.Load() // not v's: a compaction may have ended since
 	segments, blocks = slices.Concat(now.segments, segments), slices.Concat(now.blocks, blocks)
-	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor })
+	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor || slices.Contains(short, b) })
 	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
 	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks, cells: now.cells})
 	return db.commit(m, files, func() {
@@ -139,14 +143,19 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	})
 }
 
-func writeHead(dir string, h *head, floor int64, segments []*index.SegmentFile, files *draft) (_ []*block, err error) {
-	defer catchAnyPanic(&err)
-	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
-	var lease mapped.Lease
-	defer lease.Close()
-	var r Reader
-	r.reset(nil, []*head{h}, floor, math.MaxInt64)
-	return writeBlocks(context.Background(), dir, &r, h.byMetric(readSegments(segments, &lease)), files)
+// claimShort returns the block, if any, that the flush of a head should extend: the last of its day, if that is so short that
+// compaction would merge the two at once. The head's own block is then never written, or read back.
+func (db *DB) claimShort(blocks []*block, h *head) []*block {
+	day, samples := floorTo(h.maxT.Load(), dayMillis), int64(h.samples)
+	end := sort.Search(len(blocks), func(i int) bool { return blocks[i].day > day })
+	if end == 0 || h.samples < db.extendSamples {
+		return nil
+	}
+	last := blocks[end-1 : end]
+	if b := last[0]; b.day != day || !b.shortWith(samples) || !b.worthMerging(samples) || !db.claim(last) {
+		return nil
+	}
+	return last
 }
 
 // writeSegment returns one segment of the series of some parts that are alive, or none if none is.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/storage/native"
@@ -48,6 +49,7 @@ type head struct {
 	spills map[ID]*spill
 
 	// The rest is the writer's.
+	began              time.Time
 	limit              func() int64 // Options.HeadBytes; may be nil
 	encoder            native.Singles
 	reserved           uint32 // slots given out
@@ -75,7 +77,7 @@ type spill struct {
 // newHead starts with a random fill, so that shards which start together are
 // not cut together.
 func newHead(next ID) *head {
-	h := &head{recent: index.NewRecent(next), spills: map[ID]*spill{}, fill: 2 + rand.Uint32N(cutFill-1)}
+	h := &head{began: time.Now(), recent: index.NewRecent(next), spills: map[ID]*spill{}, fill: 2 + rand.Uint32N(cutFill-1)}
 	h.slabs.Store(new(slabs))
 	h.minT.Store(math.MaxInt64)
 	h.maxT.Store(math.MinInt64)

@@ -56,6 +56,7 @@ func (db *DB) reserve(n int64) error {
 		case !(flushing && w.head.full(db.options.HeadBytes())) && memory.Reserve(n):
 			return nil
 		case flushing:
+			db.Hurry()
 			if err := db.Flush(); err != nil { // which waits for one that is under way
 				return err
 			}

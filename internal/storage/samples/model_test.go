@@ -87,6 +87,7 @@ func (m *model) step() {
 }
 
 func (m *model) flush() {
+	m.db.extendSamples = []int{1, minCutSamples}[m.cuts%2]
 	require.NoError(m, m.db.Flush())
 	if m.cut != nil {
 		m.durable, m.durableCuts, m.cut = m.cut, m.cuts, nil

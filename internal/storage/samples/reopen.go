@@ -43,7 +43,7 @@ func (db *DB) dropDeleted() (done bool, err error) {
 	if i < 0 {
 		return true, nil
 	}
-	err = db.mergeBlocks(context.Background(), v.blocks[i:i+1], v.segments, v.next, v.deleted)
+	err = db.mergeBlocks(context.Background(), rewrite{blocks: v.blocks[i : i+1], mint: v.deleted, segments: v.segments, next: v.next})
 	v.Report(err)
 	return false, err
 }

@@ -79,7 +79,7 @@ func (db *DB) tabulate(ctx context.Context) (done bool, err error) {
 	}
 	start, files := time.Now(), new(draft)
 	defer files.close()
-	f, err := writeCells(ctx, db.dir, held.blocks, held.segments, next, files)
+	f, err := writeCells(ctx, db.dir, held.blocks, held.segments, next, &db.mergePacer, files)
 	if err == nil {
 		err = db.replace(files, func(l *layout) (found bool) { return l.addCells(f) })
 	}
@@ -113,7 +113,7 @@ func (l *layout) addCells(f *cellFile) bool {
 }
 
 // writeCells derives the cell file of some blocks. Their series are below next, and have their names in segments. The caller keeps all these open.
-func writeCells(ctx context.Context, dir string, blocks []*block, segments []*index.SegmentFile, next ID, files *draft) (f *cellFile, err error) {
+func writeCells(ctx context.Context, dir string, blocks []*block, segments []*index.SegmentFile, next ID, pace *pacer, files *draft) (f *cellFile, err error) {
 	defer catchAnyPanic(&err)
 	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
 		var lease mapped.Lease
@@ -130,7 +130,7 @@ func writeCells(ctx context.Context, dir string, blocks []*block, segments []*in
 		}()
 		const fetchSeries = 128 // which the disk is asked for together
 		var batch []ID
-		for id := range index.ByMetric(readSegments(segments, &lease), seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next)) {
+		for id := range pace.over(index.ByMetric(readSegments(segments, &lease), seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next))) {
 			if batch = append(batch, id); len(batch) < fetchSeries {
 				continue
 			}

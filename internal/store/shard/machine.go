@@ -423,7 +423,7 @@ func (m *Machine) expire(e replica.Entry) {
 // reopen has the DB take samples of times that it had deleted, now that retention reaches back to them again. It holds
 // up the shard's writes, so it is left until a backfill needs it.
 func (m *Machine) reopen() error {
-	m.flusher.Wait()
+	m.awaitFlush()
 	if err := m.db.Flush(); err != nil { // of an earlier cut, so that a full disk does not get one for each try
 		return err
 	}
@@ -516,6 +516,11 @@ func (m *Machine) startCheckpoint() {
 	})
 }
 
+func (m *Machine) awaitFlush() {
+	m.db.Hurry()
+	m.flusher.Wait()
+}
+
 func (m *Machine) Snapshot(dir string) (uint64, error) {
 	checkpoint, err := m.db.Snapshot(dir)
 	return checkpoint.Applied, markCorrupt(err)
@@ -564,7 +569,7 @@ func (m *Machine) Reload() error {
 // replace calls change, which puts other contents in the DB, and then loads the machine's state from
 // those.
 func (m *Machine) replace(change func() error) error {
-	m.flusher.Wait()
+	m.awaitFlush()
 	if err := change(); err != nil {
 		return err
 	}
@@ -582,7 +587,7 @@ func (m *Machine) Wipe() error { return errors.Join(m.Close(), Delete(m.config.D
 func Delete(dir string) error { return errors.Join(os.RemoveAll(dir), os.RemoveAll(damagedDir(dir))) }
 
 func (m *Machine) Close() error {
-	m.flusher.Wait()
+	m.awaitFlush()
 	m.config.HA.Release(m.reserved)
 	m.reserved = 0
 	return m.db.Close()

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// heapScratch is how much of a Scratch is on the heap. Most flushes need no more.
+// heapScratch is how much of a Scratch is on the heap. See also AllowHeap.
 const heapScratch = 2 << 20
 
 // A Scratch is working memory that grows with a shard's series, for writing one
@@ -55,6 +55,9 @@ func WithScratch(dir string, work func(*Scratch) error) (err error) {
 	}()
 	return work(s)
 }
+
+// AllowHeap lets s take so many more bytes of the heap, which the caller has reserved.
+func (s *Scratch) AllowHeap(bytes int) { s.heap -= bytes }
 
 // Free ends the use of all that has been made in s so far.
 func (s *Scratch) Free() {

@@ -1,0 +1,94 @@
+package samples
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
+
+// A rewrite copies the samples of some blocks and heads to one new block for each day. It is the work of a flush or a merge.
+type rewrite struct {
+	blocks   []*block
+	heads    []*head              // that are no longer written to
+	mint     int64                // earlier samples are left out
+	segments []*index.SegmentFile // with the series' names
+	next     ID                   // is beyond all the series
+	pacer    *pacer
+}
+
+// write hands the new blocks to files. The caller keeps all the inputs open.
+func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*block, err error) {
+	defer catchAnyPanic(&err)
+	err = mapped.WithScratch(db.dir, func(scratch *mapped.Scratch) error {
+		var lease mapped.Lease
+		defer lease.Close()
+		var leased []*leasedBlock
+		for _, b := range job.blocks {
+			if err := b.Verify(); err != nil { // which also reads it ahead
+				return err
+			}
+			leased = append(leased, b.read(&lease))
+		}
+		w := newBlockWriter(db.dir, scratch)
+		defer w.abort()
+		w.mainDay, w.mainEntries = job.expect()
+		// Tables in working files cost page faults and writes, and must be made twice.
+		if bytes := int64(w.mainEntries) * scratchEntryBytes; bytes <= db.options.HeadBytes()/4 && db.options.Memory.Reserve(bytes) {
+			defer db.options.Memory.Release(bytes)
+			scratch.AllowHeap(int(bytes))
+		}
+		var r Reader
+		r.reset(leased, job.heads, job.mint, math.MaxInt64)
+		present := seriesIn(leased, job.heads, math.MinInt64, math.MaxInt64, job.next)
+		for id := range job.pacer.over(index.ByMetric(readSegments(job.segments, &lease), present)) {
+			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
+				return err
+			}
+		}
+		blocks, err = w.finish(files)
+		return err
+	})
+	return blocks, err
+}
+
+// scratchEntryBytes is what a block's tables take for each entry while they are made.
+const scratchEntryBytes = 42
+
+// expect returns the last day of the inputs, and how many entries its new block is likely to have at most.
+func (job rewrite) expect() (day int64, entries int) {
+	day = math.MinInt64
+	for _, b := range job.blocks {
+		day, entries = max(day, b.day), max(entries, b.series)
+	}
+	for _, h := range job.heads {
+		day, entries = max(day, floorTo(h.maxT.Load(), dayMillis)), max(entries, h.used)
+	}
+	return day, entries + entries/8
+}
+
+// claim reports whether the DB has all of some blocks, and no other rewrite has claimed any. If so, the caller may replace
+// them, and then calls unclaim. A flush and a merge run at once, and would otherwise both copy the same samples.
+func (db *DB) claim(blocks []*block) bool {
+	db.claiming.Lock()
+	defer db.claiming.Unlock()
+	current := db.layout.Load().blocks
+	if slices.ContainsFunc(blocks, func(b *block) bool { return b.claimed || !slices.Contains(current, b) }) {
+		return false
+	}
+	for _, b := range blocks {
+		b.claimed = true
+	}
+	return true
+}
+
+func (db *DB) unclaim(blocks []*block) {
+	db.claiming.Lock()
+	defer db.claiming.Unlock()
+	for _, b := range blocks {
+		b.claimed = false
+	}
+}
