@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -237,6 +239,12 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 }
 
 func parseSample(sample []byte) (t int64, v float64, err error) {
+	// Nearly always a value, and then a time.
+	if len(sample) > 10 && sample[0] == byte(sampleValue) && sample[9] == byte(sampleTimestamp) {
+		if number, n := protowire.ConsumeVarint(sample[10:]); 10+n == len(sample) {
+			return int64(number), math.Float64frombits(binary.LittleEndian.Uint64(sample[1:])), nil
+		}
+	}
 	f := fields{message: sample}
 	for f.next() {
 		switch f.tag {

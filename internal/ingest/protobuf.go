@@ -68,7 +68,11 @@ func (f *fields) next() bool {
 func (f *fields) bytes() []byte { return f.message[f.at-int(f.number) : f.at] }
 
 func (f *fields) varint() uint64 {
-	v, n := binary.Uvarint(f.message[f.at:])
+	if f.more() && f.message[f.at] < 0x80 {
+		f.at++
+		return uint64(f.message[f.at-1])
+	}
+	v, n := protowire.ConsumeVarint(f.message[f.at:])
 	if n <= 0 {
 		f.fail()
 		return 0

@@ -56,8 +56,16 @@ type label struct {
 	key         []byte        // its share of the series' key
 	hash        topology.Hash // its share of the series' hash
 	valid       bool
-	role        role
+	meaning     // that of its name, unless the value is empty
 
+	// These follow from the name alone, which mostly stays when the value changes.
+	named     meaning
+	validName bool
+	nameHash  topology.NameHash
+}
+
+type meaning struct {
+	role                 role
 	replicaOf, clusterOf pairSet
 }
 
@@ -91,9 +99,10 @@ func (s *series) add(name, value string) {
 	}
 	if l := &s.labels[s.count]; l.name != name {
 		s.sorted = min(s.sorted, s.count)
-		l.set(name, value, s.ha)
+		l.setName(name, s.ha)
+		l.setValue(value)
 	} else if l.value != value {
-		l.set(name, value, s.ha)
+		l.setValue(value)
 	}
 	s.count, s.taken = s.count+1, s.size
 }
@@ -109,34 +118,43 @@ func (s *series) addField(name, value, field string) {
 // repeatFields adds the labels at the start of encoded that have the same bytes as those
 // already in their places, which spares parsing them. It returns how many bytes they take.
 func (s *series) repeatFields(encoded string) (n int) {
-	for ; s.count < len(s.labels); s.count++ {
-		l := &s.labels[s.count]
-		size := s.size + len(l.name) + len(l.value)
-		if l.field == "" || size > maxLabelBytes || !strings.HasPrefix(encoded[n:], l.field) {
+	rest, size, count := s.labels[s.count:], s.size, 0
+	for ; count < len(rest); count++ {
+		l := &rest[count]
+		grown := size + len(l.name) + len(l.value)
+		if l.field == "" || grown > maxLabelBytes || !strings.HasPrefix(encoded[n:], l.field) {
 			break
 		}
-		n, s.size, s.taken = n+len(l.field), size, size
+		n, size = n+len(l.field), grown
+	}
+	if count > 0 {
+		s.count, s.size, s.taken = s.count+count, size, size
 	}
 	return n
 }
 
-func (l *label) set(name, value string, ha HALabels) {
-	*l = label{name: name, value: value, key: l.key[:0], valid: true}
-	if value == "" {
-		return
-	}
-	l.valid = utf8.ValidString(name) && utf8.ValidString(value)
+func (l *label) setName(name string, ha HALabels) {
+	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name), topology.HashName(name), plainRole
 	switch name {
 	case model.MetricNameLabel:
-		l.role = metricRole
+		l.named.role = metricRole
 	case model.JobLabel:
-		l.role = jobRole
+		l.named.role = jobRole
 	case model.InstanceLabel:
-		l.role = instanceRole
+		l.named.role = instanceRole
 	}
-	l.replicaOf, l.clusterOf = ha.pairsOf(name)
-	l.key = samples.AppendLabel(l.key, name, value)
-	l.hash.Add(name, value)
+	l.named.replicaOf, l.named.clusterOf = ha.pairsOf(name)
+}
+
+func (l *label) setValue(value string) {
+	l.value, l.field, l.key = value, "", l.key[:0]
+	l.hash = l.nameHash.With(value)
+	l.valid = value == "" || l.validName && utf8.ValidString(value)
+	l.meaning = meaning{}
+	if value != "" {
+		l.meaning = l.named
+		l.key = samples.AppendLabel(l.key, l.name, value)
+	}
 }
 
 // finish puts the labels in their one canonical form: sorted, without empty values or an HA group's replica label.

@@ -23,11 +23,26 @@ func Hashed(name string) bool {
 type Hash uint64
 
 // Add takes in one label. An empty value is the same as no label.
-func (h *Hash) Add(name, value string) {
-	if value != "" && Hashed(name) {
-		hi, lo := bits.Mul64(xxhash.Sum64String(name)|1, xxhash.Sum64String(value))
-		*h += Hash(hi ^ lo)
+func (h *Hash) Add(name, value string) { *h += HashName(name).With(value) }
+
+// A NameHash is a label name's part in a Hash. It is 0 for a name that is not Hashed.
+type NameHash uint64
+
+// HashName lets a caller that meets a name with many values hash it once.
+func HashName(name string) NameHash {
+	if !Hashed(name) {
+		return 0
 	}
+	return NameHash(xxhash.Sum64String(name) | 1)
+}
+
+// With returns the Hash of the one label with that name and a value.
+func (n NameHash) With(value string) Hash {
+	if n == 0 || value == "" {
+		return 0
+	}
+	hi, lo := bits.Mul64(uint64(n), xxhash.Sum64String(value))
+	return Hash(hi ^ lo)
 }
 
 // Shard returns the series' shard, in [0, shards).
