@@ -223,7 +223,7 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 // allocate maps the slot with a number + 1 that has been given out.
 func (h *head) allocate(n uint32, makeRoom func(bytes int) error) (*slot, error) {
 	if slabs := h.slabs.Load(); !slabs.has(n - 1) {
-		grown, err := slabs.with(n-1, h.limit, makeRoom)
+		grown, err := slabs.with(n-1, len(h.order), h.limit, makeRoom)
 		if err != nil {
 			return nil, err
 		}

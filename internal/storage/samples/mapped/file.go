@@ -287,6 +287,9 @@ func Allocate(size int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate %d bytes: %w", size, err)
 	}
+	if size%HugePage == 0 {
+		preferHugePages(b)
+	}
 	// A page that is read before it is written faults twice, the second time
 	// interrupting every core that runs this process.
 	for i := 0; i < size; i += os.Getpagesize() {
@@ -295,6 +298,9 @@ func Allocate(size int) ([]byte, error) {
 	moveMemoryLimit(-size)
 	return b, nil
 }
+
+// HugePage is a size at which Allocate asks for one page, and not for many small ones.
+const HugePage = 2 << 20
 
 // Free gives back what Allocate returned.
 func Free(b []byte) {

@@ -11,6 +11,8 @@ import (
 // populate waits for b to be read, and maps all of it. If it cannot, page faults will.
 func populate(b []byte) { _ = unix.Madvise(b, unix.MADV_POPULATE_READ) }
 
+func preferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) } // only a hint
+
 // resident reports whether all of b is in the page cache. Asking is far cheaper than to populate what is there.
 func resident(b []byte) bool {
 	var pages [256]byte

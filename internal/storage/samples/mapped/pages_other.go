@@ -4,4 +4,6 @@ package mapped
 
 func populate([]byte) {}
 
+func preferHugePages([]byte) {}
+
 func resident([]byte) bool { return false }
