@@ -104,6 +104,7 @@ func Open(config Config) (*Node, error) {
 		Marks:       n.openMarks(),
 		SaveMarks:   n.saveMarks,
 		CatchUpRate: config.CatchUpRate,
+		LogBytes:    logBytes(config.HeadBytes),
 		Delete:      func(id int) error { return shard.Delete(SamplesDir(config.Dir, id)) },
 		SetLogAside: func(fill func(string) error) (string, error) {
 			return setAside(config.Dir, "log", config.Now(), func(folder string) error { return cmp.Or(n.identity().save(folder), fill(RaftDir(folder))) })
@@ -157,6 +158,10 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 	}
 	return machine, nil
 }
+
+// logBytes returns the length of a log that holds as many samples as the heads can. A shorter
+// one would have them flushed half empty, and a flush costs by its series, not by its samples.
+func logBytes(headBytes int64) int64 { return min(max(headBytes/2, 64<<20), 256<<20) }
 
 // headShare divides the heads' memory among the replicas held now: a move can double their number.
 func (n *Node) headShare() int64 {
