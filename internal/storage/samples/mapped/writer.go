@@ -7,11 +7,15 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // bufferSize is a multiple of sectorSize, so that a full buffer holds whole sectors.
 const bufferSize = 8 * pageSize
+
+// writeBehind is how much of a file goes to the disk at a time. All at once, a large file would hold up the log's syncs.
+const writeBehind = 32 * bufferSize
 
 // A Writer streams one file. Its first error sticks, and Finish returns it.
 type Writer struct {
@@ -66,6 +70,9 @@ func (w *Writer) flush() {
 	w.write(w.buffer)
 	w.flushed += len(w.buffer)
 	w.buffer = w.buffer[:0]
+	if w.fd != nil && w.flushed%writeBehind == 0 {
+		fsync.Begin(w.fd, int64(w.flushed-writeBehind), writeBehind)
+	}
 }
 
 func (w *Writer) write(b []byte) {
