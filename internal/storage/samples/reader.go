@@ -34,7 +34,7 @@ type Reader struct {
 	wantsRuns bool          // or runs may lack those of blocks, which ReadHistograms would copy a second time
 	series    native.Series // of runs, where it is needed
 	wider     *Reader       // for ReadHistograms
-	decodedT  []int64       // likewise
+	decodedT  []int64       // likewise, and for decodeFrom
 	decodedV  []float64
 	unsorted  bool // T is several runs that interleave
 
@@ -365,11 +365,21 @@ func (r *Reader) untangle() {
 
 // decodeFrom moves the samples of Chunks[i:] into T and V.
 func (r *Reader) decodeFrom(i int) {
+	if i == len(r.Chunks) {
+		r.sortFloats()
+		return
+	}
+	// What T has is nearly always later, so it is put back last, and nothing needs sorting.
+	r.decodedT, r.decodedV = append(r.decodedT[:0], r.T...), append(r.decodedV[:0], r.V...)
+	r.T, r.V = r.T[:0], r.V[:0]
 	for _, c := range r.Chunks[i:] {
 		start := len(r.T)
 		r.T, r.V = chunk.Decode(c.Data, r.MinT, r.MaxT, r.T, r.V)
 		r.noteRun(start)
 	}
+	start := len(r.T)
+	r.T, r.V = append(r.T, r.decodedT...), append(r.V, r.decodedV...)
+	r.noteRun(start)
 	r.Chunks = r.Chunks[:i]
 	r.sortFloats()
 }
