@@ -40,6 +40,20 @@ func (s *Share) Reserve(n int64) bool {
 	return true
 }
 
+// ReserveOwn is Reserve for what can be done without. It borrows nothing from the pool.
+func (s *Share) ReserveOwn(n int64) bool {
+	if s == nil {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held+n > s.own {
+		return false
+	}
+	s.held += n
+	return true
+}
+
 // Left returns how many more bytes would fit if nothing else held any of the pool.
 func (s *Share) Left() int64 {
 	if s == nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -16,7 +17,7 @@ import (
 // What it points to belongs to whoever holds the encoded bytes.
 type Record struct {
 	Labels []byte          // as samples.AppendKey writes them
-	Digest *samples.Digest // only in a batch
+	Digest *samples.Digest // only in a batch, or from RecordReader.Digest
 	ID     uint64          // 1 + a samples.ID, or 0; only in the log
 
 	Group  uint64 // a hash of the name of the sender's HA group; only in entries of cluster version 1
@@ -137,12 +138,22 @@ type RecordReader struct {
 	sender  Sender
 	group   uint64
 	records [RecordsAtOnce]Record
+
+	digests  [RecordsAtOnce]samples.Digest
+	digester samples.Digester
 }
+
+var recordReaders = sync.Pool{New: func() any { return new(RecordReader) }}
 
 // NewRecordReader reads in place: each Record points into encoded.
 func NewRecordReader(encoded []byte) *RecordReader {
-	return &RecordReader{in: wire.Decoder{B: encoded}}
+	r := recordReaders.Get().(*RecordReader)
+	r.in, r.lastT, r.lastID, r.sender, r.group = wire.Decoder{B: encoded}, 0, 0, 0, 0
+	return r
 }
+
+// Release lets the reader's memory be used again. Its records are then no longer valid.
+func (r *RecordReader) Release() { recordReaders.Put(r) }
 
 // Next returns the next few records, which are valid until the next call. It
 // returns none at the end, or after an error.
@@ -152,6 +163,17 @@ func (r *RecordReader) Next() []Record {
 		n++
 	}
 	return r.records[:n]
+}
+
+// Digest gives a Digest to each of the records from the last call of Next that has Labels.
+func (r *RecordReader) Digest(records []Record) {
+	for i := range records {
+		if record := &records[i]; record.Labels != nil {
+			record.Digest = &r.digests[i]
+			r.digester.Add(record.Labels, record.Digest)
+		}
+	}
+	r.digester.Flush()
 }
 
 func (r *RecordReader) read(record *Record) bool {

@@ -102,7 +102,7 @@ func TestBuilderLeavesTheFilesThatTheWritePathWould(t *testing.T) {
 	}
 	for i, f := range want.segments { // a merge proves each digest, and binds it to the new name
 		path := filepath.Join(t.TempDir(), filepath.Base(f.Path()))
-		_, err := index.Merge(path, got.segments[i:i+1], nil, func(ID) bool { return true })
+		_, err := index.Merge(path, got.segments[i:i+1], nil, 0, func(ID) bool { return true })
 		require.NoError(t, err)
 		renamed, err := index.OpenSegment(path)
 		require.NoError(t, err)

@@ -30,6 +30,13 @@ func (db *DB) maintain(ctx context.Context) {
 				tabulated = contents
 			}
 		case <-db.wake:
+			if db.inBurst.Load() { // More files are about to come, and one merge can take them all.
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(burstWait):
+				}
+			}
 			db.scrub(part)
 			part = (part + 1) % scrubParts
 			if err := db.compact(ctx); err != nil && ctx.Err() == nil {
@@ -116,7 +123,7 @@ func (db *DB) mergeSegments(inputs []*index.SegmentFile, live *spans) error {
 	}
 	files := new(draft)
 	defer files.close()
-	merged, err := writeSegment(db.dir, inputs, nil, live, files)
+	merged, err := db.writeSegment(inputs, nil, live, files)
 	if err != nil {
 		return err
 	}

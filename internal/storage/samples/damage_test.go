@@ -321,7 +321,7 @@ func TestAMergeOfTheIndexBelievesNoMisread(t *testing.T) {
 	f := v.segments[0]
 	for _, section := range slices.Repeat([]int{0, 2, 6}, 3) { // ids, pairs, rows
 		var undo func()
-		_, err := index.Merge(filepath.Join(t.TempDir(), "merged"), v.segments, nil, func(id ID) bool {
+		_, err := index.Merge(filepath.Join(t.TempDir(), "merged"), v.segments, nil, 0, func(id ID) bool {
 			if undo == nil {
 				undo = flip(t, f.Path(), bitIn(f.File, section, rng))
 			}

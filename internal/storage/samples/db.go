@@ -80,6 +80,7 @@ type DB struct {
 
 	claiming               sync.Mutex // see claim
 	flushPacer, mergePacer pacer
+	inBurst                atomic.Bool // the last cut came while new series were pouring in
 
 	extendSamples int   // the fewest of a head whose flush may extend a block
 	quietFlushes  int   // without a write to a day, after which it becomes one block

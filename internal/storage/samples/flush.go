@@ -58,6 +58,7 @@ func (db *DB) Cut(c Checkpoint) {
 	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
 	calm := time.Since(w.head.began) >= calmHeadAge
 	db.mergePacer.on.Store(calm)
+	db.inBurst.Store(!calm && w.head.recent.Len() >= burstSeries/4)
 	db.flushPacer.on.Store(calm && w.head.slotsFilled()) // Any other cut was asked for, or memory is short.
 	v := db.View()
 	defer v.Close()
@@ -101,7 +102,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	defer files.close()
 	heads := v.heads[:slices.Index(v.heads, c.head)+1]
 
-	segments, err := writeSegment(db.dir, nil, v.recent[:len(heads)], c.spans, files)
+	segments, err := db.writeSegment(nil, v.recent[:len(heads)], c.spans, files)
 	if err != nil {
 		return err
 	}
@@ -158,10 +159,22 @@ func (db *DB) claimShort(blocks []*block, h *head) []*block {
 	return last
 }
 
+// segmentSeriesBytes is more than an ordinary series takes in a segment.
+const segmentSeriesBytes = 192
+
 // writeSegment returns one segment of the series of some parts that are alive, or none if none is.
-func writeSegment(dir string, segments []*index.SegmentFile, recent []*index.Recent, live *spans, files *draft) ([]*index.SegmentFile, error) {
-	path := files.newPath(dir, indexSuffix)
-	if written, err := index.Merge(path, segments, recent, live.alive); err != nil || !written {
+func (db *DB) writeSegment(segments []*index.SegmentFile, recent []*index.Recent, live *spans, files *draft) ([]*index.SegmentFile, error) {
+	var bytes int64 // of the new segment, as a rule
+	for _, s := range segments {
+		bytes += s.Size()
+	}
+	for _, r := range recent {
+		bytes += int64(r.Len()) * segmentSeriesBytes
+	}
+	heap := db.reserveScratch(bytes + bytes/8)
+	defer db.options.Memory.Release(heap)
+	path := files.newPath(db.dir, indexSuffix)
+	if written, err := index.Merge(path, segments, recent, int(heap), live.alive); err != nil || !written {
 		return nil, err
 	}
 	s, err := files.openSegment(path)

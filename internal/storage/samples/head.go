@@ -27,6 +27,9 @@ const (
 	minCutSpillBytes = 8 << 20
 	// or has this many new series, which selections must read one by one.
 	minCutNewSeries = 4096
+	// Those come in bursts, as in a deployment. So the cut waits a moment for the rest, up to so many.
+	burstWait   = 5 * time.Second
+	burstSeries = 1 << 16
 )
 
 // A head holds what has arrived since the last cut, whatever its timestamps.
@@ -49,6 +52,7 @@ type head struct {
 	spills map[ID]*spill
 
 	// The rest is the writer's.
+	crowdedAt          time.Time
 	began              time.Time
 	limit              func() int64 // Options.HeadBytes; may be nil
 	encoder            native.Singles
@@ -115,7 +119,19 @@ func (h *head) full(limit int64) bool { return limit > 0 && max(h.bytes.Load(), 
 func (h *head) due(series int) bool {
 	return h.slotsFilled() ||
 		h.spillBytes >= max(minCutSpillBytes, 2*h.used*slotSize) ||
-		h.recent.Len() >= max(minCutNewSeries, series/16)
+		h.crowded(series)
+}
+
+// crowded reports whether the head has too many new series.
+func (h *head) crowded(series int) bool {
+	added := h.recent.Len()
+	if added < max(minCutNewSeries, series/16) {
+		return false
+	}
+	if h.crowdedAt.IsZero() {
+		h.crowdedAt = time.Now()
+	}
+	return added >= min(series/2, burstSeries) || time.Since(h.crowdedAt) >= burstWait
 }
 
 // byMetric yields the series of a head that is no longer written to, in the order of a block.

@@ -36,11 +36,9 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		w := newBlockWriter(db.dir, scratch)
 		defer w.abort()
 		w.mainDay, w.mainEntries = job.expect()
-		// Tables in working files cost page faults and writes, and must be made twice.
-		if bytes := int64(w.mainEntries) * scratchEntryBytes; bytes <= db.options.HeadBytes()/4 && db.options.Memory.Reserve(bytes) {
-			defer db.options.Memory.Release(bytes)
-			scratch.AllowHeap(int(bytes))
-		}
+		heap := db.reserveScratch(int64(w.mainEntries) * scratchEntryBytes)
+		defer db.options.Memory.Release(heap)
+		scratch.AllowHeap(int(heap))
 		var r Reader
 		r.reset(leased, job.heads, job.mint, math.MaxInt64)
 		present := seriesIn(leased, job.heads, math.MinInt64, math.MaxInt64, job.next)
@@ -53,6 +51,15 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		return err
 	})
 	return blocks, err
+}
+
+// reserveScratch reserves memory for the tables of a new file, if it can be spared, and returns how much: all or none.
+// Tables in working files cost page faults and writes, and must be made twice to be trusted.
+func (db *DB) reserveScratch(bytes int64) int64 {
+	if bytes > db.options.HeadBytes()/2 || !db.options.Memory.ReserveOwn(bytes) {
+		return 0
+	}
+	return bytes
 }
 
 // scratchEntryBytes is what a block's tables take for each entry while they are made.

@@ -101,10 +101,16 @@ func (db *DB) Lookup(d *Digest) (id ID, known bool, err error) {
 // Create returns the id of the series with that key, making it if need be. Like
 // Append it may wait for memory that views hold, so its caller holds none.
 func (db *DB) Create(key []byte) (ID, error) {
-	id, known, err := db.Lookup(new(DigestOf(key)))
+	digest := DigestOf(key)
+	id, known, err := db.Lookup(&digest)
 	if known || err != nil {
 		return id, err
 	}
+	return db.CreateNew(key, digest)
+}
+
+// CreateNew is Create for a key whose digest Lookup has just failed to find.
+func (db *DB) CreateNew(key []byte, digest Digest) (ID, error) {
 	if !index.ValidKey(key) {
 		return 0, ErrBadKey
 	}
@@ -116,7 +122,7 @@ func (db *DB) Create(key []byte) (ID, error) {
 		return 0, err
 	}
 	w.head.keyBytes += int64(size)
-	id = w.head.recent.Add(key)
+	id := w.head.recent.Add(key, digest)
 	w.spans.create(id)
 	return id, nil
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"sync"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -31,8 +30,9 @@ type entryWriter struct {
 	maxAhead int64 // how far past a stamp a sample may be: MaxAhead, if the clocks agree
 
 	// The series of the current record: its labels until it has an id.
-	key []byte
-	id  samples.ID
+	key    []byte
+	digest samples.Digest // of key
+	id     samples.ID
 
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric
@@ -52,21 +52,18 @@ type outcome struct {
 	inForce            settings.Settings
 }
 
-// recordReaders saves each entry an allocation of several kilobytes.
-var recordReaders = sync.Pool{New: func() any { return new(write.RecordReader) }}
-
 func (a *entryWriter) run(encoded []byte) error {
-	reader := recordReaders.Get().(*write.RecordReader)
-	defer recordReaders.Put(reader)
-	*reader = *write.NewRecordReader(encoded)
+	reader := write.NewRecordReader(encoded)
+	defer reader.Release()
 	defer a.closeNames()
 	number, lastT := 0, int64(0)
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+		reader.Digest(records)
 		a.prefetch(records)
 		for i := range records {
 			switch r := &records[i]; {
 			case r.Labels != nil:
-				a.key = r.Labels
+				a.key, a.digest = r.Labels, *r.Digest
 			case r.ID != 0:
 				a.key, a.id = nil, samples.ID(r.ID-1)
 			}
@@ -185,7 +182,7 @@ func (a *entryWriter) resolve() bool {
 	}
 	view := a.db.View()
 	defer view.Close()
-	id, known := view.Lookup(new(samples.DigestOf(a.key)))
+	id, known := view.Lookup(&a.digest)
 	if known {
 		a.key, a.id = nil, id
 	}
@@ -210,7 +207,7 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 		return reason, nil
 	}
 	if create {
-		id, err := a.db.Create(a.key)
+		id, err := a.db.CreateNew(a.key, a.digest)
 		if errors.Is(err, samples.ErrOutOfIDs) {
 			return write.LimitReason(samples.StoredSeries, write.ShardScope), nil
 		}

@@ -444,6 +444,7 @@ func (m *Machine) reopen() error {
 // hasSampleIn reports whether any of some records is from one time up to another.
 func hasSampleIn(encoded []byte, from, to int64) bool {
 	reader := write.NewRecordReader(encoded)
+	defer reader.Release()
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		if slices.ContainsFunc(records, func(r write.Record) bool { return from <= r.T && r.T < to }) {
 			return true

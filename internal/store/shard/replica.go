@@ -157,7 +157,9 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	out.B = make([]byte, 0, 64+len(batch)/3)
 	h.encode(&out.Encoder)
 	reader, number := write.NewRecordReader(batch), 0
+	defer reader.Release()
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+		reader.Digest(records)
 		prefetchDigests(view, records)
 		for i := range records {
 			r := &records[i]
@@ -185,15 +187,10 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	return out.B, nil, nil
 }
 
-// prefetchDigests also gives a digest to each record that has labels.
 func prefetchDigests(view *samples.View, records []write.Record) {
 	digests := make([]*samples.Digest, 0, write.RecordsAtOnce)
 	for i := range records {
-		r := &records[i]
-		if r.Labels != nil {
-			r.Digest = new(samples.DigestOf(r.Labels))
-		}
-		if r.Digest != nil {
+		if r := &records[i]; r.Digest != nil {
 			digests = append(digests, r.Digest)
 		}
 	}

@@ -39,7 +39,7 @@ func testSegmentAgreesWithRecent(t *testing.T, cache *Cache) {
 			}
 		}
 		key := AppendKey(nil, ls.Labels())
-		if id := recent.Add(key); r.IntN(4) == 0 {
+		if id := recent.Add(key, DigestOf(key)); r.IntN(4) == 0 {
 			dropped[id] = true
 		} else {
 			b.Add(id, key)
@@ -110,7 +110,7 @@ func TestALargeSegmentAgreesWithRecent(t *testing.T) {
 		var b Builder
 		for i := range n {
 			key := AppendKey(nil, labels.FromStrings("most", fmt.Sprint(r.IntN(8)/6), "some", fmt.Sprint(r.IntN(5)), "unique", fmt.Sprint(i)))
-			if id := recent.Add(key); r.Float64() >= droppedShare {
+			if id := recent.Add(key, DigestOf(key)); r.Float64() >= droppedShare {
 				has[id] = true
 				b.Add(id, key)
 			}
@@ -228,7 +228,7 @@ func overwritable(t *testing.T) (own *SegmentFile, overwrite func(with string)) 
 // The new segment would give the other file's series sound checksums.
 func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInput(t *testing.T) {
 	own, overwrite := overwritable(t)
-	written, err := Merge(filepath.Join(t.TempDir(), "merged"), []*SegmentFile{own}, nil, func(ID) bool {
+	written, err := Merge(filepath.Join(t.TempDir(), "merged"), []*SegmentFile{own}, nil, 0, func(ID) bool {
 		overwrite("b")
 		return true
 	})
@@ -247,7 +247,7 @@ func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInputForAWhile(t *testing.T)
 	require.NoError(t, err)
 	defer next.Release()
 	asked := 0
-	_, err = Merge(filepath.Join(t.TempDir(), "merged"), []*SegmentFile{own, next}, nil, func(ID) bool {
+	_, err = Merge(filepath.Join(t.TempDir(), "merged"), []*SegmentFile{own, next}, nil, 0, func(ID) bool {
 		if asked++; asked%4 == 0 { // a merge goes through its series twice, and this is the last
 			overwrite("a")
 		} else {

@@ -16,8 +16,8 @@ import (
 
 // Merge writes one segment of those series of some files, and then of some recent parts, that keep accepts, unless there
 // are none, and reports whether it did. It reads segments in place, and builds
-// the new one in scratch files, so the heap does not grow with the series.
-func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bool) (written bool, err error) {
+// the new one in scratch files, so the heap grows by little more than heapBytes.
+func Merge(path string, files []*SegmentFile, recent []*Recent, heapBytes int, keep func(ID) bool) (written bool, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // such as an offset that was misread; nothing but the new file has changed
 			written, err = false, fmt.Errorf("a merge of the index panicked: %v\n%s", cause, debug.Stack())
@@ -34,6 +34,7 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, keep func(ID) bo
 		inputs = append(inputs, r.sorted()...)
 	}
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
+		scratch.AllowHeap(heapBytes)
 		t, err := merge(path, inputs, keep, scratch)
 		if written = t != nil; !written {
 			return err
@@ -171,6 +172,7 @@ func (h *byNextPair) Pop() any {
 func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 	var key []byte
 	var pairs []uint32
+	digester, batch := new(Digester), make([]mergedRow, 0, 4*lanes)
 	for _, s := range sources {
 		for row, id := range s.ids {
 			if !keep(id) {
@@ -183,19 +185,42 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 			t.rows.add(pairs)
 			t.ids = append(t.ids, id)
 
-			key = t.appendRow(key[:0], uint32(len(t.ids)-1))
-			digest := DigestOf(key)
-			if !s.proves(row, id, digest) {
-				return false
+			key, batch = t.appendRow(key[:0], uint32(len(t.ids)-1)), append(batch, mergedRow{from: s.tables, row: row, id: id})
+			digester.Add(key, &batch[len(batch)-1].digest)
+			if len(batch) == cap(batch) {
+				digester.Flush()
+				if !t.addDigests(batch) {
+					return false
+				}
+				batch = batch[:0]
 			}
-			t.digests = append(t.digests, t.bind(digest, id))
-			hash := digest.hash()
-			i := t.home(hash)
-			for t.byKey[i] != 0 {
-				i = (i + 1) % len(t.byKey)
-			}
-			t.byKey[i] = hash<<32 | uint64(len(t.ids))
 		}
+	}
+	digester.Flush()
+	return t.addDigests(batch)
+}
+
+// A mergedRow is a series of an input, with the digest of what the new segment has for it.
+type mergedRow struct {
+	from   *tables
+	row    int
+	id     ID
+	digest Digest
+}
+
+// addDigests fills in digests and byKey for the next rows, and reports whether their inputs prove them.
+func (t *tables) addDigests(rows []mergedRow) bool {
+	for _, r := range rows {
+		if !r.from.proves(r.row, r.id, r.digest) {
+			return false
+		}
+		t.digests = append(t.digests, t.bind(r.digest, r.id))
+		hash := r.digest.hash()
+		i := t.home(hash)
+		for t.byKey[i] != 0 {
+			i = (i + 1) % len(t.byKey)
+		}
+		t.byKey[i] = hash<<32 | uint64(len(t.digests))
 	}
 	return true
 }

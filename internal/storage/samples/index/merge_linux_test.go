@@ -36,11 +36,12 @@ func TestAMisreadOfAWorkingFileGetsIntoNoSegment(t *testing.T) {
 	const series = 4000
 	recent := NewRecent(0)
 	for i := range series {
-		recent.Add(AppendKey(nil, labels.FromStrings("i", fmt.Sprintf("%0520d", i)))) // just too much for the heap
+		key := AppendKey(nil, labels.FromStrings("i", fmt.Sprintf("%0520d", i))) // just too much for the heap
+		recent.Add(key, DigestOf(key))
 	}
 	merged := func(nth int) (content []byte, flipped bool) {
 		dir, calls := t.TempDir(), 0
-		_, err := Merge(filepath.Join(dir, "merged"), nil, []*Recent{recent}, func(ID) bool {
+		_, err := Merge(filepath.Join(dir, "merged"), nil, []*Recent{recent}, 0, func(ID) bool {
 			if calls++; calls == 2*series && nth >= 0 { // as the last row is merged
 				flipped = flipScratch(t, dir, nth)
 			}

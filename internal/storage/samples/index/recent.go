@@ -24,12 +24,12 @@ type Recent struct {
 // NewRecent returns an empty part whose first series will be next.
 func NewRecent(next ID) *Recent { return &Recent{base: next, ids: map[Digest]ID{}} }
 
-// Add copies a valid key, and gives it the next id.
-func (r *Recent) Add(key []byte) ID {
+// Add copies a valid key that has some digest, and gives it the next id.
+func (r *Recent) Add(key []byte, digest Digest) ID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := r.base + ID(len(r.keys))
-	r.keys, r.ids[DigestOf(key)] = append(r.keys, string(key)), id
+	r.keys, r.ids[digest] = append(r.keys, string(key)), id
 	return id
 }
 

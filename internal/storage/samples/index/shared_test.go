@@ -41,7 +41,8 @@ func TestSharedKeyAgreesWithComparingLabels(t *testing.T) {
 	}
 	recent := NewRecent(ID(len(all)))
 	for range perPart {
-		recent.Add(next())
+		key := next()
+		recent.Add(key, DigestOf(key))
 	}
 	x = append(x, recent)
 
