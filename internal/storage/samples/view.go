@@ -232,8 +232,9 @@ func (v *View) Lookup(d *Digest) (ID, bool) {
 
 // Prefetch changes nothing, but makes the coming Lookups of a few dozen series cheaper.
 func (v *View) Prefetch(digests []*Digest) {
-	if len(v.segments) > 0 {
-		v.segments[0].Prefetch(digests) // the first has most of the series
+	rest := append(make([]*Digest, 0, 64), digests...)
+	for _, s := range v.segments {
+		rest = s.Prefetch(rest)
 	}
 }
 

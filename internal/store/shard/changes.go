@@ -53,6 +53,11 @@ type changeLog struct {
 
 // note records a sample added by the entry being applied.
 func (l *changeLog) note(t int64, backfill bool) {
+	if l.latest < len(l.pending) { // The samples of a scrape have one time.
+		if c := &l.pending[l.latest]; c.MinT <= t && t <= c.MaxT && c.Lateness == 0 && c.Backfill == backfill {
+			return
+		}
+	}
 	l.add(Change{MinT: t, MaxT: t, Backfill: backfill})
 }
 

@@ -237,7 +237,7 @@ func (f *SegmentFile) hit(d *Digest) (ID, bool) {
 			break
 		}
 		if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) && int(row) < len(t.ids) {
-			if id := t.ids[row]; t.digests[row] == t.bind(*d, id) {
+			if id := f.unverifiedID(row); t.digests[row] == t.bind(*d, id) {
 				return id, true
 			}
 		}
@@ -267,24 +267,37 @@ func (f *SegmentFile) lookup(d *Digest) (ID, bool) {
 
 // Prefetch makes the coming lookups of these digests cheaper. One lookup is a
 // chain of two loads, both of which miss the cache. This takes the first step
-// for all the digests before the second, so that their misses overlap.
-func (f *SegmentFile) Prefetch(digests []*Digest) {
+// for all the digests before the second, so that their misses overlap. It returns
+// those that the segment seems to lack, in the same array.
+func (f *SegmentFile) Prefetch(digests []*Digest) (others []*Digest) {
 	t := &f.unverified
 	var sum uint32
 	for _, d := range digests {
 		sum += uint32(t.byKey[t.home(d.hash())])
 	}
+	others = digests[:0]
 	for _, d := range digests {
+		others = append(others, d)
 		for _, e := range t.byKey[t.home(d.hash()):] {
 			if row := uint32(e) - 1; int(row) >= len(t.ids) { // as that of an empty place is
 				break
 			} else if uint32(e>>32) == uint32(d.hash()) {
-				sum += uint32(t.ids[row]) + uint32(t.digests[row][0])
+				sum += uint32(f.unverifiedID(row)) + uint32(t.digests[row][0]) + uint32(t.digests[row][len(d)-1])
+				others = others[:len(others)-1]
 				break
 			}
 		}
 	}
 	runtime.KeepAlive(sum) // or the loads would be optimised away
+	return others
+}
+
+// unverifiedID returns the id of a row. That takes no load if no id is missing.
+func (f *SegmentFile) unverifiedID(row uint32) ID {
+	if f.gapless() {
+		return f.span.first + ID(row)
+	}
+	return f.unverified.ids[row]
 }
 
 func (s *Segment) appendKey(dst []byte, id ID) []byte {
