@@ -145,12 +145,12 @@ func (b *Builder) Finish(c Checkpoint) error {
 	if err := b.tabulate(built, files); err != nil {
 		return err
 	}
-	spansPath := newPath(b.dir, spansSuffix)
-	if err := b.spans.write(spansPath); err != nil {
+	var err error
+	if built.spanFile, err = b.spans.save(files.newPath(b.dir, spansSuffix), func(*spanPage) uint32 { return 0 }); err != nil {
 		return err
 	}
 	files.paths = nil
-	_, err := newManifest(c, math.MinInt64, spansPath, built).write(b.dir)
+	_, err = newManifest(c, math.MinInt64, built).write(b.dir)
 	return err
 }
 

@@ -142,7 +142,7 @@ func (db *DB) replace(files *draft, change func(*layout) (found bool)) error {
 	if !change(&next) {
 		return nil
 	}
-	m := newManifest(old.Checkpoint, old.floor, old.files[0], &next)
+	m := newManifest(old.Checkpoint, old.floor, &next)
 	return db.commit(m, files, func() {
 		db.publish(func(l *layout) { l.segments, l.blocks, l.cells = next.segments, next.blocks, next.cells })
 	})

@@ -92,10 +92,7 @@ const scrubParts = 256
 func (db *DB) scrub(part uint) {
 	v := db.View()
 	defer v.Close()
-	if f := v.spanFile.File; f != nil {
-		v.Report(f.VerifyPart(part, scrubParts))
-	}
-	for _, f := range v.files() {
+	for _, f := range append(v.spanFile.files(), v.files()...) {
 		v.Report(f.VerifyPart(part, scrubParts))
 	}
 }

@@ -82,13 +82,14 @@ type DB struct {
 	flushPacer, mergePacer pacer
 	inBurst                atomic.Bool // the last cut came while new series were pouring in
 
-	extendSamples int   // the fewest of a head whose flush may extend a block
-	quietFlushes  int   // without a write to a day, after which it becomes one block
-	mergeBytes    int64 // the most of segments to merge, since offsets in one have 32 bits
-	staleShare    int64 // living series for each forgotten one, below which cached selections are made anew
-	wake          chan struct{}
-	stop          context.CancelFunc
-	background    sync.WaitGroup
+	extendSamples  int   // the fewest of a head whose flush may extend a block
+	leastIdlePages int   // see the constant
+	quietFlushes   int   // without a write to a day, after which it becomes one block
+	mergeBytes     int64 // the most of segments to merge, since offsets in one have 32 bits
+	staleShare     int64 // living series for each forgotten one, below which cached selections are made anew
+	wake           chan struct{}
+	stop           context.CancelFunc
+	background     sync.WaitGroup
 }
 
 // Open returns the DB in dir as of its last flushed checkpoint, or an empty one.
@@ -131,7 +132,7 @@ func open(dir string, o Options) (*DB, error) {
 	}
 	// These are random because every shard's day ends at the same time, and all forget series on the
 	// same hour. They should not all rewrite that day, or empty their caches, at once.
-	db := &DB{dir: dir, options: o, extendSamples: minCutSamples, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
+	db := &DB{dir: dir, options: o, extendSamples: minCutSamples, leastIdlePages: leastIdlePages, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)
 	db.install(l, m.Applied)

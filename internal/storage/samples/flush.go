@@ -113,11 +113,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	if err != nil {
 		return err
 	}
-	spansPath := files.newPath(db.dir, spansSuffix)
-	if err := c.spans.write(spansPath); err != nil {
-		return err
-	}
-	written, err := openSpanFile(spansPath)
+	written, err := db.saveSpans(c.spans, v.spanFile, files)
 	if err != nil {
 		return err
 	}
@@ -134,7 +130,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	segments, blocks = slices.Concat(now.segments, segments), slices.Concat(now.blocks, blocks)
 	blocks = slices.DeleteFunc(blocks, func(b *block) bool { return b.maxT < c.floor || slices.Contains(short, b) })
 	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
-	m := newManifest(c.Checkpoint, c.floor, spansPath, &layout{segments: segments, blocks: blocks, cells: now.cells})
+	m := newManifest(c.Checkpoint, c.floor, &layout{spanFile: written, segments: segments, blocks: blocks, cells: now.cells})
 	return db.commit(m, files, func() {
 		db.flushes.Add(1)
 		v.spans.settle(c.spans, written)

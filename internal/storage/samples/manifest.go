@@ -57,11 +57,11 @@ func (l *layout) files() []*mapped.File {
 	return files
 }
 
-// newManifest describes l's files, but for the cell files that have lost a block. The spans file comes first.
-func newManifest(c Checkpoint, floor int64, spansPath string, l *layout) *manifest {
-	m := &manifest{c, floor, []string{filepath.Base(spansPath)}}
+// newManifest describes l's files, but for the cell files that have lost a block. Those of the spans come first.
+func newManifest(c Checkpoint, floor int64, l *layout) *manifest {
+	m := &manifest{Checkpoint: c, floor: floor}
 	kept := layout{segments: l.segments, blocks: l.blocks, cells: l.standing()}
-	for _, f := range kept.files() {
+	for _, f := range append(l.spanFile.files(), kept.files()...) {
 		m.files = append(m.files, filepath.Base(f.Path()))
 	}
 	return m
@@ -160,8 +160,13 @@ func (m *manifest) load(dir string) (*layout, error) {
 func (l *layout) load(path string) (err error) {
 	switch filepath.Ext(path) {
 	case spansSuffix:
-		if l.spanFile, err = openSpanFile(path); err == nil {
-			l.spans = l.spanFile.spans()
+		var f *spanFile
+		switch f, err = openSpanFile(path); {
+		case err != nil:
+		case l.spanFile.File == nil:
+			l.spanFile, l.spans = f, f.spans()
+		default:
+			l.spanFile.link(f)
 		}
 	case indexSuffix:
 		var s *index.SegmentFile

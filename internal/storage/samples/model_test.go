@@ -56,7 +56,7 @@ func (m *model) open(dir string) {
 	var err error
 	m.db, err = open(dir, Options{})
 	require.NoError(m, err)
-	m.db.quietFlushes = 6
+	m.db.quietFlushes, m.db.leastIdlePages = 6, 1
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }

@@ -25,6 +25,9 @@ type spanFile struct {
 	pages  []savedPage
 	nextID uint32
 	salt   uint32
+
+	idle   *spanFile // has the times of the pages that were not being written to; may be nil. See idlespans.go
+	wasted int       // idle pages that checkpoints have written again since then
 }
 
 type savedPage struct {
@@ -41,8 +44,10 @@ type savedSpans struct {
 type savedTimes [pageIDs]struct{ first, last int64 }
 
 type pageHeader struct {
-	base, alive uint64
-	marks       marks
+	base   ID
+	idleAt uint32 // 1 + the place of its times in the idle file, or 0 if they are in this one
+	alive  uint64
+	marks  marks
 }
 
 // spanCheck changes with any one bit of its arguments.
@@ -59,7 +64,23 @@ func (p *savedPage) span(id ID) (first, last int64) {
 	return s.first, s.last
 }
 
-func (s *spans) write(path string) (err error) {
+// save writes and opens a file of the spans. It leaves out the times of the pages for which idleAt
+// does not return 0. It calls that once for each page, in order.
+func (s *spans) save(path string, idleAt func(*spanPage) uint32) (*spanFile, error) {
+	var headers []pageHeader
+	err := s.writeTimes(path, &headers, func(base ID, p *spanPage) bool {
+		h := pageHeader{base, idleAt(p), p.alive.Load(), p.marks}
+		headers = append(headers, h)
+		return h.idleAt == 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	return openSpanFile(path)
+}
+
+// writeTimes writes a file with the times of the wanted pages, and then with some headers.
+func (s *spans) writeTimes(path string, headers *[]pageHeader, wanted func(ID, *spanPage) bool) (err error) {
 	w := mapped.Create(path, spansFormat)
 	defer func() {
 		if err != nil {
@@ -69,6 +90,9 @@ func (s *spans) write(path string) (err error) {
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	saved, salt := make([]savedSpans, 1), mapped.Salt(path)
 	for base, p := range s.table.pages() {
+		if !wanted(base, p) {
+			continue
+		}
 		p.copyTo((*pageTimes)(unsafe.Pointer(&saved[0].times)), base)
 		for i, times := range &saved[0].times {
 			saved[0].checks[i] = spanCheck(base+ID(i), times.first, times.last) ^ salt
@@ -76,14 +100,12 @@ func (s *spans) write(path string) (err error) {
 		w.Append(mapped.Cast[byte](saved))
 	}
 	w.EndSection(nil)
-	for base, p := range s.table.pages() {
-		w.Append(mapped.Cast[byte]([]pageHeader{{uint64(base), p.alive.Load(), p.marks}}))
-	}
-	w.EndSection(nil)
+	w.EndSection(mapped.Cast[byte](*headers))
 	w.EndSection(mapped.Cast[byte]([]uint32{s.next.Load()}))
 	return w.Finish()
 }
 
+// openSpanFile returns a file whose idle pages, if it has any, are of no use until link is called.
 func openSpanFile(path string) (_ *spanFile, err error) {
 	file, err := mapped.Open(path, spansFormat, spansSections)
 	if err != nil {
@@ -99,11 +121,14 @@ func openSpanFile(path string) (_ *spanFile, err error) {
 	}
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	saved := mapped.Cast[savedSpans](file.Section(0))
-	headers := make([]pageHeader, len(saved))
+	headers := make([]pageHeader, len(mapped.Cast[pageHeader](file.Section(1))))
 	mapped.Copy(headers, file, mapped.Cast[pageHeader](file.Section(1)))
-	f := &spanFile{File: file, salt: mapped.Salt(path), pages: make([]savedPage, len(saved)), nextID: mapped.Load(file, &mapped.Cast[uint32](file.Section(2))[0])}
+	f := &spanFile{File: file, salt: mapped.Salt(path), pages: make([]savedPage, len(headers)), nextID: mapped.Load(file, &mapped.Cast[uint32](file.Section(2))[0])}
 	for i, h := range headers {
-		f.pages[i] = savedPage{f, &saved[i], h}
+		f.pages[i].pageHeader = h
+		if h.idleAt == 0 {
+			f.pages[i].file, f.pages[i].savedSpans, saved = f, &saved[0], saved[1:]
+		}
 	}
 	runtime.AddCleanup(f, (*mapped.File).Release, file)
 	return f, nil
@@ -115,7 +140,7 @@ func (f *spanFile) spans() *spans {
 	s.next.Store(f.nextID)
 	for i := range f.pages {
 		saved := &f.pages[i]
-		p := s.addPage(ID(saved.base), saved.alive, nil)
+		p := s.addPage(saved.base, saved.alive, nil)
 		p.saved.Store(saved)
 		s.setMarks(p, saved.marks)
 	}
@@ -126,7 +151,7 @@ func (f *spanFile) spans() *spans {
 func (f *spanFile) living() *spans {
 	s := new(spans)
 	for _, saved := range f.pages {
-		s.addPage(ID(saved.base), saved.alive, nil)
+		s.addPage(saved.base, saved.alive, nil)
 	}
 	return s
 }
@@ -137,9 +162,9 @@ func (f *spanFile) living() *spans {
 func (s *spans) settle(frozen *spans, f *spanFile) {
 	for i := range f.pages {
 		saved := &f.pages[i]
-		if p := s.table.page(ID(saved.base)); p != nil {
+		if p := s.table.page(saved.base); p != nil {
 			p.saved.Store(saved)
-			p.times.CompareAndSwap(frozen.table.page(ID(saved.base)).times.Load(), nil)
+			p.times.CompareAndSwap(frozen.table.page(saved.base).times.Load(), nil)
 		}
 	}
 }
