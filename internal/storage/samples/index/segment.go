@@ -237,7 +237,7 @@ func (f *SegmentFile) hit(d *Digest) (ID, bool) {
 			break
 		}
 		if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) && int(row) < len(t.ids) {
-			if id := f.unverifiedID(row); t.digests[row] == t.bind(*d, id) {
+			if id := t.ids[row]; t.digests[row] == t.bind(*d, id) {
 				return id, true
 			}
 		}
@@ -282,7 +282,7 @@ func (f *SegmentFile) Prefetch(digests []*Digest) (others []*Digest) {
 			if row := uint32(e) - 1; int(row) >= len(t.ids) { // as that of an empty place is
 				break
 			} else if uint32(e>>32) == uint32(d.hash()) {
-				sum += uint32(f.unverifiedID(row)) + uint32(t.digests[row][0]) + uint32(t.digests[row][len(d)-1])
+				sum += uint32(t.ids[row]) + uint32(t.digests[row][0]) + uint32(t.digests[row][len(d)-1])
 				others = others[:len(others)-1]
 				break
 			}
@@ -290,14 +290,6 @@ func (f *SegmentFile) Prefetch(digests []*Digest) (others []*Digest) {
 	}
 	runtime.KeepAlive(sum) // or the loads would be optimised away
 	return others
-}
-
-// unverifiedID returns the id of a row. That takes no load if no id is missing.
-func (f *SegmentFile) unverifiedID(row uint32) ID {
-	if f.gapless() {
-		return f.span.first + ID(row)
-	}
-	return f.unverified.ids[row]
 }
 
 func (s *Segment) appendKey(dst []byte, id ID) []byte {
