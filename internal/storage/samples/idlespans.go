@@ -36,7 +36,7 @@ func (db *DB) saveSpans(frozen *spans, last *spanFile, files *draft) (_ *spanFil
 	wasted := last.wasted + idlePages - shared
 	if idlePages >= db.leastIdlePages && wasted >= 2*idlePages {
 		path := files.newPath(db.dir, spansSuffix)
-		if err := frozen.writeTimes(path, new([]pageHeader), func(_ ID, p *spanPage) bool { return p.idle() }); err != nil {
+		if err := frozen.writeTimes(path, (*spanPage).idle, func(*mapped.Writer) {}); err != nil {
 			return nil, err
 		}
 		if idle, err = openSpanFile(path); err != nil {

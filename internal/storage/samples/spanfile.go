@@ -67,11 +67,16 @@ func (p *savedPage) span(id ID) (first, last int64) {
 // save writes and opens a file of the spans. It leaves out the times of the pages for which idleAt
 // does not return 0. It calls that once for each page, in order.
 func (s *spans) save(path string, idleAt func(*spanPage) uint32) (*spanFile, error) {
-	var headers []pageHeader
-	err := s.writeTimes(path, &headers, func(base ID, p *spanPage) bool {
-		h := pageHeader{base, idleAt(p), p.alive.Load(), p.marks}
-		headers = append(headers, h)
-		return h.idleAt == 0
+	var places []uint32
+	wanted := func(p *spanPage) bool {
+		places = append(places, idleAt(p))
+		return places[len(places)-1] == 0
+	}
+	err := s.writeTimes(path, wanted, func(w *mapped.Writer) {
+		for base, p := range s.table.pages() {
+			w.Append(mapped.Cast[byte]([]pageHeader{{base, places[0], p.alive.Load(), p.marks}}))
+			places = places[1:]
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -79,8 +84,8 @@ func (s *spans) save(path string, idleAt func(*spanPage) uint32) (*spanFile, err
 	return openSpanFile(path)
 }
 
-// writeTimes writes a file with the times of the wanted pages, and then with some headers.
-func (s *spans) writeTimes(path string, headers *[]pageHeader, wanted func(ID, *spanPage) bool) (err error) {
+// writeTimes writes a file with the times of the wanted pages, and then whatever addHeaders adds.
+func (s *spans) writeTimes(path string, wanted func(*spanPage) bool, addHeaders func(*mapped.Writer)) (err error) {
 	w := mapped.Create(path, spansFormat)
 	defer func() {
 		if err != nil {
@@ -90,7 +95,7 @@ func (s *spans) writeTimes(path string, headers *[]pageHeader, wanted func(ID, *
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
 	saved, salt := make([]savedSpans, 1), mapped.Salt(path)
 	for base, p := range s.table.pages() {
-		if !wanted(base, p) {
+		if !wanted(p) {
 			continue
 		}
 		p.copyTo((*pageTimes)(unsafe.Pointer(&saved[0].times)), base)
@@ -100,7 +105,8 @@ func (s *spans) writeTimes(path string, headers *[]pageHeader, wanted func(ID, *
 		w.Append(mapped.Cast[byte](saved))
 	}
 	w.EndSection(nil)
-	w.EndSection(mapped.Cast[byte](*headers))
+	addHeaders(w)
+	w.EndSection(nil)
 	w.EndSection(mapped.Cast[byte]([]uint32{s.next.Load()}))
 	return w.Finish()
 }
