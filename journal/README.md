@@ -121,6 +121,11 @@ Add a line here for each new entry; a test checks that.
 | [118](118-keep-a-table-of-cells-beside-the-chunks.md) | Keep the samples around every fifth minute in a table beside the chunks |
 | [221](221-keep-tables-of-cells-in-files-that-span-days.md) | Keep tables of cells in files of their own, which span four days |
 | [222](222-sum-rises-in-32-bits.md) | Sum a counter's rises in 32 bits, and what still stands between a scan and its roofline |
+| [236](236-read-labels-only-when-a-write-needs-them.md) | Read a series' labels only when a write needs them |
+| [237](237-hash-sixteen-keys-at-once.md) | Keep SHA-256, and hash sixteen keys at once |
+| [238](238-flush-full-slots-into-the-short-block.md) | Flush full slots, into the day's short block, at a quarter of a core |
+| [239](239-wait-for-a-burst-of-new-series.md) | Wait a moment for a burst of new series |
+| [240](240-what-a-sample-still-costs.md) | What a sample still costs |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
 | [089](089-merge-short-blocks-sooner.md) | Merge short blocks sooner; where the bytes of `standin` go |
