@@ -274,6 +274,10 @@ func (e *encoder) labels(set labels.Labels) {
 // though everywhere else it escapes HTML too.
 func (e *encoder) label(s string) {
 	b := append(e.b, '"')
+	if len(b)+len(s) < flushBytes && !needsEscapes(s) {
+		e.b = append(append(b, s...), '"')
+		return
+	}
 	for i := range len(s) {
 		if len(b) >= flushBytes { // PromQL can make a label of any length
 			e.b = b
@@ -298,6 +302,24 @@ func (e *encoder) label(s string) {
 		}
 	}
 	e.b = append(b, '"')
+}
+
+// escaped is 1 for the bytes that label escapes.
+var escaped = func() (table [256]byte) {
+	for c := range table {
+		if c < ' ' || c == '"' || c == '\\' {
+			table[c] = 1
+		}
+	}
+	return table
+}()
+
+func needsEscapes(s string) bool {
+	var found byte
+	for i := range len(s) {
+		found |= escaped[s[i]]
+	}
+	return found != 0
 }
 
 func (e *encoder) float(v float64) { e.b = append(decimal.Append(append(e.b, '"'), v), '"') }

@@ -61,7 +61,8 @@ func putPoints(b []byte, bounds []int32, digits *decimal.Batch, heads []head, va
 	end := int(bounds[len(bounds)-1])
 	for i := range values {
 		point, h := (*[pointBytes]byte)(b[end:end+pointBytes:end+pointBytes]), &heads[i]
-		*(*[16]byte)(point[:]), *(*[16]byte)(point[16:]) = [16]byte(h[:]), [16]byte(h[16:]) // Any larger copy is a call.
+		*(*[16]byte)(point[:]) = *(*[16]byte)(h[:]) // A larger copy would be a call.
+		*(*[16]byte)(point[16:]) = *(*[16]byte)(h[16:])
 		at := int(h[headBytes-1] % headBytes)
 		switch value := (*[decimal.Room]byte)(point[at:]); {
 		case digits.Has(i):

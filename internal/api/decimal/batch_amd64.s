@@ -17,6 +17,13 @@ GLOBL powers<>(SB), RODATA|NOPTR, $128
 
 #define ALL(value, z) MOVQ $value, AX; VPBROADCASTQ AX, z
 
+// NEXT repeats a pass for the next eight values, or else goes back to the first eight.
+#define NEXT(pass) ADDQ $64, DI; SHRQ $8, CX; JNZ pass; MOVQ R8, DI; MOVQ R9, CX
+
+// KEEP and TAKE carry three vectors from one pass to the next.
+#define KEEP(a, b, c) VMOVDQU64 a, Batch_leads(DI); VMOVDQU64 b, Batch_middles(DI); VMOVDQU64 c, Batch_lasts(DI)
+#define TAKE(a, b, c) VMOVDQU64 Batch_leads(DI), a; VMOVDQU64 Batch_middles(DI), b; VMOVDQU64 Batch_lasts(DI), c
+
 // SPELL is spell, in place. Z10 and Z11 are lost.
 #define SPELL(z) \
 	VPMULUDQ Z25, z, Z10   \
@@ -43,12 +50,15 @@ GLOBL powers<>(SB), RODATA|NOPTR, $128
 
 // This follows Put and shortest, but scales in floating point: up to 10^22 a power of ten is a float, and a fused
 // multiplication gives exactly what the product lost by rounding. Whole numbers go the same way, and end before their point.
+// Each step needs the one before, so there are several short passes, whose rounds the processor can overlap.
 //
 // func fillAVX512(b *Batch, values *float64, present uint64)
 TEXT ·fillAVX512(SB), NOSPLIT, $0-24
-	MOVQ b+0(FP), DI
+	MOVQ b+0(FP), R8
 	MOVQ values+8(FP), SI
-	MOVQ present+16(FP), CX
+	MOVQ present+16(FP), R9
+	MOVQ R8, DI
+	MOVQ R9, CX
 	ALL(17, Z12)
 	ALL(1441151881, Z13)         // 2^57 / 1e8
 	ALL(0xcccccccd, Z14)         // 2^35 / 10
@@ -69,7 +79,7 @@ TEXT ·fillAVX512(SB), NOSPLIT, $0-24
 	ALL(0x000a000a000a000a, Z30)
 	ALL(const_zeros, Z31)
 
-eight:
+scale:
 	KMOVB     CX, K1
 	VMOVUPD.Z (SI), K1, Z0
 	VCMPPD    $0x1d, Z16, Z0, K1 // at least 1e-6
@@ -131,16 +141,25 @@ eight:
 	VPSUBQ    Z7, Z6, K2, Z9
 	VPADDQ    Z8, Z6, K3, Z9
 
-	// Make room for the point, and make them 18.
-	VPCMPQ     $1, Z24, Z9, K2
+	// Z0 is the whole part, scaled. Z3 is how many digits come before the point, or 1e8 for a value that is left to Put.
 	VCVTTPD2QQ Z0, Z0
 	VCVTTPD2QQ Z3, Z3 // too large only if the whole part is zero
 	VPMULLQ    Z3, Z0, Z0
+	VMOVDQA64  Z23, Z3
+	VPSUBQ     Z2, Z12, K1, Z3
+	KEEP(Z3, Z0, Z9)
+	ADDQ       $64, SI
+	NEXT(scale)
+
+cut:
+	// Make room for the point, and make them 18.
+	TAKE(Z2, Z0, Z9)
+	VPCMPQ     $1, Z24, Z9, K2
 	VPADDQ     Z0, Z9, Z9
 	VPSLLQ     $3, Z0, Z0
 	VPADDQ     Z0, Z9, Z9
 	VPMULLQ    Z21, Z9, K2, Z9
-	VPADDQ     Z20, Z2, K2, Z2
+	VPSUBQ     Z20, Z2, K2, Z2
 
 	// Cut them into the first two in Z0, the middle eight in Z8, and the last eight in Z9. The first quotient may be off by one.
 	VCVTQQ2PD  Z9, Z8
@@ -154,6 +173,11 @@ eight:
 	VPADDQ     Z23, Z9, K2, Z9
 	VPADDQ     Z20, Z8, K3, Z8
 	VPSUBQ     Z23, Z9, K3, Z9
+	KEEP(Z2, Z8, Z9)
+	NEXT(cut)
+
+spell:
+	TAKE(Z2, Z8, Z9)
 	VPSRLQ     $8, Z8, Z0 // 1e8 is a multiple of 2^8
 	VPMULUDQ   Z13, Z0, Z0
 	VPSRLQ     $49, Z0, Z0
@@ -168,7 +192,7 @@ eight:
 	VMOVDQU64  Z4, Batch_lasts(DI)
 
 	// Z3 is where the point goes, Z2 where the digits go, and Z5 the length.
-	VPSUBQ    Z2, Z12, Z2
+	VPCMPQ    $1, Z12, Z2, K1
 	VPMAXSQ   Z20, Z2, Z3
 	VPSUBQ    Z2, Z3, Z2
 	VPTESTNMQ Z9, Z9, K2
@@ -189,10 +213,6 @@ eight:
 	VPTERNLOGQ   $0xfe, Z4, Z2, Z0
 	VPTERNLOGQ.Z $0xfe, Z5, Z3, K1, Z0
 	VMOVDQU64    Z0, Batch_leads(DI)
-
-	ADDQ $64, SI
-	ADDQ $64, DI
-	SHRQ $8, CX
-	JNZ  eight
+	NEXT(spell)
 	VZEROUPPER
 	RET
