@@ -228,10 +228,20 @@ func (c *connection) Read(b []byte) (int, error) {
 }
 
 func (c *connection) Write(b []byte) (int, error) {
+	c.ensureDeadline()
+	return c.Conn.Write(b)
+}
+
+// ReadFrom lets the kernel send a spooled response straight from its file.
+func (c *connection) ReadFrom(r io.Reader) (int64, error) {
+	c.ensureDeadline()
+	return io.Copy(c.Conn, r)
+}
+
+func (c *connection) ensureDeadline() {
 	if !c.hasDeadline.Load() {
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // If that fails, so does the write.
 	}
-	return c.Conn.Write(b)
 }
 
 func (c *connection) SetWriteDeadline(t time.Time) error {

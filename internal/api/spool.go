@@ -98,7 +98,7 @@ func (s *spool) Write(b []byte) (int, error) {
 		}
 		return 0, failure.New(failure.Busy, "responses that are being sent fill %s of disk: try again, or raise --spool-limit", limit)
 	}
-	return s.file.Write(b)
+	return s.file.WriteAt(b, s.onDisk-int64(len(b))) // The file's offset stays at its start, for send.
 }
 
 // reuseMemory takes a buffer from an earlier response, at the first write and no sooner: thousands of
@@ -154,7 +154,7 @@ func (s *spool) send(w http.ResponseWriter) {
 		if s.file == nil {
 			_, err = w.Write(s.memory.Next(sendBytes))
 		} else {
-			_, err = io.Copy(w, io.NewSectionReader(s.file, sent, sendBytes))
+			_, err = io.CopyN(w, s.file, min(size-sent, sendBytes))
 		}
 		if err != nil {
 			return
