@@ -45,11 +45,16 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 			}
 			r.Start, r.End = now.UnixMilli(), now.UnixMilli()
 		}
+		if r.Step > 0 { // an instant query may be a rule's
+			if err := s.Query.AwaitStart(ctx, c.client); err != nil {
+				return query.Stats{}, err
+			}
+		}
 		result, err := s.Query.Query(ctx, r, c.account)
 		if err != nil {
 			return query.Stats{}, blameQuery(err)
 		}
-		if r.Step > 0 { // an instant query may be a rule's
+		if r.Step > 0 {
 			done, err := s.Query.AwaitCore(ctx, c.client)
 			if err != nil {
 				return result.Stats, err

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"runtime"
 	"runtime/metrics"
 	"time"
@@ -13,6 +14,11 @@ func ShortOfCores() bool {
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(waiting)
 	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
+}
+
+// AwaitStart waits until this node's cores can take another of a client's range queries.
+func (n *Node) AwaitStart(ctx context.Context, client string) error {
+	return n.queue.AwaitStart(ctx, client)
 }
 
 // Overloaded reports whether other work explains the timeout of a request that arrived at some time. Work on this

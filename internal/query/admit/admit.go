@@ -28,10 +28,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// A Queue has a lane for each class of read, one for this node's memory, and one for its cores. It is safe for concurrent use.
+// A Queue has a lane for each class of read, one for this node's memory, and two for its cores. It is safe for concurrent use.
 type Queue struct {
 	crowd         func() int
 	processorTime func() time.Duration // of this process
+	yield         func()               // runtime.Gosched, but for tests
 	pressed       atomic.Int64         // when a standing queue was last found long, in Unix nanoseconds
 
 	mu        sync.Mutex
@@ -44,13 +45,14 @@ type Queue struct {
 	usedWhenAwake      time.Duration // processorTime at awakeAt
 }
 
-const memoryLane, replyLane = scatter.Classes, scatter.Classes + 1
+const memoryLane, startLane, replyLane = scatter.Classes, scatter.Classes + 1, scatter.Classes + 2
 
 // shortBounds has each lane's bound in an overload.
 var shortBounds = [replyLane + 1]time.Duration{
 	scatter.Rule: usualBound, scatter.Refresh: usualBound, // these are refused last
 	scatter.Light:     750 * time.Millisecond, // a heavy read of a new shape waits here first, and must still be refused in time
 	scatter.LargeRule: pressedWait, scatter.Heavy: pressedWait, scatter.Heavier: pressedWait, scatter.Heaviest: pressedWait, memoryLane: pressedWait,
+	startLane: 500 * time.Millisecond, // so that a later lane can still refuse in time
 	replyLane: 500 * time.Millisecond, // each reply holds its result meanwhile
 }
 
@@ -111,7 +113,7 @@ func (g *group) takesMore() bool {
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
 // for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
-	q := &Queue{crowd: crowd, processorTime: processorTime}
+	q := &Queue{crowd: crowd, processorTime: processorTime, yield: runtime.Gosched}
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		l.class, l.short, l.joinable = scatter.Class(i), shortBounds[i], map[any]*group{}
@@ -119,6 +121,8 @@ func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queu
 		switch l.class {
 		case memoryLane:
 			l.name, l.size = "memory", float64(memory)
+		case startLane:
+			l.name, l.size = "start", float64(startsPerCore*runtime.GOMAXPROCS(0))
 		case replyLane:
 			l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
 		default:
@@ -209,7 +213,22 @@ func (q *Queue) AwaitMemory(ctx context.Context, r *Request, bytes int64) (done 
 	return q.hold(ctx, &q.lanes[memoryLane], r, bytes)
 }
 
-// AwaitCore waits until a client's reply may be encoded, which is nearly all the cost of a cached panel. Replies
+// startsPerCore is how many range queries may begin while each goroutine that waits for a core has one turn.
+const startsPerCore = 8
+
+// AwaitStart waits until this node's cores can take another range query. Most of a request's work waits in no queue but Go's, which
+// refuses nothing, and holds up writes and rules with it. So a request keeps its place here until it has been once through that queue. The
+// longer that is, the fewer begin, and the excess waits in this lane.
+func (q *Queue) AwaitStart(ctx context.Context, client string) error {
+	leave, err := q.hold(ctx, &q.lanes[startLane], &Request{Client: client, Arrived: time.Now()}, 1)
+	if err == nil {
+		q.yield()
+		leave()
+	}
+	return err
+}
+
+// AwaitCore waits until a client's reply may be encoded. Replies
 // get half of the cores, so that the node keeps up with writes, rules and the feed. The caller must call done.
 func (q *Queue) AwaitCore(ctx context.Context, client string) (done func(), _ error) {
 	const longest = 50 * time.Millisecond // after which a large reply no longer holds up the others

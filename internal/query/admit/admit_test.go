@@ -657,3 +657,24 @@ func testYielding(t *testing.T, queues, goesOn scatter.Class) {
 		require.Less(t, lastWait(scatter.Heavy, false), 5*ms)
 	})
 }
+
+func TestRangeQueriesBeginOnlyAsFastAsTheyGetCores(t *testing.T) {
+	for turn, share := range map[time.Duration]float64{ms: 0, 160 * ms: 0.5} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.yield = func() { time.Sleep(turn) }
+			const requests = 3000
+			var refused atomic.Int64
+			for range requests {
+				time.Sleep(10 * ms)
+				n.reads.Go(func() {
+					sent := time.Now()
+					if failure.KindOf(n.AwaitStart(t.Context(), "a")) == failure.Shed && time.Since(sent) < decideWithin {
+						refused.Add(1)
+					}
+				})
+			}
+			n.reads.Wait()
+			require.InDelta(t, share, float64(refused.Load())/requests, share/10)
+		})
+	}
+}
