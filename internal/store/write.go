@@ -10,7 +10,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
@@ -42,7 +41,6 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	defer sched.NoteWrite(time.Now())
 	receipt, err := r.Write(ctx, d.B, origin)
 	if err != nil {
 		return nil, err

@@ -18,15 +18,9 @@ const crowdedFrom = 0.5
 func (q *Queue[S]) noteDelay(delay float64) {
 	q.stretch = 1
 	places := 0
-	if tryPlaces && delay >= crowdedFrom && q.config.Cores > 1 {
+	if delay >= crowdedFrom && q.config.Cores > 1 {
 		q.stretch += delay
 		places = max(int(float64(q.config.Cores)/q.stretch), 1)
-	}
-	if tryOne && places > 0 || writesAreBehind() {
-		places = 1
-	}
-	if trySpare {
-		q.stretch += delay
 	}
 	q.places.Store(int32(places))
 }

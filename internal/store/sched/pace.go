@@ -38,7 +38,7 @@ func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
 	var delay float64
 	w.unlocked(func() { delay = w.config.Delay() })
 	w.noteDelay(delay)
-	if of < scatter.Light || w.config.Cores > 1 && !writesAreBehind() || time.Since(time.Unix(0, w.lastUrgent.Load())) >= urgentMemory {
+	if of < scatter.Light || w.config.Cores > 1 || time.Since(time.Unix(0, w.lastUrgent.Load())) >= urgentMemory {
 		return
 	}
 	if rest := time.Duration(min(restGain*delay*delay/shares[of], longestRest) * float64(worked)); rest >= sliceTime/2 {

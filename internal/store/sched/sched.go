@@ -131,9 +131,6 @@ func New[S Scan](config Config[S]) *Queue[S] {
 		config: config, bulkWorkers: max(config.Cores-1, 1), open: map[passKey]*pass[S]{},
 		stretch: 1, yield: runtime.Gosched, closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
 	}
-	if trySpare {
-		runtime.GOMAXPROCS(3 * config.Cores)
-	}
 	q.wake.L = &q.mu
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "fanout_queue_" + name, Help: help})
@@ -180,7 +177,7 @@ func (q *Queue[S]) DoOrStop(ctx context.Context, stop context.CancelCauseFunc, t
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
 	}
-	if !isBulk(ticket.Class) && !q.needsPlace(ticket.Class) && (!trySpare || ticket.Class == scatter.Rule) && q.tryInline(t) {
+	if !isBulk(ticket.Class) && !q.needsPlace(ticket.Class) && q.tryInline(t) {
 		return t.Outcome, t.err
 	}
 	t.done = make(chan struct{})
@@ -299,7 +296,6 @@ func (q *Queue[S]) startWorker() *worker[S] {
 }
 
 func (w *worker[S]) work() {
-	lowerPriority()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for !w.isClosed() {
