@@ -1,7 +1,7 @@
 # Admit work on the query node, by a window that the stores' delay opens and closes
 
 This replaces [072](072-one-fair-queue-on-each-store.md), and answers [090](090-the-stand-in-does-not-yet-start-from-cold.md) together with
-[109](109-let-a-computation-outlive-its-clients.md) and [110](110-keep-a-stores-queue-short-and-dull.md).
+[109](109-let-a-computation-outlive-its-clients.md) and [110](110-keep-a-stores-queue-short-and-dull.md). [206](206-refuse-by-one-rule.md) replaces its rules of refusal.
 
 ## Problem, and how we knew
 

@@ -157,6 +157,8 @@ Add a line here for each new entry; a test checks that.
 | [074](074-share-a-pass-only-for-equal-rows.md) | Share a pass only among scans that make the same rows |
 | [090](090-the-stand-in-does-not-yet-start-from-cold.md) | Leave the rests as they are until the stand-in starts from cold |
 | [108](108-admit-work-on-the-query-node.md) | Admit work on the query node, by a window that the stores' delay opens and closes |
+| [206](206-refuse-by-one-rule.md) | Refuse a read if its expected wait is over one of three bounds |
+| [207](207-run-as-many-reads-as-a-store-gets-cores.md) | Run only as many reads at once as a store really gets cores |
 | [109](109-let-a-computation-outlive-its-clients.md) | Let a computation outlive its clients, and a late sample take 20 s to show |
 | [123](123-read-only-the-late-series-again.md) | Name a late sender's labels in the feed, and read only its series again |
 | [124](124-compute-no-step-twice.md) | Compute no step twice, and a popular panel's next step a second early |
@@ -257,12 +259,9 @@ Each has [a test that is expected to fail](../test/known/README.md). Many were m
 | [AX2](bug-AX2-timeouts-near-the-top-rate.md) | Near 10,000 queries a second, requests timed out |
 | [B18](bug-B18-an-incident-costs-other-users-panels.md) | An incident costs other users their panels |
 | [B19](bug-B19-a-cold-cache-fails-requests.md) | Requests fail while a cold cache fills |
-| [B20](bug-B20-a-mild-surge-is-answered-late.md) | A mild surge is answered late |
 | [BS3](bug-BS3-a-large-rule-file-waits-for-reads.md) | A large rule file that is edited waits for clients' reads |
-| [BU3](bug-BU3-an-overload-is-no-pause.md) | An overload could pass for a pause, after which nothing was refused for 15 s |
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
-| [CX8](bug-CX8-abandoned-panels-slow-stores-that-share-cores.md) | Abandoned panels slow stores that share cores |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
