@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -32,7 +33,7 @@ func (n *Node) serveReads() {
 	n.selections = scan.NewSelections(quarter)
 	n.queue = sched.New(sched.Config[*scan.Scan]{
 		Name: n.config.Name, Cores: runtime.GOMAXPROCS(0), Run: scan.Morsel,
-		Delay: sched.KernelDelay(), Registerer: n.config.Registerer,
+		Delay: sched.KernelDelay(), ProcessorTime: monotonic.ProcessorTime, Registerer: n.config.Registerer,
 	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.feed.SetAside = func() []string { return copiesSetAside(n.config.Dir) }

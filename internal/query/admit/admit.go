@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -113,7 +114,7 @@ func (g *group) takesMore() bool {
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
 // for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
-	q := &Queue{crowd: crowd, processorTime: processorTime, yield: runtime.Gosched}
+	q := &Queue{crowd: crowd, processorTime: monotonic.ProcessorTime, yield: runtime.Gosched}
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		l.class, l.short, l.joinable = scatter.Class(i), shortBounds[i], map[any]*group{}

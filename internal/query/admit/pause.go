@@ -3,7 +3,6 @@ package admit
 import (
 	"context"
 	"runtime"
-	"syscall"
 	"time"
 )
 
@@ -57,12 +56,6 @@ func (q *Queue) wasPaused(now time.Time) bool {
 	}
 	used := q.processorTime() - q.usedWhenAwake
 	return gap-used >= shortestPause && 5*used < gap*time.Duration(runtime.GOMAXPROCS(0))
-}
-
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Only bad arguments fail.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (q *Queue) isWaking(now time.Time) bool {

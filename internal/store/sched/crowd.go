@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -18,11 +19,40 @@ const crowdedFrom = 0.5
 func (q *Queue[S]) noteDelay(delay float64) {
 	q.stretch = 1
 	places := 0
-	if delay >= crowdedFrom && q.config.Cores > 1 {
+	if q.readsAreMuchOfTheLoad() && delay >= crowdedFrom && q.config.Cores > 1 {
 		q.stretch += delay
 		places = max(int(float64(q.config.Cores)/q.stretch), 1)
 	}
 	q.places.Store(int32(places))
+}
+
+// A load compares the price of a store's reads with all the processor time that it uses, over each loadEvery.
+type load struct {
+	priced atomic.Int64 // since at, in nanoseconds. It needs no mutex
+	at     time.Time
+	used   time.Duration // by then
+	much   bool          // the reads were priced at 1/muchOfLoad of it or more
+}
+
+const loadEvery, muchOfLoad = 500 * time.Millisecond, 10
+
+func (q *Queue[S]) addPrice(seconds float64) {
+	q.priced.Add(seconds)
+	q.load.priced.Add(int64(seconds * float64(time.Second)))
+}
+
+// readsAreMuchOfTheLoad is false if other work crowds the machine, such as a flood of new series. To hold
+// back a few small reads would then gain it next to nothing, and would get them refused.
+func (q *Queue[S]) readsAreMuchOfTheLoad() bool {
+	if q.config.ProcessorTime == nil {
+		return true
+	}
+	if l := &q.load; time.Since(l.at) >= loadEvery {
+		used := q.config.ProcessorTime()
+		l.much = muchOfLoad*time.Duration(l.priced.Swap(0)) >= used-l.used
+		l.at, l.used = time.Now(), used
+	}
+	return q.load.much
 }
 
 // needsPlace reports whether a read of class c must wait for a worker that has a place. It needs no mutex.

@@ -65,3 +65,16 @@ func TestASmallReadDoesNotWaitForALargeOneThatHasTheOnlyPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsThatAreLittleOfACrowdedStoresLoadNeedNoPlace(t *testing.T) {
+	for coresUsed, took := range map[time.Duration]time.Duration{2: 20 * ms, 100: 5 * ms} {
+		onStore(t, 3, func(t *testing.T, s store) {
+			began := time.Now()
+			s.config.ProcessorTime = func() time.Duration { return coresUsed * time.Since(began) }
+			s.crowd(3)
+			s.succeeded(s.send(costing(3 * time.Second)))
+			time.Sleep(ms)
+			require.Equal(t, took, s.succeeded(s.sendMany(4, func(int) *read { return &read{class: scatter.Light, setup: 5 * ms} })...), coresUsed)
+		})
+	}
+}

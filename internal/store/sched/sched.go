@@ -76,8 +76,10 @@ type Config[S Scan] struct {
 	Run func(from, to int, scans ...S)
 	// Delay, unless it is nil, is called by a worker to learn how long its thread has
 	// waited for a core, for each second that it has run. See KernelDelay.
-	Delay      func() float64
-	Registerer prometheus.Registerer
+	Delay func() float64
+	// ProcessorTime, unless it is nil, returns what the process has used so far.
+	ProcessorTime func() time.Duration
+	Registerer    prometheus.Registerer
 }
 
 // A Queue runs reads on a store's cores. It is safe for concurrent use.
@@ -100,7 +102,8 @@ type Queue[S Scan] struct {
 	virtualTime    float64              // of the class that ran last
 	open           map[passKey]*pass[S] // those that other reads may join
 	workers        []*worker[S]
-	idle, bulkBusy int          // of those workers
+	idle, bulkBusy int // of those workers
+	load           load
 	placesTaken    int          // by those workers
 	stretch        float64      // the time that a slice takes for each second on a core
 	overruns       []*worker[S] // those that were replaced, in that order, and have not ended
@@ -218,7 +221,7 @@ func (q *Queue[S]) tryInline(t *task[S]) (ended bool) {
 	ended = t.err != nil || t.Units == 0
 	if !ended && t.Cost <= tinyCost {
 		ended, t.err = true, q.safely(func() error { q.config.Run(0, t.Units, t.Scan); return nil })
-		q.priced.Add(t.Cost.Seconds())
+		q.addPrice(t.Cost.Seconds())
 	}
 	t.Worked = time.Since(began)
 	q.spent.Add(t.Worked.Seconds())
@@ -386,7 +389,7 @@ func (w *worker[S]) scan(s slice[S]) (took time.Duration, err error) {
 	for i, t := range s.tasks {
 		t.slices++
 		price := t.Cost.Seconds() * float64(s.to-s.from) / float64(t.Units)
-		w.priced.Add(price)
+		w.addPrice(price)
 		if i > 0 {
 			w.shared.Add(price)
 		}
