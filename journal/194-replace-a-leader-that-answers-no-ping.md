@@ -28,6 +28,7 @@ An idle cluster sends nothing more, and no message changed. Safety never rested 
 
 A follower that has itself been held up in the last 5 s keeps to the old 1.2 s, and so does one that needs a slow disk's vote. **So an overloaded cluster gains less.**
 In one run each on `slice`, the zone was paused 18 s after a cold start, while the stores' cores were full. Writes had a p99 of 1,022 ms before and 841 ms after, and a maximum of 1.80 and 1.26 s.
+In another pair it was paused after 45 s, for 30 s. The p99 was then 954 ms before and 72 ms after, and the maximum 1.82 s and 465 ms. That newer build also has cheaper reads. Both pairs had all writes and rules, but only 30 dashboard queries a second.
 
 The cost is an election for any pause of a leader over about 0.35 s, where it took 1.4 s.
 
