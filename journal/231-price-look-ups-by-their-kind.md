@@ -27,7 +27,7 @@ The command and data are those of 229. Milliseconds of CPU on one store; one run
 
 Names, and look-ups without a selector, gained only a truer price.
 
-The old tally was not timed here. Counted by numbers it took 0.5 s, of which rows took a fifth. Two thirds went on this fleet's many distinct values, 40% on ranking them alone. The ranking was changed after that.
+The old tally was not timed here. Counted by numbers it took 0.5 s, of which rows took a fifth. Two thirds went on this fleet's many distinct values, 40% on ranking them alone. With the new ranking, one run took 0.42 s.
 
 ## Not built
 

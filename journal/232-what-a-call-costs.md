@@ -23,7 +23,15 @@ In a loop, preparing a fragment that selects nothing takes 6 to 10 µs, and a st
 
     go test ./internal/cluster/transport -run XXX -bench Call
 
-That gives the CPU of both ends, beside a bare socket.
+That gives the CPU of both ends together, for a server that sleeps between messages. These are three alternating runs on a busy virtual machine, in µs, less the pause's own cost.
+
+| | Before | After |
+| --- | --- | --- |
+| A bare socket, with one goroutine at each end | 66 to 86 | 60 to 117 |
+| A call by itself | 132 to 233 | 139 to 174 |
+| A call that shares its message with seven more | 31 to 34 | 30 to 39 |
+
+So a store's half of a bare exchange already takes 30 µs, and only calls that share messages could reach the aim. The first change below is within the noise of these runs.
 
 ## What was changed
 

@@ -42,7 +42,7 @@ func (s *Scan) priceLookup() {
 	}
 	switch out := s.fragment.Output; {
 	case out == plan.SendTally:
-		each = readSeries + listValue
+		each = listSeries
 	case len(l.Matchers) == 0: // the index lists its strings, and looks for one series that has each
 		each = time.Nanosecond
 	case out == plan.SendLabelValues:
