@@ -46,5 +46,6 @@ So a store's half of a bare exchange already takes 30 µs, and only calls that s
 | Idea | Why not |
 | --- | --- |
 | The link's reader runs a small call itself | It would answer no ping meanwhile, and a call's size is known only once it has begun |
+| Ruling out a new series by a prefix of its key | It was tried: 15 ns a series, against 17 |
 | A cache of long expressions | They take 40 bytes a character, and the first call still compiles |
 | Not asking shards that have no matching series | It is the only large gain left, but a job's series are spread over all shards. It needs partitions |
