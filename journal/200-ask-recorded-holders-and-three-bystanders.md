@@ -26,6 +26,8 @@ raises the version, even of an address, makes every store then listed a witness 
 `TestSearch` and `TestSearchOfCommands` now check after every event what asking all stores ensured: nobody founds or forks without a word from each store that has the shard's log.
 They and the simulation run with no bystander, or one, since with three they would still ask all of their five stores. Four planted flaws drop the record, the checksum, the comparison of topologies and the bystanders.
 
+1,200 stores and 12 query nodes are now ready after 18 to 30 s on 32 cores, and no store logs more than 32 lines. [203](203-idle-query-nodes-share-one-poll.md) has the runs. We did not try the old build at that size.
+
 ## What it costs
 
 **One case is less safe, and no bounded set can close it.** The search found it in 5,529 states. The shard has moved from a to e. Then a, b and c are all restored or given `init`, and they and

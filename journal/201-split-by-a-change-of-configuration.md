@@ -7,6 +7,7 @@ The number of shards is fixed, so a cluster that began small must start again. O
 
 Before that, the decisions on polls, histories and forks moved from `Group` to a `survey`, a value that can change nothing, and yielding became a phase. A pledge did not.
 A replica that has pledged still polls, repairs and tells its peers that it has joined, and the pledge outlasts a restart, so it is no step of that sequence.
+Four of the searches then had up to 0.6% more states, and the others that we compared as many as before. We think that this is the new phase in reports, but did not confirm it.
 
 ## Options
 
