@@ -13,8 +13,8 @@ CPU of one store's flagship in ms, by `BenchmarkPanels`: 10 million points of 16
 
 | Reader | Mean | Least |
 | --- | --- | --- |
-| The tables of 118 | 69-72 | 48-55 |
-| Values in 64 bits, for all data ("Keep tables of cells as columns") | 69-73 | 48-55 |
+| The tables of 118 | 53-72 | 48-61 |
+| Values in 64 bits, for all data ("Keep tables of cells as columns") | 69-77 | 48-72 |
 | **Rises in 32 bits** for whole numbers, late scrapes timed in vectors, and a header that is read in place | 41-53 | 35 |
 | And copying and verifying in one pass, and fetching a batch's entries early | 35-49 | 32-41 |
 
