@@ -47,6 +47,17 @@ The new build has [222](222-sum-rises-in-32-bits.md) up to its AVX2 kernels, and
 | Aged: 30 days at a step of an hour | 9,706-10,519 | 6,692-7,013 | 0.67 | | | |
 | Aged: instant, `[29d]` | 8,345-8,700 | 1,401-1,442 | 0.17 | | | |
 
+With AVX-512 the gain is smaller, since 0.1.0 had vector code for that. These are medians and ranges of five queries in turn, on four cores of a busy Zen 5 (seed 5), with the same bytes in every answer:
+
+| Query | 0.1.0 | Now | Share |
+| --- | --- | --- | --- |
+| Flagship | 931 (703-1,133) | 684 (638-811) | 0.74 |
+| With `[10m15s]` | 1,061 (1,000-1,132) | 854 (719-882) | 0.80 |
+| A gauge's week | 120 (85-159) | 61 (53-64) | 0.51 |
+| Counters with fractions | 74 (65-89) | 74 (53-79) | 1.01 |
+
+The new build then opened 0.1.0's folder. It gave the same flagship while it derived its cell files, and the same answers afterwards.
+
 The aims were a third for the flagship, 0.4 for its twin, a half for the gauge, and a fifth for the aged month. None is met; 222 says what is left.
 
 The data went from 0.92 bytes a sample to 0.90, although gauges now have tables. From an empty page cache, the flagship on six shards read 126 MB where it read 150, and took 0.41 to 0.47 s where it took 0.49 to 0.60
