@@ -16,7 +16,7 @@ It did so on all three replicas at once, since they have the same log. Compactio
 | None | 92 | 181 | 279 | 17.9 |
 | A merge finds each series once, and not through the directory; the directory is sorted by radix | 86 | 167 | 270 | 17.9 |
 | The encoder scales values once, and transposes only a frame's real differences | 85 | 152 | 306 | 17.9 |
-| A flush extends the short block, with its tables on the heap if the heads' share has room | 256 | 27 | 252 | 12.6 |
+| A flush extends the short block, with its tables in memory if the heads' share has room | 256 | 27 | 252 | 12.6 |
 | Slots in huge pages | 226 | 29 | 215 | 12.6 |
 | Chunks are decoded before the head's samples | not timed alone | |  | 12.6 |
 

@@ -11,7 +11,7 @@ merge hashed every key, and did all its work twice, since its tables lay in work
 ## Choice
 
 - A head with many new series waits 5 s for more, unless it has 65,536 or the shard has doubled. Compaction waits as long after such a cut.
-- A merge has its tables on the heap if the heads' share has room. It then runs once. It hashes sixteen keys at a time.
+- A merge has its tables in memory if the heads' share has room. It then runs once. It hashes sixteen keys at a time.
 - A replica hashes a new key once and looks it up once, where it did so three times and twice.
 
 Together they gave 10.6 s and 39 µs. They were not timed apart. [240](240-what-a-sample-still-costs.md) compares the result with the old build.
@@ -24,6 +24,9 @@ Flushes, merges and applying now take about 30% each. A flush of the index alone
 segments that the layout has.
 
 ## What failed
+
+The tables first lay on Go's heap, and the benchmarks' figures are of that build. Five minutes after the burst, one look at a store in each of those runs found 344 to 473 MiB, against 238 to 245
+for the old build. Two runs on another machine settled at 260 to 300, and the cause of the difference was not found. The tables are now mapped, and given back at once.
 
 A look-up can work out a row's id where no id is missing, and so save a cache miss. Two tests then showed that a leader no longer noticed damage to those ids.
 See the commits "Prefetch look-ups in every segment, and spare them the load of an id" and "Read a row's id in a look-up again".

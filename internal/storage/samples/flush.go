@@ -167,10 +167,10 @@ func (db *DB) writeSegment(segments []*index.SegmentFile, recent []*index.Recent
 	for _, r := range recent {
 		bytes += int64(r.Len()) * segmentSeriesBytes
 	}
-	heap := db.reserveScratch(bytes + bytes/8)
-	defer db.options.Memory.Release(heap)
+	room := db.reserveScratch(bytes + bytes/8)
+	defer db.options.Memory.Release(room)
 	path := files.newPath(db.dir, indexSuffix)
-	if written, err := index.Merge(path, segments, recent, int(heap), live.alive); err != nil || !written {
+	if written, err := index.Merge(path, segments, recent, int(room), live.alive); err != nil || !written {
 		return nil, err
 	}
 	s, err := files.openSegment(path)

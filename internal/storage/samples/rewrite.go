@@ -36,9 +36,9 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		w := newBlockWriter(db.dir, scratch)
 		defer w.abort()
 		w.mainDay, w.mainEntries = job.expect()
-		heap := db.reserveScratch(int64(w.mainEntries) * scratchEntryBytes)
-		defer db.options.Memory.Release(heap)
-		scratch.AllowHeap(int(heap))
+		room := db.reserveScratch(int64(w.mainEntries) * scratchEntryBytes)
+		defer db.options.Memory.Release(room)
+		scratch.Allow(int(room))
 		var r Reader
 		r.reset(leased, job.heads, job.mint, math.MaxInt64)
 		present := seriesIn(leased, job.heads, math.MinInt64, math.MaxInt64, job.next)

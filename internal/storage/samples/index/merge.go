@@ -16,8 +16,8 @@ import (
 
 // Merge writes one segment of those series of some files, and then of some recent parts, that keep accepts, unless there
 // are none, and reports whether it did. It reads segments in place, and builds
-// the new one in scratch files, so the heap grows by little more than heapBytes.
-func Merge(path string, files []*SegmentFile, recent []*Recent, heapBytes int, keep func(ID) bool) (written bool, err error) {
+// the new one in up to room bytes of memory and then in scratch files, so the heap does not grow with the series.
+func Merge(path string, files []*SegmentFile, recent []*Recent, room int, keep func(ID) bool) (written bool, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // such as an offset that was misread; nothing but the new file has changed
 			written, err = false, fmt.Errorf("a merge of the index panicked: %v\n%s", cause, debug.Stack())
@@ -34,7 +34,7 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, heapBytes int, k
 		inputs = append(inputs, r.sorted()...)
 	}
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
-		scratch.AllowHeap(heapBytes)
+		scratch.Allow(room)
 		t, err := merge(path, inputs, keep, scratch)
 		if written = t != nil; !written {
 			return err

@@ -287,7 +287,7 @@ func Allocate(size int) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate %d bytes: %w", size, err)
 	}
-	if size%HugePage == 0 {
+	if size >= HugePage {
 		preferHugePages(b)
 	}
 	// A page that is read before it is written faults twice, the second time
@@ -299,7 +299,7 @@ func Allocate(size int) ([]byte, error) {
 	return b, nil
 }
 
-// HugePage is a size at which Allocate asks for one page, and not for many small ones.
+// HugePage is the size of the pages that Allocate asks for, where they fit.
 const HugePage = 2 << 20
 
 // Free gives back what Allocate returned.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// heapScratch is how much of a Scratch is on the heap. See also AllowHeap.
+// heapScratch is how much of a Scratch is on the heap. See also Allow.
 const heapScratch = 2 << 20
 
 // A Scratch is working memory that grows with a shard's series, for writing one
@@ -22,7 +22,9 @@ const heapScratch = 2 << 20
 type Scratch struct {
 	dir      string
 	heap     int
-	mappings [][]byte
+	allowed  int
+	memory   [][]byte
+	mappings [][]byte // of files
 }
 
 // ErrMisread says that a new file was given up, since it was not made from the right bytes. The work can be done again.
@@ -56,15 +58,20 @@ func WithScratch(dir string, work func(*Scratch) error) (err error) {
 	return work(s)
 }
 
-// AllowHeap lets s take so many more bytes of the heap, which the caller has reserved.
-func (s *Scratch) AllowHeap(bytes int) { s.heap -= bytes }
+// Allow lets s take so many bytes of memory before it uses files. The caller has reserved them.
+// They lie outside the heap, which would keep them long after Free.
+func (s *Scratch) Allow(bytes int) { s.allowed += bytes }
 
 // Free ends the use of all that has been made in s so far.
 func (s *Scratch) Free() {
 	for _, b := range s.mappings {
 		unmap(b)
 	}
-	s.mappings = nil
+	for _, b := range s.memory {
+		Free(b)
+		s.allowed += len(b)
+	}
+	s.mappings, s.memory = nil, nil
 }
 
 // Make returns n zero values, which must hold no pointers.
@@ -77,6 +84,12 @@ func Make[T any](s *Scratch, n int) []T {
 	if s.heap+size <= heapScratch || size < pageSize {
 		s.heap += size
 		return make([]T, n)
+	}
+	if size <= s.allowed {
+		if b, err := Allocate(size); err == nil {
+			s.allowed, s.memory = s.allowed-size, append(s.memory, b)
+			return Cast[T](b)
+		}
 	}
 	b, err := mapTemporary(s.dir, size)
 	if err != nil {
