@@ -7,6 +7,16 @@ The aim was 1.5 µs a sample for three copies, 15 bytes to disk for each copy, a
 [239](239-wait-for-a-burst-of-new-series.md). CPU and new series miss. The bytes hold on a new cluster. With 100 minutes of history they were 18 to 21, and a
 day's long merges and cell files add more.
 
+One run of the same script on four shared, busy cores with AVX-512 compared Fanout with Debian's VictoriaMetrics 1.79, which keeps one copy:
+
+| | Fanout, three copies | VictoriaMetrics |
+| --- | --- | --- |
+| CPU for a sample, µs | 4.4 | 4.3 |
+| Bytes to disk, each copy | 13.5 | 24 |
+| Anonymous memory, each copy, MiB | 272 | 678 |
+
+Fanout took 106,000 new series a second there. The peer's burst ran beside a compiler, so it does not compare.
+
 The log's share of the bytes fell from 7.5 to 4.5 by short records, which leave out a scrape's time and give an id as a step.
 
 ## What stands in the way
