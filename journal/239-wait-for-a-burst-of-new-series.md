@@ -26,7 +26,7 @@ segments that the layout has.
 ## What failed
 
 The tables first lay on Go's heap, and the benchmarks' figures are of that build. Five minutes after the burst, one look at a store in each of those runs found 344 to 473 MiB, against 238 to 245
-for the old build. Two runs on another machine settled at 260 to 300, and the cause of the difference was not found. The tables are now mapped, and given back at once.
+for the old build. Two runs on another machine settled at 260 to 300, and the cause of the difference was not found. The tables are now mapped, and given back at once, which took the peak there from 432 to 293 MiB.
 
 A look-up can work out a row's id where no id is missing, and so save a cache miss. Two tests then showed that a leader no longer noticed damage to those ids.
 See the commits "Prefetch look-ups in every segment, and spare them the load of an id" and "Read a row's id in a look-up again".
