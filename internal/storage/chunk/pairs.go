@@ -211,7 +211,11 @@ func (p *strip) locatePortable(x, step int64, after int, s *Side) {
 	interval, spread, late := int32(p.interval), int32(p.spread), p.late
 	slot, into := int32(x/p.interval), int32(x%p.interval)
 	whole, more := int32(step/p.interval), int32(step%p.interval)
-	slots := s.Slots[:len(s.Ages)]
+	slots, ages := s.Slots[:len(s.Ages)], s.Ages
+	if more == 0 && 0 < spread && spread <= into { // every edge is as far into its slot, and after the scrape
+		locateEvenly(slots, ages, late, slot+int32(after), whole, into-int32(after)*interval)
+		return
+	}
 	for i := range slots {
 		taken, age := slot+int32(after), into-int32(after)*interval
 		if spread > 0 {
@@ -220,10 +224,18 @@ func (p *strip) locatePortable(x, step int64, after int, s *Side) {
 			}
 			age -= late[taken]
 		}
-		slots[i], s.Ages[i] = taken, age
+		slots[i], ages[i] = taken, age
 		into += more - interval
 		short := into >> 31 // -1 if the remainders do not add up to a slot
 		slot, into = slot+whole+1+short, into+interval&short
+	}
+}
+
+func locateEvenly(slots, ages, late []int32, slot, every, age int32) {
+	ages = ages[:len(slots)]
+	for i := range slots {
+		slots[i], ages[i] = slot, age-late[slot]
+		slot += every
 	}
 }
 
