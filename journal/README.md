@@ -120,6 +120,8 @@ Add a line here for each new entry; a test checks that.
 | [067](067-read-few-steps-across-series.md) | Read a few steps across series, and not along each |
 | [122](122-read-a-run-of-steps-in-one-pass.md) | Read a short run of steps in one pass over a batch |
 | [068](068-keep-a-metric-together.md) | Keep a metric's series together, and read ahead exactly |
+| [243](243-lay-a-series-on-one-strip.md) | Lay a series on one strip, for short steps |
+| [244](244-extremes-rankings-and-info.md) | Pass over long steps in vectors, keep rankings flat, and plan `info` with an offset |
 | [118](118-keep-a-table-of-cells-beside-the-chunks.md) | Keep the samples around every fifth minute in a table beside the chunks |
 | [221](221-keep-tables-of-cells-in-files-that-span-days.md) | Keep tables of cells in files of their own, which span four days |
 | [222](222-sum-rises-in-32-bits.md) | Sum a counter's rises in 32 bits, and what still stands between a scan and its roofline |
