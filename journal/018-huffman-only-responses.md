@@ -1,5 +1,7 @@
 # Write JSON from dense rows, and compress it with Huffman codes alone
 
+[208](208-compress-points-by-packing-nibbles.md) replaces this compressor.
+
 ## Problem, and how we knew
 
 Once a dashboard's data is cached, a query is little but its response. A 7-day panel of 15 series is 15,120 points and

@@ -147,6 +147,7 @@ Add a line here for each new entry; a test checks that.
 | [085](085-keep-the-cache-on-disk-with-its-timestamps.md) | Keep the cache on disk with its timestamps, and let the feed judge it |
 | [086](086-ask-the-owner-for-gaps.md) | Ask a query's owner for the missing steps only, and stop widening gaps |
 | [087](087-bound-a-sliding-look-up.md) | Answer a sliding look-up from two rounded windows that agree |
+| [208](208-compress-points-by-packing-nibbles.md) | Spell floats by one exact multiplication, and compress points by packing nibbles |
 | [018](018-huffman-only-responses.md) | Write JSON from dense rows, and compress it with Huffman codes alone |
 | [026](026-one-queue-for-heavy-scans.md) | Queue heavy scans in one place, the most awaited first |
 | [027](027-keep-what-is-settled.md) | Keep the partial of the series that are not late, and send a large fragment once |
