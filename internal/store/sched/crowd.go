@@ -87,9 +87,10 @@ func (w *worker[S]) leavePlace() {
 	}
 }
 
-// ran returns about how long a worker's slice has been on a core.
+// ran returns about how long a worker's slice has been on a core. However crowded the machine, others must not wait long for that.
 func (w *worker[S]) ran() time.Duration {
-	return time.Duration(float64(time.Since(w.since)) / w.stretch)
+	const mostStretch = 4
+	return time.Duration(float64(time.Since(w.since)) / min(w.stretch, mostStretch))
 }
 
 // freePlaces takes their places from slices that have overrun, so that no small read waits for the end of a large one.

@@ -54,9 +54,9 @@ func (q *Queue[S]) replaceOverruns() {
 		return
 	}
 	for i, w := range q.workers {
-		switch took := w.ran(); {
+		switch {
 		case w.tasks == nil:
-		case w.bulk && (!bulkWaits || took < bulkOverrunTime), !w.bulk && (!waits || took < overrunTime):
+		case w.bulk && (!bulkWaits || time.Since(w.since) < bulkOverrunTime), !w.bulk && (!waits || w.ran() < overrunTime):
 		case len(q.overruns) < mostOverruns:
 			w.replaced = true
 			w.leaveBulk()
