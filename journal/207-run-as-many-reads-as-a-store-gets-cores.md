@@ -41,7 +41,7 @@ On two cores, senders were at most 5 s behind with the chosen design, and 7 s wi
 
 Linux counts how long each thread has waited for a core. If a store's threads wait *d* seconds for each that they run, and *d* is at least a half, reads other than rules get `threads / (1 + d)` places.
 The other threads stay free for writes, rules and the network. It needs no privilege and no word from the write path, and acts before a write is late.
-It acts only while the reads' price is at least a tenth of the store's processor time. That condition came after the tables; with it, one run on two cores had writes at 39 ms and rules at 30.
+It acts only while the reads' price is at least a tenth of the store's processor time. That condition came after the tables; with it, two runs on two cores had writes at 39 and 42 ms, and rules at 30 and 26.
 
 The larger shares answered more in all six rounds, but are not taken: what they cost heavy queries, and stores that rest by their shares, was not measured.
 
@@ -52,7 +52,8 @@ A small read may wait for 20 ms of a large one's processor time, if that cannot 
 
 - **Places on any crowded machine broke `series-burst`.** Under the race detector, a flood of new series crowded the machine, and the checker's few small reads were held back until they got 429.
   On 8 shared cores, where that fault is meant to have 14, it broke `available` 1,088 times, and `cc5c3ae` passed. With the condition on the reads' price it passed once.
-  A second run, with the machine's load at 128, had 29 reads fail and one write late. Those that it listed were timeouts.
+  A second run, with the machine's load at 128, had 29 reads fail and one write late. Those that it listed were timeouts beside heavy look-ups.
+  We had also stretched the time after which a stuck worker is replaced by the kernel's delay. That is now by the clock again for heavy reads, and stretched at most four times for others. The one run after that passed, with a slowest answer of 4.9 s against 6.1.
 - **Kernel priorities alone did little for writes.** Most likely a worker that the kernel has set aside still holds one of Go's threads, so the write's goroutine has none to run on.
 - **With spare threads they were best for writes, and halved the reads on one core.** Reads then get only what everything else leaves, and so would starve beside any other busy program. A thread cannot raise its priority again without a privilege.
 - **The signal from writes comes late, and goes as soon as it has worked.** Writes stayed around its threshold or above. It would also fire for a slow disk.
