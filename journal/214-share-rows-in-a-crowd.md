@@ -20,6 +20,13 @@ Rows. They are ordinary cache entries, so pins, staleness and retention need no 
 Nothing knows a label's name. Every way to leave matchers out has a count of recent demand, and rows are fetched once that demand has cost as much as they will.
 A selector may then turn out huge, so the fragment has a cap that a store checks from its index's counts alone.
 
+This is one pair of runs on `slice`, with one fresh seed: `day` at 600 a second, all 50 s inside its incident, with a zone paused for 20 s. None of 68 checked answers was wrong.
+
+| Build | Fragments a second | Stores' cores | Query nodes' cores | Median | p99 | Failed | Rules' p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Without shared rows, bridged gaps and kept ranges | 2,543 | 12.1 | 5.0 | 94 ms | 7.99 s | 183 of 90,653 | 443 ms |
+| With them | 1,211 | 10.0 | 4.8 | 8 ms | 246 ms | 0 | 104 ms |
+
 These are single runs of `small`, aged, on four busy cores. Trust the counts more than the times.
 
 | Traffic | Build | Fragments a second | Stores' cores | Query nodes' cores | p99 |
@@ -38,7 +45,7 @@ The gain grows with the stores that a fragment visits. With six there was none i
 The first form ("Answer new filters and groupings from rows that queries share") kept all steps in one entry. On `slice`, on a host that was short of cores, it made an overload worse:
 30% of rules failed, against none without it. Each refresh copied a week of rows, which with the collector took 30% of the query nodes' CPU. And work on a query node passes no admission, so nothing was refused in time.
 
-Now the steps behind the seal are an entry of their own, which no refresh touches, and a node that is short of cores sends fragments as before.
+Now the steps behind the seal are an entry of their own, which no refresh touches, and a node that is short of cores sends fragments as before. That overload could not be repeated, since the host was quiet afterwards.
 
 Choosing the widening in most demand always chose the whole metric, whose rows each query then had to filter. A wider one now needs three times the demand.
 

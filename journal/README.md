@@ -144,6 +144,9 @@ Add a line here for each new entry; a test checks that.
 | [014](014-shuffle-in-stateless-pieces.md) | Shuffle in stateless pieces, on the query nodes |
 | [015](015-trust-first-then-estimate.md) | Send every fragment on trust, and estimate only those that turn out large |
 | [016](016-cache-steps-until-a-write-touches-them.md) | Cache steps until a write touches them |
+| [213](213-count-fragments-by-cause.md) | Count fragments by their cause before sharing any |
+| [214](214-share-rows-in-a-crowd.md) | Share the rows of a small selection among a crowd's queries |
+| [215](215-bridge-gaps-and-keep-ranges.md) | Bridge the gaps of small panels, and keep costly ranges through a pan |
 | [085](085-keep-the-cache-on-disk-with-its-timestamps.md) | Keep the cache on disk with its timestamps, and let the feed judge it |
 | [086](086-ask-the-owner-for-gaps.md) | Ask a query's owner for the missing steps only, and stop widening gaps |
 | [087](087-bound-a-sliding-look-up.md) | Answer a sliding look-up from two rounded windows that agree |
