@@ -283,6 +283,7 @@ Each has [a test that is expected to fail](../test/known/README.md). Many were m
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
+| [IY1](bug-IY1-a-version-before-a-standbys-first-up.md) | A version that a new standby sends before its first `up` counts twice |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [PX3](bug-PX3-the-fixes-overload-one-machine.md) | The fixes overload the one-machine set-up (mended in part) |
 | [Q9](bug-Q9-parts-of-one-age.md) | A read catches up with the stores, and a step is stale only on a busy node |

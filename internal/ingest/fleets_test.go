@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This file holds HA groups to their promises on series as real exporters and rules name them.
@@ -69,8 +70,9 @@ func (f fleet) longestGap(series string, until int64) (longest int64) {
 	return max(longest, f.start+until*second-last) / second
 }
 
-// vLLM's metrics have colons in their names, as those of rules do. For a while, only b reaches one of two servers.
-func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
+// scrapeVLLM has a pair scrape two servers whose metrics have colons in their names, as those of rules do.
+// For a while, only b reaches one of them. With upFirst, b sends an up before any other series.
+func scrapeVLLM(t *testing.T, upFirst bool) fleet {
 	f := newFleet(t)
 	for at := int64(0); at < 900; at += 15 {
 		f.write("a", at, 1, "vllm:running job=llm instance=1")
@@ -81,7 +83,7 @@ func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
 		} else {
 			f.write("a", at+1, 0, "up job=llm instance=2")
 		}
-		if at == 0 { // Until its first up, a sender with a series of its own may be unrelated.
+		if at == 0 && upFirst {
 			f.write("b", at+7, 1, "up job=llm instance=1")
 		}
 		f.write("b", at+7, 2, "vllm:running job=llm instance=1", "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=b")
@@ -90,9 +92,25 @@ func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
 	require.LessOrEqual(t, f.longestGap("vllm:running job=llm instance=2", 900), int64(60))
 	for at := int64(1); at < 900; at++ {
 		require.Equal(t, 1.0, f.reads("vllm:running job=llm instance=1", at))
+	}
+	return f
+}
+
+func requireOneVersionOfVLLM(t known.T, f fleet) {
+	for at := int64(1); at < 900; at++ {
 		versions := f.reads("vllm:info job=llm instance=2 v=a", at) + f.reads("vllm:info job=llm instance=2 v=b", at)
 		require.Equal(t, f.reads("vllm:running job=llm instance=2", at), versions, "at %d", at)
 	}
+}
+
+func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
+	requireOneVersionOfVLLM(t, scrapeVLLM(t, true))
+}
+
+// Until its first up, a sender with a series of its own may be unrelated.
+func TestKnownAVersionBeforeAStandbysFirstUpCountsOnce(t *testing.T) {
+	f := scrapeVLLM(t, false)
+	known.Bug(t, "IY1", func(t known.T) { requireOneVersionOfVLLM(t, f) })
 }
 
 func TestScrapedNamesWithColonsReadAsOneSender(t *testing.T) {
