@@ -38,7 +38,7 @@ On real processes this change alone took the failed rules from 52 and 59% to 6 a
 
 [architecture.md](../docs/architecture.md#overload) has the rule. What took finding:
 
-- **The stores' delay is the estimate that query nodes share.** The heaviest window cannot close below one, so a long delay there means that other nodes' reads fill the stores. It counts as an overload, before any refusal. That was B20.
+- **The stores' delay is the estimate that query nodes share.** The heaviest window cannot close below one, so a long delay there means that other nodes' reads fill the stores. It counts as an overload, before any refusal. That mended B20 in part.
 - **A late refusal is blamed on the queue that delayed it.** This replaces the count of requests that had gone from the light queue to a heavy one. It acts a little later, which is the 2 to 3% above.
 - **Abandoned work does not use up a zone's turn,** so the next panel of its class lands on the same stores, which run that panel first. That was CX8. A second new panel, or one of another class, may still run beside it.
 - **A node whose requests get on, or that had a fifth of its cores, was not paused.** That was BU3.
@@ -48,7 +48,7 @@ On real processes this change alone took the failed rules from 52 and 59% to 6 a
 ## What failed
 
 With an overload remembered for 5 s, or three reads' time, the heaviest queue forgot it in chance lulls. Goodput was 85% in 2 of 30 runs of one surge, at the test's limit. With five reads' time it was 95% or more in 96 runs. It is now six.
-B20's test passed at once, at exactly its limit, and only other seeds showed that this was luck. Its own seed now gives 90%, but four of twelve give under 85%.
+B20's test passed at once, at exactly its limit, and only other seeds showed that this was luck. Its own seed now gives 90%, but four of twelve give under 85%, which is that limit. So B20 is mended only in part.
 
 ## Wrong guesses
 

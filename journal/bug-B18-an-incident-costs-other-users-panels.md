@@ -4,6 +4,6 @@
 
 **Cause.** Those who look into an incident are many, so taking turns does not tell them from anybody else whose panel is not cached.
 
-**Not tried.** No order of work answers more than the cores compute, and more capacity was not this round's aim.
+**Not tried.** No order of work answers more than the cores compute, so only more capacity would help.
 
 **Test.** `overload.TestKnownAnIncidentCostsOtherUsersNoPanel`.

@@ -4,6 +4,6 @@
 
 **Cause.** Computing every panel once is more than the stores can do while its first clients wait.
 
-**Not tried.** No order of work answers more than the cores compute, and more capacity was not this round's aim.
+**Not tried.** No order of work answers more than the cores compute, so only more capacity would help.
 
 **Test.** `overload.TestKnownAColdCacheFailsNoRequest`.

@@ -6,7 +6,7 @@
 **Cause.** It is the price of [181](181-tell-ha-senders-apart-by-their-series.md). Those are also the first bytes of an unrelated sender that shares one series, and whose others must not be lost.
 The request is held, but a sender with one queue then sends nothing more.
 
-**How it was missed.** The change gave an existing test an earlier `up`. A second reader ran the old input, which failed.
+**How it was missed.** The change gave an existing test an earlier `up`. A review ran the old input, which failed.
 
 **Open.** Untried: once the sender proves to be a standby, write stale markers at once for what it had stored alone. That would shorten the double, and not end it.
 

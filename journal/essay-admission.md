@@ -1,7 +1,7 @@
 # Telling an overload from what looks like one
 
 Query nodes [admit work](108-admit-work-on-the-query-node.md) through a queue for each class of read, and refuse with 429 when a queue is long. Promise 8 asks for two things that pull apart: a refusal within 2 s in an overload, and none with room to spare.
-Most bugs here were a wrong signal of overload. What is still open is in [B18](bug-B18-an-incident-costs-other-users-panels.md), [B19](bug-B19-a-cold-cache-fails-requests.md) and [AX2](bug-AX2-timeouts-near-the-top-rate.md). The many allowed waits below have since become [one rule](206-refuse-by-one-rule.md).
+Most bugs here were a wrong signal of overload. What is still open is in [B18](bug-B18-an-incident-costs-other-users-panels.md), [B19](bug-B19-a-cold-cache-fails-requests.md) and [AX2](bug-AX2-timeouts-near-the-top-rate.md). The many allowed waits below have since become [one rule](206-refuse-by-one-rule.md), which mended B20 in part.
 
 ## False alarms
 
