@@ -32,6 +32,15 @@ var bounds = [...]struct{ fixed, delays time.Duration }{
 	Lost:   {1200 * time.Millisecond, 16},
 }
 
+// bound returns the silence at which h begins, while pings take delay.
+func (h Health) bound(delay time.Duration) time.Duration {
+	fixed, extra := bounds[h].fixed, bounds[h].delays*delay
+	if h == Lost { // Half of its fixed time is slack already, and little is left of the 2 s.
+		extra = max(extra-fixed/2, 0)
+	}
+	return fixed + extra
+}
+
 const (
 	// pingAfter is how long a peer that somebody waits for may be quiet before it is pinged,
 	pingAfter = 15 * time.Millisecond
@@ -41,8 +50,8 @@ const (
 	checkEvery = 10 * time.Millisecond
 	// To be Lost, a peer must also stay silent through a number of checks, worth half of that time.
 	// When this node is starved or paused, its checks come slowly, as do its pings, and so it does not
-	// blame the peer.
-	lostChecks = 50
+	// blame the peer. A check that is only a little late, as on any busy node, counts for up to lateChecks.
+	lostChecks, lateChecks = 50, 3
 	// shunFor is how long a slow peer is asked last.
 	shunFor = 3 * time.Second
 	// giveUpAfter is the silence after which a link is dropped and dialled
@@ -128,7 +137,7 @@ func (p *Peer) heard(l *link, bytes int) {
 		p.peers.delay.observe(time.Duration(now - max(asked, l.dialledAt))) // a peer that was down is not a slow one
 	}
 	p.health.Store(int32(Prompt))
-	p.checks = 0
+	p.checked, p.watched = 0, 0
 	p.timer.Reset(keepAlive)
 }
 
@@ -144,12 +153,12 @@ func (p *Peer) check() {
 		}
 		return
 	}
-	bound := func(h Health) time.Duration { return bounds[h].fixed + bounds[h].delays*delay }
-	if silence >= bound(Lost)/2 {
-		p.checks++
+	if silence >= Lost.bound(delay)/2 {
+		p.watched += min(silence-p.checked, lateChecks*checkEvery)
 	}
+	p.checked = silence
 	h := p.Health()
-	for h < Lost && silence >= bound(h+1) && (h+1 < Lost || p.checks >= lostChecks) {
+	for h < Lost && silence >= (h+1).bound(delay) && (h+1 < Lost || p.watched >= lostChecks*checkEvery) {
 		h++
 	}
 	switch p.health.Store(int32(h)); {

@@ -98,10 +98,12 @@ type Peer struct {
 	health  atomic.Int32
 	refused atomic.Bool // the last attempt to connect was
 
-	mu     sync.Mutex // is held to change askedAt and health too
-	link   *link
-	timer  *time.Timer // of the next check
-	checks int         // that count towards Lost
+	mu    sync.Mutex // is held to change askedAt and health too
+	link  *link
+	timer *time.Timer // of the next check
+
+	checked time.Duration // the silence at the last check
+	watched time.Duration // how much of that counts towards Lost
 
 	redialled bool // since the last Broke; mu guards it
 }
@@ -146,7 +148,7 @@ func (p *Peer) HangUp() {
 		// The peer can no longer answer a ping that is on its way, so it owes none.
 		p.askedAt.Store(0)
 		p.health.Store(int32(Prompt))
-		p.checks = 0
+		p.checked, p.watched = 0, 0
 	}
 }
 

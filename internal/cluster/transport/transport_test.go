@@ -261,6 +261,35 @@ func TestANodeDoesNotBlameItsOwnStallOnAPeer(t *testing.T) {
 	})
 }
 
+func TestOnlyAStarvedNodeIsSlowToGiveUpAPeer(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct{ ping, checksEvery, least, most time.Duration }{
+		"busy peers":     {40 * ms, checkEvery, 1200 * ms, 1300 * ms},
+		"a busy node":    {0, 25 * ms, 1200 * ms, 1300 * ms},
+		"starved peers":  {200 * ms, checkEvery, 3500 * ms, 4500 * ms},
+		"a starved node": {0, 200 * ms, 3500 * ms, 12 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				n := new(transporttest.Network)
+				n.Listen("callee")
+				peer, began := peerAt(t, "c", n), time.Now()
+				for peer.Probe() < Lost {
+					peer.mu.Lock()
+					peer.timer.Stop()
+					peer.mu.Unlock()
+					time.Sleep(c.checksEvery)
+					for range 200 {
+						peer.peers.delay.observe(c.ping)
+					}
+					peer.check()
+				}
+				require.WithinRange(t, time.Now(), began.Add(c.least), began.Add(c.most))
+			})
+		})
+	}
+}
+
 func TestAPeerThatComesBackIsReachedAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := new(transporttest.Network)
