@@ -164,9 +164,10 @@ func TestADamagedStoreFetchesOnlyTheFilesThatItLacks(t *testing.T) {
 	requireRightAlone(t, c, node.Name)
 }
 
-// The replicas of a store share one log, which is normally cut at 64 MiB.
+// The replicas of a store share one log, which is normally cut at an eighth of the memory limit.
 func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
 	t.Parallel()
+	const cutAt = 1 << 30 / 8
 	c, _ := seededTriple(t)
 	node := c.Node("store-2")
 	kill(t, c, node.Name)
@@ -183,7 +184,7 @@ func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
 		return nil
 	})
 
-	for bytesMetric(t, c, node.Name, written) < 160<<20 {
+	for bytesMetric(t, c, node.Name, written) < cutAt+96<<20 {
 		var series []prompb.TimeSeries
 		for range 60 {
 			var text strings.Builder // new each time, since only a series' first entry has its labels
@@ -195,7 +196,7 @@ func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
 		harness.Eventually(t, func() error { return c.Write(series...).Err() })
 	}
 	harness.Eventually(t, func() error {
-		if size := bytesIn(t, node.Data+"/raft/log/*"); size == 0 || size > 96<<20 {
+		if size := bytesIn(t, node.Data+"/raft/log/*"); size == 0 || size > cutAt+32<<20 {
 			return fmt.Errorf("the log has %d bytes", size)
 		}
 		return nil
