@@ -135,7 +135,13 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) openMachine(id int) (replica.Machine, error) {
+	var firstRange topology.Range
+	if first := n.config.Topology.FirstShards(); id < first {
+		firstRange = topology.FirstRange(id, first)
+	}
 	machine, err := shard.Open(shard.Config{
+		FirstRange: firstRange,
+
 		Owner:    shard.Owner{Cluster: n.config.Topology.Cluster, Shard: id},
 		Dir:      SamplesDir(n.config.Dir, id),
 		Settings: func() settings.Settings { return n.firstSettings(id) },

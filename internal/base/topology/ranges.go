@@ -3,9 +3,10 @@ package topology
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
 // Each shard owns one range of hashes. A cluster's first shards share the hashes equally, in order, as Hash.Shard
@@ -17,27 +18,62 @@ type Range struct{ First, Last Hash }
 // Has reports whether h is in the range.
 func (r Range) Has(h Hash) bool { return r.First <= h && h <= r.Last }
 
-// A Split gives a new shard all of its parent's hashes from From on. The parent keeps the rest, and its number.
-type Split struct {
-	Parent int
-	From   Hash
+// Covers reports whether the range has all of another.
+func (r Range) Covers(other Range) bool { return r.Has(other.First) && r.Has(other.Last) }
+
+// IsZero reports whether no range has been given. No shard is so narrow.
+func (r Range) IsZero() bool { return r == Range{} }
+
+func (r Range) Encode(e *wire.Encoder) {
+	e.Uint64(uint64(r.First))
+	e.Uint64(uint64(r.Last))
 }
 
-func (t *Topology) firstShards() int { return len(t.Shards) - len(t.Splits) }
+// DecodeRange reads what Encode wrote.
+func DecodeRange(d *wire.Decoder) Range { return Range{Hash(d.Uint64()), Hash(d.Uint64())} }
+
+// FirstRange returns the range of one of a cluster's first shards, before any split.
+func FirstRange(shard, firstShards int) Range {
+	start := func(shard int) Hash {
+		if shard == firstShards {
+			return 0 // 2^64
+		}
+		first, _ := bits.Div64(uint64(shard), uint64(firstShards-1), uint64(firstShards)) // shard * 2^64 / firstShards, rounded up
+		return Hash(first)
+	}
+	return Range{start(shard), start(shard+1) - 1}
+}
+
+// A Split gives a new shard all of its parent's hashes from From on. The parent keeps the rest, and its number.
+type Split struct {
+	Parent int  `yaml:"parent"`
+	From   Hash `yaml:"from"`
+}
+
+// A Birth is a split that has been made.
+type Birth struct {
+	Parent, Child int
+	Range         Range  // the child's at that moment
+	Index         uint64 // of the split in the parent's log. The child's log goes on from the same
+	Stamp         int64  // of the last entry before it
+}
+
+// FirstShards returns how many shards the cluster was made with.
+func (t *Topology) FirstShards() int { return len(t.Shards) - len(t.Splits) }
 
 // SplitOf returns the split that makes a shard, or nil if it is one of the cluster's first, or is not in the topology.
 func (t *Topology) SplitOf(shard int) *Split {
-	if shard < t.firstShards() || shard >= len(t.Shards) {
+	if shard < t.FirstShards() || shard >= len(t.Shards) {
 		return nil
 	}
-	return &t.Splits[shard-t.firstShards()]
+	return &t.Splits[shard-t.FirstShards()]
 }
 
 // Children returns the shards that split off a parent, in the order in which they must.
 func (t *Topology) Children(parent int) (shards []int) {
 	for i, s := range t.Splits {
 		if s.Parent == parent {
-			shards = append(shards, t.firstShards()+i)
+			shards = append(shards, t.FirstShards()+i)
 		}
 	}
 	return shards
@@ -45,18 +81,16 @@ func (t *Topology) Children(parent int) (shards []int) {
 
 // Ranges returns, by shard, the hashes that it owns once every split has been made.
 func (t *Topology) Ranges() ([]Range, error) {
-	n := t.firstShards()
+	n := t.FirstShards()
 	if n < 1 {
 		return nil, fmt.Errorf("it has %d splits, but only %d shards", len(t.Splits), len(t.Shards))
 	}
 	ranges := make([]Range, n, len(t.Shards))
-	for shard := 1; shard < n; shard++ {
-		first, _ := bits.Div64(uint64(shard), uint64(n-1), uint64(n)) // shard * 2^64 / n, rounded up
-		ranges[shard-1].Last, ranges[shard].First = Hash(first-1), Hash(first)
+	for shard := range ranges {
+		ranges[shard] = FirstRange(shard, n)
 	}
-	ranges[n-1].Last = math.MaxUint64
 	for _, s := range t.Splits {
-		if s.Parent < 0 || s.Parent >= len(ranges) || !ranges[s.Parent].Has(s.From) || s.From == ranges[s.Parent].First {
+		if s.Parent < 0 || s.Parent >= len(ranges) || !ranges[s.Parent].Has(s.From) || s.From-ranges[s.Parent].First < 2 {
 			return nil, fmt.Errorf("shard %d begins at hash %#x, which does not divide shard %d", len(ranges), s.From, s.Parent)
 		}
 		ranges = append(ranges, Range{s.From, ranges[s.Parent].Last})

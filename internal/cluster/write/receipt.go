@@ -74,6 +74,9 @@ type Receipt struct {
 	// If there are any, nothing was committed, and the rest of the receipt but for History is empty.
 	// The sender must send the batch again, with labels in place of those digests.
 	Unknown []int
+	// Moved means that the shard lacks some of the batch's range, since it has split. It has stored nothing of
+	// this copy of the batch, and the rest of the receipt may be empty. The sender must divide the records anew.
+	Moved bool
 
 	History  uint64 // of the shard, as the feed names it
 	Era      uint64 // the ID of the log entry's feed.Era
@@ -98,6 +101,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	e.Varint(r.Stamp)
 	e.Varint(r.Seal)
 	e.Bool(r.Again)
+	e.Bool(r.Moved)
 	e.Varint(r.Limits.Shard)
 	e.Varint(r.Limits.Job)
 	e.Varint(r.Limits.Metric)
@@ -116,7 +120,7 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 
 // decodeReceipt reads what Encode wrote.
 func decodeReceipt(d *wire.Decoder) Receipt {
-	r := Receipt{History: d.Uvarint(), Era: d.Uint64(), InEra: d.Uvarint(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool()}
+	r := Receipt{History: d.Uvarint(), Era: d.Uint64(), InEra: d.Uvarint(), Index: d.Uvarint(), Stamp: d.Varint(), Seal: d.Varint(), Again: d.Bool(), Moved: d.Bool()}
 	r.Limits = SeriesLimits{d.Varint(), d.Varint(), d.Varint()}
 	r.Stored = StoredLimit{d.Varint(), d.Bool()}
 	for range d.Count() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -36,11 +37,15 @@ type Origin struct {
 	// Again says that this is a resend, of records that were all in the batch whose receipt had the
 	// stamp After. A sample that was too new then is now refused, so there is no third try.
 	Again bool
+	// Range has the hashes of all the batch's series. A shard that lacks any of it stores nothing: see Receipt.Moved.
+	// The zero value stands for the range of a shard that has had no part in a split.
+	Range topology.Range
 }
 
 const (
 	backfillFlag = 1 << iota
 	againFlag
+	rangeFlag
 )
 
 func (o Origin) Encode(e *wire.Encoder) {
@@ -51,20 +56,30 @@ func (o Origin) Encode(e *wire.Encoder) {
 	if o.Again {
 		flags |= againFlag
 	}
+	if !o.Range.IsZero() {
+		flags |= rangeFlag
+	}
 	e.Byte(flags)
 	e.Varint(o.After)
+	if flags&rangeFlag != 0 {
+		o.Range.Encode(e)
+	}
 }
 
 // DecodeOrigin reads what Encode wrote.
 func DecodeOrigin(d *wire.Decoder) Origin {
 	flags := d.Byte()
-	return Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
+	o := Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
+	if flags&rangeFlag != 0 {
+		o.Range = topology.DecodeRange(d)
+	}
+	return o
 }
 
 // NewBatch starts a request to write to one shard, with room for size bytes of records.
 func NewBatch(shard int, origin Origin, size int) *RecordWriter {
 	var w RecordWriter
-	w.B = make([]byte, 0, size+16)
+	w.B = make([]byte, 0, size+32)
 	w.Int(shard)
 	origin.Encode(&w.Encoder)
 	return &w

@@ -26,7 +26,7 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 
 // command returns an entry whose body is a protobuf message.
 func (m *Machine) command(k entryKind, body proto.Message) []byte {
-	h := m.header(write.Origin{})
+	h := m.header(write.Origin{Range: m.shown.Load().owned.Range})
 	h.kind = k
 	var e wire.Encoder
 	h.encode(&e)

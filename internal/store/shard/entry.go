@@ -47,6 +47,7 @@ func (h header) encode(e *wire.Encoder) {
 		Ids:          h.ids.proto(),
 		Hash:         h.hash.proto(),
 		StoredRoom:   h.storedRoom,
+		Range:        rangeProto(h.Range),
 	})
 }
 
@@ -68,7 +69,7 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{
 		version:  v,
 		kind:     k,
-		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After},
+		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range)},
 		offered:  offered,
 		sealNews: sealNews{p.Writable, p.TurnedAway, p.ClockTrusted},
 		proposer: p.Proposer,

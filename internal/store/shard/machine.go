@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -94,7 +95,8 @@ func (o Owner) check(dir string, meta []byte) error {
 // Config is what Open needs.
 type Config struct {
 	Owner
-	Dir string
+	Dir        string
+	FirstRange topology.Range // the shard's range before any split, if it is one of the cluster's first
 	// Settings returns those to offer in a new entry. A shard adopts the settings in
 	// its first entry, and afterwards only those with a higher version than its own.
 	Settings   func() settings.Settings
@@ -120,6 +122,7 @@ type Machine struct {
 	stamp     int64             // of that entry
 	settings  settings.Settings // zero before the first entry
 	reached   version.Cluster   // the highest of any entry or settings so far
+	owned     Hashes
 	expiry    expiry
 	seal      seal
 	settling  settling
@@ -338,7 +341,8 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
 	err := a.advanceHA()
-	if err == nil {
+	a.receipt.Moved = len(d.B) > 0 && !m.owned.Takes(a.Range)
+	if err == nil && !a.receipt.Moved {
 		err = commands[a.kind](&a, d.B)
 	}
 	m.nameLate()

@@ -27,13 +27,14 @@ func Of(group *replica.Group) *Replica {
 	return &Replica{ID: group.Shard(), group: group, machine: group.Machine().(*Machine)}
 }
 
-// A Status is the Raft group's, the seal, the time and the policy.
+// A Status is the Raft group's, the seal, the time, the policy and the hashes.
 type Status struct {
 	replica.Status
 	Seal    int64 // math.MinInt64 until the shard's first tick
 	Settled int64 // see feed.Progress
 	Now     int64 // the shard's clock
 	Policy
+	Hashes
 }
 
 // Status takes no lock. Whatever it tells of is already visible in Samples.
@@ -121,6 +122,9 @@ func (r *Replica) ClockTrusted() bool { return r.machine.news.get().clockTrusted
 // Write commits a batch of records that name their series by digest or by labels.
 // After an error, some or all of them may still be stored.
 func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) (write.Receipt, error) {
+	if !r.machine.shown.Load().owned.Takes(origin.Range) { // Apply checks again
+		return write.Receipt{Moved: true}, nil
+	}
 	prepared := r.group.Preparing()
 	entry, unknown, err := r.machine.prepare(batch, origin)
 	prepared()

@@ -7,11 +7,12 @@ type shownEntry struct {
 	index         uint64
 	stamp         int64
 	seal, settled int64
+	owned         Hashes
 	clockTrusted  bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
 }
 
 func (m *Machine) showEntry(clockTrusted bool) {
-	m.shown.Store(&shownEntry{m.applied, m.stamp, m.seal.through, m.settling.settled(m.seal.through), clockTrusted})
+	m.shown.Store(&shownEntry{m.applied, m.stamp, m.seal.through, m.settling.settled(m.seal.through), m.owned, clockTrusted})
 }
 
 // status adds the seal to the status of the machine's group.
@@ -23,5 +24,5 @@ func (m *Machine) status(group replica.Status) Status {
 	if group.Serving && shown.index > group.Applied {
 		group.Applied, group.SafeTime = shown.index, shown.stamp
 	}
-	return Status{Status: group, Seal: shown.seal, Settled: shown.settled, Policy: *m.shownPolicy.Load()}
+	return Status{Status: group, Seal: shown.seal, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
 }

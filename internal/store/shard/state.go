@@ -41,6 +41,7 @@ func (m *Machine) encodeState() []byte {
 		Rulings:     m.book.State(),
 		ElectionsV1: elected.B,
 		Lineage:     m.lineage.proto(),
+		Births:      m.owned.proto(),
 		Hash:        m.shownHash.Load().proto(),
 	})
 	return e.B
@@ -90,6 +91,7 @@ func (m *Machine) resetState() {
 	m.reached, m.recovery, m.stamp, m.limitedAt, m.lapsed = 0, 0, 0, 0, 0
 	m.seal, m.settings, m.expiry, m.period = newSeal(), settings.Settings{}, newExpiry(), period{}
 	m.settling = settling{}
+	m.owned = Hashes{Range: m.config.FirstRange}
 	m.loadStoredLimit(0)
 	m.timeline.reset(0, nil)
 	m.leads.reset(nil)
@@ -112,6 +114,7 @@ func (m *Machine) setState(meta []byte) error {
 		return err
 	}
 	m.setPast(s)
+	m.owned = hashesAfter(m.config.Shard, m.config.FirstRange, birthsOf(s.Births))
 	m.setHash(applyHashOf(s.Hash))
 	m.reached, m.stamp, m.limitedAt, m.lapsed = version.Cluster(s.Version), s.Stamp, s.LimitedAt, s.Lapsed
 	m.seal, m.settling = sealOf(s.Seal), settlingOf(s.Settling)

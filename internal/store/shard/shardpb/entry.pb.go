@@ -38,6 +38,7 @@ type Header struct {
 	Offered       *settingspb.Settings   `protobuf:"bytes,8,opt,name=offered,proto3" json:"offered,omitempty"`
 	Ids           *Numbering             `protobuf:"bytes,9,opt,name=ids,proto3" json:"ids,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
+	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"` // that the body was made for, if its sender named one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,66 @@ func (x *Header) GetHash() *ApplyHash {
 	return nil
 }
 
+func (x *Header) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+// A Range is the hashes from first to last, both included.
+type Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Range) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Range) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // A Numbering is a running hash of the id and the labels of each series whose id is below next.
 type Numbering struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +235,7 @@ type Numbering struct {
 
 func (x *Numbering) Reset() {
 	*x = Numbering{}
-	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +247,7 @@ func (x *Numbering) String() string {
 func (*Numbering) ProtoMessage() {}
 
 func (x *Numbering) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +260,7 @@ func (x *Numbering) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbering.ProtoReflect.Descriptor instead.
 func (*Numbering) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Numbering) GetNext() uint32 {
@@ -227,7 +288,7 @@ type ApplyHash struct {
 
 func (x *ApplyHash) Reset() {
 	*x = ApplyHash{}
-	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +300,7 @@ func (x *ApplyHash) String() string {
 func (*ApplyHash) ProtoMessage() {}
 
 func (x *ApplyHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +313,7 @@ func (x *ApplyHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyHash.ProtoReflect.Descriptor instead.
 func (*ApplyHash) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ApplyHash) GetIndex() uint64 {
@@ -273,7 +334,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xb5\x03\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xe0\x03\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -290,7 +351,12 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\bproposer\x18\a \x01(\x06R\bproposer\x123\n" +
 	"\aoffered\x18\b \x01(\v2\x19.fanout.settings.SettingsR\aoffered\x12)\n" +
 	"\x03ids\x18\t \x01(\v2\x17.fanout.shard.NumberingR\x03ids\x12+\n" +
-	"\x04hash\x18\x0f \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\"1\n" +
+	"\x04hash\x18\x0f \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12)\n" +
+	"\x05range\x18\n" +
+	" \x01(\v2\x13.fanout.shard.RangeR\x05range\"1\n" +
+	"\x05Range\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +
 	"\tNumbering\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\rR\x04next\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"3\n" +
@@ -310,22 +376,24 @@ func file_internal_store_shard_shardpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_entry_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*Header)(nil),              // 0: fanout.shard.Header
-	(*Numbering)(nil),           // 1: fanout.shard.Numbering
-	(*ApplyHash)(nil),           // 2: fanout.shard.ApplyHash
-	(*settingspb.Settings)(nil), // 3: fanout.settings.Settings
+	(*Range)(nil),               // 1: fanout.shard.Range
+	(*Numbering)(nil),           // 2: fanout.shard.Numbering
+	(*ApplyHash)(nil),           // 3: fanout.shard.ApplyHash
+	(*settingspb.Settings)(nil), // 4: fanout.settings.Settings
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
-	3, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
-	1, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
-	2, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
+	2, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
+	3, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
+	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_entry_proto_init() }
@@ -339,7 +407,7 @@ func file_internal_store_shard_shardpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_entry_proto_rawDesc), len(file_internal_store_shard_shardpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

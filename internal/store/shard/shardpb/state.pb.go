@@ -48,6 +48,7 @@ type State struct {
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"` // the cluster version that the shard has reached
+	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`    // those that led to the shard, and then those of its children
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +230,89 @@ func (x *State) GetVersion() uint32 {
 	return 0
 }
 
+func (x *State) GetBirths() []*Birth {
+	if x != nil {
+		return x.Births
+	}
+	return nil
+}
+
+type Birth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Child         uint32                 `protobuf:"varint,2,opt,name=child,proto3" json:"child,omitempty"`
+	Range         *Range                 `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Stamp         int64                  `protobuf:"varint,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Birth) Reset() {
+	*x = Birth{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Birth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Birth) ProtoMessage() {}
+
+func (x *Birth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Birth.ProtoReflect.Descriptor instead.
+func (*Birth) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Birth) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Birth) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Birth) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Birth) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Birth) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 type Era struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -239,7 +323,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +335,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +348,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Era) GetId() uint64 {
@@ -291,7 +375,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +387,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +400,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -351,7 +435,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +447,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +460,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -460,7 +544,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +556,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +569,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -519,7 +603,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +615,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +628,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -572,7 +656,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +668,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +681,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -638,7 +722,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +734,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +747,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -739,7 +823,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +835,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +848,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -791,7 +875,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +887,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +900,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -847,7 +931,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +943,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +956,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -927,7 +1011,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1023,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1036,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Label) GetName() []byte {
@@ -979,7 +1063,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1075,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1088,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1025,7 +1109,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x99\x06\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xc6\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1049,7 +1133,14 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x12/\n" +
 	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
-	"\aversion\x18\x11 \x01(\rR\aversion\"/\n" +
+	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
+	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\"\x8c\x01\n" +
+	"\x05Birth\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\rR\x05child\x12)\n" +
+	"\x05range\x18\x03 \x01(\v2\x13.fanout.shard.RangeR\x05range\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\x03R\x05stamp\"/\n" +
 	"\x03Era\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\"0\n" +
@@ -1127,49 +1218,53 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*Era)(nil),                 // 1: fanout.shard.Era
-	(*Lead)(nil),                // 2: fanout.shard.Lead
-	(*Seal)(nil),                // 3: fanout.shard.Seal
-	(*Settling)(nil),            // 4: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 5: fanout.shard.YoungWrite
-	(*Period)(nil),              // 6: fanout.shard.Period
-	(*Expiry)(nil),              // 7: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 8: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 9: fanout.shard.ChangeLog
-	(*Change)(nil),              // 10: fanout.shard.Change
-	(*Label)(nil),               // 11: fanout.shard.Label
-	(*Lineage)(nil),             // 12: fanout.shard.Lineage
-	(*settingspb.Settings)(nil), // 13: fanout.settings.Settings
-	(*ha.State)(nil),            // 14: fanout.ha.State
-	(*ApplyHash)(nil),           // 15: fanout.shard.ApplyHash
-	(*Numbering)(nil),           // 16: fanout.shard.Numbering
+	(*Birth)(nil),               // 1: fanout.shard.Birth
+	(*Era)(nil),                 // 2: fanout.shard.Era
+	(*Lead)(nil),                // 3: fanout.shard.Lead
+	(*Seal)(nil),                // 4: fanout.shard.Seal
+	(*Settling)(nil),            // 5: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 6: fanout.shard.YoungWrite
+	(*Period)(nil),              // 7: fanout.shard.Period
+	(*Expiry)(nil),              // 8: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 9: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 10: fanout.shard.ChangeLog
+	(*Change)(nil),              // 11: fanout.shard.Change
+	(*Label)(nil),               // 12: fanout.shard.Label
+	(*Lineage)(nil),             // 13: fanout.shard.Lineage
+	(*settingspb.Settings)(nil), // 14: fanout.settings.Settings
+	(*ha.State)(nil),            // 15: fanout.ha.State
+	(*ApplyHash)(nil),           // 16: fanout.shard.ApplyHash
+	(*Range)(nil),               // 17: fanout.shard.Range
+	(*Numbering)(nil),           // 18: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	1,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	2,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	3,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	4,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	6,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	13, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	7,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	9,  // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	14, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	12, // 9: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	15, // 10: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	5,  // 11: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	8,  // 12: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	10, // 13: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	11, // 14: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	16, // 15: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	16, // 16: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	3,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	4,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	5,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	7,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	14, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	8,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	10, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	15, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	13, // 9: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	16, // 10: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	1,  // 11: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	17, // 12: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	6,  // 13: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	9,  // 14: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	11, // 15: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	12, // 16: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	18, // 17: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	18, // 18: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1184,7 +1279,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
