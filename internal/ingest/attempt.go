@@ -61,6 +61,8 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 			switch err = cmp.Or(err, way.checkHistory(l.leader, receipt.History)); {
 			case err != nil:
 				return err
+			case receipt.Moved:
+				return l.router.splits.AwaitSplit(ctx, l.shard, l.batch[0].hashes)
 			case len(receipt.Unknown) == 0:
 				return way.checkEra(ctx, l.leader, receipt.Era, receipt.InEra)
 			case !markUnknown(l.batch, receipt.Unknown):
@@ -133,7 +135,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 	for _, p := range parts {
 		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again}, size)
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again, Range: parts[0].hashes}, size)
 	for _, p := range parts {
 		p.appendTo(batch)
 	}

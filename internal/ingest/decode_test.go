@@ -43,7 +43,7 @@ func line(id int, series labels.Labels, t int64, v float64) string {
 
 // decoded lists the records that a message becomes, with a histogram's sum for its value.
 func decoded(t *testing.T, decode func(*decoder, []byte) error, message []byte) ([]string, error) {
-	r := newRequest(testShards, nil)
+	r := newRequest(topology.FirstLayout(testShards), nil)
 	defer r.release()
 	if err := decode(&decoder{out: r}, message); err != nil {
 		return nil, err
@@ -395,7 +395,7 @@ func TestALargeRequestIsCountedAndThenKeptOnce(t *testing.T) {
 	}
 	v2.Symbols = symbols.Symbols()
 	run := func(decode func(*decoder, []byte) error, message []byte) {
-		r, passes := newRequest(testShards, budget.NewPool("query-0", 64<<20).Open()), 0
+		r, passes := newRequest(topology.FirstLayout(testShards), budget.NewPool("query-0", 64<<20).Open()), 0
 		d := &decoder{out: r}
 		require.NoError(t, r.fill(func() error { passes++; return decode(d, message) }))
 		require.Equal(t, 2, passes)
@@ -431,7 +431,7 @@ func BenchmarkDecode(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				r := newRequest(300, nil)
+				r := newRequest(topology.FirstLayout(300), nil)
 				require.NoError(b, readMessage(bytes.NewReader(body), nil, func(message []byte) error { return decode(&decoder{out: r}, message) }))
 				r.split()
 				r.release()

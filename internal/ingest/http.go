@@ -103,7 +103,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	}
 	var samples *request
 	err = p.read(arriving{r.bodies.Body(w, req, account)}, account, func() *decoder {
-		samples = newRequest(len(r.writeQueues), account)
+		samples = newRequest(r.splits.Layout(), account)
 		return &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}
 	})
 	if samples != nil {

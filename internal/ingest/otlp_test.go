@@ -31,6 +31,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -143,7 +144,7 @@ func requirePrometheussSamples(t *testing.T, receiver *otlpReceiver) {
 			}
 			return slices.Sorted(slices.Values(all))
 		}
-		theirs, ours := &decoder{out: newRequest(1, nil)}, &decoder{out: newRequest(1, nil)}
+		theirs, ours := &decoder{out: newRequest(topology.FirstLayout(1), nil)}, &decoder{out: newRequest(topology.FirstLayout(1), nil)}
 		_, err := prometheusremotewrite.NewPrometheusConverter(&translated{decoder: theirs}).FromMetrics(t.Context(), export.Metrics(), receiver.settings)
 		require.NoError(t, err)
 		require.NoError(t, receiver.translate(ours, export.Metrics(), nil))
@@ -184,7 +185,7 @@ func TestTwoOTLPSendersOfOneSeriesAreNoticed(t *testing.T) {
 	} {
 		receiver := receiverWith(OTLPOptions{Naming: &config.OTLPConfig{PromoteResourceAttributes: c.promoted}})
 		for i, pod := range c.pods {
-			require.NoError(t, receiver.translate(&decoder{out: newRequest(1, nil)}, counterOf(string(pod), int64(c.starts[i]), int64(100+30*i)), nil))
+			require.NoError(t, receiver.translate(&decoder{out: newRequest(topology.FirstLayout(1), nil)}, counterOf(string(pod), int64(c.starts[i]), int64(100+30*i)), nil))
 		}
 		require.Equal(t, c.noticed, testutil.ToFloat64(receiver.senders.noticed) > 0, name)
 	}
@@ -192,7 +193,7 @@ func TestTwoOTLPSendersOfOneSeriesAreNoticed(t *testing.T) {
 
 func TestABadResourceAttributeLeavesThePromotedOnes(t *testing.T) {
 	receiver := receiverWith(OTLPOptions{Naming: &config.OTLPConfig{PromoteResourceAttributes: []string{"pod"}}})
-	metrics, r := counterOf("a", 0, 1), newRequest(1, nil)
+	metrics, r := counterOf("a", 0, 1), newRequest(topology.FirstLayout(1), nil)
 	metrics.ResourceMetrics().At(0).Resource().Attributes().PutStr("command", strings.Repeat("x", maxLabelBytes))
 	require.NoError(t, receiver.translate(&decoder{out: r}, metrics, nil))
 	require.ErrorContains(t, r.refusals.err(), targetInfo)

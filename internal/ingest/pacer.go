@@ -20,15 +20,15 @@ const (
 // messages. So under load each shard's queue waits its turn, and its batch grows meanwhile. A request
 // to an idle node waits for nothing.
 type pacer struct {
-	burst time.Duration // of the budget, which an idle node has in hand
+	shards func() int // an idle node has the budget for a batch to each in hand
 
 	mu         sync.Mutex
 	spentUntil time.Time            // the budget
 	turns      map[string]time.Time // by leader
 }
 
-func newPacer(shards int) *pacer {
-	return &pacer{burst: time.Duration(shards) * batchSpacing, turns: map[string]time.Time{}}
+func newPacer(shards func() int) *pacer {
+	return &pacer{shards: shards, turns: map[string]time.Time{}}
 }
 
 // wait returns how long a shardQueue must hold its batch, while so many requests wait on the node. Queues with the same leader
@@ -40,7 +40,8 @@ func (p *pacer) wait(leader string, requests int) time.Duration {
 	if requests >= manyRequests {
 		round = longRound
 	}
-	delay := min(max(p.spentUntil.Sub(now), -p.burst)+batchSpacing, 2*longRound)
+	burst := time.Duration(p.shards()) * batchSpacing
+	delay := min(max(p.spentUntil.Sub(now), -burst)+batchSpacing, 2*longRound)
 	p.spentUntil = now.Add(delay)
 	if turn := p.turns[leader]; turn.After(now) {
 		return turn.Sub(now)

@@ -11,11 +11,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 )
 
+func pacerOf(shards int) *pacer { return newPacer(func() int { return shards }) }
+
 func TestPacerHoldsBatchesOnlyUnderLoad(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const shards = 48
 		round := shards * batchSpacing
-		p := newPacer(shards)
+		p := pacerOf(shards)
 		leader := func(id int) string { return fmt.Sprint("store-", id/3) }
 		for id := range shards {
 			require.Zero(t, p.wait(leader(id), 1), "an idle node waits for nothing")
@@ -36,7 +38,7 @@ func TestEachLeaderHasOneTurnInARoundHoweverManyShardsThereAre(t *testing.T) {
 	for _, shards := range []int{300, 1200} {
 		for requests, round := range map[int]time.Duration{8: shortRound, 50: longRound} {
 			bubble.Test(t, func(t *testing.T) {
-				nodes, end := []*pacer{newPacer(shards), newPacer(shards)}, time.Now().Add(time.Second)
+				nodes, end := []*pacer{pacerOf(shards), pacerOf(shards)}, time.Now().Add(time.Second)
 				turns := make([][]time.Time, 2*shards)
 				var queues sync.WaitGroup
 				for i := range turns {

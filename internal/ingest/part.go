@@ -17,14 +17,14 @@ const (
 // A part is some of a request's samples that are all for one shard. Each sample becomes one record of
 // a batch.
 type part struct {
+	owner
 	request             *request
-	shard               int
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
 	unknown             int // series that the shard has said it lacks
 
-	// Set by the queue. The receipt's refusals count from this part's first record.
+	// Set by the queue. The receipt's refusals count from this part's first record. If it says Moved, the part must be cut again.
 	receipt write.Receipt
 	err     error
 }

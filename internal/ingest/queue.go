@@ -67,6 +67,9 @@ func (l *shardQueue) run() {
 			sleep(l.router.ctx, retryPause)
 			continue
 		}
+		if receipt.Moved {
+			continue // fillBatch hands the parts back
+		}
 		l.router.metrics.batches.Inc()
 		l.stamp, l.again, l.failures = receipt.Stamp, receipt.Again, 0
 		if !l.again {
@@ -88,15 +91,19 @@ func (l *shardQueue) awaitTurn() bool {
 	return running
 }
 
-// fillBatch fails the parts whose time is up, and takes the next batch's worth from the queue, unless the last is to be
-// sent again. It returns when the next part's time is up.
+// fillBatch fails the parts whose time is up, and hands back those that were cut for another range than the shard now has. It
+// takes the next batch's worth from the queue, unless the last is to be sent again. It returns when the next part's time is up.
 func (l *shardQueue) fillBatch() (deadline time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, closed := time.Now(), l.router.ctx.Err()
+	now, closed, layout := time.Now(), l.router.ctx.Err(), l.router.splits.Layout()
 	expire := func(p *part) bool {
 		if closed != nil || !now.Before(p.request.deadline) {
 			l.finish(p, write.Receipt{}, cmp.Or(closed, l.problem, errBehind))
+			return true
+		}
+		if !p.isIn(layout) {
+			l.finish(p, write.Receipt{Moved: true}, nil)
 			return true
 		}
 		if deadline.IsZero() || p.request.deadline.Before(deadline) {

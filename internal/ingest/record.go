@@ -14,7 +14,7 @@ func (r *Router) Record(message []byte) (conflict bool, _ error) {
 	}
 	account := r.pool.Open()
 	defer account.Close()
-	samples := newRequest(len(r.writeQueues), account)
+	samples := newRequest(r.splits.Layout(), account)
 	defer samples.release()
 	d := &decoder{out: samples}
 	d.series.ruler, samples.ruler = true, true

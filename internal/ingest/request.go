@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -57,6 +58,7 @@ type request struct {
 	resend        error                            // why some samples must be sent again, if any must
 	conflict      bool                             // one of the ruler's samples met another value
 
+	layout  *topology.Layout // by which new parts are cut
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled
 	pending sync.WaitGroup
@@ -77,7 +79,7 @@ type span struct{ start, end int32 }
 
 type requestSeries struct {
 	key     span
-	shard   int32
+	hash    topology.Hash
 	sender  int32          // see senderOf
 	digest  samples.Digest // set once it has a sample in a part
 	kind    seriesKind
@@ -95,13 +97,18 @@ type sample struct {
 
 var requests = sync.Pool{New: func() any { return new(request) }}
 
-func newRequest(shards int, account *budget.Account) *request {
+func newRequest(layout *topology.Layout, account *budget.Account) *request {
 	r := requests.Get().(*request)
 	// The rest of the account's limit is left for a batch of these samples, without which they could never leave.
 	all := account.Spare() + account.Held()
 	r.account, r.limit = account, min(max(all-sendingBytes, all/4), maxRecordBytes)
-	r.open = append(r.open, make([]int32, shards)...)
+	r.cutBy(layout)
 	return r
+}
+
+// cutBy closes the parts so far, and has later ones cut by a layout.
+func (r *request) cutBy(layout *topology.Layout) {
+	r.layout, r.open = layout, append(r.open[:0], make([]int32, layout.Span())...)
 }
 
 func (r *request) release() {
@@ -158,7 +165,7 @@ func (r *request) startSeries(s *series) error {
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	r.series = append(r.series, requestSeries{key: r.keep(s.key), shard: int32(s.hash.Shard(len(r.open))), sender: r.senderOf(s), kind: s.kind, family: s.family})
+	r.series = append(r.series, requestSeries{key: r.keep(s.key), hash: s.hash, sender: r.senderOf(s), kind: s.kind, family: s.family})
 	return nil
 }
 
@@ -236,14 +243,14 @@ func (r *request) split() {
 			digester.Add(r.at(series.key), &series.digest)
 			digested = s.series
 		}
-		r.openPart(int(series.shard)).link(int32(i))
+		r.openPart(r.layout.Owner(series.hash)).link(int32(i))
 	}
 }
 
 // openPart returns a part for a shard that has room for more.
 func (r *request) openPart(shard int) *part {
 	if open := r.open[shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
-		r.parts = append(r.parts, part{request: r, shard: shard})
+		r.parts = append(r.parts, part{request: r, owner: ownerIn(r.layout, shard)})
 		r.open[shard] = int32(len(r.parts))
 	}
 	return &r.parts[r.open[shard]-1]

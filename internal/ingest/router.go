@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -42,7 +44,8 @@ const (
 
 // Config is what New needs.
 type Config struct {
-	Shards int
+	Shards int    // how many the cluster began with
+	Splits Splits // may be nil
 	// Holders names the stores that have a shard or should. While it moves, there are over three.
 	Holders    func(shard int) []string
 	Histories  Histories // may be nil
@@ -79,6 +82,7 @@ func (oneHistory) Follows(context.Context, int, uint64, uint64) bool { return tr
 // A Router serves remote write and backfill.
 type Router struct {
 	holders   func(shard int) []string
+	splits    Splits
 	histories Histories
 	seal      Seal
 	peers     *transport.Peers
@@ -91,10 +95,10 @@ type Router struct {
 	ha        HALabels
 	metadata  *metadata.Table
 	roster    roster
-	deciders  deciders
+	deciders  perShard[decider]
 	watcher   atomic.Pointer[func(Delivery)]
 
-	writeQueues, backfillQueues []shardQueue // by shard
+	writeQueues, backfillQueues perShard[shardQueue]
 	pacer                       *pacer
 	flows                       flows
 	complain                    rate.Sometimes
@@ -106,36 +110,50 @@ type Router struct {
 
 // New returns a router, which the caller closes.
 func New(config Config) *Router {
-	shards := config.Shards
+	splits := cmp.Or[Splits](config.Splits, noSplits{topology.FirstLayout(config.Shards)})
 	r := &Router{
-		holders:        config.Holders,
-		histories:      cmp.Or[Histories](config.Histories, oneHistory{}),
-		seal:           cmp.Or[Seal](config.Seal, noSeal{}),
-		peers:          config.Peers,
-		pool:           config.Pool,
-		bodies:         upload.NewSet(config.Pool.Size() / 8),
-		logger:         config.Logger,
-		otlp:           newOTLPReceiver(config.OTLP, newSenderWatch(config.Logger, config.Registerer)),
-		turnaway:       cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
-		metrics:        newMetrics(config.Registerer),
-		ha:             config.HA,
-		metadata:       config.Metadata,
-		roster:         roster{reports: map[[2]string]SenderReport{}},
-		writeQueues:    make([]shardQueue, shards),
-		backfillQueues: make([]shardQueue, shards),
-		pacer:          newPacer(shards),
-		flows:          flows{byKey: map[flowKey]flow{}},
-		complain:       rate.Sometimes{Interval: 10 * time.Second},
+		holders:   config.Holders,
+		splits:    splits,
+		histories: cmp.Or[Histories](config.Histories, oneHistory{}),
+		seal:      cmp.Or[Seal](config.Seal, noSeal{}),
+		peers:     config.Peers,
+		pool:      config.Pool,
+		bodies:    upload.NewSet(config.Pool.Size() / 8),
+		logger:    config.Logger,
+		otlp:      newOTLPReceiver(config.OTLP, newSenderWatch(config.Logger, config.Registerer)),
+		turnaway:  cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
+		metrics:   newMetrics(config.Registerer),
+		ha:        config.HA,
+		metadata:  config.Metadata,
+		roster:    roster{reports: map[[2]string]SenderReport{}},
+		pacer:     newPacer(func() int { return splits.Layout().Len() }),
+		flows:     flows{byKey: map[flowKey]flow{}},
+		complain:  rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(&r.roster)
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	for id := range shards {
-		r.writeQueues[id] = shardQueue{router: r, shard: id}
-		r.backfillQueues[id] = shardQueue{router: r, shard: id, backfill: true}
-	}
 	return r
+}
+
+// perShard has a value for each shard that has needed one.
+type perShard[T any] struct{ values sync.Map }
+
+func (p *perShard[T]) of(shard int, first func() *T) *T {
+	found, ok := p.values.Load(shard)
+	if !ok {
+		found, _ = p.values.LoadOrStore(shard, first())
+	}
+	return found.(*T)
+}
+
+func (r *Router) queueOf(shard int, backfill bool) *shardQueue {
+	queues := &r.writeQueues
+	if backfill {
+		queues = &r.backfillQueues
+	}
+	return queues.of(shard, func() *shardQueue { return &shardQueue{router: r, shard: shard, backfill: backfill} })
 }
 
 // Close fails the requests under way, and all later ones.
@@ -156,20 +174,22 @@ func (r *Router) write(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
-	return r.commit(samples, r.writeQueues, writeTimeout)
+	return r.commit(samples, writeTimeout)
 }
 
 // commit hands each part to its shard's queue, and waits for all of them.
-func (r *Router) commit(samples *request, queues []shardQueue, timeout time.Duration) error {
+func (r *Router) commit(samples *request, timeout time.Duration) error {
 	r.waiting.Add(samples.reserved)
 	defer r.waiting.Add(-samples.reserved)
 	samples.deadline = time.Now().Add(timeout)
 	r.flows.join(samples)
-	samples.pending.Add(len(samples.parts))
-	for i := range samples.parts {
-		queues[samples.parts[i].shard].submit(&samples.parts[i])
+	for parts := samples.parts; len(parts) > 0; parts = samples.cutAgain(r.splits.Layout()) {
+		samples.pending.Add(len(parts))
+		for i := range parts {
+			r.queueOf(parts[i].shard, samples.backfill).submit(&parts[i])
+		}
+		samples.pending.Wait()
 	}
-	samples.pending.Wait()
 
 	var failed []int
 	var cause error
@@ -195,12 +215,7 @@ func (r *Router) backfill(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
-	newest := map[int]uint64{} // by shard, the index of the last entry
-	for i := range samples.parts {
-		newest[samples.parts[i].shard] = 0
-	}
-	shards := slices.Sorted(maps.Keys(newest))
-	err := r.everyReplica(shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
+	err := r.everyReplica(slices.Sorted(maps.Keys(samples.lastEntries())), rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
 		if _, err := write.Leader(ctx, holder, id); err != nil {
 			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
 		}
@@ -209,16 +224,23 @@ func (r *Router) backfill(samples *request) error {
 	if err != nil {
 		return err
 	}
-	if err := r.commit(samples, r.backfillQueues, backfillTimeout); err != nil {
+	if err := r.commit(samples, backfillTimeout); err != nil {
 		return err
 	}
-	for i := range samples.parts {
-		p := &samples.parts[i]
-		newest[p.shard] = max(newest[p.shard], p.receipt.Index)
-	}
-	return r.everyReplica(shards, backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
+	newest := samples.lastEntries()
+	return r.everyReplica(slices.Sorted(maps.Keys(newest)), backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
 		return write.Applied(ctx, holder, id, newest[id])
 	})
+}
+
+// lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name.
+func (r *request) lastEntries() map[int]uint64 {
+	last := map[int]uint64{}
+	for i := range r.parts {
+		p := &r.parts[i]
+		last[p.shard] = max(last[p.shard], p.receipt.Index)
+	}
+	return last
 }
 
 func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(context.Context, *transport.Peer, int) error) error {

@@ -93,7 +93,7 @@ func TestSamplesAroundTheLimitDoNotHoldUpAQueue(t *testing.T) {
 		for i := range int64(2000) {
 			series.Samples = append(series.Samples, prompb.Sample{Timestamp: limit + 1 + i, Value: 1})
 		}
-		c.router.pacer.burst = batchSpacing // as under load, time passes between batches
+		c.router.pacer.shards = func() int { return 1 } // as under load, time passes between batches
 		before := testutil.ToFloat64(c.router.metrics.batches)
 		requireStatus(t, http.StatusBadRequest, c.write(series))
 		require.Equal(t, before+2, testutil.ToFloat64(c.router.metrics.batches))

@@ -5,15 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -35,15 +35,8 @@ type decider struct {
 	sweeping atomic.Bool  // a goroutine is carrying out the shard's sweeps
 }
 
-// deciders has a *decider for each shard id that has been called.
-type deciders struct{ sync.Map }
-
-func (d *deciders) of(shard int) *decider {
-	found, ok := d.Load(shard)
-	if !ok {
-		found, _ = d.LoadOrStore(shard, new(decider))
-	}
-	return found.(*decider)
+func (r *Router) deciderOf(shard int) *decider {
+	return r.deciders.of(shard, func() *decider { return new(decider) })
 }
 
 // prepare deals a request's samples into parts, but for those of HA senders whose scrapes are not kept.
@@ -66,39 +59,35 @@ func (r *Router) rule(samples *request) error {
 	// A new sender's request is held while it is put off, and that time does not count towards its timeout.
 	start := time.Now()
 	var held atomic.Int64
-	ask := func(shard int, method string, request proto.Message) (*ha.Reply, error) {
+	ask := func(to owner, method string, request proto.Message) (*ha.Reply, error) {
 		ctx, cancel := context.WithDeadline(r.ctx, start.Add(writeTimeout+time.Duration(held.Load())*time.Millisecond))
 		defer cancel()
-		return r.callLeader(ctx, shard, method, request)
+		return r.callLeader(ctx, to, method, request)
 	}
-	return samples.settle(len(r.writeQueues), func(shard int, method string, request proto.Message) (*ha.Reply, error) {
-		reply, err := ask(shard, method, request)
+	return samples.settle(func(to owner, method string, request proto.Message) (*ha.Reply, error) {
+		reply, err := ask(to, method, request)
 		for reply.GetAskAgainAfter() > 0 && held.Load() <= ha.LongestHold && !r.crowded() {
 			held.Add(reply.AskAgainAfter)
 			sleep(r.ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
-			reply, err = ask(shard, method, request)
+			reply, err = ask(to, method, request)
 		}
-		if reply.GetSweepsPending() && r.deciders.of(shard).sweeping.CompareAndSwap(false, true) {
-			go r.sweepFor(shard)
+		if reply.GetSweepsPending() && r.deciderOf(to.shard).sweeping.CompareAndSwap(false, true) {
+			go r.sweepFor(to)
 		}
 		return reply, err
 	})
 }
 
 // A leaderCall makes a call of package ha to a shard's leader.
-type leaderCall func(shard int, method string, request proto.Message) (*ha.Reply, error)
+type leaderCall func(to owner, method string, request proto.Message) (*ha.Reply, error)
 
 // settle asks for rulings until every piece has its verdicts. In between, it divides and probes the pieces as it is told to.
-func (r *request) settle(shards int, call leaderCall) error {
+func (r *request) settle(call leaderCall) error {
 	pieces := r.cut()
 	r.notePartial(pieces)
 	for len(pieces) > 0 {
-		byShard := map[int][]*piece{}
-		for _, p := range pieces {
-			shard := r.senders[p.sender-1].groupHash.Shard(shards)
-			byShard[shard] = append(byShard[shard], p)
-		}
-		if err := forShards(byShard, func(shard int, own []*piece) error { return r.petition(shard, own, call) }); err != nil {
+		groupHash := func(p *piece) topology.Hash { return r.senders[p.sender-1].groupHash }
+		if err := byOwner(r.layout, pieces, groupHash, func(to owner, own []*piece) error { return r.petition(to, own, call) }); err != nil {
 			return err
 		}
 		splits := slices.ContainsFunc(pieces, func(p *piece) bool { return p.split != nil })
@@ -113,36 +102,27 @@ func (r *request) settle(shards int, call leaderCall) error {
 	return nil
 }
 
-// forShards does each shard's work, for callsAtOnce shards at a time.
-func forShards[T any](work map[int]T, do func(shard int, own T) error) error {
-	var calls errgroup.Group
-	calls.SetLimit(callsAtOnce)
-	for shard, own := range work {
-		calls.Go(func() error { return do(shard, own) })
-	}
-	return calls.Wait()
-}
-
 // probe asks the shards of some pieces' series which of those they have.
 func (r *request) probe(pieces []*piece, call leaderCall) error {
 	const seriesAtOnce = petitionBytes / 32
 	if len(pieces) == 0 {
 		return nil
 	}
-	byShard, held := map[int][]int{}, make([]bool, len(r.series))
+	var asked []int
 	for i, p := range r.pieceOf {
 		if p != nil && p.probe != nil {
-			byShard[int(r.series[i].shard)] = append(byShard[int(r.series[i].shard)], i)
+			asked = append(asked, i)
 		}
 	}
-	err := forShards(byShard, func(shard int, own []int) error {
+	held, hash := make([]bool, len(r.series)), func(i int) topology.Hash { return r.series[i].hash }
+	err := byOwner(r.layout, asked, hash, func(to owner, own []int) error {
 		for some := range slices.Chunk(own, seriesAtOnce) {
 			var probe ha.Probe
 			for _, i := range some {
 				digest := samples.DigestOf(r.at(r.series[i].key))
 				probe.Digests, probe.Spans = append(probe.Digests, digest[:]), append(probe.Spans, r.pieceOf[i].probe)
 			}
-			reply, err := call(shard, ha.MethodProbe, &probe)
+			reply, err := call(to, ha.MethodProbe, &probe)
 			if err != nil || len(reply.Held) != len(some) {
 				return cmp.Or(err, errRulingsDoNotFit)
 			}
@@ -177,10 +157,10 @@ type pieceOfTime struct {
 }
 
 // petition has a shard rule on pieces of the groups that it decides for.
-func (r *request) petition(shard int, pieces []*piece, callLeader leaderCall) error {
+func (r *request) petition(to owner, pieces []*piece, callLeader leaderCall) error {
 	var call petition
 	send := func() error {
-		reply, err := callLeader(shard, ha.MethodRule, &ha.Request{Reports: call.reports, Backfill: r.backfill})
+		reply, err := callLeader(to, ha.MethodRule, &ha.Request{Reports: call.reports, Backfill: r.backfill})
 		if err != nil {
 			return err
 		}
@@ -265,20 +245,24 @@ func (r *request) ruledOut(s *sample) write.Reason {
 
 // sweepFor carries out the sweeps of a deciding shard until it has none pending. They stay in that shard's
 // log until all shards have done them, so if this node dies, the next that writes for any of its groups goes on.
-func (r *Router) sweepFor(shard int) {
-	defer r.deciders.of(shard).sweeping.Store(false)
+// The same goes for a shard that splits.
+func (r *Router) sweepFor(deciding owner) {
+	defer r.deciderOf(deciding.shard).sweeping.Store(false)
 	var swept []*ha.Order
 	for r.ctx.Err() == nil {
 		if len(swept) == 0 {
 			sleep(r.ctx, sweepPoll)
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, backfillTimeout)
-		reply, err := r.callLeader(ctx, shard, ha.MethodRule, &ha.Request{WantsSweeps: true, Swept: swept})
+		reply, err := r.callLeader(ctx, deciding, ha.MethodRule, &ha.Request{WantsSweeps: true, Swept: swept})
 		swept = reply.GetOrders()
 		if len(swept) > 0 {
 			err = r.sweep(ctx, swept)
 		}
 		cancel()
+		if _, split := errors.AsType[splitError](err); split {
+			return
+		}
 		if err != nil {
 			swept = nil
 			r.complain.Do(func() {
@@ -292,23 +276,19 @@ func (r *Router) sweepFor(shard int) {
 
 // sweep has every shard carry out some orders.
 func (r *Router) sweep(ctx context.Context, orders []*ha.Order) error {
-	var calls errgroup.Group
-	calls.SetLimit(4 * callsAtOnce)
-	for shard := range r.writeQueues {
-		calls.Go(func() error {
-			_, err := r.callLeader(ctx, shard, ha.MethodSweep, &ha.Orders{Orders: orders})
-			return err
-		})
-	}
-	return calls.Wait()
+	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+		_, err := r.callLeader(ctx, to, ha.MethodSweep, &ha.Orders{Orders: orders})
+		return err
+	})
 }
 
 // callLeader makes a call of package ha, again and again until a shard's leader answers it or ctx ends.
-func (r *Router) callLeader(ctx context.Context, shard int, method string, request proto.Message) (*ha.Reply, error) {
+func (r *Router) callLeader(ctx context.Context, to owner, method string, request proto.Message) (*ha.Reply, error) {
 	var e wire.Encoder
-	e.Int(shard)
+	e.Int(to.shard)
+	to.hashes.Encode(&e)
 	e.Message(request)
-	l, known := link{r, shard}, &r.deciders.of(shard).leader
+	l, known := link{r, to.shard}, &r.deciderOf(to.shard).leader
 	leader, _ := known.Load().(string)
 	var problem error
 	for ctx.Err() == nil {
@@ -318,9 +298,15 @@ func (r *Router) callLeader(ctx context.Context, shard int, method string, reque
 			if err = cmp.Or(err, wire.Unmarshal(body, reply)); err != nil {
 				return err
 			}
+			if reply.Moved {
+				return r.splits.AwaitSplit(ctx, to.shard, to.hashes)
+			}
 			return cmp.Or(l.checkHistory(leader, reply.History), l.checkEra(ctx, leader, reply.Era, reply.InEra))
 		})
 		known.Store(leader)
+		if problem == nil && reply.Moved {
+			return nil, splitError{r.splits.Layout()}
+		}
 		if problem == nil {
 			return reply, nil
 		}

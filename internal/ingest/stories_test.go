@@ -19,6 +19,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -100,12 +101,12 @@ func (s *quickStage) store(name string, p timedValue) bool {
 func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 	require.NoError(s.t, err)
-	r := newRequest(1, budget.NewPool("query-0", 1<<30).Open())
+	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())
 	defer r.release()
 	d := &decoder{out: r}
 	d.series.ha = defaultHALabels
 	require.NoError(s.t, r.fill(func() error { return d.version1(message) }))
-	require.NoError(s.t, r.settle(1, func(_ int, _ string, request proto.Message) (*ha.Reply, error) {
+	require.NoError(s.t, r.settle(func(_ owner, _ string, request proto.Message) (*ha.Reply, error) {
 		if probe, ok := request.(*ha.Probe); ok {
 			return s.holds(probe), nil
 		}

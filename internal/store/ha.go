@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -31,7 +32,7 @@ func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {
 // asLeader decodes a call of package ha into request, and has the shard's replica answer it if that leads.
 func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.Replica) (*ha.Reply, error)) ([]byte, error) {
 	d := wire.NewDecoder(body)
-	id := d.Int()
+	id, hashes := d.Int(), topology.DecodeRange(d)
 	d.Message(request)
 	if err := d.Finish(); err != nil {
 		return nil, err
@@ -42,6 +43,9 @@ func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.R
 	}
 	if !r.Status().Leader {
 		return nil, failure.New(failure.Unavailable, "%s does not lead shard %d", n.config.Name, id)
+	}
+	if !r.Status().Takes(hashes) {
+		return wire.Marshal(&ha.Reply{Moved: true}), nil
 	}
 	reply, err := answer(&r)
 	if err != nil {

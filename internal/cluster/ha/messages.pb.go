@@ -490,6 +490,7 @@ type Reply struct {
 	Orders        []*Order               `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
 	AskAgainAfter int64                  `protobuf:"varint,7,opt,name=ask_again_after,json=askAgainAfter,proto3" json:"ask_again_after,omitempty"` // unless 0, some scrapes of a new sender are put off so briefly that it is worth asking again after this long
 	Held          []bool                 `protobuf:"varint,8,rep,packed,name=held,proto3" json:"held,omitempty"`                                   // for each series of a Probe, whether the shard has it
+	Moved         bool                   `protobuf:"varint,15,opt,name=moved,proto3" json:"moved,omitempty"`                                       // the call was cut for hashes that the shard no longer has all of, and nothing was done
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
 	Era           uint64 `protobuf:"fixed64,5,opt,name=era,proto3" json:"era,omitempty"`
@@ -561,6 +562,13 @@ func (x *Reply) GetHeld() []bool {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *Reply) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 func (x *Reply) GetHistory() uint64 {
@@ -993,13 +1001,14 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\x84\x02\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\x9a\x02\n" +
 	"\x05Reply\x12+\n" +
 	"\arulings\x18\x01 \x03(\v2\x11.fanout.ha.RulingR\arulings\x12%\n" +
 	"\x0esweeps_pending\x18\x02 \x01(\bR\rsweepsPending\x12(\n" +
 	"\x06orders\x18\x03 \x03(\v2\x10.fanout.ha.OrderR\x06orders\x12&\n" +
 	"\x0fask_again_after\x18\a \x01(\x03R\raskAgainAfter\x12\x12\n" +
-	"\x04held\x18\b \x03(\bR\x04held\x12\x18\n" +
+	"\x04held\x18\b \x03(\bR\x04held\x12\x14\n" +
+	"\x05moved\x18\x0f \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
 	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xcd\x02\n" +
