@@ -46,7 +46,7 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 			r.Start, r.End = now.UnixMilli(), now.UnixMilli()
 		}
 		if r.Step > 0 { // an instant query may be a rule's
-			if err := s.Query.AwaitStart(ctx, c.client); err != nil {
+			if err := s.Query.AwaitStart(ctx, r.Options); err != nil {
 				return query.Stats{}, err
 			}
 		}
@@ -55,7 +55,7 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 			return query.Stats{}, blameQuery(err)
 		}
 		if r.Step > 0 {
-			done, err := s.Query.AwaitCore(ctx, c.client)
+			done, err := s.Query.AwaitCore(ctx, r.Options)
 			if err != nil {
 				return result.Stats, err
 			}

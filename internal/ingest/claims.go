@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -199,7 +200,7 @@ func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
 	}
 	for _, l := range p.labels {
 		switch {
-		case l.name == groupLabel || l.name == model.JobLabel || l.name == namedBy:
+		case l.name == groupLabel || l.name == model.JobLabel || l.name == namedBy || l.name == tenant.StoredLabel:
 			c.Family = samples.AppendLabel(c.Family, l.name, l.value)
 		case l.name == model.MetricNameLabel:
 		case l.varies || l.series < p.series:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -28,7 +29,7 @@ type sender struct {
 	group, name     string
 	id              write.Sender
 	groupLabel      string
-	groupHash       topology.Hash // of that label; it picks the deciding shard
+	groupHash       topology.Hash // of that label and the tenant; it picks the deciding shard
 	partial         [][]byte      // see ha.Report
 	lone            bool          // likewise
 	stored, dropped int           // samples, once the request is tallied
@@ -78,6 +79,9 @@ const (
 	ruleSeries  // a rule's, or any without an instance
 )
 
+// ownerHash puts a tenant into the hashes of its HA groups. That of a series has none.
+var ownerHash = topology.HashName(tenant.ShownLabel)
+
 // joinGroup is the part of finish for a series with a replica label. It works out the series' HA group,
 // if it has one, and puts back into its key each replica label that lacks the label of its group.
 func (s *series) joinGroup(pairs pairSet) {
@@ -103,6 +107,7 @@ func (s *series) joinGroup(pairs pairSet) {
 			}
 		}
 	}
+	s.groupHash += ownerHash.With(s.owner)
 	s.senderHash += uint64(s.groupHash)
 	s.kind, s.family = scrapedSeries, hashes[jobRole]+hashes[instanceRole]
 	switch {

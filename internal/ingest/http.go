@@ -93,6 +93,10 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
+	sender, err := r.tenants.SenderOf(req)
+	if err != nil {
+		return http.StatusServiceUnavailable, err
+	}
 	ctx, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	defer context.AfterFunc(req.Context(), func() { time.AfterFunc(lastChance, giveUp) })()
@@ -104,7 +108,8 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	var samples *request
 	err = p.read(arriving{r.bodies.Body(w, req, account)}, account, func() *decoder {
 		samples = newRequest(r.splits.Layout(), account)
-		return &decoder{out: samples, series: series{ha: r.ha}, metadata: r.metadata}
+		samples.tenant = sender
+		return &decoder{out: samples, series: series{ha: r.ha, owner: sender.Stored()}, metadata: r.metadata}
 	})
 	if samples != nil {
 		defer samples.release()

@@ -45,9 +45,9 @@ func newSenderWatch(logger *slog.Logger, registerer prometheus.Registerer) *send
 	})}
 }
 
-// note takes in one sample.
-func (w *senderWatch) note(series labels.Labels, sender uint64, at int64) {
-	hash := series.Hash()
+// note takes in one sample of a tenant.
+func (w *senderWatch) note(owner string, series labels.Labels, sender uint64, at int64) {
+	hash := series.Hash() + uint64(ownerHash.With(owner))
 	if !w.slots[hash%watchedSeries].cameBack(hash, sender, at) {
 		return
 	}

@@ -99,7 +99,7 @@ func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, start, at int
 		if o.Metadata.Type != model.MetricTypeGauge { // A gauge's start may change with each point.
 			sender += uint64(start)
 		}
-		t.watch.note(ls, sender, at)
+		t.watch.note(t.series.owner, ls, sender, at)
 	}
 	t.encoded.Reset()
 	if h != nil {

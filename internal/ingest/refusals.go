@@ -106,7 +106,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 }
 
 func (r *request) describe(s *sample, problem string) string {
-	return fmt.Sprintf("sample %s at %s %s", quote(samples.KeyLabels(r.at(r.series[s.series].key))), instant(s.t), problem)
+	return fmt.Sprintf("sample %s at %s %s", quote(r.tenant.Show(samples.KeyLabels(r.at(r.series[s.series].key)))), instant(s.t), problem)
 }
 
 var tooNew = fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", write.MaxAhead.Minutes())

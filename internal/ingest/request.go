@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -38,6 +39,7 @@ type request struct {
 	used, reserved int64 // of account
 	limit          int64 // on used
 	deadline       time.Time
+	tenant         tenant.Scope
 	flow           flowKey
 	tag            int64 // see flows
 	backfill       bool

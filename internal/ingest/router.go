@@ -50,6 +50,7 @@ type Config struct {
 	Holders    func(shard int) []string
 	Histories  Histories // may be nil
 	Seal       Seal      // may be nil
+	Tenants    Tenants   // may be nil
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
@@ -85,6 +86,7 @@ type Router struct {
 	splits    Splits
 	histories Histories
 	seal      Seal
+	tenants   Tenants
 	peers     *transport.Peers
 	pool      *budget.Pool
 	bodies    *upload.Set
@@ -116,6 +118,7 @@ func New(config Config) *Router {
 		splits:    splits,
 		histories: cmp.Or[Histories](config.Histories, oneHistory{}),
 		seal:      cmp.Or[Seal](config.Seal, noSeal{}),
+		tenants:   cmp.Or[Tenants](config.Tenants, noTenants{}),
 		peers:     config.Peers,
 		pool:      config.Pool,
 		bodies:    upload.NewSet(config.Pool.Size() / 8),

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -29,6 +30,7 @@ var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in 
 // series before are kept, and only a label that differs is checked and hashed.
 type series struct {
 	ha     HALabels
+	owner  string  // the value of tenant.StoredLabel that each series gets, if any
 	ruler  bool    // the request is this node's ruler's
 	labels []label // the first count are this series'
 	count  int
@@ -134,7 +136,7 @@ func (s *series) repeatFields(encoded string) (n int) {
 }
 
 func (l *label) setName(name string, ha HALabels) {
-	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name), topology.HashName(name), plainRole
+	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name) && name != tenant.StoredLabel, topology.HashName(name), plainRole
 	switch name {
 	case model.MetricNameLabel:
 		l.named.role = metricRole
@@ -184,6 +186,8 @@ func (s *series) finish() {
 	}
 	switch {
 	case s.flaw != "":
+	case !valid && slices.ContainsFunc(own, func(l label) bool { return l.name == tenant.StoredLabel }):
+		s.flaw = "the label " + tenant.StoredLabel + " is reserved: a header names the tenant"
 	case !valid:
 		s.flaw = "a label is not valid UTF-8"
 	case s.metric == "":
@@ -192,6 +196,8 @@ func (s *series) finish() {
 		s.flaw = "its metric name is reserved for the state of the cluster's rules"
 	case s.sender != "" && max(len(s.sender), len(s.group)) > maxNameBytes:
 		s.flaw = fmt.Sprintf("the label %s and the replica label of an HA group may have at most %d bytes each", s.groupLabel, maxNameBytes)
+	case s.owner != "":
+		s.key = samples.SetLabel(s.key, tenant.StoredLabel, s.owner)
 	}
 }
 

@@ -17,8 +17,8 @@ func ShortOfCores() bool {
 }
 
 // AwaitStart waits until this node's cores can take another of a client's range queries.
-func (n *Node) AwaitStart(ctx context.Context, client string) error {
-	return n.queue.AwaitStart(ctx, client)
+func (n *Node) AwaitStart(ctx context.Context, o Options) error {
+	return n.queue.AwaitStart(ctx, o.Tenants, o.Client)
 }
 
 // Overloaded reports whether other work explains the timeout of a request that arrived at some time. Work on this

@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -14,6 +15,7 @@ func (r Request) encode(e *wire.Encoder) {
 	for _, v := range [...]int64{r.Start, r.End, r.Step, int64(r.Lookback), int64(r.Finer.Start), int64(r.Finer.End), int64(r.Finer.Step)} {
 		e.Varint(v)
 	}
+	r.Tenants.Encode(e)
 	e.String(r.Client)
 	e.Bool(r.Rule)
 }
@@ -24,7 +26,7 @@ func decodeRequest(d *wire.Decoder) Request {
 	}
 	r := Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
 	r.Finer = plan.Finer{Start: time.Duration(d.Varint()), End: time.Duration(d.Varint()), Step: time.Duration(d.Varint())}
-	r.Client, r.Rule = d.String(), d.Bool()
+	r.Tenants, r.Client, r.Rule = tenant.Decode(d), d.String(), d.Bool()
 	if span := r.End - r.Start; r.Step < 0 || r.Step > 0 && (r.End < r.Start || span < 0 || span/r.Step > MaxSteps) {
 		d.Fail(wire.ErrMalformed)
 	}

@@ -92,7 +92,7 @@ func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Pin: pin, Request: request.admission(ctx), Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: request.Tenants, View: view, Demand: demand, Pin: pin, Request: request.admission(ctx), Account: account}
 	result, err := root.Help(ctx, p, task, read, account)
 	if err == nil {
 		err = n.config.Pool.Hold(ctx, result.Size())

@@ -34,6 +34,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -60,6 +61,8 @@ type Config struct {
 	Timeout    time.Duration // the longest that a computation may run; 0 for no limit
 	Now        func() time.Time
 	Registerer prometheus.Registerer
+	// HasTenants has the node refuse any read that does not say whose series it is for.
+	HasTenants bool
 	// ShortOfCores, unless it is nil, reports whether this node's work is waiting for cores just now.
 	ShortOfCores func() bool
 }
@@ -131,6 +134,8 @@ func New(config Config) *Node {
 
 // Options are a client's wishes for one read.
 type Options struct {
+	Tenants tenant.Scope // whose series it reads
+
 	NoStore bool // neither read nor fill any cache
 	Strong  bool // see every write acknowledged before the read began
 
@@ -145,7 +150,7 @@ type Options struct {
 
 func (o Options) admission(ctx context.Context) *admit.Request {
 	deadline, _ := ctx.Deadline()
-	return &admit.Request{Client: o.Client, Rule: o.Rule, Arrived: time.Now(), Deadline: deadline}
+	return &admit.Request{Tenants: o.Tenants, Client: o.Client, Rule: o.Rule, Arrived: time.Now(), Deadline: deadline}
 }
 
 // class is that of the memory for a part of a read, which another node has asked for.
@@ -158,6 +163,7 @@ func (o Options) class() budget.Class {
 
 // A question is a range query, whose range may slide by about its own length.
 type question struct {
+	tenants   tenant.Scope
 	text      uint64
 	step, era int64
 }
@@ -167,7 +173,7 @@ const questionsKept = 20_000
 
 // countAsk counts one more request for an aligned range, and returns the counter.
 func (n *Node) countAsk(r Request) *atomic.Int64 {
-	key := question{xxhash.Sum64String(r.Text), r.Step, r.End / max(r.End-r.Start, r.Step)}
+	key := question{r.Tenants, xxhash.Sum64String(r.Text), r.Step, r.End / max(r.End-r.Start, r.Step)}
 	asks, ok := n.asks.Get(key)
 	if !ok {
 		asks = new(atomic.Int64)
@@ -178,8 +184,8 @@ func (n *Node) countAsk(r Request) *atomic.Int64 {
 }
 
 // AwaitCore waits until this node has a core to spare for a client's reply. The caller must call done.
-func (n *Node) AwaitCore(ctx context.Context, client string) (done func(), _ error) {
-	return n.queue.AwaitCore(ctx, client)
+func (n *Node) AwaitCore(ctx context.Context, o Options) (done func(), _ error) {
+	return n.queue.AwaitCore(ctx, o.Tenants, o.Client)
 }
 
 // MaxSteps is the most steps that a range query may have after its first, as in Prometheus.
@@ -208,6 +214,7 @@ type Stats = dispatch.Stats
 func (n *Node) Plan(r Request) (*plan.Plan, error) {
 	options := n.config.Plan
 	options.Lookback, options.Finer = cmp.Or(r.Lookback, options.Lookback), r.Finer
+	options.Tenants = r.Tenants
 	return plan.New(r.Text, r.Start, r.End, r.Step, options)
 }
 
@@ -222,7 +229,7 @@ func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, erro
 // Estimate estimates a plan from the stores' indexes.
 func (n *Node) Estimate(ctx context.Context, p *plan.Plan, client string, account *budget.Account) (root.Estimate, error) {
 	mint, maxt := p.Window()
-	read, err := n.Begin(ctx, mint, maxt, Options{Client: client}, account)
+	read, err := n.Begin(ctx, mint, maxt, Options{Tenants: p.Tenants, Client: client}, account)
 	if err != nil {
 		return root.Estimate{}, err
 	}
@@ -369,7 +376,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 		return root.Sources{Stores: read}
 	}
 	return root.Sources{Stores: read, Cache: n.cache, Sharer: n.sharer, Reader: cache.Reader{
-		Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
+		Tenants: read.Tenants, Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
 		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}
 }
@@ -391,6 +398,9 @@ func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *
 }
 
 func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how pinning, account *budget.Account) (*dispatch.Read, error) {
+	if n.config.HasTenants && o.Tenants.IsZero() {
+		return nil, failure.New(failure.Internal, "a read does not say whose series it is for")
+	}
 	var mark feed.Mark
 	if !o.Strong && (how.pollsFirst() || how.tried == 0 && !o.Rule && n.affordsCatchUp()) {
 		mark = n.CatchUp(ctx)
@@ -399,7 +409,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
 	if how.tried > 0 { // It keeps its place in the queues, or its new pin would grow as old there as the last.
 		read.Request.Arrived = how.arrived
 		read.Request.Begun.Store(true)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // Hashed reports whether a label goes into the hash that picks its series' shard. The labels that
@@ -25,12 +27,13 @@ type Hash uint64
 // Add takes in one label. An empty value is the same as no label.
 func (h *Hash) Add(name, value string) { *h += HashName(name).With(value) }
 
-// A NameHash is a label name's part in a Hash. It is 0 for a name that is not Hashed.
+// A NameHash is a label name's part in a Hash. It is 0 for a name that is not Hashed, and for a series' tenant:
+// stores rely on a series that shows no hashed label being in the first shard.
 type NameHash uint64
 
 // HashName lets a caller that meets a name with many values hash it once.
 func HashName(name string) NameHash {
-	if !Hashed(name) {
+	if !Hashed(name) || name == tenant.StoredLabel {
 		return 0
 	}
 	return NameHash(xxhash.Sum64String(name) | 1)

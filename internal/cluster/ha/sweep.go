@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -218,8 +219,10 @@ func (o *Order) Matchers() (matchers []*labels.Matcher) {
 	for _, name := range o.Absent {
 		add(labels.MatchEqual, string(name), "")
 	}
-	if samples.KeyValue(o.Labels, model.JobLabel) == "" {
-		add(labels.MatchEqual, model.JobLabel, "")
+	for _, name := range [...]string{model.JobLabel, tenant.StoredLabel} {
+		if samples.KeyValue(o.Labels, name) == "" {
+			add(labels.MatchEqual, name, "")
+		}
 	}
 	switch metric := samples.KeyValue(o.Labels, model.MetricNameLabel); {
 	case metric == "" && o.Colons:

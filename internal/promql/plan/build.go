@@ -106,6 +106,9 @@ func (p *Plan) settings(n *Node) (settings string) {
 	if p.Lookback != defaultLookback {
 		settings = fmt.Sprintf(" lookback=%s", p.Lookback)
 	}
+	if !p.Tenants.IsZero() {
+		settings += " tenants=" + p.Tenants.Key()
+	}
 	for _, m := range p.nodes[n.First : n.ID+1] {
 		// Whether a selector drops buckets depends on what is above it.
 		if m.Kind == Scan && m.Selector.SkipHistogramBuckets {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
@@ -33,6 +34,7 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	e.Bytes(selectors.B)
 	f.Grid.Encode(e)
 	f.Lookup.encode(e)
+	f.Tenants.Encode(e)
 	f.Partition.Encode(e)
 	e.Varint(f.Cap.Series)
 	e.Float(f.Cap.CPU)
@@ -62,7 +64,7 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	for i := range f.selectors {
 		f.selectors[i] = decodeMatchers(selectors)
 	}
-	f.Grid, f.Lookup = steps.DecodeGrid(d), decodeLookup(d)
+	f.Grid, f.Lookup, f.Tenants = steps.DecodeGrid(d), decodeLookup(d), tenant.Decode(d)
 	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint(), d.Varint()}
 	if f.SizeOnly, f.Brackets = d.Bool(), d.Bytes(); !f.SizeOnly {
 		for range program.inputs {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 )
 
@@ -90,6 +91,9 @@ type Fragment struct {
 	Inputs []Input // by InputIndex: in the order of the program's inputs, depth first
 	Lookup Lookup  // a program has only its times
 
+	// Tenants are those whose series it reads. Only the dispatch.Read that sends it sets them.
+	Tenants tenant.Scope
+
 	Partition Partition       // the series that a program's selectors see
 	Only      *labels.Matcher // if not nil, each of those selectors has it too
 	Cap       Cap
@@ -156,10 +160,11 @@ func (f *Fragment) Rows() any {
 		return nil
 	}
 	type rows struct {
-		scans string
-		grid  steps.Grid
+		scans   string
+		grid    steps.Grid
+		tenants tenant.Scope
 	}
-	all := rows{grid: f.Grid}
+	all := rows{grid: f.Grid, tenants: f.Tenants}
 	if f.Only != nil {
 		all.scans = f.Only.String()
 	}
@@ -174,7 +179,7 @@ func (f *Fragment) Rows() any {
 // Shape is equal for fragments that are likely to cost about the same. It leaves out their times and
 // the matchers that only exclude something, and goes by powers of four for their steps and windows.
 func (f *Fragment) Shape() uint64 {
-	var text []byte
+	text := []byte(f.Tenants.Key())
 	magnitude := func(n int64) { text = append(text, byte(bits.Len64(uint64(n))/2)) }
 	selector := func(matchers []*labels.Matcher) {
 		for _, m := range matchers {
@@ -212,7 +217,7 @@ func (f *Fragment) String() string {
 	if f.Root == nil {
 		return fmt.Sprintf("%s%s of %v", size, [...]string{"samples", "signatures", "tally", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
 	}
-	if f.Only != nil {
+	if f.Only != nil && f.Tenants.IsZero() { // The label may be that of another tenant's sender.
 		return fmt.Sprintf("%s%s where %s", size, f.Root.name(), f.Only)
 	}
 	return size + f.Root.name()

@@ -23,6 +23,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
@@ -38,6 +39,7 @@ type Options struct {
 	Lookback time.Duration
 	Features Features
 	Finer    Finer
+	Tenants  tenant.Scope
 }
 
 // Finer is what a request's times have beyond whole milliseconds. Only step() and range() see that.
@@ -96,6 +98,7 @@ type Plan struct {
 	Grid     steps.Grid
 	Instant  bool
 	Lookback time.Duration
+	Tenants  tenant.Scope
 	Root     *Node
 
 	// Annotations are the annotations that depend on the query's range and not on
@@ -133,7 +136,7 @@ func newPlan(text string, whole Span, o Options, forEngine bool) (_ *Plan, err e
 		return nil, failure.New(failure.BadData, "%w", err)
 	}
 
-	p := &Plan{Text: text, Grid: whole.Grid(), Instant: whole.Step == 0, Lookback: o.Lookback, span: whole, options: o}
+	p := &Plan{Text: text, Grid: whole.Grid(), Instant: whole.Step == 0, Lookback: o.Lookback, Tenants: o.Tenants, span: whole, options: o}
 	p.mint, p.maxt = window(expr, whole, o.Lookback)
 	if forEngine || oddTimes(expr) {
 		p.Root = p.raw(expr, whole)
@@ -193,7 +196,7 @@ func (p *Plan) Subject() string {
 			widest = n
 		}
 	}
-	return widest.name()
+	return widest.name() + p.Tenants.Key()
 }
 
 // Node returns the operator with an ID, or nil.

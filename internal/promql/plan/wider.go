@@ -35,7 +35,7 @@ func (p *Plan) Widenings(scan *Node) []Widening {
 	if len(scan.Inputs) > 0 || !scan.Divisible || scan.Once || scan.Tiered || len(matchers) > 64 || !slices.ContainsFunc(matchers, namesMetric) {
 		return nil
 	}
-	narrowest := Widening{plan: p, scan: scan}
+	narrowest := Widening{Series: xxhash.Sum64String(p.Tenants.Key()), plan: p, scan: scan}
 	var choices []int
 	for i, m := range matchers {
 		switch {

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -71,6 +72,7 @@ type lane struct {
 	waiting  []*group
 	joinable map[any]*group // the groups that have not ended, by their rows and by their requests
 	clients  turns
+	tenants  turns
 	since    time.Time // some group has been waiting
 	ticket   int64     // of the last group that left
 	yielding bool      // to more urgent work
@@ -118,7 +120,8 @@ func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queu
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		l.class, l.short, l.joinable = scatter.Class(i), shortBounds[i], map[any]*group{}
-		l.clients = turns{func(r *Request) string { return r.Client }, map[string]time.Time{}}
+		l.clients = turns{(*Request).client, map[party]time.Time{}}
+		l.tenants = turns{(*Request).tenant, map[party]time.Time{}}
 		switch l.class {
 		case memoryLane:
 			l.name, l.size = "memory", float64(memory)
@@ -220,8 +223,8 @@ const startsPerCore = 8
 // AwaitStart waits until this node's cores can take another range query. Most of a request's work waits in no queue but Go's, which
 // refuses nothing, and holds up writes and rules with it. So a request keeps its place here until it has been once through that queue. The
 // longer that is, the fewer begin, and the excess waits in this lane.
-func (q *Queue) AwaitStart(ctx context.Context, client string) error {
-	leave, err := q.hold(ctx, &q.lanes[startLane], &Request{Client: client, Arrived: time.Now()}, 1)
+func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client string) error {
+	leave, err := q.hold(ctx, &q.lanes[startLane], &Request{Tenants: tenants, Client: client, Arrived: time.Now()}, 1)
 	if err == nil {
 		q.yield()
 		leave()
@@ -231,9 +234,9 @@ func (q *Queue) AwaitStart(ctx context.Context, client string) error {
 
 // AwaitCore waits until a client's reply may be encoded. Replies
 // get half of the cores, so that the node keeps up with writes, rules and the feed. The caller must call done.
-func (q *Queue) AwaitCore(ctx context.Context, client string) (done func(), _ error) {
+func (q *Queue) AwaitCore(ctx context.Context, tenants tenant.Scope, client string) (done func(), _ error) {
 	const longest = 50 * time.Millisecond // after which a large reply no longer holds up the others
-	leave, err := q.hold(ctx, &q.lanes[replyLane], &Request{Client: client, Arrived: time.Now()}, 1)
+	leave, err := q.hold(ctx, &q.lanes[replyLane], &Request{Tenants: tenants, Client: client, Arrived: time.Now()}, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -324,6 +327,7 @@ func (l *lane) release() {
 		}
 		if len(l.waiting) > 0 {
 			l.clients.serve(g, now)
+			l.tenants.serve(g, now)
 		}
 		if now.Sub(g.entered) > l.short {
 			for _, r := range g.members {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -109,7 +110,7 @@ func (n *node) run(ctx context.Context, r *read) {
 	case r.memory > 0:
 		free, r.err = n.AwaitMemory(ctx, r.Request, r.memory)
 	case r.reply:
-		free, r.err = n.AwaitCore(ctx, r.Client)
+		free, r.err = n.AwaitCore(ctx, r.Tenants, r.Client)
 	default:
 		r.ticket, done, r.err = n.Admit(ctx, r.Request, *cmp.Or(r.class, new(scatter.Heavy)), r.rows)
 	}
@@ -668,7 +669,7 @@ func TestRangeQueriesBeginOnlyAsFastAsTheyGetCores(t *testing.T) {
 				time.Sleep(10 * ms)
 				n.reads.Go(func() {
 					sent := time.Now()
-					if failure.KindOf(n.AwaitStart(t.Context(), "a")) == failure.Shed && time.Since(sent) < decideWithin {
+					if failure.KindOf(n.AwaitStart(t.Context(), tenant.Scope{}, "a")) == failure.Shed && time.Since(sent) < decideWithin {
 						refused.Add(1)
 					}
 				})

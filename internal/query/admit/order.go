@@ -10,12 +10,15 @@ import (
 // Each doubling of a query's askers is worth headStart of waiting, up to mostAsks.
 const headStart, mostAsks = time.Second, 1024
 
-// order sorts the groups by arrival, but the most awaited get a head start, clients take turns, and rules go first.
+// order sorts the groups by arrival, but the most awaited get a head start, tenants and their clients take turns, and rules go first.
 func (l *lane) order(rate float64) {
 	for _, g := range l.waiting {
 		g.rank = g.members[0].wantedSince().Add(-time.Duration(math.Log2(float64(g.asks())) * float64(headStart)))
 	}
 	l.clients.spread(l.waiting, rate)
+	if slices.ContainsFunc(l.waiting, func(g *group) bool { return !g.members[0].Tenants.IsZero() }) {
+		l.tenants.spread(l.waiting, rate)
+	}
 	for _, g := range l.waiting {
 		if g.hasRule() {
 			g.rank = time.Time{}
@@ -39,8 +42,8 @@ func (g *group) asks() (asks int64) {
 // Turns share a lane among parties, such as clients. They keep the order of each party's own groups, so
 // turns among larger parties, such as tenants, can be applied after those among the parties within them.
 type turns struct {
-	partyOf func(*Request) string
-	served  map[string]time.Time // when each party that waits last had a group leave
+	partyOf func(*Request) party
+	served  map[party]time.Time // when each party that waits last had a group leave
 }
 
 func (t *turns) serve(g *group, now time.Time) { t.served[t.partyOf(g.members[0])] = now }
@@ -49,7 +52,7 @@ func (t *turns) serve(g *group, now time.Time) { t.served[t.partyOf(g.members[0]
 // less if it has several askers. So many groups leave each second.
 func (t *turns) spread(groups []*group, rate float64) {
 	sortByRank(groups)
-	last := map[string]time.Time{}
+	last := map[party]time.Time{}
 	for _, g := range groups {
 		party := t.partyOf(g.members[0])
 		last[party] = t.served[party]

@@ -72,7 +72,7 @@ func (l *lane) refuse(now time.Time, cold bool) bool {
 	var refused []*group
 	for _, g := range l.waiting {
 		client, wait := g.members[0].Client, l.wait(len(kept), rate)
-		bound := min(l.bound(client, len(kept), cold, now), g.timeLeft(now))
+		bound := min(l.bound(g.members[0].culprit(), len(kept), cold, now), g.timeLeft(now))
 		tooLong := wait > bound
 		if g.isExempt() || !(g.isNew(now) && tooLong || g.isOverdue(now)) {
 			kept = append(kept, g)
@@ -93,7 +93,7 @@ func (l *lane) refuse(now time.Time, cold bool) bool {
 // noteRefusal also blames a late refusal on the lane that made it late. A fragment of a new shape waits among
 // the light ones until a store has priced it, and its refusal is due no later for that.
 func (l *lane) noteRefusal(g *group, now time.Time) {
-	l.overload.extendFor(g.members[0].Client, l.overloadEnd(now))
+	l.overload.extendFor(g.members[0].culprit(), l.overloadEnd(now))
 	l.refused.Add(float64(len(g.members)))
 	for _, r := range g.members {
 		if r.heldUpIn != nil && r.heldUpIn.isNewWork() {

@@ -1,13 +1,17 @@
 package admit
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // A Request is the query that some work is for.
 type Request struct {
+	Tenants  tenant.Scope
 	Client   string
 	Rule     bool // the cluster's own ruler asks: the work goes first, and is never refused
 	Arrived  time.Time
@@ -32,9 +36,21 @@ func Together(requests ...*Request) *Request {
 		all.parts = append(all.parts, r.each()...)
 	}
 	slices.SortStableFunc(all.parts, func(a, b *Request) int { return a.Arrived.Compare(b.Arrived) })
-	all.Client, all.Arrived = all.parts[0].Client, all.parts[0].Arrived
+	all.Tenants, all.Client, all.Arrived = all.parts[0].Tenants, all.parts[0].Client, all.parts[0].Arrived
 	return all
 }
+
+// A party takes turns with others. It is a tenant, or one of a tenant's clients.
+type party struct {
+	tenants tenant.Scope
+	client  string
+}
+
+func (r *Request) tenant() party { return party{tenants: r.Tenants} }
+func (r *Request) client() party { return party{r.Tenants, r.Client} }
+
+// culprit names who is blamed if r is refused. That is its tenant if it has one, since a tenant can invent clients.
+func (r *Request) culprit() string { return cmp.Or(r.Tenants.Key(), r.Client) }
 
 // each returns the queries that r stands for.
 func (r *Request) each() []*Request {

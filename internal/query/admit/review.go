@@ -33,6 +33,7 @@ func (q *Queue) review() {
 			q.reviewLane(l, now, cold && l.isNewWork())
 		} else {
 			clear(l.clients.served)
+			clear(l.tenants.served)
 		}
 		l.release()
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -34,9 +35,10 @@ const mostFailures = 2
 
 // A Reader is a query, as far as the cache must know it.
 type Reader struct {
-	Query     string // its text
-	Range     int64  // from its start to its end. It may ask an entry for only some of those steps
-	Rule      bool   // it may not be refused, so it waits for no flight that may
+	Tenants   tenant.Scope // it shares no entry and no flight with a reader of others
+	Query     string       // its text
+	Range     int64        // from its start to its end. It may ask an entry for only some of those steps
+	Rule      bool         // it may not be refused, so it waits for no flight that may
 	Arrived   time.Time
 	View      *feed.View // in which every shard meets Demand
 	Demand    feed.Demand
@@ -65,6 +67,14 @@ func (r Reader) judging() Reader {
 		r.newest = r.Newest()
 	}
 	return r
+}
+
+// own returns the text of a key among those of the reader's tenants.
+func (r *Reader) own(text string) string {
+	if r.Tenants.IsZero() {
+		return text
+	}
+	return "#tenants " + r.Tenants.Key() + " " + text
 }
 
 // hasPin reports whether a watermark is known to be that of the reader's pin.
@@ -146,6 +156,7 @@ func (c *Cache) bytes() int64 {
 // Reuse returns an expression's value over g, and how many of its steps were not computed for this
 // call. compute may outlive the call, and may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
+	key.Text = r.own(key.Text)
 	var handed *entry // by the last flight that this call waited for
 	for failures := 0; ; {
 		n := c.find(r, key, g)

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
@@ -41,7 +42,14 @@ func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 			// Clamped first, since a change may span all of time.
 			first := min(max(c.MinT, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
 			last := min(max(c.MaxT, g.Start-key.Back-1), g.End()+key.Ahead+1) + key.Back
-			if from, to := g.Between(first, last); from < to && !key.Ignores(c.Shared) && !yield(c, [2]int{from, to}) {
+			from, to := g.Between(first, last)
+			if from >= to {
+				continue
+			}
+			if owner := c.Shared.Get(tenant.StoredLabel); owner != "" && !r.Tenants.Sees(owner) {
+				continue
+			}
+			if c.Shared = r.Tenants.ShowShared(c.Shared); !key.Ignores(c.Shared) && !yield(c, [2]int{from, to}) {
 				return
 			}
 		}

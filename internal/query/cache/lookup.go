@@ -40,7 +40,7 @@ func (c *Cache) LookUp(ctx context.Context, r Reader, text string, mint, maxt in
 	down := func(t int64) int64 { return t - (t%roundTo+roundTo)%roundTo }
 	up := func(t int64) int64 { return -down(-t) }
 
-	if up(mint) < down(maxt) && c.comesOften(fmt.Sprint(down(maxt-mint+roundTo/2), " ", text), maxt, r.Arrived) {
+	if up(mint) < down(maxt) && c.comesOften(fmt.Sprint(down(maxt-mint+roundTo/2), " ", r.own(text)), maxt, r.Arrived) {
 		inner, err := over(up(mint), down(maxt))
 		if err != nil {
 			return nil, err

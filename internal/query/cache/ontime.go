@@ -39,6 +39,7 @@ func onTimeKey(key plan.Key, g steps.Grid) entryKey {
 // FindOnTime returns an OnTime that has the steps of g. If none is kept, it proposes one where the aggregation
 // reads many series, and lately only a late sender has touched g. separates says which labels can divide its series.
 func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(label string) bool) (OnTime, bool) {
+	key.Text = r.own(key.Text)
 	r.Role = plan.Beside // The late series will be read at the reader's pin.
 	c.mu.Lock()
 	whole, kept := c.entries[entryKeyOf(key.Text, g)], c.entries[onTimeKey(key, g)]
@@ -74,6 +75,7 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 
 // KeepOnTime keeps what FindOnTime has returned, once it is computed. It replaces the one before.
 func (c *Cache) KeepOnTime(r Reader, key plan.Key, o OnTime) {
+	key.Text = r.own(key.Text)
 	c.update(onTimeKey(key, o.Grid), func(*entry) *entry {
 		return &entry{table: &steps.Table{Grid: o.Grid}, extents: []extent{{o.Grid, o.Version}}, cost: o.Version.cost, onTime: o, basis: r.basis()}
 	})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -25,8 +26,10 @@ import (
 // not change them once a fragment is sent. It is safe for concurrent use.
 type Read struct {
 	*Dispatcher
-	View   *feed.View // when the request began
-	Demand feed.Demand
+	// Tenants are those whose series all its fragments read.
+	Tenants tenant.Scope
+	View    *feed.View // when the request began
+	Demand  feed.Demand
 	// Pin is the state of each shard that all its fragments read.
 	Pin    *feed.Pin
 	Strong bool // the pin has every write that was acknowledged before the request began
@@ -99,6 +102,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		}
 	}
 	started := time.Now()
+	f.Tenants = r.Tenants
 	var e wire.Encoder
 	f.Encode(&e)
 	pin := r.Pin

@@ -26,6 +26,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -169,35 +170,40 @@ func (c *Cluster) Query(q suite.Query) (suite.Answer, error) {
 // Ask answers q from the cache as it is.
 func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
 	c.Sent, c.Bytes, c.Largest = nil, 0, 0
-	return c.ask(q, c.Rand.Uint64, nil)
+	return c.ask(q, c.Options, c.Rand.Uint64, nil)
 }
 
-// AskTogether answers queries at once, and fuses those that can be.
-func (c *Cluster) AskTogether(queries []suite.Query, fuser *root.Fuser) ([]suite.Answer, []error) {
+// AskTogether answers queries at once, and fuses those that can be. If there are askers, each query has one.
+func (c *Cluster) AskTogether(queries []suite.Query, fuser *root.Fuser, askers ...tenant.Scope) ([]suite.Answer, []error) {
 	c.Sent, c.Bytes, c.Largest = nil, 0, 0
 	answers, errs := make([]suite.Answer, len(queries)), make([]error, len(queries))
 	var asking sync.WaitGroup
 	for i, q := range queries {
 		random := rand.New(rand.NewPCG(c.Rand.Uint64(), 0))
-		asking.Go(func() { answers[i], errs[i] = c.ask(q, random.Uint64, fuser) })
+		options := c.Options
+		if askers != nil {
+			options.Tenants = askers[i]
+		}
+		asking.Go(func() { answers[i], errs[i] = c.ask(q, options, random.Uint64, fuser) })
 	}
 	asking.Wait()
 	return answers, errs
 }
 
-func (c *Cluster) ask(q suite.Query, seed func() uint64, fuser *root.Fuser) (suite.Answer, error) {
-	p, err := plan.New(q.Text, q.Start, q.End, q.Step, c.Options)
+func (c *Cluster) ask(q suite.Query, options plan.Options, seed func() uint64, fuser *root.Fuser) (suite.Answer, error) {
+	p, err := plan.New(q.Text, q.Start, q.End, q.Step, options)
 	if err == nil {
 		err = checkKeys(p.Root, p.Grid, p.Lookback)
 	}
 	if err != nil {
 		return suite.Answer{}, err
 	}
-	stores, pool := &stores{Cluster: c, plan: p, seed: seed()}, c.Pool()
+	stores, pool := &stores{Cluster: c, plan: p, tenants: p.Tenants, seed: seed()}, c.Pool()
 	from := root.Sources{Stores: stores, Sharer: c.Sharer, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
 	if !c.Uncached {
 		_, maxt := p.Window()
 		from.Cache, from.Reader = c.cache, cache.Reader{
+			Tenants: p.Tenants,
 			Arrived: time.UnixMilli(p.Grid.End()), // so that no step is computed ahead
 			View:    &feed.View{Heard: c.stamp, Changes: c.changes, Seal: c.Seal, Present: math.MaxInt64 / 2},
 			Pin:     feed.Pin{AsOf: c.stamp},
@@ -274,13 +280,16 @@ func (c *Cluster) Pool() *budget.Pool {
 }
 
 // Stores returns the stores as a request that is not a query sees them.
-func (c *Cluster) Stores() root.Stores { return &stores{Cluster: c, seed: c.Rand.Uint64()} }
+func (c *Cluster) Stores() root.Stores {
+	return &stores{Cluster: c, tenants: c.Options.Tenants, seed: c.Rand.Uint64()}
+}
 
 // stores is the cluster as one request sees it.
 type stores struct {
 	*Cluster
-	plan *plan.Plan
-	seed uint64
+	tenants tenant.Scope
+	plan    *plan.Plan
+	seed    uint64
 
 	scatters int // failed ones too
 }
@@ -305,6 +314,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 	if err := s.check(f); err != nil {
 		return dispatch.Result{}, err
 	}
+	f.Tenants = s.tenants
 	var e wire.Encoder
 	f.Encode(&e)
 	started, r := time.Now(), s.receive(e.B)

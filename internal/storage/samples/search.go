@@ -5,12 +5,14 @@ import (
 	"context"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
@@ -67,6 +69,7 @@ func withoutHidden(ms []*labels.Matcher) []*labels.Matcher {
 // blocks end; here that would let replicas disagree.
 type Search struct {
 	RuleState bool // its selectors may match the series of that name, and other hidden ones
+	AsStored  bool // its selectors are of stored labels, and must themselves say whose series they mean
 
 	view          *View
 	selectors     [][]*labels.Matcher
@@ -81,6 +84,9 @@ type Search struct {
 // Search starts a search of [mint, maxt]. No selectors means every series. What
 // the search reserves from account, the caller gives back.
 func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *budget.Account) *Search {
+	if len(selectors) == 0 && !v.tenants.IsZero() { // It then costs by the tenants' own series.
+		selectors = [][]*labels.Matcher{nil}
+	}
 	s := &Search{view: v, selectors: selectors, account: account}
 	s.reader.ReserveFrom(account)
 	s.reader.Reset(v, mint, maxt)
@@ -121,6 +127,9 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	defer scope.Close()
 	if !s.RuleState {
 		ms = withoutHidden(ms)
+	}
+	if !s.AsStored {
+		ms = s.view.tenants.Select(ms)
 	}
 	ids, err := s.view.index().Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
 	if err = cmp.Or(err, s.err); err != nil {
@@ -163,8 +172,19 @@ func (s *Search) CountLabels(ctx context.Context, visit func(name, value string,
 	if err != nil {
 		return 0, err
 	}
+	if s.view.tenants.Several() {
+		ownerOf := s.view.Label(tenant.ShownLabel)
+		for _, id := range ids {
+			if err := cmp.Or(visit(tenant.ShownLabel, ownerOf(id), 1), s.count(ctx, 1)); err != nil {
+				return 0, err
+			}
+		}
+	}
 	return len(ids), s.view.index().CountPairs(ids, s.account, func(name, value string, series int) error {
-		return cmp.Or(visit(name, value, series), s.count(ctx, 1))
+		if name == tenant.StoredLabel {
+			return nil
+		}
+		return cmp.Or(visit(s.view.tenants.ShownName(name), value, series), s.count(ctx, 1))
 	})
 }
 
@@ -190,7 +210,16 @@ func (s *Search) present() *index.Set {
 // LabelNames visits each name at least once, in no order. Whoever keeps a name should clone it.
 func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
-	c := s.collector(ctx, visit)
+	tenants := s.view.tenants
+	c := s.collector(ctx, func(name string) error {
+		switch {
+		case name == tenant.StoredLabel:
+			return nil
+		case tenants.Several(): // The heir's series show that label too.
+			return cmp.Or(visit(tenant.ShownLabel), visit(tenants.ShownName(name)))
+		}
+		return visit(name)
+	})
 	if len(s.selectors) == 0 {
 		s.view.index().Names(s.present(), c)
 	} else {
@@ -203,20 +232,35 @@ func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err 
 func (s *Search) LabelValues(ctx context.Context, name string, visit func(string) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	c := s.collector(ctx, visit)
-	if len(s.selectors) == 0 {
+	switch name := s.view.tenants.StoredName(name); {
+	case name == tenant.StoredLabel:
+		s.collectOwners(ctx, c)
+	case len(s.selectors) == 0:
 		s.view.index().Values(name, s.present(), c)
-	} else {
+	default:
 		s.inBatches(ctx, func(ids []ID) { s.view.index().ValuesOf(name, ids, c) })
 	}
 	return s.err
 }
 
+// collectOwners collects the tenants of the series. The index does not have the heir's name.
+func (s *Search) collectOwners(ctx context.Context, c *index.Collector) {
+	ownerOf, taken := s.view.Label(tenant.ShownLabel), map[string]bool{}
+	s.inBatches(ctx, func(ids []ID) {
+		for _, id := range ids {
+			if owner := ownerOf(id); !taken[owner] && c.Accept(owner, id) {
+				taken[strings.Clone(owner)] = true
+			}
+		}
+	})
+}
+
 // collector visits a string once a series that has it turns out to have a sample in the window.
 func (s *Search) collector(ctx context.Context, visit func(string) error) *index.Collector {
 	const entryBytes, bytesAtOnce = 48, 64 * 48 // in a map that has just grown, beside its string
-	spare, metricOf := 0, s.view.Label(nameLabel)
+	spare, metricOf, tenantOf := 0, s.view.Label(nameLabel), s.view.index().Label(tenant.StoredLabel)
 	return &index.Collector{Accept: func(text string, id ID) bool {
-		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && isHidden(metricOf(id)) {
+		if !s.hasSample(ctx, id) || len(s.selectors) == 0 && (isHidden(metricOf(id)) || tenantOf(id) != "") {
 			return false
 		}
 		spare -= entryBytes + len(text)

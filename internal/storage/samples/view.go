@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -101,6 +102,9 @@ type View struct {
 	floor int64        // earlier samples are hidden; it stands in for the layout's
 	yield func()       // see YieldingView
 	cache *index.Cache // see UseCache
+
+	tenants     tenant.Scope // see ShowTo
+	tenantsHash uint64
 
 	pinned bool   // see Pin
 	shown  uint64 // if so, the samples of undo records after this number are hidden
@@ -217,13 +221,13 @@ func (v *View) Close() {
 // A Generation tells whether a selection that was made in another view is still valid. It is while
 // Epoch is the same, except that it lacks the series from that view's Next on. It may also have series
 // that have since been forgotten, which have no samples and no labels. Epochs are unique in the
-// process.
+// process, and views of different tenants have different ones.
 type Generation struct {
 	Epoch uint64
 	Next  ID
 }
 
-func (v *View) Generation() Generation { return Generation{v.epoch, v.next} }
+func (v *View) Generation() Generation { return Generation{v.epoch + v.tenantsHash, v.next} }
 
 // Lookup finds a series by the digest of its key.
 func (v *View) Lookup(d *Digest) (ID, bool) {
@@ -243,7 +247,7 @@ func (v *View) Prefetch(digests []*Digest) {
 // reserved in account.
 func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (ids []ID, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
-	ids, err = v.indexFrom(from).Select(withoutHidden(ms), index.Bounds{From: from, To: v.next}, account)
+	ids, err = v.indexFrom(from).Select(v.tenants.Select(withoutHidden(ms)), index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
@@ -255,6 +259,7 @@ func (v *View) SelectWithin(ms []*labels.Matcher, mint, maxt int64, account *bud
 // MostMatches bounds the series on disk that Select would look at, so that a caller
 // can price a selection before it makes it.
 func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
+	ms = v.tenants.Select(ms)
 	for _, p := range v.index() {
 		if s, ok := p.(*index.Segment); ok && s.Last() >= from {
 			most += s.MostMatches(ms)
@@ -265,6 +270,7 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 
 // MostStrings bounds the values on disk that it takes to select some series, and to list one label of theirs.
 func (v *View) MostStrings(ms []*labels.Matcher, label string) (tested, listed int) {
+	ms, label = v.tenants.Select(ms), v.tenants.StoredName(label)
 	for _, p := range v.index() {
 		if s, ok := p.(*index.Segment); ok {
 			rows := s.MostMatches(ms)
@@ -289,19 +295,4 @@ func (v *View) Lifetime(id ID, mint, maxt int64) float64 {
 		return max(float64(min(last, maxt))-float64(max(first, mint))+1, 0)
 	}
 	return 0
-}
-
-// Labels returns a copy of a series' labels.
-func (v *View) Labels(id ID) labels.Labels { return v.index().Labels(id) }
-
-// AppendKey appends a series' key.
-func (v *View) AppendKey(dst []byte, id ID) []byte { return v.index().AppendKey(dst, id) }
-
-// Label returns a function, for one goroutine, that gives a series' value of one label, or "". Whoever keeps a value should clone it.
-func (v *View) Label(name string) func(ID) string { return v.index().Label(name) }
-
-// Tabulate appends f of each id, for an f that depends only on the labels with
-// these names. It calls f about once for each combination of their values.
-func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) []T {
-	return index.Tabulate(dst, v.index(), ids, names, f)
 }

@@ -44,6 +44,9 @@ func ValidKey(key []byte) bool { return index.ValidKey(key) }
 // KeyLabels is the inverse of AppendKey.
 func KeyLabels(key []byte) labels.Labels { return index.KeyLabels(key) }
 
+// SetLabel gives a key a label, in place if it has room.
+func SetLabel(key []byte, name, value string) []byte { return index.SetLabel(key, name, value) }
+
 // KeyValue returns one label of a key, or "". The result shares the key's memory.
 func KeyValue(key []byte, name string) string { return index.KeyValue(key, name) }
 

@@ -107,6 +107,7 @@ func (s *Scan) openViews() (err error) {
 	for i, shard := range s.shards {
 		view := shard.Samples.YieldingView(shard.Yield)
 		s.parts[i].view = view
+		view.ShowTo(s.fragment.Tenants)
 		view.UseCache(shard.Selections.derived)
 		if shard.HiddenBefore != nil {
 			view.HideBefore(*shard.HiddenBefore)

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -90,7 +91,9 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 	sweep := order.GetSweep()
 	at := max(sweep.GetAt(), earliest)
 	from, until := sweep.GetAfter()-ha.Lookback, max(sweep.GetUntil(), at)
-	ids, err := view.SelectWithin(order.Matchers(), from, sweep.GetAfter(), account)
+	search := view.Search([][]*labels.Matcher{order.Matchers()}, from, sweep.GetAfter(), account)
+	search.AsStored = true
+	ids, err := search.Candidates(context.Background())
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -81,6 +82,31 @@ func KeyPairs(key []byte) iter.Seq2[string, string] {
 			}
 		}
 	}
+}
+
+// DeleteLabel removes one label from a valid key, in place.
+func DeleteLabel(key []byte, name string) []byte {
+	from, to := findLabel(key, name)
+	return append(key[:from], key[to:]...)
+}
+
+// SetLabel gives a valid key a label, in place if it has room.
+func SetLabel(key []byte, name, value string) []byte {
+	from, to := findLabel(key, name)
+	return slices.Replace(key, from, to, AppendLabel(make([]byte, 0, 192), name, value)...)
+}
+
+// findLabel returns where a label is in a key, or else where it would go.
+func findLabel(key []byte, name string) (from, to int) {
+	for rest := alias(key); rest != ""; from = len(key) - len(rest) {
+		var other string
+		if other, _, rest = cutPair(rest); other == name {
+			return from, len(key) - len(rest)
+		} else if other > name {
+			break
+		}
+	}
+	return from, from
 }
 
 func keyValue(key, name string) string {
