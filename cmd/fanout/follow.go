@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"reflect"
@@ -31,12 +32,12 @@ func (n *node) reloadTopology(s *service) error {
 	switch old := n.current.Load(); {
 	case reflect.DeepEqual(next, old):
 		return nil
-	case next.Cluster != old.Cluster || len(next.Shards) != len(old.Shards):
-		return errors.New("the file changes the cluster's name or its number of shards, which are fixed")
+	case next.Cluster != old.Cluster:
+		return errors.New("the file changes the cluster's name, which is fixed")
 	case next.Version <= old.Version:
 		return errors.New("the file has changed, but its version has not risen")
 	}
-	if err := n.checkRoomFor(next); err != nil {
+	if err := cmp.Or(next.CheckShardsAfter(n.current.Load()), n.checkRoomFor(next)); err != nil {
 		return err
 	}
 	n.peers.SetTopology(next)

@@ -40,6 +40,14 @@ func (bs births) nextChild(t *topology.Topology, shard int) (child int, planned 
 	return 0, false
 }
 
+// areIn reports whether a topology has all of these splits. Only then does it know which hashes are left to divide.
+func (bs births) areIn(t *topology.Topology) bool {
+	return !slices.ContainsFunc(bs, func(b birth) bool {
+		s := t.SplitOf(b.Child)
+		return s == nil || *s != topology.Split{Parent: b.parent, From: b.From}
+	})
+}
+
 func (bs births) message() *replicapb.Births {
 	if len(bs) == 0 {
 		return nil

@@ -33,6 +33,7 @@ type election struct {
 	leaderTerm        uint64
 	quiet             int // ticks since a leader was heard
 	campaignAt        int // the value of quiet at which to campaign
+	eagerCampaigns    int // left to a new shard's replica whose parent leads: one on each tick, until a peer has been born too
 	led               int // ticks as leader in this term
 	heavyLeads        int // how often it has taken the lead since it last led without being held up
 	handOverAt        int // the value of led from which to try a handover
@@ -88,6 +89,19 @@ func (g *Group) tickFollower() {
 	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill && !g.awaitsWitnesses() {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.campaignIn(2)
+	} else {
+		g.campaignEagerly()
+	}
+}
+
+// campaignEagerly gets a new shard its first leader without the usual turns, since every sender waits for that.
+func (g *Group) campaignEagerly() {
+	if g.eagerCampaigns == 0 {
+		return
+	}
+	g.eagerCampaigns--
+	if g.raft.BasicStatus().GetTerm() == g.log.base.term && g.log.last() == g.log.base.position {
+		_ = g.raft.Campaign()
 	}
 }
 

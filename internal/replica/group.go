@@ -191,6 +191,7 @@ func (g *Group) startRaft() {
 		panic(err)
 	}
 	g.campaignIn(0)
+	g.campaignEagerly()
 }
 
 func (g *Group) stopRaft() { g.raft, g.leader = nil, raft.None }

@@ -37,7 +37,7 @@ type Splitter interface {
 	Shed(s Split) error
 }
 
-var errCannotSplit = errors.New("this release cannot split a shard's samples")
+var errCannotSplit = errors.New("the shard's state machine cannot split")
 
 // Split has the leader propose the next split that the topology plans for its shard, if there is one. It does
 // not wait for the outcome, so the caller repeats it until the machine has shed that child.
@@ -45,22 +45,45 @@ func (g *Group) Split(ctx context.Context) error {
 	return g.core.host.post(ctx, func(done func(error)) { done(g.proposeSplit()) })
 }
 
-func (g *Group) proposeSplit() error {
+// NextSplit returns what Split would propose now, if anything, or why it would fail.
+func (g *Group) NextSplit(ctx context.Context) (Split, bool, error) {
+	var next Split
+	var planned bool
+	err := g.core.host.post(ctx, func(done func(error)) {
+		var err error
+		next, planned, err = g.nextSplit()
+		done(err)
+	})
+	if err != nil { // The call may still be running.
+		return Split{}, false, err
+	}
+	return next, planned, nil
+}
+
+func (g *Group) nextSplit() (next Split, planned bool, err error) {
 	t, r := g.core.topology, g.log.configuration()
 	child, planned := r.births.nextChild(t, g.shard)
 	if !planned {
-		return nil
+		return Split{}, false, nil
 	}
+	next = Split{Child: child, From: t.SplitOf(child).From}
 	if _, ok := g.machine.(Splitter); !ok {
-		return errCannotSplit
+		err = errCannotSplit
+	} else if s := g.Status(); !s.Leader || !g.leadsThisTerm() {
+		err = &NotLeaderError{g.shard, s.LeaderName}
+	} else if why := g.whyNoSplit(r); why != "" {
+		err = g.unavailable("it cannot split while " + why)
 	}
-	if s := g.Status(); !s.Leader || !g.leadsThisTerm() {
-		return &NotLeaderError{g.shard, s.LeaderName}
+	return next, true, err
+}
+
+func (g *Group) proposeSplit() error {
+	next, planned, err := g.nextSplit()
+	if !planned || err != nil {
+		return err
 	}
-	if why := g.whyNoSplit(r); why != "" {
-		return g.unavailable("it cannot split while " + why)
-	}
-	r.births = append(slices.Clip(r.births), birth{Split{Child: child, From: t.SplitOf(child).From}, g.shard, g.core.rand.Uint64() | 1, g.lastStamp})
+	r := g.log.configuration()
+	r.births = append(slices.Clip(r.births), birth{next, g.shard, g.core.rand.Uint64() | 1, g.lastStamp})
 	return g.raft.ProposeConfChange(r.proposal())
 }
 
@@ -68,6 +91,9 @@ func (g *Group) proposeSplit() error {
 func (g *Group) whyNoSplit(r configuration) string {
 	if !g.mayReconfigure() || len(r.members()) != topology.Replicas || r.outgoing != "" || len(r.removals) > 0 {
 		return "its configuration is changing"
+	}
+	if !r.births.areIn(g.core.topology) {
+		return "the topology lacks an earlier split"
 	}
 	for _, name := range without(r.holders, g.core.name) {
 		switch rep := g.recentReport(name); {
@@ -183,6 +209,12 @@ func (g *Group) beginAt(first base, parent *Group) {
 	g.current = (parent.phase == repairing || parent.phase == joined) && first.index > parent.bornThrough
 	if g.current && first.index > max(parent.rejoinAt.index, parent.answerAfter.index) {
 		g.rejoinAt = first.position
+		if parent.caughtUp() { // Reads of the child's hashes then need not wait for its first leader.
+			g.stampedAt, g.appliedTerm, g.safeTime = first.position, first.term, first.stamp
+		}
+		if parent.leads() {
+			g.eagerCampaigns = silenceTicks
+		}
 	}
 	l.state = state{term: l.term, vote: l.vote, backs: l.backs, lost: !g.current && parent.log.mayHaveLost(first.index)}
 	l.cut(first)
@@ -199,6 +231,7 @@ func (g *Group) steerNascent() (started bool) {
 	g.phase = polling
 	if g.rejoinAt.index > 0 {
 		g.enter()
+		g.answerAfter.index-- // The split counts as an entry that it has applied.
 	}
 	return true
 }

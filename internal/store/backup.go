@@ -116,7 +116,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		return err
 	}
 	if len(bases) != len(t.Shards) {
-		return errShardCount(len(bases), len(t.Shards))
+		return topology.ErrFirstShards(len(bases), len(t.Shards))
 	}
 	if err := checkNotFounded(dir); err != nil {
 		return err

@@ -28,7 +28,7 @@ const (
 )
 
 // An identity ties a data folder to one store of one cluster. Series are spread
-// by the number of shards, so that is part of it.
+// by the number of shards that the cluster was made with, so that is part of it.
 type identity struct {
 	version.Mark
 	Cluster string `json:"cluster"`
@@ -46,7 +46,7 @@ func identify(t *topology.Topology, name string) (identity, error) {
 	if node, ok := t.Node(name); !ok || node.Role != topology.Store {
 		return identity{}, fmt.Errorf("the topology has no store named %q: add it there, or correct the name", name)
 	}
-	return identity{Mark: version.Oldest.Mark(), Cluster: t.Cluster, Node: name, Shards: len(t.Shards)}, nil
+	return identity{Mark: version.Oldest.Mark(), Cluster: t.Cluster, Node: name, Shards: t.FirstShards()}, nil
 }
 
 // RaftDir is the folder of a store's log.
@@ -65,6 +65,9 @@ func Init(dir string, t *topology.Topology, name string) error {
 	if t.Version > 1 {
 		return fmt.Errorf("the topology is at version %d, so its cluster may be running, and new shards would displace its data: "+
 			"start %s on an empty folder, without init; or, if no store of the cluster has ever run, set the version to 1", t.Version, name)
+	}
+	if len(t.Splits) > 0 {
+		return errors.New("a new cluster has no splits: take them out of the topology")
 	}
 	if err := checkNotFounded(dir); err != nil {
 		return err
@@ -194,13 +197,9 @@ func (id *identity) claim(dir string, now time.Time, logger *slog.Logger) error 
 	case found.Node != id.Node:
 		return fmt.Errorf("%s belongs to %s, not to %s: use that name, or an empty folder", dir, found.Node, id.Node)
 	case found.Shards != id.Shards:
-		return errShardCount(found.Shards, id.Shards)
+		return topology.ErrFirstShards(found.Shards, id.Shards)
 	}
 	return nil
-}
-
-func errShardCount(made, listed int) error {
-	return fmt.Errorf("the cluster was made with %d shards, but the topology lists %d: shards can move, but their number cannot change", made, listed)
 }
 
 func (id identity) save(dir string) error {

@@ -66,6 +66,8 @@ type Node struct {
 
 	topology   atomic.Pointer[topology.Topology]
 	settings   settingsKeeper
+	splitter   splitter
+	purges     chan struct{} // see samples.Options
 	selections *scan.Selections
 	ha         *budget.Share // the memory for the state of HA groups
 }
@@ -88,6 +90,7 @@ func Open(config Config) (*Node, error) {
 	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), ha: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.topology.Store(config.Topology)
+	n.purges = make(chan struct{}, 1)
 	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
 	raft := replica.Config{
 		Name:       config.Name,
@@ -127,6 +130,7 @@ func Open(config Config) (*Node, error) {
 	n.serveReads()
 	n.serveBackups()
 	n.keepSettings()
+	n.startSplitter()
 	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{n})
@@ -153,6 +157,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		OnVersion: n.config.Peers.Version().Raise,
 		HeadBytes: n.headShare,
 		Memory:    n.heads,
+		Purges:    n.purges,
 		HA:        n.ha,
 		Logger:    n.config.Logger.With("shard", id),
 		Metrics:   n.metrics,
@@ -188,6 +193,7 @@ func (n *Node) reportCorrupt(id int, err error) {
 func (n *Node) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
+	n.splitter.close()
 	n.settings.stop()
 	n.settings.running.Wait()
 	n.raft.HandOver(ctx)
@@ -195,17 +201,18 @@ func (n *Node) Close() error {
 	return errors.Join(n.raft.Close(), n.closeMarks())
 }
 
-// SetTopology moves replicas to and from this store, as t wishes.
+// SetTopology splits shards, and moves replicas to and from this store, as t wishes.
 func (n *Node) SetTopology(t *topology.Topology) error {
 	first := n.config.Topology
 	if t.Cluster != first.Cluster {
 		return fmt.Errorf("the topology is of cluster %s, but %s belongs to %s", t.Cluster, n.config.Name, first.Cluster)
 	}
-	if len(t.Shards) != len(first.Shards) {
-		return errShardCount(len(first.Shards), len(t.Shards))
+	if err := t.CheckShardsAfter(n.topology.Load()); err != nil {
+		return err
 	}
 	n.topology.Store(t)
 	n.raft.Place(t)
+	n.splitter.wake()
 	return nil
 }
 

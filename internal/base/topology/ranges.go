@@ -99,6 +99,22 @@ func (t *Topology) Ranges() ([]Range, error) {
 	return ranges, nil
 }
 
+// CheckShardsAfter refuses a topology that does not have all the shards of an earlier one, with the same splits.
+func (t *Topology) CheckShardsAfter(earlier *Topology) error {
+	if t.FirstShards() != earlier.FirstShards() {
+		return ErrFirstShards(earlier.FirstShards(), t.FirstShards())
+	}
+	if len(t.Splits) < len(earlier.Splits) || !slices.Equal(t.Splits[:len(earlier.Splits)], earlier.Splits) {
+		return fmt.Errorf("its splits do not begin with the %d of version %d: a split cannot be changed or taken back", len(earlier.Splits), earlier.Version)
+	}
+	return nil
+}
+
+// ErrFirstShards refuses a topology that lists another number of first shards than its cluster was made with.
+func ErrFirstShards(made, listed int) error {
+	return fmt.Errorf("the cluster was made with %d shards, but the topology lists %d that come of no split: only splits can change the number of shards", made, listed)
+}
+
 // SplitTo returns the next version of t, which has so many shards. Each new one takes half of the widest range, and is on its parent's stores.
 func (t *Topology) SplitTo(shards int) (*Topology, error) {
 	if shards > MaxShards {

@@ -1,8 +1,8 @@
 // Package topology says which shard a series belongs to, and which nodes
 // should hold that shard.
 //
-// The number of shards and the hash are fixed for a cluster's life. The topology says only where each
-// shard should be; the configuration of the shard's Raft group says where it is.
+// The hash is fixed for a cluster's life. The topology says only which shards there should be, and where; the
+// configuration of a shard's Raft group says where it is, and whether it has split.
 package topology
 
 import (
@@ -56,8 +56,8 @@ type Topology struct {
 	Version int        `yaml:"version"` // raised by every edit
 	Nodes   []Node     `yaml:"nodes"`
 	Shards  [][]string `yaml:"shards,flow"` // for each shard, its stores
-	// Splits make the last of the Shards, in order (ranges.go). No file has any, since stores cannot yet divide their samples.
-	Splits []Split `yaml:"-"`
+	// Splits make the last of the Shards, in order (ranges.go).
+	Splits []Split `yaml:"splits,flow,omitempty"`
 	Past   Past    `yaml:"past,omitempty"`
 }
 
@@ -170,6 +170,9 @@ func (t *Topology) Validate() error {
 	}
 	if len(t.Shards) > MaxShards {
 		return fmt.Errorf("it has %d shards, and a cluster may have at most %d", len(t.Shards), MaxShards)
+	}
+	if _, err := t.Ranges(); err != nil {
+		return err
 	}
 	nodes := make(map[string]Node, len(t.Nodes))
 	for _, n := range t.Nodes {

@@ -40,7 +40,8 @@ type block struct {
 	series int // in the directory
 	flush  int // the count of flushes since Open when its newest sample was written
 
-	claimed bool // see DB.claim
+	claimed bool   // see DB.claim
+	purged  uint64 // 1 + the spans.forgetting as of which it has no forgotten series, or 0; only compaction uses it
 
 	stretches sync.Map // what stretchesFrom has returned
 }

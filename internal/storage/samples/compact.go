@@ -46,7 +46,7 @@ func (db *DB) maintain(ctx context.Context) {
 	}
 }
 
-// compact merges segments and blocks until none are worth merging, and then makes the cell files that are lacking. No flush
+// compact merges segments and blocks until none are worth merging, and then purges blocks and makes the cell files that are lacking. No flush
 // waits for it, and so no write does.
 func (db *DB) compact(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -63,7 +63,11 @@ func (db *DB) compact(ctx context.Context) error {
 		}
 		if len(inputs.segments)+len(inputs.blocks) == 0 {
 			v.Close()
-			if done, err := db.tabulate(ctx); done || err != nil {
+			done, err := db.purge(ctx)
+			if done && err == nil {
+				done, err = db.tabulate(ctx)
+			}
+			if done || err != nil {
 				return err
 			}
 			continue
@@ -72,7 +76,7 @@ func (db *DB) compact(ctx context.Context) error {
 			v.Close()
 			return nil
 		}
-		job := rewrite{blocks: inputs.blocks, mint: math.MinInt64, segments: v.segments, next: v.next, pacer: &db.mergePacer}
+		job := rewrite{blocks: inputs.blocks, mint: math.MinInt64, live: live, segments: v.segments, next: v.next, pacer: &db.mergePacer}
 		held := layout{contents: v.contents, segments: v.segments, blocks: inputs.blocks}
 		held.each(resource.Retain)
 		v.Close()
@@ -199,7 +203,7 @@ func (b *block) shortWith(more int64) bool {
 	return b.samples+more <= shortSamples*int64(b.series)
 }
 
-// mergeBlocks replaces consecutive blocks of one day by one.
+// mergeBlocks replaces consecutive blocks of one day by one, or by none if all their series are forgotten.
 func (db *DB) mergeBlocks(ctx context.Context, job rewrite) error {
 	inputs := job.blocks
 	if len(inputs) == 0 {
@@ -211,7 +215,9 @@ func (db *DB) mergeBlocks(ctx context.Context, job rewrite) error {
 	if err != nil {
 		return err
 	}
-	merged[0].flush = inputs[len(inputs)-1].flush
+	for _, b := range merged {
+		b.flush = inputs[len(inputs)-1].flush
+	}
 	return db.replace(files, func(l *layout) (found bool) {
 		l.blocks, found = replaced(l.blocks, inputs, merged...)
 		return found

@@ -2,7 +2,7 @@
 // in a head in memory and in immutable blocks on disk.
 //
 // What a DB answers, to readers and to its writer, depends only on the calls to
-// Create, Append, Expire and Reopen so far, never on when it was cut, compacted or
+// Create, Append, Expire, Forget and Reopen so far, never on when it was cut, compacted or
 // restarted. Replicas that apply one log therefore agree, though each lays out
 // its own files.
 //
@@ -10,8 +10,8 @@
 // Checkpoint that Open finds. A view can be pinned at a recent entry of that log (undo.go).
 //
 // One goroutine at a time, the writer, calls BeginEntry, Create, Append, Check, Prefetch, RecentTimes,
-// Expire, Deleted, Reopen, Due, Cut, Clear, Reload and Restore. Everything else is safe from any goroutine, and
-// readers never wait for the disk's writes.
+// Expire, Forget, Deleted, Reopen, Due, Cut, Clear, Inherit, Reload and Restore. Everything else is safe from any
+// goroutine, and readers never wait for the disk's writes.
 //
 // Bytes of files are verified by each read that uses them (damage.go). The writer's methods may panic on
 // damage, so it calls them under Catch.
@@ -51,6 +51,8 @@ type Options struct {
 	// Memory is where heads reserve from. DBs may share it. When it is short, the
 	// writer waits for the flush, or for readers, and a cut is due early.
 	Memory *budget.Share
+	// Purges holds a token for each purge that is under way. DBs may share it, and then take turns.
+	Purges chan struct{}
 	// OnCorrupt is called on a goroutine of its own when an open DB finds a
 	// *CorruptError, and not again until after a Restore.
 	OnCorrupt func(error)

@@ -44,6 +44,8 @@ func (db *DB) Due() bool {
 			db.options.Logger.Warn("more series are being written than memory holds, so blocks are cut early: raise --memory-limit", "headBytes", limit)
 		}
 		return true
+	case w.forgot:
+		return true
 	case w.head.samples == 0 && w.expired:
 		return true // an idle shard has no other cut coming that would free the space
 	}
@@ -63,7 +65,7 @@ func (db *DB) Cut(c Checkpoint) {
 	v := db.View()
 	defer v.Close()
 	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.lease)))
-	w.expired = false
+	w.expired, w.forgot = false, false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)
 }
@@ -89,11 +91,15 @@ func (db *DB) Flush() error {
 		return fmt.Errorf("flush samples to %s: %w", db.dir, err)
 	}
 	db.pending.CompareAndSwap(c, nil)
+	db.wakeCompaction()
+	return nil
+}
+
+func (db *DB) wakeCompaction() {
 	select {
 	case db.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 func (db *DB) flush(v *View, c *cut) (err error) {
@@ -108,7 +114,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	}
 	short := db.claimShort(v.blocks, c.head)
 	defer db.unclaim(short)
-	job := rewrite{blocks: short, heads: heads, mint: c.floor, segments: slices.Concat(v.segments, segments), next: v.next, pacer: &db.flushPacer}
+	job := rewrite{blocks: short, heads: heads, mint: c.floor, live: c.spans, segments: slices.Concat(v.segments, segments), next: v.next, pacer: &db.flushPacer}
 	blocks, err := db.write(context.Background(), job, files)
 	if err != nil {
 		return err

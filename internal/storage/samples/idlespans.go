@@ -48,7 +48,7 @@ func (db *DB) saveSpans(frozen *spans, last *spanFile, files *draft) (_ *spanFil
 	if err != nil {
 		return nil, err
 	}
-	f.wasted = wasted
+	f.wasted, f.forgetting = wasted, frozen.forgetting
 	f.link(idle)
 	return f, nil
 }

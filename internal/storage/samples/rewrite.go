@@ -15,6 +15,7 @@ type rewrite struct {
 	blocks   []*block
 	heads    []*head              // that are no longer written to
 	mint     int64                // earlier samples are left out
+	live     *spans               // and so are the series that it lacks, unless it is nil
 	segments []*index.SegmentFile // with the series' names
 	next     ID                   // is beyond all the series
 	pacer    *pacer
@@ -43,6 +44,9 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		r.reset(leased, job.heads, job.mint, math.MaxInt64)
 		present := seriesIn(leased, job.heads, math.MinInt64, math.MaxInt64, job.next)
 		for id := range job.pacer.over(index.ByMetric(readSegments(job.segments, &lease), present)) {
+			if job.live != nil && !job.live.alive(id) {
+				continue
+			}
 			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
 				return err
 			}

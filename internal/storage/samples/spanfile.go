@@ -28,6 +28,8 @@ type spanFile struct {
 
 	idle   *spanFile // has the times of the pages that were not being written to; may be nil. See idlespans.go
 	wasted int       // idle pages that checkpoints have written again since then
+
+	forgetting uint64 // of the spans that it was written from
 }
 
 type savedPage struct {
@@ -155,7 +157,7 @@ func (f *spanFile) spans() *spans {
 
 // living returns spans that say only which series are alive, and so do not keep the file.
 func (f *spanFile) living() *spans {
-	s := new(spans)
+	s := &spans{forgetting: f.forgetting}
 	for _, saved := range f.pages {
 		s.addPage(saved.base, saved.alive, nil)
 	}

@@ -18,6 +18,8 @@ type spans struct {
 	count  atomic.Int64  // series alive
 	active atomic.Int64  // of those
 	next   atomic.Uint32 // the id that the next series gets
+
+	forgetting uint64 // stands for the last Forget since the DB was loaded, or is 0
 }
 
 type spanPage struct {
@@ -152,13 +154,18 @@ func (s *spans) forget(floor int64) (forgotten int) {
 
 // freeze returns the spans as they are now. It shares their times, which the writer will copy before it changes them.
 func (s *spans) freeze() *spans {
-	frozen := new(spans)
+	frozen := &spans{forgetting: s.forgetting}
 	frozen.next.Store(s.next.Load())
 	for base, p := range s.table.pages() {
-		copied := frozen.addPage(base, p.alive.Load(), p.times.Load())
-		copied.saved.Store(p.saved.Load()) // after times, since settle stores it before
-		copied.marks = p.marks
-		p.owned = false
+		frozen.sharePage(base, p.alive.Load(), p).marks = p.marks
 	}
 	return frozen
+}
+
+// sharePage adds a page that has the times of one of another table.
+func (s *spans) sharePage(base ID, alive uint64, of *spanPage) *spanPage {
+	p := s.addPage(base, alive, of.times.Load())
+	p.saved.Store(of.saved.Load()) // after times, since settle stores it before
+	of.owned = false
+	return p
 }

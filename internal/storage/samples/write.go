@@ -74,6 +74,7 @@ type writer struct {
 	deleted   int64 // earlier samples are gone, or go with the next flush; at most floor
 	forgotten int64 // series, since the epoch began
 	expired   bool  // something on disk has been deleted since the last cut
+	forgot    bool  // Forget has been called since the last cut
 	cramped   bool  // HeadBytes has been too few for the series, and the log says so
 	reader    Reader
 }

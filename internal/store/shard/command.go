@@ -15,6 +15,8 @@ type entryKind uint8
 const (
 	kindSamples entryKind = 0 // records to store; a tick has none. See admit.go
 	kindRulings entryKind = 2 // an ha.Request. See rulings.go
+
+	kindSplitComing entryKind = 3 // a shardpb.SplitComing. See split.go
 )
 
 // commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
@@ -22,6 +24,8 @@ const (
 var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 	kindSamples: (*entryWriter).run,
 	kindRulings: (*entryWriter).applyRulings,
+
+	kindSplitComing: (*entryWriter).expectSplit,
 }
 
 // command returns an entry whose body is a protobuf message.

@@ -104,6 +104,7 @@ type Config struct {
 	OnVersion  func(version.Cluster) error // the shard is about to go by this version, unless that fails
 	HeadBytes  func() int64                // see samples.Options
 	Memory     *budget.Share               // see samples.Options
+	Purges     chan struct{}               // see samples.Options
 	HA         *budget.Share               // the memory for the state of HA groups
 	Logger     *slog.Logger
 	Metrics    *Metrics
@@ -161,12 +162,17 @@ type Machine struct {
 	unflushed atomic.Bool           // a checkpoint is cut, and not yet on disk
 	flushErr  atomic.Pointer[error] // why it is not, if that has been tried
 	flusher   sync.WaitGroup
+
+	// These prepare a split.
+	saveThrough uint64                        // a checkpoint is wanted at this index or beyond
+	hashing     atomic.Bool                   // flusher is at work on upper
+	upper       atomic.Pointer[samples.Upper] // the child's series, as far as they are known
 }
 
 // Open loads a shard's last checkpoint. A damaged one, or another shard's, is set aside, which
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
-	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, OnCorrupt: config.OnCorrupt}
+	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, Purges: config.Purges, OnCorrupt: config.OnCorrupt}
 	if err := setAsideOutlived(config); err != nil {
 		return nil, err
 	}
@@ -369,7 +375,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.showPolicy()
 	m.limiter.publish()
 	m.config.Metrics.count(a.outcome)
-	if m.db.Due() || m.unflushed.Load() || m.upgradeUnsaved() {
+	if m.db.Due() || m.unflushed.Load() || m.upgradeUnsaved() || m.Durable() < m.saveThrough {
 		m.startCheckpoint()
 	}
 	era := m.timeline.reached()
@@ -427,6 +433,18 @@ func (m *Machine) expire(e replica.Entry) {
 // reopen has the DB take samples of times that it had deleted, now that retention reaches back to them again. It holds
 // up the shard's writes, so it is left until a backfill needs it.
 func (m *Machine) reopen() error {
+	if err := m.flushAll(); err != nil {
+		return err
+	}
+	if err := m.db.Reopen(m.expiry.deleted); err != nil {
+		return err
+	}
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	return nil
+}
+
+// flushAll returns once a checkpoint has all that is applied.
+func (m *Machine) flushAll() error {
 	m.awaitFlush()
 	if err := m.db.Flush(); err != nil { // of an earlier cut, so that a full disk does not get one for each try
 		return err
@@ -438,10 +456,6 @@ func (m *Machine) reopen() error {
 	}
 	m.unflushed.Store(false)
 	m.flushErr.Store(nil)
-	if err := m.db.Reopen(m.expiry.deleted); err != nil {
-		return err
-	}
-	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	return nil
 }
 

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/fanoutdb/fanout/internal/replica"
+import (
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
 
 // A shownEntry is the last entry whose samples are all visible, with the seal as that entry left it. It is never modified.
 type shownEntry struct {
@@ -9,10 +12,27 @@ type shownEntry struct {
 	seal, settled int64
 	owned         Hashes
 	clockTrusted  bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
+
+	// While the DB has these contents, the entry before is shown in this one's place: see showEntryWith.
+	until  *samples.Contents
+	before *shownEntry
 }
 
-func (m *Machine) showEntry(clockTrusted bool) {
-	m.shown.Store(&shownEntry{m.applied, m.stamp, m.seal.through, m.settling.settled(m.seal.through), m.owned, clockTrusted})
+func (m *Machine) lastEntry(clockTrusted bool) *shownEntry {
+	return &shownEntry{index: m.applied, stamp: m.stamp, seal: m.seal.through, settled: m.settling.settled(m.seal.through), owned: m.owned, clockTrusted: clockTrusted}
+}
+
+func (m *Machine) showEntry(clockTrusted bool) { m.shown.Store(m.lastEntry(clockTrusted)) }
+
+// showEntryWith shows an entry at the very moment at which change gives the DB other Contents. So no reader
+// takes the series from before a split for those of the range after it, or the reverse.
+func (m *Machine) showEntryWith(change func()) {
+	before := m.shown.Load()
+	next := m.lastEntry(before.clockTrusted)
+	next.until, next.before = m.db.Contents(), before
+	m.shown.Store(next)
+	change()
+	m.showEntry(before.clockTrusted)
 }
 
 // status adds the seal to the status of the machine's group.
@@ -21,6 +41,9 @@ func (m *Machine) showEntry(clockTrusted bool) {
 // by the seal is pinned at Applied, so the two must be of one entry. An earlier index would hide sealed samples.
 func (m *Machine) status(group replica.Status) Status {
 	shown := m.shown.Load()
+	if shown.until != nil && shown.until == m.db.Contents() {
+		shown = shown.before
+	}
 	if group.Serving && shown.index > group.Applied {
 		group.Applied, group.SafeTime = shown.index, shown.stamp
 	}

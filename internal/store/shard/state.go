@@ -16,11 +16,19 @@ import (
 )
 
 // encodeState returns the part of a checkpoint that is not samples.
-func (m *Machine) encodeState() []byte {
-	var e, elected wire.Encoder
-	m.elections.Encode(&elected)
+func (m *Machine) encodeState() []byte { return m.encode(m.state()) }
+
+func (m *Machine) encode(s *shardpb.State) []byte {
+	var e wire.Encoder
 	encodeVersion(&e, m.Version())
-	e.Message(&shardpb.State{
+	e.Message(s)
+	return e.B
+}
+
+func (m *Machine) state() *shardpb.State {
+	var elected wire.Encoder
+	m.elections.Encode(&elected)
+	return &shardpb.State{
 		Version:     uint32(m.reached),
 		Cluster:     m.config.Cluster,
 		Shard:       uint32(m.config.Shard),
@@ -43,8 +51,7 @@ func (m *Machine) encodeState() []byte {
 		Lineage:     m.lineage.proto(),
 		Births:      m.owned.proto(),
 		Hash:        m.shownHash.Load().proto(),
-	})
-	return e.B
+	}
 }
 
 // decodeState reads what encodeState wrote, in any cluster version.
@@ -63,7 +70,7 @@ func (m *Machine) load() (err error) {
 	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
 	m.proposer.Store(rand.Uint64())
 	checkpoint := m.db.Checkpoint()
-	m.applied = checkpoint.Applied
+	m.applied, m.saveThrough = checkpoint.Applied, 0
 	m.upgradedAt.Store(0)
 	clear(m.hashes[:])
 	if len(checkpoint.Meta) == 0 {
@@ -78,12 +85,17 @@ func (m *Machine) load() (err error) {
 	m.showVersion()
 	m.showPolicy()
 	m.showIDs()
+	m.recount()
+	m.config.OnSettings(m.settings)
+	return nil
+}
+
+// recount drops all that is derived from which series and HA groups the shard has.
+func (m *Machine) recount() {
 	for p := range samples.Populations {
 		m.limiter.reset(p, m.settings)
 	}
 	m.reserveHA()
-	m.config.OnSettings(m.settings)
-	return nil
 }
 
 // resetState gives the machine the state of a shard that has applied nothing.

@@ -87,6 +87,32 @@ func (c *Cluster) SetTopology(t *testing.T, next *topology.Topology) {
 	}
 }
 
+// SplitTo gives the running stores a topology with so many shards, and returns it once they have made all the splits.
+func (c *Cluster) SplitTo(t *testing.T, shards int) *topology.Topology {
+	next, err := c.Layout.SplitTo(shards)
+	require.NoError(t, err)
+	c.SetTopology(t, next)
+	c.AwaitSplits(t)
+	return next
+}
+
+// AwaitSplits returns once each running store serves the shards that the topology gives it, with their ranges, and knows their leaders.
+func (c *Cluster) AwaitSplits(t *testing.T) {
+	ranges, err := c.Layout.Ranges()
+	require.NoError(t, err)
+	for i, s := range c.Stores {
+		for _, id := range c.Layout.ShardsOn(c.Layout.Nodes[i].Name) {
+			require.Eventually(t, func() bool {
+				if s.peers == nil || s.Shard(id) == nil {
+					return s.peers == nil
+				}
+				status := s.Shard(id).Status()
+				return status.Serving && status.Range == ranges[id] && status.LeaderName != ""
+			}, 2*time.Minute, 10*time.Millisecond, "shard %d on store %d", id, i)
+		}
+	}
+}
+
 func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *Store {
 	server, peers := transport.NewServer(c.Identity(name)), c.Peers(name)
 	peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {

@@ -59,6 +59,14 @@ func (s *Set) Has(id ID) bool {
 	return int(id/groupIDs) < len(s.groups) && *s.word(id)>>(id%WordIDs)&1 != 0
 }
 
+// Word returns a bit for each id from base on, which is a multiple of WordIDs.
+func (s *Set) Word(base ID) uint64 {
+	if int(base/groupIDs) >= len(s.groups) {
+		return 0
+	}
+	return *s.word(base)
+}
+
 // Next returns the least member that is at least id, if there is one.
 func (s *Set) Next(id ID) (ID, bool) {
 	for w, mask := int(id/WordIDs), ^uint64(0)<<(id%WordIDs); w < len(s.groups)*groupWords; mask = ^uint64(0) {

@@ -330,6 +330,51 @@ func (x *ApplyHash) GetSum() uint64 {
 	return 0
 }
 
+// SplitComing says that the shard is about to give the hashes from some value on to a child.
+type SplitComing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitComing) Reset() {
+	*x = SplitComing{}
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitComing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitComing) ProtoMessage() {}
+
+func (x *SplitComing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitComing.ProtoReflect.Descriptor instead.
+func (*SplitComing) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SplitComing) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
@@ -362,7 +407,9 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"3\n" +
 	"\tApplyHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sumB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"!\n" +
+	"\vSplitComing\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x06R\x04fromB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_store_shard_shardpb_entry_proto_rawDescOnce sync.Once
@@ -376,16 +423,17 @@ func file_internal_store_shard_shardpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_entry_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*Header)(nil),              // 0: fanout.shard.Header
 	(*Range)(nil),               // 1: fanout.shard.Range
 	(*Numbering)(nil),           // 2: fanout.shard.Numbering
 	(*ApplyHash)(nil),           // 3: fanout.shard.ApplyHash
-	(*settingspb.Settings)(nil), // 4: fanout.settings.Settings
+	(*SplitComing)(nil),         // 4: fanout.shard.SplitComing
+	(*settingspb.Settings)(nil), // 5: fanout.settings.Settings
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
-	4, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
+	5, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
 	2, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
 	3, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
 	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
@@ -407,7 +455,7 @@ func file_internal_store_shard_shardpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_entry_proto_rawDesc), len(file_internal_store_shard_shardpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

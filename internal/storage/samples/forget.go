@@ -1,0 +1,29 @@
+package samples
+
+import "github.com/fanoutdb/fanout/internal/storage/samples/index"
+
+// Forget ends some series, whatever samples they have. It is the writer's. One that is created again gets a new id.
+//
+// Open views keep the series. Later ones have other Contents and a new epoch, since an id that was selected earlier
+// would still read its samples. Those leave the files once a checkpoint has forgotten them: see purge.go.
+func (db *DB) Forget(ids *index.Set) {
+	w := &db.writer
+	w.spans, w.forgot = w.spans.keeping(func(base ID) uint64 { return ^ids.Word(base) }), true
+	db.publish(func(l *layout) {
+		damage := l.contents.damage.Load()
+		l.spans, l.contents, l.epoch = w.spans, new(Contents), epochs.Add(1)
+		l.contents.damage.Store(damage)
+	})
+}
+
+// keeping returns a copy of the spans with only some series of each page. It shares their times, as freeze does.
+func (s *spans) keeping(word func(base ID) uint64) *spans {
+	kept := &spans{forgetting: epochs.Add(1)}
+	kept.next.Store(s.next.Load())
+	for base, p := range s.table.pages() {
+		if alive := p.alive.Load() & word(base); alive != 0 {
+			kept.setMarks(kept.sharePage(base, alive, p), marks{p.marks.current & alive, p.marks.previous & alive})
+		}
+	}
+	return kept
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/store/shard"
+)
+
+const (
+	// splitRetry is the pause before a split is tried again, or a replica is asked again whether it leads.
+	splitRetry = 200 * time.Millisecond
+	// splitTimeout bounds one try, most of which is the wait for a checkpoint.
+	splitTimeout = time.Minute
+	// splitPatience is how long splits may keep failing before the store logs why, and again.
+	splitPatience = 30 * time.Second
+)
+
+// A splitter is the goroutine that splits the shards which a store leads, one at a time, as the topology says.
+type splitter struct {
+	planned chan struct{} // holds a token after a new topology
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+func (s *splitter) wake() {
+	select {
+	case s.planned <- struct{}{}:
+	default:
+	}
+}
+
+func (s *splitter) close() {
+	s.stop()
+	s.running.Wait()
+}
+
+func (n *Node) startSplitter() {
+	ctx, stop := context.WithCancel(context.Background())
+	n.splitter.planned, n.splitter.stop = make(chan struct{}, 1), stop
+	n.splitter.running.Go(func() {
+		for quietSince := time.Now(); ; {
+			if err := n.splitLedShards(ctx); err == nil {
+				quietSince = time.Now()
+			} else if time.Since(quietSince) >= splitPatience && ctx.Err() == nil {
+				n.config.Logger.Warn("a shard has yet to split", "err", err)
+				quietSince = time.Now()
+			}
+			select {
+			case <-n.nextLookAtSplits():
+			case <-n.splitter.planned:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (n *Node) nextLookAtSplits() <-chan time.Time {
+	switch {
+	case len(n.topology.Load().Splits) == 0:
+		return nil
+	case slices.ContainsFunc(n.Shards(), n.mustSplit):
+		return time.After(splitRetry)
+	}
+	return time.After(10 * splitRetry) // A shard that has yet to split may move here.
+}
+
+// splitLedShards makes all the splits that it can, and returns why one of the others failed.
+func (n *Node) splitLedShards(ctx context.Context) (failed error) {
+	for _, r := range n.Shards() {
+		for again := true; again && r.Status().Leader && n.mustSplit(r); {
+			try, cancel := context.WithTimeout(ctx, splitTimeout)
+			split, err := r.Split(try)
+			cancel()
+			if err != nil {
+				failed = err
+			}
+			again = split && err == nil
+		}
+	}
+	return failed
+}
+
+// mustSplit reports whether a replica has hashes that the topology gives to a child.
+func (n *Node) mustSplit(r *shard.Replica) bool {
+	owned := r.Status().Range
+	return slices.ContainsFunc(n.topology.Load().Splits, func(s topology.Split) bool { return s.Parent == r.ID && owned.Has(s.From) })
+}
