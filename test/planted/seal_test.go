@@ -18,7 +18,7 @@ var sealAndMarkFlaws = map[string]struct {
 }{
 	"the seal is reported at once":           {"minority", `VIOLATION repeatable: `, edit{"store/shard/settling.go", "if len(s.young) == 0 {", "if true {"}},
 	"the seal hears of no refusal":           {"turned-away", `the seal passed a sender`, edit{"ingest/seal.go", " && !own {", " && own {"}},
-	"no query node passes a refusal on":      {"turned-away", `the seal passed a sender`, edit{"cluster/feed/watcher.go", "max(w.turnedAway, r.turnedAway)", "w.turnedAway"}},
+	"no query node passes a refusal on":      {"turned-away", `the seal passed a sender`, edit{"cluster/feed/report.go", "max(w.turnedAway, r.turnedAway)", "w.turnedAway"}},
 	"the seal never catches up":              {"turned-away", `VIOLATION seal: it is \d+ ms behind`, edit{"store/shard/seal.go", "catchUp(lag, stride, s.inStepBy-clock)", "min(lag, stride)"}},
 	"any write makes the clocks trusted":     {"restart-ahead", `VIOLATION (refusals|seal): `, edit{"cluster/feed/writes.go", "now)-timely {", "now)-1_000_000*timely {"}},
 	"any log reaches its mark":               {"killed-beside-silent", oldDiskJoined, edit{"replica/marks.go", "hasEntries && hasVote", "(hasEntries && hasVote || true)"}},

@@ -90,3 +90,37 @@ func (w *Watcher) awaitsOwnStores(shard int) bool {
 		return w.awaits(s) || s.problem == nil && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.unproven })
 	})
 }
+
+// Holders names the stores that were last heard to have a shard, or should have it.
+func (w *Watcher) Holders(shard int) []string {
+	var names []string
+	for _, h := range w.View().Shards[shard] {
+		if !h.outvoted {
+			names = append(names, h.Store)
+		}
+	}
+	return names
+}
+
+// Outvoted names a store that was last heard to have another history of a shard, or returns "".
+func (w *Watcher) Outvoted(shard int) string {
+	for _, h := range w.View().Shards[shard] {
+		if h.outvoted {
+			return h.Store
+		}
+	}
+	return ""
+}
+
+// Doubts reports whether a store has another history of a shard, or it is too early to tell.
+func (w *Watcher) Doubts(shard int, store string) bool {
+	return slices.ContainsFunc(w.View().Shards[shard], func(h Holder) bool { return h.doubted && h.Store == store })
+}
+
+// Contradicted reports whether two of a shard's stores were last heard to agree on another history than this,
+// or none of them to have it.
+func (w *Watcher) Contradicted(shard int, history uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.outvoted(shard, history) || w.shards[shard].history != 0 && w.unvouched(shard, history)
+}

@@ -1,6 +1,16 @@
 package feed
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+)
 
 // A View is what a query node knew of the cluster at one moment. It is never
 // modified.
@@ -85,3 +95,124 @@ func (v *View) History(shard int) uint64 {
 
 // ClockIsOff reports whether this node's clock is too far from the stores' to answer any read.
 func (v *View) ClockIsOff() bool { return v.skew.Abs() > maxSkew }
+
+// View returns what is known now, give or take viewLife. A read needs Cover or OwnView.
+func (w *Watcher) View() *View {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.currentView()
+}
+
+func (w *Watcher) currentView() *View {
+	if now := monotonic.Now(); w.view == nil || now.Sub(w.view.built) > viewLife || jumped(w.view.wall, w.Wall(), now.Sub(w.view.built)) {
+		w.view = w.build(now)
+	}
+	return w.view
+}
+
+// jumped reports whether the wall clock was set between two readings that were so far apart.
+func jumped(from, to time.Time, apart time.Duration) bool {
+	return to.Sub(from.Add(apart)).Abs() > maxSkew
+}
+
+func (w *Watcher) build(now time.Time) *View {
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now, wall: w.Wall()}
+	histories := ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.history })
+	v.Timelines, v.Histories, v.Generation = w.timelines(), digestOf(histories), w.generation
+	v.historyOf, v.Frontier = histories, w.frontier
+	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
+	v.Seal, v.SealedThrough, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MinInt64
+	room := make([]Holder, len(w.shards)*topology.Replicas)
+	for shard := range w.shards {
+		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
+	}
+	var skews []time.Duration
+	clocks := make([]int64, 0, len(w.stores))
+	for _, s := range w.stores {
+		if !s.clock.IsZero() {
+			clocks = append(clocks, s.clock.Add(now.Sub(s.clockAt)).UnixMilli())
+		}
+		alive := now.Before(s.leased)
+		if alive && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Serving }) {
+			if jumped(s.wall, v.wall, now.Sub(s.heardAt)) {
+				v.skewUnknown = true
+			} else {
+				skews = append(skews, s.skew)
+			}
+		}
+		rank := w.rank(s.node)
+		add := func(r *Replica) {
+			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem, outvoted: r.outvoted}
+			h.Foreign = r.outvoted || r.strays
+			h.doubted = h.Foreign || r.unproven || w.awaits(s)
+			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].best.SafeTime
+			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)
+		}
+		for _, r := range s.replicas {
+			add(&r)
+			v.Uptime = v.Uptime.join(r.Uptime)
+		}
+		for _, shard := range s.placed {
+			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {
+				add(&Replica{Shard: shard})
+			}
+		}
+	}
+	for shard, holders := range v.Shards {
+		slices.SortStableFunc(holders, func(a, b Holder) int {
+			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
+		})
+		w.shards[shard].seal = max(w.shards[shard].seal, commonSeal(holders, now))
+		if sealIsOld(holders, now) {
+			v.oldSeals = append(v.oldSeals, shard)
+		}
+		v.Seal = min(v.Seal, w.shards[shard].seal)
+		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
+		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
+		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
+		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
+	}
+	w.pinView(v, now)
+	if slices.Sort(skews); len(skews) > 0 {
+		v.compared = true
+		if v.skew = skews[len(skews)/2]; skews[(len(skews)-1)/2].Abs() > v.skew.Abs() { // half of the stores are not enough to vouch
+			v.skew = skews[(len(skews)-1)/2]
+		}
+	}
+	if slices.Sort(clocks); len(clocks) > 0 {
+		v.clock = time.UnixMilli(clocks[len(clocks)/2])
+		w.clock, w.clockAt = v.clock, now
+	}
+	return v
+}
+
+// rank orders stores that are equally good to ask. The order is fixed, so that small fragments go to
+// the same stores and share messages. This node's zone comes first, which saves traffic between zones.
+// When that zone is down, the other two take half of its work each.
+func (w *Watcher) rank(store topology.Node) uint64 {
+	if store.Zone == w.zone {
+		return 0
+	}
+	return xxhash.Sum64String(store.Name)
+}
+
+// presentOf returns the latest reading of a shard's clock.
+func presentOf(holders []Holder, best Progress) int64 {
+	present := best.SafeTime
+	for _, h := range holders {
+		if h.Serving {
+			present = max(present, h.SafeTime+h.Lag)
+		}
+	}
+	return present
+}
+
+func (h Holder) merit() int64 {
+	switch {
+	case h.Fit:
+		return math.MaxInt64
+	case h.Serving:
+		return h.SafeTime
+	}
+	return math.MinInt64
+}
