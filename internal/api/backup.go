@@ -33,6 +33,9 @@ func (s *server) beginBackup(c *call) error {
 			return query.Stats{}, err
 		}
 		for shard := range s.Topology().Shards {
+			if !read.View.Layout.Has(shard) || read.Shards() != len(s.Topology().Shards) {
+				return query.Stats{}, failure.New(failure.Unavailable, "shards are splitting: try again")
+			}
 			p := ShardPoint{Index: read.Pin.Shards[shard].Index, Root: read.View.Roots[shard]}
 			for _, holder := range read.View.Shards[shard] {
 				if holder.Fit {

@@ -158,7 +158,7 @@ func (s *server) explain(c *call) error {
 		return blameQuery(err)
 	}
 	root := p.Explain()
-	e := Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: len(s.Topology().Shards), Plan: root, Text: root.String()}
+	e := Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: s.Query.Layout().Len(), Plan: root, Text: root.String()}
 	ctx, cancel := context.WithTimeout(c.Context(), costPatience)
 	defer cancel()
 	if cost, err := s.Query.Estimate(ctx, p, c.client, c.account); err == nil {

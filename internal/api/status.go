@@ -77,6 +77,8 @@ type ClusterStatus struct {
 	Shards          int           `json:"shards"`
 	Stores          []StoreStatus `json:"stores"`
 	Settings        Settings      `json:"settings"`
+	// UnbornShards have yet to split off their parents, and are not counted in Shards.
+	UnbornShards []int `json:"unbornShards,omitempty"`
 	// SilentQueryNodes names the topology's query nodes that this one does not hear.
 	SilentQueryNodes []string `json:"silentQueryNodes,omitempty"`
 	// SealAheadSeconds is how far the highest seal of any shard is past that node's clock, if it is.
@@ -121,14 +123,14 @@ type Health struct {
 	Lost       []int // no replica serves, so every query fails
 	Leaderless []int // writes wait
 	Short      []int // a replica is missing, lags or cannot write, and nothing fails
-	Moving     []int // more than three stores have it, or should
+	Moving     []int // more than three stores have it, or should; or it has yet to split off
 	Whole      []int
 }
 
 // Health judges every shard.
 func (c ClusterStatus) Health() Health {
 	type tally struct{ holders, serving, sound, leaders int }
-	shards := make([]tally, c.Shards)
+	shards := make([]tally, c.Shards+len(c.UnbornShards))
 	for _, s := range c.Stores {
 		for _, r := range s.Replicas {
 			t := &shards[r.Shard]
@@ -147,6 +149,8 @@ func (c ClusterStatus) Health() Health {
 	var h Health
 	for shard, t := range shards {
 		switch {
+		case slices.Contains(c.UnbornShards, shard):
+			h.Moving = append(h.Moving, shard)
 		case t.serving == 0:
 			h.Lost = append(h.Lost, shard)
 		case t.leaders == 0:
@@ -174,15 +178,22 @@ func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
 func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) }
 
 func (s *server) cluster() ClusterStatus {
-	t := s.Topology()
-	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: len(t.Shards), Settings: s.settings()}
+	t, layout := s.Topology(), s.Query.Layout()
+	status := ClusterStatus{Cluster: t.Cluster, TopologyVersion: t.Version, Node: s.Name, Shards: layout.Len(), Settings: s.settings()}
+	for shard := range max(len(t.Shards), layout.Span()) {
+		if !layout.Has(shard) {
+			status.UnbornShards = append(status.UnbornShards, shard)
+		}
+	}
 	status.SilentQueryNodes = s.Query.SilentQueryNodes()
 	status.AlertProblems = s.Rules.DeliveryProblems()
 	if err := s.Query.Readiness(); err != nil {
 		status.NodeProblem = err.Error()
 	}
 	for _, heard := range s.Query.Stores() {
-		status.Stores = append(status.Stores, storeStatus(heard, t))
+		store := storeStatus(heard, t)
+		store.Replicas = slices.DeleteFunc(store.Replicas, func(r ReplicaStatus) bool { return !layout.Has(r.Shard) })
+		status.Stores = append(status.Stores, store)
 		for _, r := range heard.Shards {
 			if heard.Reachable && r.Serving {
 				status.SealAheadSeconds = max(status.SealAheadSeconds, float64(r.Seal-s.Now().UnixMilli())/1000)

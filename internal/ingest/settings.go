@@ -162,7 +162,7 @@ func shardsBehind(w *feed.Watcher, version uint64) (behind []int) {
 			adopted[replica{s.Name, r.Shard}] = r.SettingsVersion >= version
 		}
 	}
-	for shard, holders := range w.View().Shards {
+	for shard, holders := range w.View().All() {
 		fit := func(h feed.Holder) bool { return h.Fit }
 		lags := func(h feed.Holder) bool { return h.Fit && !adopted[replica{h.Store, shard}] }
 		if !slices.ContainsFunc(holders, fit) || slices.ContainsFunc(holders, lags) {

@@ -22,6 +22,9 @@ const methodTask = "task"
 // helpers returns the other query nodes. They read at this query's pin,
 // so a task gives the same result wherever it runs.
 func (q *prepared) helpers() []shuffle.Helper {
+	if q.read.Pin.Layout != q.read.View.Layout { // A helper would take the pin for one of the view's.
+		return nil
+	}
 	var helpers []shuffle.Helper
 	for _, peer := range q.node.others() {
 		helpers = append(helpers, func(ctx context.Context, task shuffle.Task) (dispatch.Result, error) {
@@ -33,11 +36,11 @@ func (q *prepared) helpers() []shuffle.Helper {
 
 func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuffle.Task) (dispatch.Result, error) {
 	var e wire.Encoder
+	e.Uint64(q.read.View.Histories)
 	q.request.encode(&e)
 	q.read.Demand.Encode(&e)
 	q.read.Pin.Encode(&e)
 	task.Encode(&e)
-	e.Uint64(q.read.View.Histories)
 
 	started := time.Now()
 	reply, err := q.node.callWhile(ctx, q.node.worthWaitingFor, peer, methodTask, e.B)
@@ -75,16 +78,15 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
 	view := n.OwnView()
-	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), feed.DecodePin(d, len(view.Shards)), shuffle.DecodeTask(d)
-	histories := d.Uint64()
+	if histories := d.Uint64(); d.Err() == nil && histories != view.Histories {
+		return nil, failure.New(failure.Unavailable, "%s goes by other shards, or by another history of some shard", n.config.Name)
+	}
+	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), feed.DecodePin(d, view.Layout), shuffle.DecodeTask(d)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
 	if !n.Ready() {
 		return nil, failure.New(failure.Unavailable, "%s has not heard from every shard yet", n.config.Name)
-	}
-	if view.Histories != histories {
-		return nil, failure.New(failure.Unavailable, "%s goes by another history of some shard", n.config.Name)
 	}
 	account := n.config.Pool.OpenAs(request.class())
 	defer account.Close()

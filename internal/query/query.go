@@ -115,7 +115,7 @@ func New(config Config) *Node {
 	})
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View,
+		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, AwaitLayout: n.AwaitLayout,
 	})
 	n.topology.Store(config.Topology)
 	n.spent.fit(config.Topology)

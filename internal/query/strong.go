@@ -100,7 +100,7 @@ func (n *Node) allowCache(ctx context.Context, read *dispatch.Read) {
 	mark := n.CatchUp(ctx)
 	view := n.OwnView()
 	pin := view.Pin(read.Demand)
-	if view.Generation != read.View.Generation || pin.Watermark == 0 {
+	if view.Generation != read.View.Generation || pin.Watermark == 0 || pin.Layout != read.Pin.Layout {
 		return
 	}
 	for shard, strong := range read.Pin.Shards {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +51,23 @@ func (n *Node) serveReads() {
 
 var errHoldsUpWrites = failure.New(failure.Busy, "the query took so long that it kept memory from new samples: try again, select less, or raise the stores' --memory-limit")
 
-// scan runs a fragment on those of the shards that this store can vouch for.
+var errSplit = errors.New("a shard split during the scan")
+
+// scan runs a fragment on those of the shards that this store can vouch for. All replicas of a
+// shard split at about the same time, so a scan that this spoils is not left to another.
 func (n *Node) scan(ctx context.Context, job scatter.Job, asked []scatter.Shard, account *budget.Account) (scatter.Scan, error) {
+	for {
+		result, err := n.scanOnce(ctx, job, asked, account)
+		if err != errSplit {
+			return result, err
+		}
+		if result.Partial != nil {
+			result.Partial.Release()
+		}
+	}
+}
+
+func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Shard, account *budget.Account) (scatter.Scan, error) {
 	result := scatter.Scan{AsOf: math.MaxInt64}
 	var noQuorum map[int]error
 	if job.GetReadIndexes {
@@ -62,27 +76,23 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, asked []scatter.Shard,
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	yield := func() { stop(errHoldsUpWrites) }
-	shards := make([]scan.Shard, 0, len(asked))
-	vouched := make([]*samples.Contents, 0, len(asked)) // beside shards
+	replicas := make([]vouched, 0, len(asked))
 	for _, s := range asked {
-		db, contents, status, err := n.vouch(s, job.Demand)
-		if err = cmp.Or(noQuorum[s.ID], err); err != nil {
-			result.Problem = err.Error()
-			continue
+		miss, err := scatter.NoMiss, noQuorum[s.ID]
+		if err == nil {
+			replicas, miss, err = n.vouchFor(job, s, replicas)
 		}
-		if !job.Reaches(s.Pin, status.Applied, status.SafeTime) {
-			result.Problem, result.Miss = fmt.Sprintf("%s: %s", n.config.Name, n.progress(status).Shortfall()), scatter.NotReached
-			continue
+		if err != nil {
+			result.Problem, result.Miss = err.Error(), max(result.Miss, miss)
 		}
-		shards = append(shards, scan.Shard{
-			ID: s.ID, Samples: db, Selections: n.selections, Yield: yield,
-			HiddenBefore: &job.Demand.HiddenBefore, Pin: cmp.Or(s.Pin.Index, status.Applied),
-		})
-		vouched = append(vouched, contents)
-		result.AsOf = min(result.AsOf, status.SafeTime)
 	}
-	if len(shards) == 0 {
+	if len(replicas) == 0 {
 		return result, nil
+	}
+	shards := make([]scan.Shard, len(replicas))
+	for i, v := range replicas {
+		shards[i] = scan.Shard{ID: v.id, Samples: v.db, Selections: n.selections, Yield: yield, HiddenBefore: &job.Demand.HiddenBefore, Pin: v.pin}
+		result.AsOf = min(result.AsOf, v.safeTime)
 	}
 	if err := account.Reserve(plan.DecodedBytes(job.Fragment)); err != nil {
 		return result, err
@@ -99,20 +109,28 @@ func (n *Node) scan(ctx context.Context, job scatter.Job, asked []scatter.Shard,
 	if err != nil && context.Cause(ctx) == errHoldsUpWrites {
 		err = errHoldsUpWrites
 	}
-	for i, s := range shards {
+	pinLost := scatter.Forgotten
+	for _, v := range replicas {
 		// What was read from a replica that has since been found damaged, or
-		// replaced, is void, and so is any error that it led to.
-		r, lost := n.serving(s.ID)
-		if lost == nil {
-			result.Ends = append(result.Ends, feed.End{Shard: s.ID, Era: r.Reached()}) // first: a replacement sets it back
+		// replaced, or split, is void, and so is any error that it led to.
+		r, lost := n.serving(v.id)
+		if v.heir {
+			result.Unlist(v.id)
+			pinLost = scatter.OtherRange
+		} else if lost == nil {
+			result.Ends = append(result.Ends, feed.End{Shard: v.id, Era: r.Reached()}) // first: a replacement sets it back
 		}
-		if lost != nil || r.Samples().Contents() != vouched[i] {
-			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, s.ID)
+		switch {
+		case lost == nil && r.Samples().Contents() == v.contents:
+		case lost == nil && v.hasSplit(r.Status()):
+			return result, errSplit
+		default:
+			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, v.id)
 		}
 	}
 	if errors.Is(err, samples.ErrPinLost) {
 		problem := fmt.Sprintf("%s: %v: select less, or raise the stores' --memory-limit", n.config.Name, err)
-		return scatter.Scan{Problem: problem, Miss: scatter.Forgotten, Size: result.Size, Worked: result.Worked}, nil
+		return scatter.Scan{Problem: problem, Miss: pinLost, Size: result.Size, Worked: result.Worked}, nil
 	}
 	return result, err
 }
@@ -140,27 +158,6 @@ func (n *Node) readIndexes(ctx context.Context, asked []scatter.Shard) (scatter.
 	}
 	all.Wait()
 	return indexes, failed
-}
-
-// vouch returns the samples of a shard's replica, and its status, if it meets a demand.
-// That holds for as long as they have those contents: a repair installs older ones, and then replays the log.
-func (n *Node) vouch(s scatter.Shard, demand feed.Demand) (*samples.DB, *samples.Contents, shard.Status, error) {
-	r, err := n.serving(s.ID)
-	if err != nil {
-		return nil, nil, shard.Status{}, err
-	}
-	contents := r.Samples().Contents() // first: a replica stops serving before they are replaced
-	status := r.Status()
-	if p := n.progress(status); !demand.MetBy(p) {
-		return nil, nil, status, fmt.Errorf("%s: %s", n.config.Name, p.Shortfall())
-	}
-	if !s.Allows(status.History) {
-		return nil, nil, status, fmt.Errorf("%s has another history of shard %d than the query node has heard of", n.config.Name, s.ID)
-	}
-	if status.DeletedBefore > demand.HiddenBefore {
-		return nil, nil, status, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
-	}
-	return r.Samples(), contents, status, nil
 }
 
 func (n *Node) progress(s shard.Status) feed.Progress {
@@ -204,6 +201,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.Uptime, report.Timeline, report.Ancestors, report.Risk = r.Uptime(), r.Timeline(), status.Ancestors, status.Risk
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
 		report.Applied, report.Written = status.Applied, r.Written()
+		report.Births, report.Children = status.Births, len(childrenOf(r.ID, status.Births))
 		report.ClockTrusted = r.ClockTrusted()
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {

@@ -8,7 +8,7 @@ import (
 )
 
 var tornRatios = map[string]edit{
-	"each replica reads its latest state": {"store/read.go", "cmp.Or(s.Pin.Index, status.Applied)", "status.Applied"},
+	"each replica reads its latest state": {"store/vouch.go", "cmp.Or(s.Pin.Index, status.Applied)", "status.Applied"},
 	"a side of a ratio may be stale":      {"query/root/root.go", "reader.Role = r.plan.RoleOf(n)", "reader.Role = plan.Alone"},
 }
 

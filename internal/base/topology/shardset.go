@@ -43,6 +43,12 @@ func (s *ShardSet) Add(shard int) {
 	s.words[shard/64] |= 1 << (shard % 64)
 }
 
+func (s *ShardSet) Remove(shard int) {
+	if s.Has(shard) {
+		s.words[shard/64] &^= 1 << (shard % 64)
+	}
+}
+
 // Union adds every shard of other.
 func (s *ShardSet) Union(other ShardSet) {
 	s.grow(len(other.words))

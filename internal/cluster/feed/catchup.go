@@ -84,10 +84,16 @@ func (w *Watcher) runRounds() {
 
 // whole reports whether all replicas are fit, and each shard has a leader. That has applied all that was committed before its term.
 func (v *View) whole() bool {
-	return !slices.ContainsFunc(v.Shards, func(holders []Holder) bool {
-		return slices.ContainsFunc(holders, func(h Holder) bool { return !h.Fit }) || !slices.ContainsFunc(holders, func(h Holder) bool { return h.leads })
-	})
+	for _, holders := range v.All() {
+		if slices.ContainsFunc(holders, func(h Holder) bool { return !h.Fit }) || !slices.ContainsFunc(holders, func(h Holder) bool { return h.leads }) {
+			return false
+		}
+	}
+	return true
 }
+
+// hasFitQuorum takes holders that are sorted best first.
+func hasFitQuorum(holders []Holder) bool { return len(holders) >= quorum && holders[quorum-1].Fit }
 
 // catchUp is one round.
 func (w *Watcher) catchUp() Mark {
@@ -102,11 +108,10 @@ func (w *Watcher) catchUp() Mark {
 	whole := w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
 	furthest := ofEachShard(w.shards, func(r *shardRecord) Progress { return r.best })
 	applied, led := w.appliedBy(heard)
-	holders := w.view.Shards
+	polled := w.view
 	// Without a leader, followers would not soon hear of the commit. Nor would one that is not fit soon get there.
 	awaited := func(r Replica) bool {
-		fit := len(holders[r.Shard]) >= quorum && holders[r.Shard][quorum-1].Fit
-		return fit && led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
+		return hasFitQuorum(polled.holdersOf(r.Shard)) && led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
 	}
 	for pause := time.Millisecond; !monotonic.Now().Before(w.impatientUntil); pause += pause / 2 {
 		behind := slices.DeleteFunc(slices.Clone(heard), func(s *store) bool { return !slices.ContainsFunc(s.replicas, awaited) })
@@ -129,11 +134,14 @@ func (w *Watcher) catchUp() Mark {
 		w.view = w.build(monotonic.Now())
 	}
 	pin := w.view.pin
-	if w.generation != generation || pin.Watermark == 0 || slices.Contains(applied, 0) {
+	if w.generation != generation || pin.Watermark == 0 || pin.Layout != polled.Layout {
 		return Mark{}
 	}
-	for shard, best := range furthest {
-		whole = whole && pin.Shards[shard].Index >= best.Written
+	for shard := range pin.Layout.All() {
+		if applied[shard] == 0 {
+			return Mark{}
+		}
+		whole = whole && pin.Shards[shard].Index >= furthest[shard].Written
 	}
 	return Mark{pin.Watermark, whole}
 }
@@ -144,7 +152,7 @@ func (w *Watcher) appliedBy(stores []*store) (applied []uint64, led []bool) {
 	applied, led = make([]uint64, len(w.shards)), make([]bool, len(w.shards))
 	for _, s := range stores {
 		for _, r := range s.replicas {
-			if s.problem == nil && r.Serving {
+			if s.problem == nil && r.Serving && w.fits(&r) {
 				each[r.Shard], led[r.Shard] = append(each[r.Shard], r.Applied), led[r.Shard] || r.Leader
 			}
 		}

@@ -37,7 +37,10 @@ func (w *Watcher) holdsBack(s *store, r report) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.heldBack = slices.ContainsFunc(r.replicas, func(r Replica) bool {
-		return r.Serving && r.Shard < len(w.shards) && r.SafeTime > w.shards[r.Shard].best.SafeTime+outOfSight && r.Timeline.End().ID != w.shards[r.Shard].timeline.End().ID
+		if !w.Layout().Has(r.Shard) {
+			return r.Serving && r.SafeTime > w.heard+outOfSight
+		}
+		return r.Serving && r.SafeTime > w.shards[r.Shard].best.SafeTime+outOfSight && r.Timeline.End().ID != w.shards[r.Shard].timeline.End().ID
 	})
 	return s.heldBack
 }
@@ -95,6 +98,8 @@ func (w *Watcher) ask(name string, own []memory, settle func()) {
 func (w *Watcher) takeOver(theirs map[int]memory, asked []memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.makeRecords(len(theirs))
+	asked = slices.Concat(asked, make([]memory, len(w.shards)-len(asked)))
 	for shard := range w.shards {
 		for _, m := range append([]memory{theirs[shard]}, theirs[shard].besides...) {
 			if m.besides = nil; m.laterThan(w.memoryOf(shard)) {

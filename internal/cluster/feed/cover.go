@@ -56,7 +56,7 @@ func (w *Watcher) cover(ctx context.Context, mint, maxt, end int64, view func() 
 		}
 		missing = slices.DeleteFunc(missing, func(shard int) bool {
 			holders := v.Shards[shard]
-			return waited < longestWait && w.awaited(holders, began, now) || waited < electionWait && electing(holders, plain, now)
+			return waited < longestWait && (w.awaited(holders, began, now) || v.awaitsSplit(shard, now)) || waited < electionWait && electing(holders, plain, now)
 		})
 		if len(missing) > 0 {
 			return nil, Demand{}, v.lost(missing, now)
@@ -96,18 +96,18 @@ func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 		v, now := w.OwnView(), monotonic.Now()
 		var lost []int
 		heard := 0
-		for shard, holders := range v.Shards {
+		for shard, holders := range v.All() {
 			switch {
 			case slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) && !h.leased.Add(-Lease).Before(since) }):
 				heard++
-			case !w.awaited(holders, since, now) && !slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) }):
+			case !w.awaited(holders, since, now) && !v.awaitsSplit(shard, now) && !slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) }):
 				lost = append(lost, shard)
 			}
 		}
 		if len(lost) > 0 {
 			return v.lost(lost, now)
 		}
-		if heard == len(v.Shards) || !w.awaitView(ctx) {
+		if heard == v.Layout.Len() || !w.awaitView(ctx) {
 			return nil
 		}
 	}
@@ -144,7 +144,7 @@ func (v *View) Covers(d Demand) bool { return len(v.uncovered(d, monotonic.Now()
 // uncovered returns the shards for which no replica, under lease, vouches.
 func (v *View) uncovered(d Demand, now time.Time) (missing []int) {
 shards:
-	for shard, holders := range v.Shards {
+	for shard, holders := range v.All() {
 		for i := range holders {
 			if holders[i].meets(d, now) {
 				continue shards

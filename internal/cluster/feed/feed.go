@@ -11,6 +11,8 @@
 // Each read is pinned at an index of each shard that the reports name (pin.go). It may first
 // have all stores polled at once, so as to miss no write (catchup.go).
 //
+// The reports also say which shards have split, and so which own the hashes (splits.go).
+//
 // An idle query node gets most reports from another, and not from the stores (idle.go).
 //
 // The seal that clients are told covers only writes that every replica which answers must have (seal.go).
@@ -21,6 +23,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 const (
@@ -81,6 +85,10 @@ type Replica struct {
 	Root uint64
 	// Ancestors has each History from which this one descends, in 8 bytes, little-endian.
 	Ancestors string
+	// Children counts the shards that it has split off. Births are those that led to
+	// its shard, and then its children's. They are left out for a query node that knows them.
+	Children int
+	Births   []topology.Birth
 	// Problem says why it does not serve, cannot take writes or lags. It is empty if all is well.
 	Problem string
 	// Risk says why the shard could not spare a store, although this replica is well.

@@ -305,6 +305,7 @@ func TestTheFirstStoreToAnswerANewNodeMayHaveAnotherHistory(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				now, stores := time.Now(), []*store{{}, {}, {}}
 				w := &Watcher{now: time.Now, began: now, shards: []shardRecord{{placed: stores, best: Progress{SafeTime: math.MinInt64}}}, frontier: NewFrontier([]Timeline{nil})}
+				w.setLayout(topology.FirstLayout(1))
 				hear := func(i int, history uint64, err error) {
 					w.take(stores[i], report{replicas: []Replica{{History: history, Progress: Progress{Serving: true, SafeTime: 1000}}}}, time.Now(), err)
 				}

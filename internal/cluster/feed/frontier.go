@@ -60,6 +60,20 @@ func NewFrontier(heard []Timeline) *Frontier {
 	return &Frontier{heard: slices.Clone(heard), ahead: make([][]readEnd, len(heard))}
 }
 
+func (f *Frontier) makeRoom(shard int) {
+	for len(f.heard) <= shard {
+		f.heard, f.ahead = append(f.heard, nil), append(f.ahead, nil)
+	}
+}
+
+// inherit begins a child's log with what has been heard of its parent's.
+func (f *Frontier) inherit(b topology.Birth) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.makeRoom(b.Child)
+	f.heard[b.Child] = f.heard[b.Parent]
+}
+
 // Add takes note of how far a value has read. Call it before the value can be cached.
 func (f *Frontier) Add(ends Ends) {
 	if len(ends) == 0 {
@@ -69,7 +83,11 @@ func (f *Frontier) Add(ends Ends) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, end := range ends {
-		if end.Shard < 0 || end.Shard >= len(f.heard) || f.heard[end.Shard].Reaches(end.Era) {
+		if end.Shard < 0 || end.Shard >= topology.MaxShards {
+			continue
+		}
+		f.makeRoom(end.Shard) // Another query node may have heard of a split first.
+		if f.heard[end.Shard].Reaches(end.Era) {
 			continue
 		}
 		ahead := f.ahead[end.Shard]
@@ -87,7 +105,9 @@ func (f *Frontier) Ends() (ends Ends) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for shard, l := range f.heard {
-		ends = append(ends, End{shard, l.End()})
+		if len(l) > 0 {
+			ends = append(ends, End{shard, l.End()})
+		}
 		for _, r := range f.ahead[shard] {
 			ends = append(ends, End{shard, r.Era})
 		}

@@ -27,10 +27,10 @@ func (w *Watcher) vet(s *store, r Replica) Replica {
 	switch root := w.shards[r.Shard].root; {
 	case root != 0 && r.Root != 0 && r.Root != root:
 		return r.refused(otherRoot)
-	case w.outvoted(r.Shard, r.History) || w.unvouched(r.Shard, r.History):
+	case w.outvoted(r.Shard, r.History) || w.unvouched(r.Shard, r.History) && !w.isNewborn(r):
 		return r.refused(cmp.Or(r.Problem, otherHistory))
 	case w.tooEarlyFor(r) || !slices.Contains(w.shards[r.Shard].placed, s) && w.awaitsOwnStores(r.Shard):
-		return Replica{Shard: r.Shard, History: r.History, Problem: "this node has yet to hear the shard's other stores", unproven: true}
+		return r.doubted("this node has yet to hear the shard's other stores")
 	}
 	if why := w.objection(r); why != "" {
 		return r.refused(why)
@@ -41,6 +41,11 @@ func (w *Watcher) vet(s *store, r Replica) Replica {
 // refused returns the report of a replica that is neither read nor written.
 func (r Replica) refused(why string) Replica {
 	return Replica{Shard: r.Shard, History: r.History, Problem: why, outvoted: true}
+}
+
+// doubted returns the report of a replica that this node cannot judge yet.
+func (r Replica) doubted(why string) Replica {
+	return Replica{Shard: r.Shard, History: r.History, Problem: why, unproven: true}
 }
 
 // unvouched reports whether a history is new to this node, and none of the stores that should have the shard has it.
@@ -94,7 +99,7 @@ func (w *Watcher) awaitsOwnStores(shard int) bool {
 // Holders names the stores that were last heard to have a shard, or should have it.
 func (w *Watcher) Holders(shard int) []string {
 	var names []string
-	for _, h := range w.View().Shards[shard] {
+	for _, h := range w.View().holdersOf(shard) {
 		if !h.outvoted {
 			names = append(names, h.Store)
 		}
@@ -104,7 +109,7 @@ func (w *Watcher) Holders(shard int) []string {
 
 // Outvoted names a store that was last heard to have another history of a shard, or returns "".
 func (w *Watcher) Outvoted(shard int) string {
-	for _, h := range w.View().Shards[shard] {
+	for _, h := range w.View().holdersOf(shard) {
 		if h.outvoted {
 			return h.Store
 		}
@@ -114,7 +119,7 @@ func (w *Watcher) Outvoted(shard int) string {
 
 // Doubts reports whether a store has another history of a shard, or it is too early to tell.
 func (w *Watcher) Doubts(shard int, store string) bool {
-	return slices.ContainsFunc(w.View().Shards[shard], func(h Holder) bool { return h.doubted && h.Store == store })
+	return slices.ContainsFunc(w.View().holdersOf(shard), func(h Holder) bool { return h.doubted && h.Store == store })
 }
 
 // Contradicted reports whether two of a shard's stores were last heard to agree on another history than this,

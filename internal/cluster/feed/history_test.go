@@ -17,10 +17,12 @@ import (
 // watcherOfFour returns a node that polls nobody, the stores that should have its one shard, and one that the shard has left.
 func watcherOfFour() (w *Watcher, own []*store, left *store) {
 	now, own, left := monotonic.Now(), []*store{{}, {}, {}}, &store{node: topology.Node{Name: "left"}}
-	return &Watcher{
+	w = &Watcher{
 		now: time.Now, began: now, stores: append(own, left), frontier: NewFrontier([]Timeline{nil}),
 		shards: []shardRecord{{placed: own, best: Progress{SafeTime: math.MinInt64}, seal: math.MinInt64}},
-	}, own, left
+	}
+	w.setLayout(topology.FirstLayout(1))
+	return w, own, left
 }
 
 // The fourth store may have forked the shard under an old topology.

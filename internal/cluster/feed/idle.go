@@ -126,6 +126,9 @@ func (w *Watcher) takeForwarded(name string, r report, earliest, latest time.Tim
 	if s == nil || s.problem != nil || !w.isIdle() || !answers(w.peers.Get(name)) {
 		return
 	}
+	if slices.ContainsFunc(r.replicas, func(r Replica) bool { return !w.knowsSplitsOf(&r) }) {
+		return // Only its own poll gets the births.
+	}
 	w.takesForwarded, s.forwardedAt = true, monotonic.Now()
 	if !s.askedAt.IsZero() || !earliest.After(s.writtenBy) {
 		return // Reports must be taken in the order in which they were written.

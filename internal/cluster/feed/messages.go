@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed/feedpb"
 )
@@ -13,10 +14,11 @@ import (
 type poll struct {
 	epoch uint64 // of the last report that the query node has taken in
 	Writes
-	clocks   Clocks
-	settings settings.Settings // the newest that the query node knows of
-	since    map[int]int64     // for each shard, the stamp from which changes are wanted
-	pinAge   time.Duration     // of the oldest pin that the query node reads at
+	clocks      Clocks
+	settings    settings.Settings // the newest that the query node knows of
+	since       map[int]int64     // for each shard, the stamp from which changes are wanted
+	splitsKnown map[int]int       // for each of those that its layout has, 1 + its children there
+	pinAge      time.Duration     // of the oldest pin that the query node reads at
 }
 
 func (p poll) encode() []byte {
@@ -25,7 +27,7 @@ func (p poll) encode() []byte {
 		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Proto(), PinAgeMillis: p.pinAge.Milliseconds(),
 	}
 	for shard, stamp := range p.since {
-		m.Shards = append(m.Shards, &feedpb.ShardPoll{Shard: uint32(shard), Since: stamp, TrustedClock: p.TrustedClocks[shard]})
+		m.Shards = append(m.Shards, &feedpb.ShardPoll{Shard: uint32(shard), Since: stamp, TrustedClock: p.TrustedClocks[shard], SplitsKnown: uint32(p.splitsKnown[shard])})
 	}
 	return wire.Marshal(m)
 }
@@ -35,9 +37,10 @@ func decodePoll(b []byte) (p poll, err error) {
 	if err := wire.Unmarshal(b, &m); err != nil {
 		return poll{}, err
 	}
-	p = poll{epoch: m.Epoch, Writes: Writes{m.Writable, m.TurnedAway, map[int]int64{}}, clocks: Clocks{m.WallClock, m.ShardsClock}, since: map[int]int64{}}
+	p = poll{epoch: m.Epoch, Writes: Writes{m.Writable, m.TurnedAway, map[int]int64{}}, clocks: Clocks{m.WallClock, m.ShardsClock}, since: map[int]int64{}, splitsKnown: map[int]int{}}
 	for _, s := range m.Shards {
 		p.since[int(s.Shard)], p.TrustedClocks[int(s.Shard)] = s.Since, s.TrustedClock
+		p.splitsKnown[int(s.Shard)] = int(s.SplitsKnown)
 	}
 	p.pinAge = time.Duration(m.PinAgeMillis) * time.Millisecond
 	p.settings, err = settings.FromProto(m.Settings)
@@ -95,7 +98,7 @@ func (r *Replica) proto() *feedpb.Replica {
 	m := &feedpb.Replica{
 		Shard: uint32(r.Shard), Leader: r.Leader, History: r.History, Root: r.Root, Ancestors: []byte(r.Ancestors),
 		Problem: []byte(r.Problem), Risk: []byte(r.Risk), SyncMillis: r.SyncTime.Milliseconds(), Stalls: r.Stalls, Stuck: r.Stuck,
-		ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd,
+		ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd, Children: uint32(r.Children),
 		Progress: &feedpb.Progress{
 			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
 			HiddenBefore: r.HiddenBefore, Applied: r.Applied, Written: r.Written,
@@ -104,6 +107,11 @@ func (r *Replica) proto() *feedpb.Replica {
 	}
 	for _, era := range r.Timeline {
 		m.EraIds, m.EraEntries = append(m.EraIds, era.ID), append(m.EraEntries, era.Entries)
+	}
+	for _, b := range r.Births {
+		m.Births = append(m.Births, &feedpb.Birth{
+			Parent: uint32(b.Parent), Child: uint32(b.Child), First: uint64(b.Range.First), Last: uint64(b.Range.Last), Index: b.Index, Stamp: b.Stamp,
+		})
 	}
 	m.Changes = Changes(r.Changes).proto()
 	return m
@@ -127,7 +135,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 	*r = Replica{
 		Shard: int(m.Shard), Leader: m.Leader, History: m.History, Root: m.Root, Ancestors: string(m.Ancestors),
 		Problem: string(m.Problem), Risk: string(m.Risk), SyncTime: time.Duration(m.SyncMillis) * time.Millisecond, Stalls: m.Stalls, Stuck: m.Stuck,
-		ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd,
+		ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd, Children: int(m.Children),
 		Progress: Progress{
 			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
 			HiddenBefore: p.HiddenBefore, Applied: p.Applied, Written: p.Written,
@@ -136,6 +144,10 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 	}
 	for i, id := range m.EraIds {
 		r.Timeline = append(r.Timeline, Era{id, m.EraEntries[i]})
+	}
+	for _, b := range m.Births {
+		hashes := topology.Range{First: topology.Hash(b.First), Last: topology.Hash(b.Last)}
+		r.Births = append(r.Births, topology.Birth{Parent: int(b.Parent), Child: int(b.Child), Range: hashes, Index: b.Index, Stamp: b.Stamp})
 	}
 	r.Changes, err = changesOf(m.Changes)
 	return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed/feedpb"
 )
@@ -14,9 +15,10 @@ import (
 // A Pin names one state of each shard, by an index of its log. All of a query's fragments read those
 // states, whichever replica runs them and however much later. It is never modified.
 type Pin struct {
-	Shards []ShardPin // by shard
-	AsOf   int64      // the states have every write with an earlier stamp
-	At     time.Time  // when it was taken, by this node's clock
+	Layout *topology.Layout // the shards, and the hashes that each had in its state
+	Shards []ShardPin       // by shard
+	AsOf   int64            // the states have every write with an earlier stamp
+	At     time.Time        // when it was taken, by this node's clock
 	// Watermark orders it among this node's other pins. It is 0 if the pin may be neither before nor after some of them.
 	Watermark Watermark
 	// Heard says that the view which it came from, and every later one, has the changes of all its writes.
@@ -40,15 +42,16 @@ func (p *Pin) Encode(e *wire.Encoder) {
 	e.Message(m)
 }
 
-// DecodePin reads what Encode wrote for so many shards.
-func DecodePin(d *wire.Decoder, shards int) *Pin {
+// DecodePin reads what Encode wrote for the same layout.
+func DecodePin(d *wire.Decoder, layout *topology.Layout) *Pin {
+	shards := layout.Span()
 	var m feedpb.Pin
 	d.Message(&m)
 	if len(m.Least) != shards || len(m.Index) != shards {
 		d.Fail(wire.ErrMalformed)
 		return nil
 	}
-	p := &Pin{Shards: make([]ShardPin, shards), AsOf: m.AsOf, At: monotonic.Now()}
+	p := &Pin{Layout: layout, Shards: make([]ShardPin, shards), AsOf: m.AsOf, At: monotonic.Now()}
 	for shard := range p.Shards {
 		p.Shards[shard] = ShardPin{m.Least[shard], m.Index[shard]}
 	}
@@ -74,10 +77,10 @@ func (h *Holder) meets(d Demand, now time.Time) bool {
 //
 // Pins do not move back, unless no replica in reach has got as far as the last one.
 func (w *Watcher) pinView(v *View, now time.Time) {
-	p := &Pin{Shards: make([]ShardPin, len(v.Shards)), AsOf: math.MaxInt64, At: now, Heard: true}
+	p := &Pin{Layout: v.Layout, Shards: make([]ShardPin, len(v.Shards)), AsOf: math.MaxInt64, At: now, Heard: true}
 	v.pin, v.pinnedBy = p, make([]*Holder, len(v.Shards))
 	watermark, ordered := Watermark(w.generation<<48+1), true // indexes go back with a new generation
-	for shard, holders := range v.Shards {
+	for shard, holders := range v.All() {
 		record := &w.shards[shard]
 		var by *Holder
 		for i := range holders {
@@ -127,8 +130,8 @@ func (v *View) Pin(d Demand) *Pin {
 // LowestPin is Pin for a read that may have to use any replica which meets its demand, however far that one lags.
 func (v *View) LowestPin(d Demand) *Pin {
 	now := monotonic.Now()
-	p := &Pin{Shards: make([]ShardPin, len(v.Shards)), AsOf: math.MaxInt64, At: v.built, Heard: true}
-	for shard, holders := range v.Shards {
+	p := &Pin{Layout: v.Layout, Shards: make([]ShardPin, len(v.Shards)), AsOf: math.MaxInt64, At: v.built, Heard: true}
+	for shard, holders := range v.All() {
 		var lowest, furthest position
 		for i := range holders {
 			h := &holders[i]

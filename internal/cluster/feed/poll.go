@@ -41,6 +41,8 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 			sleep(ctx, retryAfter)
 		case r.epoch != epoch: // the next poll acknowledges it
 			epoch, gap = r.epoch, leastGap
+		case w.isSplitting(s):
+			polled, _ = s.rest(ctx, leastGap)
 		case gap < pollTime:
 			polled, _ = s.rest(ctx, gap)
 			gap *= 2
@@ -98,11 +100,15 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.stampRefusal()
 	p := poll{
 		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
-		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, pinAge: w.held.age(),
+		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, splitsKnown: map[int]int{}, pinAge: w.held.age(),
 	}
 	ask := func(shard int) {
+		if !w.Layout().Has(shard) { // If it is born, it will have been heard at least so far.
+			p.since[shard] = w.heard
+			return
+		}
 		record := &w.shards[shard]
-		p.since[shard] = record.best.SafeTime
+		p.since[shard], p.splitsKnown[shard] = record.best.SafeTime, 1+w.Layout().Children(shard)
 		if record.clock.trusted {
 			p.TrustedClocks[shard] = record.clock.read(s.askedAt)
 		}
@@ -114,4 +120,23 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 		ask(r.Shard)
 	}
 	return p
+}
+
+// pollHolders is pollSoon for the stores that have a shard, or should. The caller holds mu.
+func (w *Watcher) pollHolders(shard int) {
+	for _, s := range w.stores {
+		if slices.Contains(s.placed, shard) || s.has(shard) {
+			s.pollSoon()
+		}
+	}
+}
+
+// has reports whether the store's last report had a replica of a shard.
+func (s *store) has(shard int) bool {
+	for i := range s.replicas {
+		if s.replicas[i].Shard == shard {
+			return true
+		}
+	}
+	return false
 }

@@ -90,6 +90,11 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 
 	r.clock, r.replicas, r.setAside = p.now().UnixMilli(), p.source.Report(poll.since), p.SetAside()
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
+	for i := range r.replicas {
+		if replica := &r.replicas[i]; replica.Children < poll.splitsKnown[replica.Shard] {
+			replica.Births = nil
+		}
+	}
 	return r.encode(), nil
 }
 

@@ -1,12 +1,14 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
@@ -33,11 +35,20 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	s.wall = wall.Round(0)
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	s.pollers, w.turnedAway = r.pollers, max(w.turnedAway, r.turnedAway)
-	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= len(w.shards) })
+	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= topology.MaxShards })
 	r.replicas = s.replicas
 	s.last, s.forwardable, s.seenUntil = r, nil, s.leased
+	slices.SortFunc(s.replicas, func(a, b Replica) int { return a.Shard - b.Shard }) // parents first
+	for _, replica := range s.replicas {
+		w.makeRecords(replica.Shard + 1)
+		w.learnSplits(s, replica)
+	}
 	for i, replica := range s.replicas {
-		s.replicas[i] = w.vet(s, replica)
+		if w.knowsSplitsOf(&replica) {
+			s.replicas[i] = w.vet(s, replica)
+		} else {
+			s.replicas[i] = replica.doubted(cmp.Or(replica.Problem, unheardOfSplit))
+		}
 	}
 	if w.trace(s, sent, s.heardAt); !sent.After(w.forgotAt) { // the poll asked only for the latest changes
 		w.void(s)
@@ -45,7 +56,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	}
 	resum := false // Going through all shards for each report would cost the square of their number.
 	for _, replica := range s.replicas {
-		if !replica.Serving {
+		if !replica.Serving || !w.fits(&replica) {
 			continue
 		}
 		clock := time.UnixMilli(replica.SafeTime + replica.Lag)
@@ -93,7 +104,7 @@ func (w *Watcher) addChanges(changes []Change) {
 func (w *Watcher) sumUpShards() {
 	w.heard = math.MaxInt64
 	trusted := true
-	for shard := range w.shards {
+	for shard := range w.Layout().All() {
 		w.heard = min(w.heard, w.shards[shard].best.SafeTime)
 		trusted = trusted && w.shards[shard].clock.trusted
 	}

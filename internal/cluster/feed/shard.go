@@ -11,6 +11,9 @@ type shardRecord struct {
 	clock  clockCopy
 	pinned position // the furthest that a view has pinned
 
+	splitAt   int64 // the stamp of the last split in which it had a part
+	splitting bool  // that was within splitTime, and it has had no quorum of fit replicas since
+
 	// These name the log that the node goes by, and that best and seal are about.
 	timeline      Timeline
 	history, root uint64 // as in a Replica
@@ -24,12 +27,13 @@ type shardRecord struct {
 	parted    bool     // the shard has been seen to commit without that; see wentBack
 }
 
-func newShardRecords(n int) []shardRecord {
-	records := make([]shardRecord, n)
-	for i := range records {
-		records[i].forgetProgress()
+// makeRecords sees to it that there are at least so many.
+func (w *Watcher) makeRecords(n int) {
+	for len(w.shards) < n {
+		var r shardRecord
+		r.forgetProgress()
+		w.shards = append(w.shards, r)
 	}
-	return records
 }
 
 func (r *shardRecord) forgetProgress() {

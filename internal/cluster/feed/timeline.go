@@ -79,7 +79,7 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 	for i, r := range s.replicas {
 		known := w.shards[r.Shard].timeline
 		switch {
-		case !r.Serving, r.Timeline.End() != known.End() && known.Reaches(r.Timeline.End()):
+		case !r.Serving, !w.Layout().Has(r.Shard), r.Timeline.End() != known.End() && known.Reaches(r.Timeline.End()):
 			continue
 		case r.Timeline.Reaches(known.End()):
 		case r.Lag > liveLag.Milliseconds() || w.commits(r.Shard, now):
@@ -94,7 +94,8 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 			continue
 		}
 		w.goBy(r)
-		if w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) || !r.Timeline.Reaches(known.End()) {
+		replaced := w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) || !r.Timeline.Reaches(known.End())
+		if w.undoSplits(&r, replaced) || replaced {
 			changed = true
 		}
 	}
@@ -118,9 +119,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	ctx, cancel := context.WithTimeout(ctx, Lease)
 	defer cancel()
 	w.mu.Lock()
-	for _, s := range w.shards[shard].placed {
-		s.pollSoon()
-	}
+	w.pollHolders(shard)
 	w.mu.Unlock()
 	for sleep(ctx, leastGap) && !heard() {
 	}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -36,15 +37,18 @@ type View struct {
 	Generation uint64
 	// Frontier is that of the generation. Unlike the rest, it moves on.
 	Frontier *Frontier
-	// Histories is the same on query nodes that go by the same history of every shard.
+	// Histories is the same on query nodes that go by the same shards, and the same history of each.
 	Histories uint64
 	// Roots has each shard's Replica.Root.
 	Roots []uint64
-	// Shards lists the holders of each shard, the best to ask first.
+	// Layout has the shards that all of this is about.
+	Layout *topology.Layout
+	// Shards lists the holders of each of those, the best to ask first. It is empty at the gaps in their numbers: see All.
 	Shards [][]Holder
 
-	historyOf   []uint64 // by shard
-	oldSeals    []int    // the shards of which sealIsOld
+	historyOf   []uint64          // by shard
+	oldSeals    []int             // the shards of which sealIsOld
+	splitting   topology.ShardSet // see shardRecord
 	pin         *Pin
 	pinnedBy    []*Holder // by shard: a replica that is no further than pin, or nil if none serves
 	built       time.Time
@@ -71,6 +75,24 @@ type Holder struct {
 	leased         time.Time // Progress counts until then
 	problem        error     // why the last poll failed
 	replicaProblem string    // the replica's own Problem
+}
+
+// All yields the view's shards, each with its holders.
+func (v *View) All() iter.Seq2[int, []Holder] {
+	return func(yield func(int, []Holder) bool) {
+		for shard := range v.Layout.All() {
+			if !yield(shard, v.Shards[shard]) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) holdersOf(shard int) []Holder {
+	if !v.Layout.Has(shard) {
+		return nil
+	}
+	return v.Shards[shard]
 }
 
 // Demand returns what a replica must have to answer a query that ends at end,
@@ -116,14 +138,15 @@ func jumped(from, to time.Time, apart time.Duration) bool {
 }
 
 func (w *Watcher) build(now time.Time) *View {
-	v := &View{Heard: w.heard, Changes: w.changes.list(), Shards: make([][]Holder, len(w.shards)), built: now, wall: w.Wall()}
+	layout := w.Layout()
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Layout: layout, Shards: make([][]Holder, layout.Span()), built: now, wall: w.Wall()}
 	histories := ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.history })
-	v.Timelines, v.Histories, v.Generation = w.timelines(), digestOf(histories), w.generation
+	v.Timelines, v.Histories, v.Generation = w.timelines(), digestIn(layout, histories), w.generation
 	v.historyOf, v.Frontier = histories, w.frontier
 	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
 	v.Seal, v.SealedThrough, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MinInt64
-	room := make([]Holder, len(w.shards)*topology.Replicas)
-	for shard := range w.shards {
+	room := make([]Holder, layout.Len()*topology.Replicas)
+	for shard := range layout.All() {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
 	}
 	var skews []time.Duration
@@ -142,7 +165,13 @@ func (w *Watcher) build(now time.Time) *View {
 		}
 		rank := w.rank(s.node)
 		add := func(r *Replica) {
+			if !layout.Has(r.Shard) {
+				return
+			}
 			h := Holder{Store: s.node.Name, Progress: r.Progress, leads: r.Leader, rank: rank, leased: s.leased, problem: s.problem, replicaProblem: r.Problem, outvoted: r.outvoted}
+			if h.Serving && !w.fits(r) {
+				h.Progress, h.replicaProblem = Progress{}, cmp.Or(r.Problem, "it has yet to split")
+			}
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].best.SafeTime
@@ -153,12 +182,12 @@ func (w *Watcher) build(now time.Time) *View {
 			v.Uptime = v.Uptime.join(r.Uptime)
 		}
 		for _, shard := range s.placed {
-			if !slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard }) {
+			if !s.has(shard) {
 				add(&Replica{Shard: shard})
 			}
 		}
 	}
-	for shard, holders := range v.Shards {
+	for shard, holders := range v.All() {
 		slices.SortStableFunc(holders, func(a, b Holder) int {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
@@ -172,6 +201,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
 	}
+	w.reviewSplits(v)
 	w.pinView(v, now)
 	if slices.Sort(skews); len(skews) > 0 {
 		v.compared = true

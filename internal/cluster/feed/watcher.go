@@ -42,12 +42,14 @@ type Watcher struct {
 	rounds       chan *round    // has nextRound, until that begins
 	consulted    chan time.Time // has the time at which consult last asked, unless it is asking
 
-	held heldPins
+	held   heldPins
+	layout atomic.Pointer[topology.Layout] // changes only under mu
 
 	mu          sync.Mutex
 	zone        string
 	stores      []*store      // in the topology's order
-	shards      []shardRecord // by shard
+	shards      []shardRecord // by shard, also for some that the layout lacks
+	listed      int           // how many shards the topology has
 	generation  uint64        // how often it has had to forget their progress
 	forgotAt    time.Time
 	frontier    *Frontier
@@ -116,13 +118,15 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w := &Watcher{name: name, cluster: t.Cluster, peers: peers, now: now, began: monotonic.Now(), heard: math.MinInt64, writable: math.MinInt64, queryPeers: map[string]*queryPeer{}}
 	w.usedAt = w.began
 	w.ctx, w.close = context.WithCancel(context.Background())
-	w.shards = newShardRecords(len(t.Shards))
+	w.layout.Store(topology.FirstLayout(t.FirstShards()))
+	w.makeRecords(t.FirstShards())
 	w.frontier = NewFrontier(w.timelines())
 	var recalled map[int]memory
 	if memoryPath != "" {
 		recalled, w.memoryErr = readMemories(memoryPath, t)
 	}
 	if memoryPath != "" && w.memoryErr == nil {
+		w.makeRecords(max(len(recalled), len(t.Shards)))
 		for shard := range w.shards {
 			r := &w.shards[shard]
 			r.recalled = recalled[shard]
@@ -161,7 +165,8 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	for _, s := range w.stores {
 		gone[s.node.Name] = s
 	}
-	w.stores = nil
+	w.stores, w.listed = nil, len(t.Shards)
+	w.makeRecords(w.listed)
 	for shard := range w.shards {
 		w.shards[shard].placed = nil
 	}
@@ -179,6 +184,7 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 			w.shards[shard].placed = append(w.shards[shard].placed, s)
 		}
 	}
+	w.placeUnlisted()
 	w.spareable, w.forwarders = map[string]*store{}, nil
 	for _, s := range w.stores[min(alwaysPolled, len(w.stores)):] {
 		w.spareable[s.node.Name] = s

@@ -26,6 +26,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 	for _, t := range a.shards {
 		e.Int(t.ID)
 		e.Uvarint(uint64(t.History))
+		e.Int(t.Children)
 		e.Uvarint(t.Pin.Index)
 		e.Uvarint(t.Pin.Index - t.Pin.Least)
 		if !a.merge {
@@ -55,8 +56,8 @@ func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 			return Job{}, nil, wire.ErrMalformed
 		}
 		seen.Add(shard)
-		history, index := d.Uvarint(), d.Uvarint()
-		routes[i].Shard = Shard{shard, uint32(history), feed.ShardPin{Least: index - d.Uvarint(), Index: index}}
+		history, children, index := d.Uvarint(), d.Int(), d.Uvarint()
+		routes[i].Shard = Shard{shard, uint32(history), children, feed.ShardPin{Least: index - d.Uvarint(), Index: index}}
 		for range d.CountUpTo(mostHolders) {
 			routes[i].stores = append(routes[i].stores, peers.Get(d.String()))
 		}

@@ -7,7 +7,9 @@ type Shard struct {
 	ID int
 	// History is the low half of the identity of the history that the query node goes by, or 0 if it knows of none.
 	History uint32
-	Pin     feed.ShardPin
+	// Children says how many have split off it, and so which hashes are asked for.
+	Children int
+	Pin      feed.ShardPin
 }
 
 // Allows reports whether a replica of that history may answer. Its store may have changed to it since its last report.
@@ -25,6 +27,7 @@ const (
 	NoMiss     Miss = iota
 	Forgotten       // the replica no longer knows which samples came after the pin
 	NotReached      // it has not applied the log that far
+	OtherRange      // it has other hashes than were asked for, because of a split
 	misses
 )
 

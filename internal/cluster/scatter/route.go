@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -24,9 +25,9 @@ func (s *Scatterer) routes(view *feed.View) []route {
 	if last := s.routing.Load(); last != nil && last.view == view {
 		return last.routes
 	}
-	all := make([]route, len(view.Shards))
-	stores := make([]*transport.Peer, 0, topology.Replicas*len(all))
-	for shard, holders := range view.Shards {
+	all := make([]route, 0, view.Layout.Len())
+	stores := make([]*transport.Peer, 0, topology.Replicas*cap(all))
+	for shard, holders := range view.All() {
 		from, fit := len(stores), 0
 		for _, holder := range holders {
 			if holder.Foreign {
@@ -37,8 +38,23 @@ func (s *Scatterer) routes(view *feed.View) []route {
 				fit++
 			}
 		}
-		all[shard] = route{Shard{ID: shard, History: uint32(view.History(shard))}, stores[from:], fit}
+		all = append(all, route{Shard{ID: shard, History: uint32(view.History(shard)), Children: view.Layout.Children(shard)}, stores[from:], fit})
 	}
 	s.routing.Store(&routing{view, all})
 	return all
+}
+
+// routesAsOf returns the routes for the shards of an earlier layout, whose stores also answer for their later children.
+func routesAsOf(layout *topology.Layout, newest []route) ([]route, error) {
+	all := make([]route, 0, layout.Len())
+	for _, r := range newest {
+		if layout.Has(r.ID) {
+			r.Children = layout.Children(r.ID)
+			all = append(all, r)
+		}
+	}
+	if len(all) < layout.Len() {
+		return nil, failure.New(failure.Unavailable, "a split was undone by a restore during the query: try again")
+	}
+	return all, nil
 }

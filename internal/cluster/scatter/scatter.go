@@ -19,6 +19,7 @@
 package scatter
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -55,14 +56,16 @@ type Job struct {
 	Pins []feed.ShardPin
 
 	// These are not sent.
-	SizeOnly bool          // it reads only indexes, so the metrics leave it out
-	Linger   time.Duration // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
+	Layout   *topology.Layout // that of Pins; nil for the view's
+	SizeOnly bool             // it reads only indexes, so the metrics leave it out
+	Linger   time.Duration    // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 
 // A Result is the merged answer of all shards, and how it came about. It has a
 // Partial, or else a Count, or else nothing but a Size that the job's class does not take.
 type Result struct {
 	cardinality.Answer
+	Layout *topology.Layout // the shards that were asked
 	// AsOf is the least safe time of the replicas that were read.
 	AsOf        int64
 	Ends        feed.Ends   // nothing beyond these was read
@@ -114,7 +117,15 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 
 // Run runs a job on every shard of a view.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
-	g := s.newGather(ctx, job, s.routes(view), account)
+	routes := s.routes(view)
+	if job.Layout != nil && job.Layout != view.Layout {
+		var err error
+		if routes, err = routesAsOf(job.Layout, routes); err != nil {
+			return Result{}, err
+		}
+	}
+	g := s.newGather(ctx, job, routes, account)
+	g.result.Layout = cmp.Or(job.Layout, view.Layout)
 	if len(job.Fragment) > largeFragment && len(g.shards) > directShards {
 		g.appointMergers()
 	}

@@ -92,7 +92,7 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 }
 
 func viewOf(layout *topology.Topology) *feed.View {
-	view := &feed.View{}
+	view := &feed.View{Layout: topology.FirstLayout(len(layout.Shards))}
 	for _, names := range layout.Shards {
 		var holders []feed.Holder
 		for _, name := range names {
@@ -489,7 +489,7 @@ func TestNoRouteLeadsToAReplicaOfAnotherLog(t *testing.T) {
 	require.NoError(t, err)
 	peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
 	defer peers.Close()
-	view := &feed.View{Shards: [][]feed.Holder{{{Store: "store-0"}, {Store: "store-1", Foreign: true}}}}
+	view := &feed.View{Layout: topology.FirstLayout(1), Shards: [][]feed.Holder{{{Store: "store-0"}, {Store: "store-1", Foreign: true}}}}
 	require.Equal(t, []*transport.Peer{peers.Get("store-0")}, New(peers, nil).routes(view)[0].stores)
 }
 

@@ -35,6 +35,16 @@ func (a Answer) Shards() (all topology.ShardSet) {
 	return all
 }
 
+// Unlist takes a shard out of Shards, since its series are to count as another's.
+func (a Answer) Unlist(shard int) {
+	if a.Partial != nil {
+		a.Partial.Shards.Remove(shard)
+	}
+	if a.Count != nil {
+		a.Count.Shards.Remove(shard)
+	}
+}
+
 // A Price is what it costs to run a fragment. A store knows it before it reads any sample.
 // It orders the store's queue, counts against the query's budgets, and shows in explain and stats.
 type Price struct {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -85,7 +86,7 @@ func (w *world) view() *feed.View {
 	frontier.Add(w.read)
 	return &feed.View{
 		Frontier: frontier, Heard: w.stamp, Latest: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
-		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation,
+		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation, Layout: topology.FirstLayout(1),
 	}
 }
 

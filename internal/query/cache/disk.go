@@ -127,7 +127,7 @@ func (f *folder) load(ctx context.Context) (dropped int) {
 func (f *folder) confirm(ctx context.Context, t *entry, ends feed.Ends, deadline time.Time) bool {
 	for {
 		v := f.view()
-		if ends.ReachedBy(v.Timelines) {
+		if v.Reaches(ends) {
 			t.basis.generation = v.Generation
 			return true
 		}

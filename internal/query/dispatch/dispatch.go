@@ -27,6 +27,8 @@ type Config struct {
 	Scatterer *scatter.Scatterer
 	Queue     *admit.Queue
 	View      func() *feed.View // the newest
+	// AwaitLayout returns once a read that has met a split is worth another try, or else why it is not.
+	AwaitLayout func(context.Context, feed.Demand) error
 }
 
 // A Dispatcher is what all of a query node's reads share.
@@ -142,6 +144,8 @@ const (
 	// A job that loses a shard after longRound may have been overtaken by a move or a restart. It goes out at most mostRounds times.
 	longRound  = 200 * time.Millisecond
 	mostRounds = 4
+	// MostSplits bounds how often a read is tried again because shards have split.
+	MostSplits = 100
 	// electionTime is how long the followers of a leader that has died may lack a strong read's index.
 	electionTime = 4 * time.Second
 )
@@ -150,14 +154,22 @@ const (
 // A job asks each store once, so it goes out again if a shard seems lost that the newest view still covers.
 func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, error) {
 	var failedAt time.Time
-	for rounds := 1; ; {
-		began := time.Now()
-		result, err := r.config.Scatterer.Run(ctx, job, r.config.View(), r.Account)
+	for rounds, splits := 1, 0; ; {
+		began, view := time.Now(), r.config.View()
+		result, err := r.config.Scatterer.Run(ctx, job, view, r.Account)
+		missed, _ := errors.AsType[scatter.PinMissed](err)
+		if missed.Miss == scatter.OtherRange && job.Pins != nil {
+			return result, err // Only the query can take another pin.
+		}
+		metSplit := missed.Miss == scatter.OtherRange || missed.Miss == scatter.NoMiss && failure.KindOf(err) == failure.Unavailable && view.IsSplitting()
+		if metSplit && splits < MostSplits && r.config.AwaitLayout(ctx, job.Demand) == nil {
+			splits++
+			continue
+		}
 		if failure.KindOf(err) != failure.Unavailable || !r.config.View().Covers(job.Demand) {
 			return result, err
 		}
 		failedAt = cmp.Or(failedAt, time.Now())
-		missed, _ := errors.AsType[scatter.PinMissed](err)
 		switch {
 		case missed.Miss == scatter.Forgotten, missed.Miss == scatter.NotReached && !r.Strong:
 			return result, err // Another pin is the quicker way.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,8 +64,8 @@ type Result struct {
 // write, past or future.
 func (r *Read) SealedThrough() int64 { return r.View.SealedThrough }
 
-// Shards returns how many shards the cluster has.
-func (r *Read) Shards() int { return len(r.View.Shards) }
+// Shards returns how many shards the read asks.
+func (r *Read) Shards() int { return cmp.Or(r.Pin.Layout, r.View.Layout).Len() }
 
 // GetReadIndexes makes the read a strong one: it asks each shard's leader for a read index, and
 // pins that. Only this step needs a quorum, and may wait seconds for one,
@@ -72,7 +73,7 @@ func (r *Read) Shards() int { return len(r.View.Shards) }
 func (r *Read) GetReadIndexes(ctx context.Context) error {
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
-	pin := &feed.Pin{Shards: make([]feed.ShardPin, r.Shards()), AsOf: r.View.Heard, At: monotonic.Now()}
+	pin := &feed.Pin{AsOf: r.View.Heard, At: monotonic.Now()}
 	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true}, r.View, r.Account)
 	if err != nil {
 		return err
@@ -80,6 +81,7 @@ func (r *Read) GetReadIndexes(ctx context.Context) error {
 	if result.Partial != nil {
 		result.Partial.Release()
 	}
+	pin.Layout, pin.Shards = result.Layout, make([]feed.ShardPin, result.Layout.Span())
 	for shard := range pin.Shards {
 		pin.Shards[shard] = feed.ShardPin{Least: result.ReadIndexes[shard], Index: result.ReadIndexes[shard]}
 	}
@@ -106,14 +108,14 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	var e wire.Encoder
 	f.Encode(&e)
 	pin := r.Pin
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Linger: r.Linger, SizeOnly: f.SizeOnly}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly}
 	if pin.Heard {
 		job.QuietSince = r.View.QuietSince(f.Window())
 	}
 	result, sent, err := r.run(ctx, f, job)
-	if _, missed := errors.AsType[scatter.PinMissed](err); missed && r.Unrelated && !r.Strong {
+	if missed, ok := errors.AsType[scatter.PinMissed](err); ok && r.Unrelated && (!r.Strong || missed.Miss == scatter.OtherRange) {
 		r.FellBehind()
-		job.Pins = nil
+		job.Pins, job.Layout, job.GetReadIndexes = nil, nil, r.Strong
 		result, sent, err = r.run(ctx, f, job)
 		pin = &feed.Pin{AsOf: result.AsOf, At: sent}
 	}

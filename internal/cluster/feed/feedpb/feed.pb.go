@@ -128,6 +128,7 @@ type ShardPoll struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	TrustedClock  int64                  `protobuf:"varint,3,opt,name=trusted_clock,json=trustedClock,proto3" json:"trusted_clock,omitempty"`
+	SplitsKnown   uint32                 `protobuf:"varint,4,opt,name=splits_known,json=splitsKnown,proto3" json:"splits_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *ShardPoll) GetSince() int64 {
 func (x *ShardPoll) GetTrustedClock() int64 {
 	if x != nil {
 		return x.TrustedClock
+	}
+	return 0
+}
+
+func (x *ShardPoll) GetSplitsKnown() uint32 {
+	if x != nil {
+		return x.SplitsKnown
 	}
 	return 0
 }
@@ -305,6 +313,8 @@ type Replica struct {
 	EraEntries      []uint64               `protobuf:"varint,17,rep,packed,name=era_entries,json=eraEntries,proto3" json:"era_entries,omitempty"` // beside era_ids
 	Changes         []*Change              `protobuf:"bytes,18,rep,name=changes,proto3" json:"changes,omitempty"`
 	ClockTrusted    bool                   `protobuf:"varint,19,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
+	Children        uint32                 `protobuf:"varint,20,opt,name=children,proto3" json:"children,omitempty"`
+	Births          []*Birth               `protobuf:"bytes,21,rep,name=births,proto3" json:"births,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -472,6 +482,104 @@ func (x *Replica) GetClockTrusted() bool {
 	return false
 }
 
+func (x *Replica) GetChildren() uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return 0
+}
+
+func (x *Replica) GetBirths() []*Birth {
+	if x != nil {
+		return x.Births
+	}
+	return nil
+}
+
+type Birth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Child         uint32                 `protobuf:"varint,2,opt,name=child,proto3" json:"child,omitempty"`
+	First         uint64                 `protobuf:"fixed64,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"fixed64,4,opt,name=last,proto3" json:"last,omitempty"`
+	Index         uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Stamp         int64                  `protobuf:"varint,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Birth) Reset() {
+	*x = Birth{}
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Birth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Birth) ProtoMessage() {}
+
+func (x *Birth) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Birth.ProtoReflect.Descriptor instead.
+func (*Birth) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Birth) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Birth) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Birth) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Birth) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Birth) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Birth) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serving       bool                   `protobuf:"varint,1,opt,name=serving,proto3" json:"serving,omitempty"`
@@ -489,7 +597,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[4]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +609,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[4]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +622,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetServing() bool {
@@ -592,7 +700,7 @@ type Uptime struct {
 
 func (x *Uptime) Reset() {
 	*x = Uptime{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[5]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +712,7 @@ func (x *Uptime) String() string {
 func (*Uptime) ProtoMessage() {}
 
 func (x *Uptime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[5]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +725,7 @@ func (x *Uptime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
 func (*Uptime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Uptime) GetThrough() int64 {
@@ -662,7 +770,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[6]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +782,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[6]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +795,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -744,7 +852,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[7]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +864,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[7]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +877,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetAsOf() int64 {
@@ -804,7 +912,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[8]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +924,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[8]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +937,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetTurnedAway() int64 {
@@ -856,7 +964,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[9]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +976,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[9]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +989,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForwardRequest) GetSince() int64 {
@@ -902,7 +1010,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[10]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1022,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[10]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1035,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forwarded) GetReports() []*ForwardedReport {
@@ -956,7 +1064,7 @@ type ForwardedReport struct {
 
 func (x *ForwardedReport) Reset() {
 	*x = ForwardedReport{}
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[11]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1076,7 @@ func (x *ForwardedReport) String() string {
 func (*ForwardedReport) ProtoMessage() {}
 
 func (x *ForwardedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[11]
+	mi := &file_internal_cluster_feed_feedpb_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1089,7 @@ func (x *ForwardedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedReport.ProtoReflect.Descriptor instead.
 func (*ForwardedReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForwardedReport) GetStore() string {
@@ -1027,11 +1135,12 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\fshards_clock\x18\x05 \x01(\x03R\vshardsClock\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12.\n" +
 	"\x06shards\x18\a \x03(\v2\x16.fanout.feed.ShardPollR\x06shards\x12$\n" +
-	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillis\"\\\n" +
+	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillis\"\x7f\n" +
 	"\tShardPoll\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12#\n" +
-	"\rtrusted_clock\x18\x03 \x01(\x03R\ftrustedClock\"\xf8\x02\n" +
+	"\rtrusted_clock\x18\x03 \x01(\x03R\ftrustedClock\x12!\n" +
+	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\xf8\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1f\n" +
@@ -1044,7 +1153,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\tset_aside\x18\b \x03(\fR\bsetAside\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc4\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8c\x05\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\bR\x06leader\x12\x18\n" +
@@ -1067,7 +1176,16 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\vera_entries\x18\x11 \x03(\x04R\n" +
 	"eraEntries\x12-\n" +
 	"\achanges\x18\x12 \x03(\v2\x13.fanout.feed.ChangeR\achanges\x12#\n" +
-	"\rclock_trusted\x18\x13 \x01(\bR\fclockTrusted\"\xf0\x01\n" +
+	"\rclock_trusted\x18\x13 \x01(\bR\fclockTrusted\x12\x1a\n" +
+	"\bchildren\x18\x14 \x01(\rR\bchildren\x12*\n" +
+	"\x06births\x18\x15 \x03(\v2\x12.fanout.feed.BirthR\x06births\"\x8b\x01\n" +
+	"\x05Birth\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
+	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\xf0\x01\n" +
 	"\bProgress\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1b\n" +
 	"\tsafe_time\x18\x02 \x01(\x03R\bsafeTime\x12\x12\n" +
@@ -1121,39 +1239,41 @@ func file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_feed_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Poll)(nil),                // 0: fanout.feed.Poll
 	(*ShardPoll)(nil),           // 1: fanout.feed.ShardPoll
 	(*Report)(nil),              // 2: fanout.feed.Report
 	(*Replica)(nil),             // 3: fanout.feed.Replica
-	(*Progress)(nil),            // 4: fanout.feed.Progress
-	(*Uptime)(nil),              // 5: fanout.feed.Uptime
-	(*Change)(nil),              // 6: fanout.feed.Change
-	(*Pin)(nil),                 // 7: fanout.feed.Pin
-	(*Relay)(nil),               // 8: fanout.feed.Relay
-	(*ForwardRequest)(nil),      // 9: fanout.feed.ForwardRequest
-	(*Forwarded)(nil),           // 10: fanout.feed.Forwarded
-	(*ForwardedReport)(nil),     // 11: fanout.feed.ForwardedReport
-	nil,                         // 12: fanout.feed.Report.PollersEntry
-	(*settingspb.Settings)(nil), // 13: fanout.settings.Settings
+	(*Birth)(nil),               // 4: fanout.feed.Birth
+	(*Progress)(nil),            // 5: fanout.feed.Progress
+	(*Uptime)(nil),              // 6: fanout.feed.Uptime
+	(*Change)(nil),              // 7: fanout.feed.Change
+	(*Pin)(nil),                 // 8: fanout.feed.Pin
+	(*Relay)(nil),               // 9: fanout.feed.Relay
+	(*ForwardRequest)(nil),      // 10: fanout.feed.ForwardRequest
+	(*Forwarded)(nil),           // 11: fanout.feed.Forwarded
+	(*ForwardedReport)(nil),     // 12: fanout.feed.ForwardedReport
+	nil,                         // 13: fanout.feed.Report.PollersEntry
+	(*settingspb.Settings)(nil), // 14: fanout.settings.Settings
 }
 var file_internal_cluster_feed_feedpb_feed_proto_depIdxs = []int32{
-	13, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
+	14, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
 	1,  // 1: fanout.feed.Poll.shards:type_name -> fanout.feed.ShardPoll
-	12, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
+	13, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
 	3,  // 3: fanout.feed.Report.replicas:type_name -> fanout.feed.Replica
-	13, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
-	4,  // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
-	5,  // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
-	6,  // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
-	11, // 8: fanout.feed.Forwarded.reports:type_name -> fanout.feed.ForwardedReport
-	6,  // 9: fanout.feed.Forwarded.changes:type_name -> fanout.feed.Change
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
+	5,  // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
+	6,  // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
+	7,  // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
+	4,  // 8: fanout.feed.Replica.births:type_name -> fanout.feed.Birth
+	12, // 9: fanout.feed.Forwarded.reports:type_name -> fanout.feed.ForwardedReport
+	7,  // 10: fanout.feed.Forwarded.changes:type_name -> fanout.feed.Change
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_feed_feedpb_feed_proto_init() }
@@ -1167,7 +1287,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_feed_feedpb_feed_proto_rawDesc), len(file_internal_cluster_feed_feedpb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
