@@ -200,6 +200,7 @@ Add a line here for each new entry; a test checks that.
 | [187](187-make-fewer-writes-in-a-row.md) | Make fewer writes in a row while rule groups catch up |
 | [152](152-index-what-each-rule-writes.md) | Find which groups read which by an inverted index, while the files load |
 | [153](153-skip-clear-of-the-seal.md) | Skip clear of the seal, and give the fault `rules` its cores |
+| [266](266-make-up-for-an-outage-while-the-clock-is-set-back.md) | Make up for an outage while the clock is set back |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |
 | [103](103-refuse-every-origin-and-open-the-probes.md) | Refuse every request with an Origin outside the routes that read, and answer probes without a password |
 

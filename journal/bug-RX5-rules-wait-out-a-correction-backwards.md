@@ -14,5 +14,4 @@ They record no samples. Their state is stored in the milliseconds after the last
 **Open, and no fix is possible** for recording rules: their series have values for those times, and a series keeps its first. Prometheus refuses such results too. An alert that reads them would be told the past, so it waits:
 `TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards`.
 
-**Open, and not traced.** `TestAlertmanagerHearsOfEachChangeOnceAfterACorrection` fails on 3 of its first 100 seeds (28, 33 and 42), which are beyond the eight that it runs: alerts that should fire and end never fire.
-Most likely the evaluations of an outage are not made up while the clock is set back.
+At first an outage during the wait was not made up for. [266](266-make-up-for-an-outage-while-the-clock-is-set-back.md) mends that.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -147,8 +148,9 @@ func (r *rule) isDueOrFiring(a *alert) bool { return r.isDue(a) || a.active() ||
 
 // unheard returns the alerts that have fired, or have been resolved, for one evaluation only, which another node made and may not have told.
 func (r *rule) unheard(next alerts) (brief []*prom.Alert) {
+	last := cmp.Or(r.meanwhileAt, r.at)
 	for hash, a := range r.alerts() {
-		changed := a.State == prom.StateFiring && a.FiredAt.Equal(r.at) || a.ResolvedAt.Equal(r.at)
+		changed := a.State == prom.StateFiring && a.FiredAt.Equal(last) || a.ResolvedAt.Equal(last)
 		if now := next[hash]; changed && a.LastSentAt.IsZero() && now != nil && now.active() != a.active() && !r.untold(a) {
 			brief = append(brief, new(a.Alert))
 		}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // The wall clock passes through times for which a state is stored already, in which Past fired and Steady did not yet.
@@ -152,10 +154,64 @@ func TestAlertsWaitForTheSendersAfterACorrectionAndAnOutage(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		w.back.Store(int64(15 * time.Minute))
 		w.scrape(time.Minute, w.wall, "level", 1)
+		held := w.wall()
 		w.loseQuorum(time.Minute)
 		time.Sleep(40 * time.Second)
+		for ; held.Before(w.wall()); held = held.Add(time.Second) { // the sender's backlog
+			w.put(held, 1, "level")
+		}
 		w.scrape(time.Minute, w.wall, "level", 0)
 		w.set(func() { require.Equal(t, map[string]int{"Gone": 1, "Steady": 1, "Low": 1}, w.fired) })
+	})
+}
+
+// The condition holds for 40 s, all within the outage. The group waits ten minutes for the clock.
+func TestAnOutageIsMadeUpForWhileTheClocksAreSetBack(t *testing.T) {
+	const back = 10 * time.Minute
+	const rules = `groups: [{name: g, interval: 10s, query_offset: 30s, rules: [{alert: Brief, expr: level > 1, for: 20s}, {alert: Edited, expr: level > %d}]}]`
+	for what, lose := range map[string]func(*world, time.Duration){"a shard": (*world).loseQuorum, "all query nodes": (*world).loseQueryNodes} {
+		for when, outage := range map[string]struct{ after, lasts time.Duration }{
+			"before the first evaluation": {35 * time.Second, 3 * time.Minute},
+			"within the wait":             {2 * time.Minute, 3 * time.Minute},
+			"past the end of the wait":    {2 * time.Minute, 12 * time.Minute},
+		} {
+			t.Run(what+" "+when, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.save("rules", rules, 5)
+					w.start("a", "b")
+					time.Sleep(time.Minute)
+					w.back.Store(int64(back))
+					w.send(sender{name: "up", behind: back})
+					time.Sleep(outage.after)
+					began := w.wall().Add(30 * time.Second)
+					time.AfterFunc(2*time.Minute, func() {
+						w.put(began, 2, "level")
+						w.put(began.Add(40*time.Second), 0, "level")
+						w.save("rules", rules, 1)
+					})
+					lose(w, outage.lasts)
+					time.Sleep(2 * time.Minute)
+					w.set(func() { require.Equal(w, map[string]int{"Brief": 1}, w.fired) })
+					heard := w.lastHeard("Brief")
+					require.WithinRange(w, heard.FiredAt, began.Add(50*time.Second), began.Add(time.Minute))
+					require.Equal(w, 20*time.Second, heard.ResolvedAt.Sub(heard.FiredAt))
+				})
+			})
+		}
+	}
+}
+
+// Each evaluation takes two intervals.
+func TestASlowGroupSkipsToThePresentWhileTheClocksAreSetBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.takes = func(context.Context, query.Request) time.Duration { return 10 * time.Second }
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: High, expr: level > 1}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.back.Store(int64(20 * time.Minute))
+		w.scrape(catchUpTime+2*time.Minute, w.wall, "level", 0)
+		w.scrape(30*time.Second, w.wall, "level", 2)
+		w.requireFiring("High")
 	})
 }
 

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -60,7 +61,7 @@ func (g *group) definitionSample(r *rule, at time.Time) promql.Sample {
 func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 	unknown := func() (keys []string) {
 		for _, r := range g.rules {
-			if !g.inForceAt(r, g.due) {
+			if !g.inForceAt(r, cmp.Or(r.meanwhileAt, g.due)) {
 				keys = append(keys, r.key)
 			}
 		}
@@ -102,8 +103,15 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 	)
 }
 
+func (e *evaluation) computeOrCarry(ctx context.Context, r *rule) (promql.Vector, alerts, error) {
+	if r.inForce {
+		return e.compute(ctx, r)
+	}
+	return e.carry(r)
+}
+
 // carry is compute for a rule that is not in force. Its alerts get their samples, since other rules may read those.
-func (e *evaluation) carry(_ context.Context, r *rule) (promql.Vector, alerts, error) {
+func (e *evaluation) carry(r *rule) (promql.Vector, alerts, error) {
 	next := alerts{}
 	for hash, a := range r.alerts() {
 		if a.State != prom.StatePending {

@@ -54,7 +54,7 @@ type rule struct {
 	marked  labels.Labels          // the series of its last mark
 	bequest bequest
 
-	meanwhileAt  time.Time // its last evaluation while the group waited for the wall clock
+	meanwhileAt  time.Time // if its state is from a wait for the wall clock, it owes the evaluations after this
 	lookedAt     time.Time // when it last found out samplesAhead
 	samplesAhead bool      // see withNothingAhead
 
@@ -94,7 +94,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
-	r.offset = old.offset
+	r.offset, r.meanwhileAt = old.offset, old.meanwhileAt
 	r.inForce = old.inForce && r.text.Definition == old.text.Definition
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
@@ -253,11 +253,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
 	defer func() { g.conclude(ctx, r, began, err) }()
 	r.followOffset(g.offset)
-	compute := e.compute
-	if !r.inForce {
-		compute = e.carry
-	}
-	result, next, failed := compute(ctx, r)
+	result, next, failed := e.computeOrCarry(ctx, r)
 	if failed != nil && (r.alerting == nil || e.stopsAt(failed)) || ctx.Err() != nil {
 		return cmp.Or(failed, ctx.Err())
 	}
@@ -318,7 +314,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		return err
 	} // Otherwise a new alert cannot wait for the cluster.
 	g.notify(ctx, r, r.unheard(next))
-	r.at = e.at
+	r.at, r.meanwhileAt = e.at, time.Time{}
 	r.shown.Store(&next)
 	if failed != nil || outOfReach(err) {
 		g.tell(ctx, r, r.isDueOrFiring)

@@ -206,7 +206,7 @@ func (g *group) setBack(to time.Time) {
 	g.due, g.assignedAt, g.oldestState = g.dueAfter(to), to, earliest(g.oldestState, to.Add(-outageTolerance))
 	g.stored = earliest(g.stored, to)
 	for _, r := range g.rules {
-		r.at, r.stored = earliest(r.at, to), earliest(r.stored, to)
+		r.at, r.stored, r.meanwhileAt = earliest(r.at, to), earliest(r.stored, to), time.Time{}
 		r.setAlertsBack(to)
 		for key, s := range r.series {
 			r.series[key] = series{s.labels, min(s.last, to.Add(-g.offset).UnixMilli())}

@@ -22,7 +22,8 @@ import (
 // present, and alerts must not wait. The senders tell which: the present is where they write.
 //
 // So once they write at the wall clock's time, and none writes ahead of it, alerting rules are evaluated *meanwhile*. That records no
-// samples. The state is stored as ever, but in the milliseconds after the last evaluation, so that it is the latest.
+// samples. The state is stored as ever, but in the milliseconds after the last evaluation, so that it is the latest. It says
+// which evaluation it is of, so that whoever has the group after an outage makes those that are owed, in order.
 //
 // A rule whose own series have samples ahead of the wall clock waits in any case. Either those are the present, or their sender was ahead
 // too, and then its new samples lie among old ones.
@@ -38,6 +39,7 @@ type jump struct {
 	foundAt   time.Time // when the group found the clock set far back, or zero
 	to        time.Time // the wall clock at its last step
 	doubtedAt time.Time // when the senders were last not known to follow the clock
+	idleAt    time.Time // when the group last had no evaluation that it could make
 }
 
 // sightings are when senders were last seen to write at the time of some query node's wall clock, and ahead of it.
@@ -86,7 +88,7 @@ func (r *Ruler) sendersFollow(since time.Time) bool {
 }
 
 // waitForClock is the step of a group whose last evaluation lies ahead of the wall clock.
-func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why error) {
+func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why error) (wait time.Duration) {
 	if g.jump.to.Sub(now) > clockTolerance { // What the senders have shown of one jump says nothing of the next.
 		g.jump.foundAt = time.Time{}
 	}
@@ -97,49 +99,124 @@ func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why er
 	if g.jump.foundAt.IsZero() || !g.ruler.sendersFollow(g.jump.foundAt) {
 		g.jump.doubtedAt = time.Now()
 	}
-	at := g.dueAfter(now.Add(-g.interval))
 	var rules []*rule
-	if !g.standby.Load() && !at.After(horizon) && time.Since(g.jump.doubtedAt) > patience+g.offset+now.Sub(at) { // Each sender has had time to be seen, and to deliver.
-		// What is recorded for these times is not what the rules would give now.
-		rules = slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || g.ruler.ruleSet().ReadsResults(r.text) })
-		rules = g.withNothingAhead(ctx, rules, now)
+	trusted := time.Since(g.jump.doubtedAt) - patience // Each sender has had time to be seen, and to deliver.
+	if !g.standby.Load() && !horizon.IsZero() && trusted > 0 {
+		rules = g.withNothingAhead(ctx, g.alertsOnSenders())
 	}
-	g.holdBut(ctx, why, rules)
-	rules = slices.DeleteFunc(rules, func(r *rule) bool {
-		// There is a millisecond for each evaluation, and those must last.
-		left := g.dueAfter(g.lastState(r)).Sub(g.lastState(r)).Milliseconds() - 1
-		since := at.Sub(r.meanwhileAt)
-		return left < 1 || since > -leastCorrection && since < max(g.due.Sub(now)/time.Duration(left), g.interval)
+	present := g.dueAfter(now.Add(-g.interval))
+	if present.After(horizon) {
+		g.hold(ctx, why)
+	} else {
+		g.holdBut(ctx, why, rules)
+	}
+	if len(rules) > 0 && (g.outdated || !g.resumed()) && g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) }) != nil {
+		rules = nil
+	}
+	g.beginMeanwhile(ctx, rules, latest(now.Add(g.offset-trusted), now.Add(-g.interval)))
+	at, owing := g.owedMeanwhile(rules)
+	if len(owing) == 0 || g.outdated || at.After(earliest(now, horizon)) {
+		g.jump.idleAt, g.repeats = time.Now(), 0
+		return holdPeriod
+	}
+	if time.Since(g.jump.idleAt) > catchUpTime && !present.After(horizon) { // It gains too slowly, and the present matters more.
+		g.ruler.metrics.missed.Add(float64(present.Sub(at)/g.interval) * float64(len(owing)))
+		at = present
+	}
+	return g.attemptMeanwhile(ctx, owing, at)
+}
+
+// finishMeanwhile makes an evaluation that is still owed though the wait for the clock is over, and reports whether there was one.
+func (g *group) finishMeanwhile(ctx context.Context) (wait time.Duration, owed bool) {
+	if !slices.ContainsFunc(g.rules, func(r *rule) bool { return !r.meanwhileAt.IsZero() }) {
+		return 0, false
+	}
+	skipped := func(r *rule) bool { return g.due.After(g.dueAfter(g.lastState(r))) }
+	at, owing := g.owedMeanwhile(slices.DeleteFunc(g.alertsOnSenders(), skipped))
+	if len(owing) == 0 {
+		return 0, false
+	}
+	return g.attemptMeanwhile(ctx, owing, at), true
+}
+
+// alertsOnSenders returns the alerting rules that read no rule's results. What is recorded for these times is not what the rules would give now.
+func (g *group) alertsOnSenders() []*rule {
+	return slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || g.ruler.ruleSet().ReadsResults(r.text) })
+}
+
+// beginMeanwhile stores that some rules owe the evaluations after a time, unless they have begun since the clock's last jump.
+func (g *group) beginMeanwhile(ctx context.Context, rules []*rule, after time.Time) {
+	rules = slices.DeleteFunc(slices.Clone(rules), func(r *rule) bool {
+		return !r.resumed || g.statesLeft(r) < 1 || !r.meanwhileAt.IsZero() && r.meanwhileAt.Sub(after) < leastCorrection
 	})
-	if len(rules) == 0 {
-		return
+	e := &evaluation{group: g, at: timeOf(after.UnixMilli())}
+	errs := g.each(rules, func(r *rule) error {
+		_, err := e.storeMeanwhile(ctx, r, r.alerts(), nil)
+		return err
+	})
+	g.outdated = g.outdated || e.second.Load() || slices.ContainsFunc(errs, outOfReach)
+}
+
+// owedMeanwhile returns the earliest evaluation before the group's next that any of some rules owes, and the rules that owe it.
+func (g *group) owedMeanwhile(rules []*rule) (at time.Time, owing []*rule) {
+	at = g.due
+	for _, r := range rules {
+		left := g.statesLeft(r)
+		if !r.resumed || r.meanwhileAt.IsZero() || left < 1 {
+			continue
+		}
+		spacing := max(g.due.Sub(r.meanwhileAt), 0) / time.Duration(left) // so that the states last
+		switch next := g.dueAfter(r.meanwhileAt.Add(spacing)); {
+		case next.Before(at):
+			at, owing = next, []*rule{r}
+		case next.Equal(at) && at.Before(g.due):
+			owing = append(owing, r)
+		}
 	}
-	if (g.outdated || !g.resumed()) && g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) }) != nil {
-		return
-	}
-	e := &evaluation{group: g, at: at}
-	g.each(rules, func(r *rule) error { return e.meanwhile(ctx, r) }) // Each shows its own error.
+	return at, owing
+}
+
+// attemptMeanwhile is attempt for some alerting rules whose state lies ahead of the evaluation.
+func (g *group) attemptMeanwhile(ctx context.Context, rules []*rule, at time.Time) (wait time.Duration) {
+	now, _ := g.ruler.cluster.Clocks()
+	e := &evaluation{group: g, at: at, insist: g.repeats < maxRepeats, hurry: now.Sub(at) > max(g.interval, deadAfter)}
+	var errs []error
+	_ = e.inTurn(ctx, func() error { // That fails only if the group stops.
+		errs = g.each(rules, func(r *rule) error { return e.meanwhile(ctx, r) }) // Each shows its own error.
+		return nil
+	})
 	g.ruler.metrics.cpu.Add(e.release())
-	g.outdated = g.outdated || e.second.Load()
+	g.outdated, g.workedAt = g.outdated || e.second.Load(), time.Now()
+	for i, err := range errs {
+		if err != nil && !e.stopsAt(err) { // It leaves the rule's alerts as they are, and is not made again.
+			rules[i].meanwhileAt = at
+		}
+	}
+	if slices.ContainsFunc(errs, outOfReach) {
+		g.repeats++
+		return holdPeriod
+	}
+	g.repeats = 0
+	return 0
 }
 
 // withNothingAhead returns those of some rules whose series have no samples between now and the group's next evaluation. Each looks once after a jump.
-func (g *group) withNothingAhead(ctx context.Context, rules []*rule, now time.Time) []*rule {
-	ahead := model.Duration((g.due.Sub(now) - clockTolerance).Truncate(time.Millisecond))
+func (g *group) withNothingAhead(ctx context.Context, rules []*rule) []*rule {
 	look := func(r *rule) error {
-		e := &evaluation{group: g}
-		var found bool
-		for _, selector := range r.text.Selectors {
-			vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, 0)
-			if outOfReach(err) {
+		for margin := clockTolerance; ; {
+			began := time.Now()
+			now, _ := g.ruler.cluster.Clocks()
+			found, err := g.hasSamplesAfter(ctx, r, now.Add(margin))
+			if err != nil {
 				return err
 			}
-			if found = found || err != nil || len(vector) > 0; err == nil {
-				account.Close()
+			if took := time.Since(began); found && took > margin/2 { // They may have been written during the look.
+				margin += 2 * took
+				continue
 			}
+			r.lookedAt, r.samplesAhead = time.Now(), found
+			return nil
 		}
-		r.lookedAt, r.samplesAhead = time.Now(), found
-		return nil
 	}
 	looked := func(r *rule) bool { return r.lookedAt.After(g.jump.foundAt) }
 	if others := slices.DeleteFunc(slices.Clone(rules), looked); len(others) > 0 {
@@ -148,40 +225,78 @@ func (g *group) withNothingAhead(ctx context.Context, rules []*rule, now time.Ti
 	return slices.DeleteFunc(rules, func(r *rule) bool { return !looked(r) || r.samplesAhead })
 }
 
+// hasSamplesAfter reports whether a rule's series have samples between a time and the group's next evaluation. If the query fails, they may have.
+func (g *group) hasSamplesAfter(ctx context.Context, r *rule, from time.Time) (found bool, unreachable error) {
+	ahead := model.Duration(g.due.Sub(from).Truncate(time.Millisecond))
+	e := &evaluation{group: g}
+	for _, selector := range r.text.Selectors {
+		vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, 0)
+		if outOfReach(err) {
+			return false, err
+		} else if err != nil {
+			return true, nil
+		}
+		account.Close()
+		if len(vector) > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 // lastState returns the time after which a rule's next state must be stored.
 func (g *group) lastState(r *rule) time.Time { return latest(r.at, g.stored) }
+
+// statesLeft returns how many states of a rule fit before its next ordinary evaluation. Each takes a millisecond.
+func (g *group) statesLeft(r *rule) int64 {
+	return g.dueAfter(g.lastState(r)).Sub(g.lastState(r)).Milliseconds() - 1
+}
 
 // meanwhile is evaluate for an alerting rule whose state lies ahead of the evaluation.
 func (e *evaluation) meanwhile(ctx context.Context, r *rule) (err error) {
 	g, began := e.group, time.Now()
-	if r.meanwhileAt = e.at; !r.resumed {
-		return nil
-	}
 	defer func() { g.conclude(ctx, r, began, err) }()
 	r.setAlertsBack(e.at)
-	result, next, err := e.compute(ctx, r)
+	r.inForce = g.inForceAt(r, e.at)
+	result, next, err := e.computeOrCarry(ctx, r)
 	if err != nil {
 		return err
 	}
-	ended, stateAt := maps.Clone(r.series), g.lastState(r).Add(time.Millisecond)
+	ended := maps.Clone(r.series)
 	for _, s := range result {
 		delete(ended, string(s.Metric.Bytes(nil)))
 	}
-	err = store(ctx, g.ruler, ended.staleMarkers(e.at.Add(-g.offset)), slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
+	brief := r.unheard(next)
+	stored, err := e.storeMeanwhile(ctx, r, next, ended)
+	if stored {
+		g.notify(ctx, r, brief)
+		g.tell(ctx, r, r.isDue)
+	}
+	return err
+}
+
+// storeMeanwhile stores a rule's alerts as those of this evaluation, and ends some of its series. It reports whether that state counts, and then the rule has it.
+func (e *evaluation) storeMeanwhile(ctx context.Context, r *rule, next alerts, ended seriesSet) (stored bool, err error) {
+	g := e.group
+	stateAt := g.lastState(r).Add(time.Millisecond)
+	samples := append(ended.staleMarkers(e.at.Add(-g.offset)), promql.Sample{Metric: g.stateSeries(r.key, meanwhilePart), T: stateAt.UnixMilli(), F: float64(e.at.UnixMilli())})
+	if r.inForce {
+		samples = append(samples, g.definitionSample(r, stateAt))
+	}
+	err = store(ctx, g.ruler, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
 	if outOfReach(err) {
-		return err
+		return false, err
 	}
 	r.series.remove(ended)
 	m := g.markOf(r, stateAt, len(next))
 	second, marking := g.ruler.record(ctx, promql.Vector{m})
 	if second || outOfReach(marking) {
 		e.second.Store(true)
-		return marking
+		return false, marking
 	}
-	r.at, r.stored, r.marked = stateAt, stateAt, m.Metric
+	r.at, r.stored, r.marked, r.meanwhileAt = stateAt, stateAt, m.Metric, e.at
 	r.shown.Store(&next)
-	g.tell(ctx, r, r.isDue)
-	return err
+	return true, err
 }
 
 // setAlertsBack moves back those alerts that have a time later than to. Each keeps what it has served of its `for`.

@@ -201,7 +201,7 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 		}
 	}
 	r.series.add(s.series)
-	r.at, r.stored, r.offset = s.at, s.at, s.offset
+	r.at, r.stored, r.offset, r.meanwhileAt = s.at, s.at, s.offset, s.meanwhileAt
 	r.shown.Store(&s.alerts)
 	if r.GetEvaluationTimestamp().IsZero() {
 		r.SetEvaluationTimestamp(s.at)

@@ -45,6 +45,7 @@ const (
 	listingPart                 = "listing"    // the mark of a rule that has members
 	definitionPart              = "definition" // see edits.go
 	beginningPart               = "beginning"  // see keepBeginning
+	meanwhilePart               = "meanwhile"  // see meanwhile.go
 	writerBits, membersInAWrite = 24, 2000
 )
 
@@ -230,6 +231,8 @@ type state struct {
 	mark
 	alerts alerts
 	series seriesSet // that have not ended, among them those of later evaluations which were stored only in part
+
+	meanwhileAt time.Time // as for a rule
 }
 
 // readState returns the state that a mark stands for. The series of a rule that has no members may have others among them.
@@ -268,6 +271,13 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 			}
 		}
 	})
+	if ordinary := steps[1] == g.interval; err == nil && !ordinary && m.alerting() {
+		err = g.ruler.read(ctx, m.at, m.at, strong, g.stateSelector(meanwhilePart, key), func(stored promql.Series) {
+			for _, p := range stored.Floats {
+				s.meanwhileAt = timeOf(int64(p.F))
+			}
+		})
+	}
 	return s, err
 }
 

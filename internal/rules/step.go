@@ -42,7 +42,7 @@ func (g *group) enter(ctx context.Context, p phase, s situation) (wait time.Dura
 		g.setBack(s.now.Add(-handover))
 		return 0
 	case clockBehind:
-		g.waitForClock(ctx, s.now, s.horizon, cmp.Or(g.ruler.clockProblem(), s.why))
+		return g.waitForClock(ctx, s.now, s.horizon, cmp.Or(g.ruler.clockProblem(), s.why))
 	case resuming:
 		return g.tryToResume(ctx, s)
 	case current:
@@ -59,6 +59,9 @@ func (g *group) enter(ctx context.Context, p phase, s situation) (wait time.Dura
 	case evaluating, catchingUp:
 		if g.skip(ctx, s.now) {
 			return 0
+		}
+		if wait, owed := g.finishMeanwhile(ctx); owed {
+			return wait
 		}
 		return g.attempt(ctx)
 	}
@@ -118,12 +121,7 @@ func (g *group) attempt(ctx context.Context) (wait time.Duration) {
 	now, _ := g.ruler.cluster.Clocks()
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: g.phase == catchingUp}
-	var err error
-	if e.hurry {
-		err = g.ruler.catchingUp.do(ctx, func() error { return e.run(ctx) })
-	} else {
-		err = e.run(ctx)
-	}
+	err := e.inTurn(ctx, func() error { return e.run(ctx) })
 	g.last, g.workedAt = cost{now, time.Since(began), e.release()}, time.Now()
 	g.ruler.metrics.cpu.Add(g.last.cpuSeconds)
 	if now.Sub(g.due) > longAgo {
@@ -147,6 +145,14 @@ func (g *group) attempt(ctx context.Context) (wait time.Duration) {
 		g.hold(ctx, nil)
 	}
 	return 0
+}
+
+// inTurn runs an evaluation's work. If that is late, it waits its turn among the groups that are catching up.
+func (e *evaluation) inTurn(ctx context.Context, work func() error) error {
+	if e.hurry {
+		return e.group.ruler.catchingUp.do(ctx, work)
+	}
+	return work()
 }
 
 // repeat has the group try again what it could not do.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,9 +18,14 @@ var (
 	firstStory = flag.Uint64("stories.first", 0, "the seed of the first")
 )
 
-// tell runs a test in a world of its own for each seed, which is in the name of the subtest.
-func tell(t *testing.T, story func(w *world, random *rand.Rand)) {
-	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+// tell runs a test in a world of its own for each seed, which is in the name of the subtest. Seeds that once failed are always among them.
+func tell(t *testing.T, story func(w *world, random *rand.Rand), onceFailed ...uint64) {
+	seeds := slices.Clone(onceFailed)
+	for n := range *stories {
+		seeds = append(seeds, *firstStory+n)
+	}
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inWorld(t, func(w *world) { story(w, rand.New(rand.NewPCG(seed, 0))) })
@@ -156,5 +162,5 @@ func TestAlertmanagerHearsOfEachChangeOnceAfterACorrection(t *testing.T) {
 				require.Equal(w, !strings.HasPrefix(name, "Ends"), w.validUntil[name].After(time.Now()), name)
 			}
 		})
-	})
+	}, 28, 33, 42)
 }
