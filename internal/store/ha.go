@@ -14,23 +14,23 @@ import (
 
 func (n *Node) handleRule(ctx context.Context, body []byte) ([]byte, error) {
 	var request ha.Request
-	return n.asLeader(body, &request, func(r *shard.Replica) (*ha.Reply, error) { return r.Rule(ctx, &request) })
+	return n.asLeader(body, &request, func(r *shard.Replica, hashes topology.Range) (*ha.Reply, error) { return r.Rule(ctx, hashes, &request) })
 }
 
 func (n *Node) handleProbe(ctx context.Context, body []byte) ([]byte, error) {
 	var probe ha.Probe
-	return n.asLeader(body, &probe, func(r *shard.Replica) (*ha.Reply, error) { return r.Holds(ctx, &probe) })
+	return n.asLeader(body, &probe, func(r *shard.Replica, _ topology.Range) (*ha.Reply, error) { return r.Holds(ctx, &probe) })
 }
 
 func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {
 	var orders ha.Orders
-	return n.asLeader(body, &orders, func(r *shard.Replica) (*ha.Reply, error) {
-		return &ha.Reply{}, r.Sweep(ctx, orders.Orders, n.config.Pool)
+	return n.asLeader(body, &orders, func(r *shard.Replica, hashes topology.Range) (*ha.Reply, error) {
+		return &ha.Reply{}, r.Sweep(ctx, hashes, orders.Orders, n.config.Pool)
 	})
 }
 
 // asLeader decodes a call of package ha into request, and has the shard's replica answer it if that leads.
-func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.Replica) (*ha.Reply, error)) ([]byte, error) {
+func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.Replica, topology.Range) (*ha.Reply, error)) ([]byte, error) {
 	d := wire.NewDecoder(body)
 	id, hashes := d.Int(), topology.DecodeRange(d)
 	d.Message(request)
@@ -47,7 +47,10 @@ func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.R
 	if !r.Status().Takes(hashes) {
 		return wire.Marshal(&ha.Reply{Moved: true}), nil
 	}
-	reply, err := answer(&r)
+	reply, err := answer(&r, hashes)
+	if !r.Status().Takes(hashes) { // It has split meanwhile, and so may have answered for only a part.
+		reply, err = &ha.Reply{Moved: true}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

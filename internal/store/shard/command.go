@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -30,7 +31,12 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 
 // command returns an entry whose body is a protobuf message.
 func (m *Machine) command(k entryKind, body proto.Message) []byte {
-	h := m.header(write.Origin{Range: m.shown.Load().owned.Range})
+	return m.commandFor(m.shown.Load().owned.Range, k, body)
+}
+
+// commandFor is command for a body that is ignored unless the shard still has all of some hashes.
+func (m *Machine) commandFor(hashes topology.Range, k entryKind, body proto.Message) []byte {
+	h := m.header(write.Origin{Range: hashes})
 	h.kind = k
 	var e wire.Encoder
 	h.encode(&e)

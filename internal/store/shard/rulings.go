@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
@@ -44,7 +45,7 @@ type docket struct {
 }
 
 // Rule gives verdicts on the scrapes of HA senders. It waits for the log only if it needs a new ruling.
-func (r *Replica) Rule(ctx context.Context, request *ha.Request) (reply *ha.Reply, err error) {
+func (r *Replica) Rule(ctx context.Context, groups topology.Range, request *ha.Request) (reply *ha.Reply, err error) {
 	if !request.Valid() {
 		return nil, failure.New(failure.BadData, "shard %d: a claim of an HA sender is malformed", r.ID)
 	}
@@ -52,8 +53,8 @@ func (r *Replica) Rule(ctx context.Context, request *ha.Request) (reply *ha.Repl
 	reply, news := m.book.Lookup(request)
 	if reply == nil || !r.postpone(news) {
 		m.config.Metrics.rulings.Inc()
-		if reply, err = r.commitRulings(ctx, request); err != nil {
-			return nil, err
+		if reply, err = r.commitRulings(ctx, groups, request); err != nil || reply.Moved {
+			return reply, err
 		}
 	}
 	if request.WantsSweeps {
@@ -109,9 +110,13 @@ func (r *Replica) logNews() {
 }
 
 // commitRulings logs a request behind the news that waits, since that news may decide it.
-func (r *Replica) commitRulings(ctx context.Context, request *ha.Request) (*ha.Reply, error) {
+func (r *Replica) commitRulings(ctx context.Context, groups topology.Range, request *ha.Request) (*ha.Reply, error) {
 	request.News = r.machine.docket.take()
-	out, err := r.propose(ctx, r.machine.command(kindRulings, request))
+	out, err := r.propose(ctx, r.machine.commandFor(groups, kindRulings, request))
+	if out.receipt.Moved {
+		r.postpone(request.News)
+		return &ha.Reply{Moved: true}, nil
+	}
 	return out.rulings, err
 }
 
@@ -157,6 +162,9 @@ func (a *entryWriter) applyRulings(body []byte) error {
 	var request ha.Request
 	if err := wire.Unmarshal(body, &request); err != nil {
 		return err
+	}
+	if len(a.owned.Births) > 0 { // The news may have waited since before a split.
+		request.News = slices.DeleteFunc(request.News, func(r *ha.Report) bool { return !a.owned.Range.Has(topology.Hash(r.Group)) })
 	}
 	reply, tally := a.book.Apply(&request)
 	a.rulings, a.scrapes, a.takeovers = reply, tally.Scrapes, tally.Handovers

@@ -12,7 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
-// A child begins with all of its parent's state, series ids included, but with only its own series.
+// A child begins with all of its parent's state, series ids included, but with only its own series and HA groups.
 //
 // The shard's writes wait while it splits. Most of that work is to flush the head and to hash the series, so an earlier
 // entry has each replica do both in the background. The split then deals only with what has come since.
@@ -107,6 +107,7 @@ func (m *Machine) Bear(s replica.Split, heir replica.Machine) error {
 		_, owned := m.owned.Divide(birth)
 		state := m.state()
 		state.Shard, state.Births, state.Lapsed = uint32(s.Child), owned.proto(), m.limitedAt
+		state.Rulings = state.Rulings.Within(owned.Range)
 		first := samples.Checkpoint{Applied: s.Index, Meta: m.encode(state)}
 		if err := child.replace(func() error { return child.db.Inherit(m.db, upper.Set, first) }); err != nil {
 			return err
@@ -135,7 +136,8 @@ func (m *Machine) Shed(s replica.Split) error {
 		m.owned, _ = m.owned.Divide(birth)
 		m.showEntryWith(func() { m.db.Forget(upper.Set) })
 		m.upper.Store(nil)
-		m.lapsed = m.limitedAt // as in makeRoom
+		m.book.Load(m.book.State().Within(m.owned.Range)) // after the range, which a call checks again at its end
+		m.lapsed = m.limitedAt                            // as in makeRoom
 		m.recount()
 		m.startCheckpoint()
 		m.config.Logger.Info("the shard has split", "child", s.Child, "seriesLeft", m.db.Count(samples.StoredSeries))

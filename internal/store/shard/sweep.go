@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -31,12 +32,13 @@ type marker struct {
 }
 
 // Sweep carries out sweeps on this shard's series. It writes their markers as any sender would, so repeating it is harmless.
-func (r *Replica) Sweep(ctx context.Context, orders []*ha.Order, pool *budget.Pool) error {
+// It is incomplete if the shard has lost some of the hashes by the time that it returns.
+func (r *Replica) Sweep(ctx context.Context, hashes topology.Range, orders []*ha.Order, pool *budget.Pool) error {
 	if _, err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
 	return r.machine.sweep(ctx, orders, pool, func(batch []byte) (write.Receipt, error) {
-		return r.Write(ctx, batch, write.Origin{After: r.group.Now()})
+		return r.Write(ctx, batch, write.Origin{After: r.group.Now(), Range: hashes})
 	})
 }
 
