@@ -1,5 +1,7 @@
 # Import a Prometheus's blocks only if its labels are stated, or the cluster shows them
 
+[267](267-keep-a-forgotten-label-from-spoiling-later-imports.md) adds to this.
+
 ## Problem, and how we knew
 
 The import refused a snapshot only on proof that a label was missing: the cluster had the same `scrape_duration_seconds` samples under other labels. There is no such proof if the snapshot

@@ -216,6 +216,7 @@ Add a line here for each new entry; a test checks that.
 | [156](156-merge-replicas-in-the-importer.md) | The importer merges HA replicas itself |
 | [157](157-divide-remote-reads.md) | Remote reads are taken whole, and halved until they fit |
 | [191](191-import-only-with-stated-or-shown-labels.md) | Import a Prometheus's blocks only if its labels are stated, or the cluster shows them |
+| [267](267-keep-a-forgotten-label-from-spoiling-later-imports.md) | Keep a forgotten label from spoiling later imports |
 | [158](158-aws-settings-with-minio.md) | AWS's library reads the settings, and minio still makes the requests |
 | [172](172-an-import-stops-at-another-sender.md) | An import stops where it meets another sender |
 | [180](180-recognise-a-snapshot-by-its-scrape-durations.md) | Recognise a snapshot's server by its scrape durations |

@@ -140,6 +140,43 @@ func TestAForgottenLabelImportsNothing(t *testing.T) {
 	require.NotContains(t, output, "\r", "a log is no terminal")
 }
 
+// No program can know that the first import lacks a label. What follows it must neither join its series nor count it twice.
+func TestALabelForgottenInAnEmptyClusterSpoilsNoLaterImport(t *testing.T) {
+	t.Parallel()
+	const hour, day = 3600, 24 * 3600
+	server := func(from, to int, rate float64) []storage.Series {
+		return []storage.Series{counter(from, to, rate, "a_first", "job", "a"), counter(from, to, rate, "scrape_duration_seconds", "job", "a")}
+	}
+	c, running, bucket := small(t), small(t), t.TempDir()
+	output := harness.MustRun(t, importInto(t, c, snapshot(t, server(-4*hour, -3*hour, 1)...))...)
+	uploaded(t, bucket, map[string]string{"site": "eu"}, server(-4*hour, 0, 1)...)
+	harness.MustRun(t, importInto(t, running, bucket)...)
+	newer, another := snapshot(t, server(-4*hour, 0, 1)...), t.TempDir()
+	for _, series := range server(-2*day+7, 0, 2) { // Only one series fits in the head that makes so long a block.
+		uploaded(t, another, nil, series).with(t, "thanos", "source", "")
+	}
+	stored := func() map[string]float64 { return answer(t, c, "sum by (site) (count_over_time(a_first[3d]))", 0) }
+
+	for name, args := range map[string][]string{
+		"another server with the same targets and a longer history": {another},
+		"a newer snapshot with the label":                           {"--label", "site=eu", newer},
+		"the sidecar's blocks":                                      {bucket},
+		"the running server":                                        {"--from", running.URL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			before := stored()
+			output, err := harness.Run(t, importInto(t, c, args...)...)
+			require.Error(t, err, output)
+			require.Equal(t, before, stored())
+			require.Contains(t, output, "--exact-labels")
+		})
+	}
+	harness.MustRun(t, importInto(t, c, "--label", "site=us", another)...)
+	harness.MustRun(t, importInto(t, c, "--label", "site=eu", "--since", origin.Add(-3*time.Hour).Format(time.RFC3339), newer)...)
+	require.Equal(t, map[string]float64{"{}": hour / 15, `{site="eu"}`: 3 * hour / 15, `{site="us"}`: 2 * day / 15}, stored())
+	require.Contains(t, output, "no external labels")
+}
+
 func TestSeparateImportsDoNotMixTenants(t *testing.T) {
 	t.Parallel()
 	c, dir := small(t), t.TempDir()

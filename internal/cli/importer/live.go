@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,11 @@ const (
 )
 
 const labelAdvice = "give all of the server's external labels in --label, with its replica label if it has one. If none is missing, give --exact-labels"
+
+var errAnotherSender = errors.New("the cluster has these blocks' series from another sender, and some sample lies between that sender's or is in conflict with a stored sample. " +
+	"If the source is that sender's HA replica, give --overlap=fill. Otherwise " + labelAdvice)
+
+var isWitness = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, witness)
 
 // testimony is what the cluster has of the series that were compared.
 type testimony struct {
@@ -57,8 +63,7 @@ func (t *testimony) verdict(stated bool) error {
 	case stated || t.compared > 0 && t.known == t.compared && t.foreign == 0:
 		return nil
 	case t.foreign > 0:
-		return fmt.Errorf("the cluster has these blocks' series from another sender, and some sample lies between that sender's or is in conflict with a stored sample. "+
-			"If the source is that sender's HA replica, give --overlap=fill. Otherwise %s", labelAdvice)
+		return errAnotherSender
 	}
 	return fmt.Errorf("these blocks record no external labels, and the cluster has their metrics from a sender that cannot be shown to be the same: %s", labelAdvice)
 }
@@ -79,17 +84,49 @@ func (s *stream) checkLiveLabels(ctx context.Context) error {
 		return err
 	})
 	if err == nil && len(t.metrics) > 0 {
-		err = s.compareLastHour(ctx, &t)
+		err = s.compareHistory(ctx, &t)
+	}
+	if err == nil && !t.sharesMetric && !s.stated() {
+		s.Logger.Warn("the series get no external labels, and the cluster cannot show whether that is right: if this server has any, stop now and give --label", "folder", s.blocks[0].Folder)
 	}
 	set(s.state, &s.state.LabelsChecked, key, err == nil)
 	return errors.Join(err, s.state.save())
 }
 
-func (s *stream) compareLastHour(ctx context.Context, t *testimony) error {
-	last := s.whole()
-	last.start = max(last.start, last.end-witnessWindow.Milliseconds())
-	for _, b := range s.overlapping(last) {
-		if err := s.compareBlock(ctx, b, last, t); err != nil {
+// stated reports whether the user has given labels.
+func (r *run) stated() bool { return len(r.Labels) > 0 || r.TenantLabel != "" }
+
+// compareHistory goes by the last hour. If only the series' names speak for the import there, it looks at all the rest too,
+// since another server may have the same targets, and the cluster may have only its earlier samples.
+func (s *stream) compareHistory(ctx context.Context, t *testimony) error {
+	whole := s.whole()
+	last := span{max(whole.start, whole.end-witnessWindow.Milliseconds()), whole.end}
+	if err := s.testify(ctx, last, t); err != nil {
+		return err
+	}
+	if err := t.verdict(s.stated()); err != nil || !t.sharesMetric || t.own > 0 || s.stated() {
+		return err
+	}
+	defer s.closeBefore(math.MaxInt64)
+	for _, d := range (span{whole.start, last.start}).days() {
+		var earlier testimony
+		if err := s.testify(ctx, d, &earlier); err != nil {
+			return err
+		}
+		if earlier.foreign > 0 {
+			return errAnotherSender
+		} else if earlier.own > 0 {
+			return nil
+		}
+		s.closeBefore(d.end)
+	}
+	return nil
+}
+
+// testify compares the blocks' witnesses in a span with the cluster's series.
+func (s *stream) testify(ctx context.Context, within span, t *testimony) error {
+	for _, b := range s.overlapping(within) {
+		if err := s.compareBlock(ctx, b, within, t); err != nil {
 			return fmt.Errorf("compare %s with what the cluster already has: %w", b.Folder, err)
 		}
 	}
@@ -99,15 +136,19 @@ func (s *stream) compareLastHour(ctx context.Context, t *testimony) error {
 	if s.Overlap == Merge && len(s.Labels) > 0 {
 		t.sameSamples = nil
 	}
-	return t.verdict(len(s.Labels) > 0 || s.TenantLabel != "")
+	return nil
+}
+
+func (s *stream) querier(ctx context.Context, b *blocks.Block, within span) (storage.Querier, error) {
+	o, err := s.opened(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	return tsdb.NewBlockQuerier(o, within.start, within.end-1)
 }
 
 func (s *stream) compareBlock(ctx context.Context, b *blocks.Block, within span, t *testimony) error {
-	o, err := s.opened(ctx, b)
-	if err != nil {
-		return err
-	}
-	q, err := tsdb.NewBlockQuerier(o, within.start, within.end-1)
+	q, err := s.querier(ctx, b, within)
 	if err != nil {
 		return err
 	}
@@ -120,7 +161,7 @@ func (s *stream) compareBlock(ctx context.Context, b *blocks.Block, within span,
 		_, shared := slices.BinarySearch(t.metrics, name)
 		t.sharesMetric = t.sharesMetric || shared
 	}
-	chosen, err := spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, witness)))
+	chosen, err := spread(q.Select(ctx, false, nil, isWitness))
 	if err == nil && len(chosen) == 0 { // as in the blocks that promtool makes
 		chosen, err = spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")))
 	}
@@ -150,11 +191,7 @@ func (r *run) compareSeries(ctx context.Context, own piece, within span, t *test
 	own.Labels().Range(func(l labels.Label) {
 		selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, own.name.Get(l.Name)))
 	})
-	var namesakes []labels.Labels
-	err := r.retry(ctx, func() (err error) {
-		namesakes, err = r.Stored.Series(ctx, selector, mostNamesakes)
-		return err
-	})
+	namesakes, err := r.namesakes(ctx, selector)
 	if err != nil {
 		return err
 	}
@@ -177,13 +214,27 @@ func (r *run) compareSeries(ctx context.Context, own piece, within span, t *test
 		t.foreign++
 	}
 	for _, name := range namesakes {
-		more := name.Len() > own.name.Len()
-		own.name.Range(func(l labels.Label) { more = more && name.Get(l.Name) == l.Value })
-		if more {
+		if hasMore(name, own.name) {
 			t.moreLabels = externalOf(name, own)
 		}
 	}
 	return nil
+}
+
+// namesakes lists some of the cluster's series.
+func (r *run) namesakes(ctx context.Context, selector remoteread.Selector) (found []labels.Labels, _ error) {
+	err := r.retry(ctx, func() (err error) {
+		found, err = r.Stored.Series(ctx, selector, mostNamesakes)
+		return err
+	})
+	return found, err
+}
+
+// hasMore reports whether a series has all the labels of another, and more.
+func hasMore(name, other labels.Labels) bool {
+	more := name.Len() > other.Len()
+	other.Range(func(l labels.Label) { more = more && name.Get(l.Name) == l.Value })
+	return more
 }
 
 // externalOf returns the labels that a series of the cluster has beyond those of the source's.

@@ -29,7 +29,12 @@ type source struct {
 	version string // changes with what the source has for this day
 	// copy sends a part, and reports whether the cluster has all of it. It may record its progress under key.
 	copy func(ctx context.Context, p part, key string) (whole bool, err error)
+	// checkDay refuses a day whose samples would count twice; see twice.go.
+	checkDay func(context.Context, span) error
 }
+
+// keyOf names a part in the state.
+func (s source) keyOf(p part) string { return digest(s.id, s.version, p.span, p.selector) }
 
 // A tooLarge error has the pivot that would divide its part, or the zero pivot if there is none.
 type tooLarge struct {
@@ -37,10 +42,19 @@ type tooLarge struct {
 	pivot remoteread.Pivot
 }
 
+func (r *run) copyDay(ctx context.Context, from source, day part) error {
+	if !r.ExactLabels && get(r.state, &r.state.Series, from.keyOf(day)) != allSeries {
+		if err := from.checkDay(ctx, day.span); err != nil {
+			return err
+		}
+	}
+	_, err := r.copyPart(ctx, from, day)
+	return err
+}
+
 func (r *run) copyPart(ctx context.Context, from source, p part) (whole bool, err error) {
 	s := r.state
-	keyOf := func(p part) string { return digest(from.id, from.version, p.span, p.selector) }
-	key, pivotKey := keyOf(p), digest(from.id, p.selector)
+	key, pivotKey := from.keyOf(p), digest(from.id, p.selector)
 	if get(s, &s.Series, key) == allSeries {
 		r.advance(p.share)
 		return true, nil
@@ -67,7 +81,7 @@ func (r *run) copyPart(ctx context.Context, from source, p part) (whole bool, er
 		set(s, &s.Series, key, allSeries)
 		set(s, &s.Halved, key, false)
 		for _, half := range halves {
-			set(s, &s.Series, keyOf(half), 0)
+			set(s, &s.Series, from.keyOf(half), 0)
 		}
 	}
 	return whole, err

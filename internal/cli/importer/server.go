@@ -26,6 +26,9 @@ func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, e
 		claim := sync.OnceValue(func() error { return r.claim(ctx, from.Tenant()) })
 		id := digest(r.Target, from.Identity(), labels.FromMap(r.Labels), r.replicaLabels)
 		s := source{id: id, copy: func(ctx context.Context, p part, _ string) (bool, error) { return r.copyRead(ctx, from, p, claim) }}
+		s.checkDay = func(ctx context.Context, day span) error {
+			return r.checkServersDay(ctx, from, part{span: day, selector: remoteread.Selector{isWitness}})
+		}
 		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, s, began) })
 	})
 }
@@ -46,7 +49,7 @@ func (r *run) copyServer(ctx context.Context, from source, began time.Time) erro
 		}
 		// An empty day uses none of its share, so the days before the source's history count for nothing.
 		share := (1 - r.share) * float64(d.end-d.start) / float64(max(first.end, since.end)-d.start)
-		if _, err := r.copyPart(ctx, from, part{span: d, share: share}); err != nil {
+		if err := r.copyDay(ctx, from, part{span: d, share: share}); err != nil {
 			return fmt.Errorf("copy the samples from %s on: %w", formatTime(d.start), err)
 		}
 		if r.share == 0 && d.end < first.end {

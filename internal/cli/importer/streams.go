@@ -185,8 +185,8 @@ func (s *stream) copyAll(ctx context.Context, total float64) error {
 		if len(ids) == 0 {
 			continue
 		}
-		from := source{id: s.id(), version: digest(ids, s.replicaLabels, s.Overlap == Merge), copy: s.copyBlocks}
-		if _, err := s.copyPart(ctx, from, part{span: d, share: weigh(s.blocks, d) / total}); err != nil {
+		from := source{id: s.id(), version: digest(ids, s.replicaLabels, s.Overlap == Merge), copy: s.copyBlocks, checkDay: s.checkDay}
+		if err := s.copyDay(ctx, from, part{span: d, share: weigh(s.blocks, d) / total}); err != nil {
 			return fmt.Errorf("copy the samples of %s from %s on: %w", s.blocks[0].Folder, formatTime(d.start), err)
 		}
 		s.closeBefore(d.end - maxInterval)
