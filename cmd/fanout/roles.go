@@ -88,7 +88,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
 	writes := ingest.New(ingest.Config{
-		Shards: n.current.Load().FirstShards(), Splits: reads, Holders: reads.Holders, Histories: reads, Seal: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
+		Splits: reads, Holders: reads.Holders, Histories: reads, Seal: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
 		OTLP: ingest.OTLPOptions{Naming: &f.otlp.OTLPConfig, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {

@@ -44,7 +44,7 @@ const (
 
 // Config is what New needs.
 type Config struct {
-	Shards int    // how many the cluster began with
+	Shards int    // how many there are, if Splits is nil
 	Splits Splits // may be nil
 	// Holders names the stores that have a shard or should. While it moves, there are over three.
 	Holders    func(shard int) []string
@@ -112,7 +112,10 @@ type Router struct {
 
 // New returns a router, which the caller closes.
 func New(config Config) *Router {
-	splits := cmp.Or[Splits](config.Splits, noSplits{topology.FirstLayout(config.Shards)})
+	splits := config.Splits
+	if splits == nil {
+		splits = noSplits{topology.FirstLayout(config.Shards)}
+	}
 	r := &Router{
 		holders:   config.Holders,
 		splits:    splits,

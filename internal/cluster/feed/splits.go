@@ -75,14 +75,19 @@ func (w *Watcher) setLayout(l *topology.Layout) {
 }
 
 // speaksFor reports whether a replica's word on a shard's split counts. It must be of the history
-// that this node goes by, or descend from that. So a child can be found although its parent is lost.
+// that this node goes by, or of a child of that. So a child can be found although its parent is lost.
 func (w *Watcher) speaksFor(s *store, r Replica, parent int) bool {
 	if r.Shard == parent {
 		vetted := w.vet(s, r)
 		return !vetted.outvoted && !vetted.unproven
 	}
 	history := w.memoryOf(parent).history
-	return r.Serving && (history == 0 || memory{ancestors: r.Ancestors}.descendsFrom(history))
+	return r.Serving && (history == 0 || r.comesStraightFrom(history) || r.History == w.memoryOf(r.Shard).history)
+}
+
+// comesStraightFrom reports whether a history is the replica's last ancestor.
+func (r Replica) comesStraightFrom(history uint64) bool {
+	return strings.HasSuffix(r.Ancestors, string(binary.LittleEndian.AppendUint64(nil, history)))
 }
 
 // inherit begins a child's record. All that has been heard of the parent is from before the split, and so holds for the child.
@@ -107,7 +112,7 @@ func (w *Watcher) placeUnlisted() {
 func (w *Watcher) isNewborn(r Replica) bool {
 	b, born := w.Layout().BirthOf(r.Shard)
 	record := &w.shards[r.Shard]
-	if !born || record.history != 0 || !strings.HasSuffix(r.Ancestors, string(binary.LittleEndian.AppendUint64(nil, w.shards[b.Parent].history))) {
+	if !born || record.history != 0 || !r.comesStraightFrom(w.shards[b.Parent].history) {
 		return false
 	}
 	return len(record.timeline) > 0 || !slices.ContainsFunc(record.placed, func(s *store) bool { return s.heardAt.IsZero() })
