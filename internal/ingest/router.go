@@ -239,12 +239,16 @@ func (r *Router) backfill(samples *request) error {
 	})
 }
 
-// lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name.
+// lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name. It also has the splits
+// that led to those shards: a replica that has yet to make one still answers for the child's series, and would lack the backfill.
 func (r *request) lastEntries() map[int]uint64 {
 	last := map[int]uint64{}
 	for i := range r.parts {
 		p := &r.parts[i]
 		last[p.shard] = max(last[p.shard], p.receipt.Index)
+		for b, born := r.layout.BirthOf(p.shard); born; b, born = r.layout.BirthOf(b.Parent) {
+			last[b.Parent] = max(last[b.Parent], b.Index)
+		}
 	}
 	return last
 }
