@@ -65,6 +65,7 @@ Add a line here for each new entry; a test checks that.
 | [200](200-ask-recorded-holders-and-three-bystanders.md) | Ask a shard's recorded holders and three bystanders, not every store |
 | [201](201-split-by-a-change-of-configuration.md) | Split a Raft group by a change of its configuration |
 | [202](202-what-remains-of-splits.md) | What remains of splits, and of a topology that spreads itself |
+| [275](275-read-across-a-split-at-the-old-pin.md) | Read across a split at the old pin, and route by what replicas report |
 | [203](203-idle-query-nodes-share-one-poll.md) | Let idle query nodes share one node's polls |
 | [204](204-skip-terms-after-a-full-restart.md) | Skip at least 16 terms after a full restart |
 | [112](112-keep-two-histories-apart.md) | Keep two histories apart, unless one has provably ended |

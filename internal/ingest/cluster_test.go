@@ -98,7 +98,12 @@ func valuesOf(t *testing.T, s *storetest.Store) map[string][]float64 {
 		require.NoError(t, err)
 		set := querier.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "__name__", "up"))
 		for set.Next() {
-			require.Equal(t, r.ID, topology.ShardOf(set.At().Labels(), 3))
+			var hash topology.Hash
+			set.At().Labels().Range(func(l labels.Label) { hash.Add(l.Name, l.Value) })
+			require.True(t, r.Status().Range.Has(hash))
+			if len(r.Status().Births) == 0 {
+				require.Equal(t, r.ID, topology.ShardOf(set.At().Labels(), 3))
+			}
 			instance, it := set.At().Labels().Get("instance")+set.At().Labels().Get("__replica__"), set.At().Iterator(nil)
 			for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 				var v float64

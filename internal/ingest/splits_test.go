@@ -1,0 +1,102 @@
+package ingest
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
+)
+
+// lateSplits hears of a split only once a shard has declined a call.
+type lateSplits struct {
+	store  *storetest.Store
+	mu     sync.Mutex
+	layout *topology.Layout
+}
+
+func (s *lateSplits) Layout() *topology.Layout {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.layout
+}
+
+func (s *lateSplits) AwaitSplit(_ context.Context, shard int, _ topology.Range) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.layout = s.layout.With(s.store.Shard(shard).Status().Births...)
+	return nil
+}
+
+// behind returns the same stores behind a router that has heard of no split.
+func (c *cluster) behind() *cluster {
+	c = c.withRouter()
+	c.router.splits = &lateSplits{store: c.Stores[0], layout: topology.FirstLayout(3)}
+	return c
+}
+
+func TestARouterThatHasMissedSplitsCutsItsRequestAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, want := startCluster(t), map[string][]float64{}
+		requireStatus(t, http.StatusNoContent, c.backfill(spread(time.Now().Add(-4*time.Hour).UnixMilli(), 1, want)...))
+		c.SplitTo(t, 12)
+		requireStatus(t, http.StatusNoContent, c.behind().backfill(spread(time.Now().Add(-3*time.Hour).UnixMilli(), 2, want)...))
+		for _, s := range c.Stores {
+			require.Equal(t, want, valuesOf(t, s), "a backfill is on every replica at once")
+		}
+		reply := c.behind().write(spread(time.Now().UnixMilli(), 3, want)...)
+		requireStatus(t, http.StatusNoContent, reply)
+		require.Equal(t, "30", reply.Header().Get("X-Prometheus-Remote-Write-Samples-Written"))
+		c.requireStored(want)
+	})
+}
+
+func TestEachGroupKeepsItsSenderAcrossSplits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, groups := startCluster(t), []string{"east", "west", "north", "south", "up", "down"}
+		began := time.Now().UnixMilli()
+		for _, group := range groups {
+			for scrape := range int64(3) {
+				requireStatus(t, http.StatusNoContent, c.write(from(group, "a", spread(began+scrape*1000, 1, nil)...)...))
+			}
+		}
+		c.SplitTo(t, 12)
+		for _, group := range groups {
+			requireStatus(t, http.StatusAccepted, c.behind().write(from(group, "b", spread(began+1001, 2, nil)...)...))
+			requireStatus(t, http.StatusNoContent, c.behind().write(from(group, "a", spread(began+3000, 1, nil)...)...))
+		}
+	})
+}
+
+func TestASweepReachesEveryPartOfAShardThatHasSplit(t *testing.T) {
+	first := topology.FirstLayout(2)
+	next := first.With(topology.Birth{Parent: 0, Child: 3, Range: topology.Range{First: 100, Last: first.Range(0).Last}})
+	var mu sync.Mutex
+	var reached []int
+	require.NoError(t, everyOwner(first, topology.Range{Last: first.Range(1).Last}, func(to owner) error {
+		if !to.isIn(next) {
+			return splitError{next}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		reached = append(reached, to.shard)
+		return nil
+	}))
+	require.ElementsMatch(t, []int{0, 1, 3}, reached)
+}
+
+func TestABackfillAwaitsTheSplitsThatLedToItsShard(t *testing.T) {
+	all := topology.FirstRange(0, 1)
+	r := &request{parts: []part{{owner: owner{shard: 2}}}, layout: topology.FirstLayout(1).With(
+		topology.Birth{Parent: 0, Child: 1, Range: topology.Range{First: 100, Last: all.Last}, Index: 10},
+		topology.Birth{Parent: 1, Child: 2, Range: topology.Range{First: 200, Last: all.Last}, Index: 20},
+	)}
+	r.parts[0].receipt.Index = 30
+	require.Equal(t, map[int]uint64{0: 10, 1: 20, 2: 30}, r.lastEntries())
+}
