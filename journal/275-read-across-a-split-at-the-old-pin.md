@@ -33,4 +33,6 @@ At first any replica that descended from the parent's history could tell of a sp
 
 ## Wrong guesses
 
-We expected the split to be what writes wait for. It holds them for under a second. Moving all three replicas of a child straight afterwards held them for 2.1 to 2.8 s, in elections.
+We expected the split to be what writes wait for, but it held them for under a second. A child that moved straight afterwards held writes and strong reads for 2.1 to 2.9 s, in about half of the runs.
+We blamed handovers. In fact the empty replica on a new store had polled the child's holders while they were being born, found none running, and skipped up to 272 terms. As a learner it then deposed the leader.
+A replica that is being born now counts as silent in a poll, and eight runs of eight stayed under 2 s.

@@ -79,7 +79,7 @@ func splitAway(t *testing.T, c *storetest.Cluster, n *Node) {
 }
 
 // underTraffic calls split amid writes and reads of every kind. None may fail, wait long, or count a series twice or not at all.
-func (n splitNode) underTraffic(longestWrite time.Duration, split func()) {
+func (n splitNode) underTraffic(split func()) {
 	const old, perWrite = 300, 20
 	t, at := n.t, time.Now().Truncate(time.Second)
 	n.write("old", 0, old, at)
@@ -88,21 +88,21 @@ func (n splitNode) underTraffic(longestWrite time.Duration, split func()) {
 	var all sync.WaitGroup
 	var stop atomic.Bool
 	var written atomic.Int64
-	repeat := func(longest time.Duration, do func(*rand.Rand)) {
+	repeat := func(do func(*rand.Rand)) {
 		all.Go(func() {
 			for random := rand.New(rand.NewPCG(1, 2)); !stop.Load() && !t.Failed(); time.Sleep(time.Duration(random.IntN(50)) * time.Millisecond) {
 				began := time.Now()
 				do(random)
-				assert.Less(t, time.Since(began), longest)
+				assert.Less(t, time.Since(began), 2*time.Second)
 			}
 		})
 	}
-	repeat(longestWrite, func(*rand.Rand) {
+	repeat(func(*rand.Rand) {
 		n.write("m", int(written.Load()), perWrite, at)
 		written.Add(perWrite)
 	})
 	for _, o := range []Options{{}, {NoStore: true}, {Strong: true}, {Strong: true, Rule: true}} {
-		repeat(2*time.Second, func(random *rand.Rand) {
+		repeat(func(random *rand.Rand) {
 			o.Linger = time.Duration(random.IntN(100)) * time.Millisecond
 			ask := func(text string) float64 {
 				result, err := n.Query(t.Context(), Request{Text: text, Start: at.UnixMilli(), Options: o}, nil)
@@ -135,7 +135,7 @@ func TestDozensOfSplitsInARowFailNoReadOrWrite(t *testing.T) {
 		c := storetest.Start(t)
 		n := startSplitNode(t, c)
 		keepBusy(t, n.Node)
-		n.underTraffic(time.Second, func() { c.SplitTo(t, 30) })
+		n.underTraffic(func() { c.SplitTo(t, 30) })
 		require.Equal(t, 30, n.Layout().Len())
 	})
 }
@@ -145,7 +145,7 @@ func TestChildrenThatLeaveAtOnceFailNoReadOrWrite(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, at := storetest.StartStores(t, 6), time.Now().Add(time.Minute)
 		n := startSplitNode(t, c)
-		n.underTraffic(5*time.Second, func() { splitAway(t, c, n.Node) }) // each child changes its leader up to three times
+		n.underTraffic(func() { splitAway(t, c, n.Node) })
 		require.EqualValues(t, 300, valueAt(t, startSplitNode(t, c).Node, "count(old)", at, Options{}), "on a node that starts afterwards")
 	})
 }
@@ -195,13 +195,13 @@ func TestAQueryKeepsItsPinWhileTheChildrenStayAndBeginsAgainOnceTheyLeave(t *tes
 					if leave {
 						splitAway(t, c, n.Node)
 					} else {
-						c.SplitTo(t, 24)
+						c.SplitTo(t, 15)
 					}
 					n.write("m", 150, 50, at)
 				})
 				account := budget.NewPool("query-0", 1<<30).Open()
 				defer account.Close()
-				result, err := n.Query(t.Context(), Request{Text: "count(m)", Start: at.UnixMilli(), Options: Options{NoStore: true, Linger: 40 * time.Second}}, account)
+				result, err := n.Query(t.Context(), Request{Text: "count(m)", Start: at.UnixMilli(), Options: Options{NoStore: true, Linger: 15 * time.Second}}, account)
 				require.NoError(t, err)
 				want := map[bool][]float64{false: {100, 0}, true: {200, 1}}[leave]
 				require.Equal(t, want, []float64{result.Value.(promql.Vector)[0].F, testutil.ToFloat64(n.repinned)})

@@ -97,7 +97,7 @@ func (s survey) poll() poll {
 		r := s.of(asked[i])
 		if asked[i] == s.self {
 			r = own
-		} else if r == nil {
+		} else if r == nil || r.phase == nascent { // which says nothing yet of its log
 			p.silent = append(p.silent, asked[i])
 			continue
 		}

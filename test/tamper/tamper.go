@@ -162,8 +162,8 @@ func (c *Cluster) recovered() error {
 }
 
 // threeShards matches the hex of a call for three shards, and finds its head and its first two shards.
-// Each has its number, three varints for its history and its pin, and an empty list of stores.
-var threeShards = regexp.MustCompile(strings.ReplaceAll(`^(.*)03(00V)00(01V)0002V00$`, "V", `(?:(?:[89a-f].)*[0-7].){3}`))
+// Each has its number, four varints for its history, its children and its pin, and an empty list of stores.
+var threeShards = regexp.MustCompile(strings.ReplaceAll(`^(.*)03(00V)00(01V)0002V00$`, "V", `(?:(?:[89a-f].)*[0-7].){4}`))
 
 // Record runs the workload, and returns the first few requests and replies of each method in each of its steps.
 func (c *Cluster) Record() []Message {
