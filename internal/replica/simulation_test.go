@@ -18,8 +18,11 @@ var (
 	replay = flag.Uint64("seed", 0, "run only this seed, and tell its story")
 )
 
-func TestSimulation(t *testing.T) {
-	for seed := uint64(1); seed <= max(*seeds, *replay); seed++ {
+func TestSimulation(t *testing.T) { simulateSeeds(t, *seeds, simulate) }
+
+func simulateSeeds(t *testing.T, seeds uint64, simulate func(*testing.T, uint64) uint64) {
+	test := t.Name()
+	for seed := uint64(1); seed <= max(seeds, *replay); seed++ {
 		if *replay != 0 && seed != *replay {
 			continue
 		}
@@ -27,7 +30,7 @@ func TestSimulation(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {
 				if t.Failed() {
-					t.Logf("to replay: go test ./internal/replica -run TestSimulation -seed %d", seed)
+					t.Logf("to replay: go test ./internal/replica -run '^%s$' -seed %d", test, seed)
 				}
 			})
 			simulate(t, seed)
@@ -52,6 +55,9 @@ func (w *world) simulate() uint64 {
 	faults := slices.DeleteFunc(c.faults(), func(func(*store)) bool { return w.chance(0.3) }) // each seed has its own mix
 	gap := time.Second + w.upTo(7*time.Second)
 	w.load()
+	if w.splitting {
+		c.keepSplitting()
+	}
 	for w.time < time.Minute {
 		w.run(w.upTo(gap))
 		s := c.victim()

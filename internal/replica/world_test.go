@@ -40,6 +40,7 @@ type world struct {
 
 	stores  []*store
 	shards  [][]string
+	splits  []topology.Split
 	removed []string // stores that the topology does not list
 	issued  *topology.Topology
 	cut     map[[2]string]bool // from, to
@@ -61,6 +62,9 @@ type world struct {
 	steps map[uint64]step // by the hash of the state that each led to
 	// manyHistories turns off the checks of the books, which follow one history of each shard.
 	manyHistories bool
+
+	splitting bool         // a simulation has shards split
+	midSplit  func(*store) // follows each step of a split
 
 	timeMoved time.Duration // how far a test has rightly moved the shards' clocks
 }
@@ -108,7 +112,7 @@ func newWorld(t *testing.T, seed uint64, spares ...string) *world {
 
 // latest returns the topology, whose version rises with each edit of shards or removed.
 func (w *world) latest() *topology.Topology {
-	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards, Past: w.issued.Past}
+	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards, Splits: w.splits, Past: w.issued.Past}
 	for _, s := range w.stores {
 		if !slices.Contains(w.removed, s.name) {
 			t.Nodes = append(t.Nodes, topology.Node{Name: s.name, Role: topology.Store})
