@@ -53,7 +53,7 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	name := cmd.Flag("backup", "Which backup, if not the newest. All stores of a cluster must get the same.").PlaceHolder("NAME").String()
 	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").Required().SetValue(parsed(&id.data, typed.Path))
 	cmd.Flag("name", "Restore only this store of --topology.").StringVar(&id.name)
-	cmd.Flag("topology", "The cluster's topology, with as many shards as the backup.").PlaceHolder("FILE").SetValue(optional(&id.topology, typed.Path))
+	cmd.Flag("topology", "The cluster's topology, with the backup's shards. It may have split them since.").PlaceHolder("FILE").SetValue(optional(&id.topology, typed.Path))
 	return func(ctx context.Context) error {
 		if (id.name == "") != (id.topology == "") {
 			return errors.New("give both --name and --topology, or neither")

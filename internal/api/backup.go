@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/query"
 )
@@ -15,7 +16,9 @@ import (
 type BackupPoint struct {
 	Cluster string       `json:"cluster"`
 	Time    time.Time    `json:"time"`
-	Shards  []ShardPoint `json:"shards"`
+	Shards  []ShardPoint `json:"shards"` // one for each of the topology's; zero if it has yet to split off
+	// Splits make the last of the Shards.
+	Splits []topology.Split `json:"splits,omitempty"`
 }
 
 // A ShardPoint is one shard's part of a BackupPoint.
@@ -27,14 +30,15 @@ type ShardPoint struct {
 
 func (s *server) beginBackup(c *call) error {
 	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
-		point := BackupPoint{Cluster: s.Topology().Cluster, Time: s.Now().UTC()}
+		t := s.Topology()
+		point := BackupPoint{Cluster: t.Cluster, Time: s.Now().UTC(), Shards: make([]ShardPoint, len(t.Shards)), Splits: t.Splits}
 		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), query.Options{Strong: true, Client: c.client}, c.account)
 		if err != nil {
 			return query.Stats{}, err
 		}
-		for shard := range s.Topology().Shards {
-			if !read.View.Layout.Has(shard) || read.Shards() != len(s.Topology().Shards) {
-				return query.Stats{}, failure.New(failure.Unavailable, "shards are splitting: try again")
+		for shard := range t.Shards {
+			if !read.View.Layout.Has(shard) {
+				continue
 			}
 			p := ShardPoint{Index: read.Pin.Shards[shard].Index, Root: read.View.Roots[shard]}
 			for _, holder := range read.View.Shards[shard] {
@@ -42,7 +46,7 @@ func (s *server) beginBackup(c *call) error {
 					p.Stores = append(p.Stores, holder.Store)
 				}
 			}
-			point.Shards = append(point.Shards, p)
+			point.Shards[shard] = p
 		}
 		return read.Stats(), c.replyWith(point)
 	})

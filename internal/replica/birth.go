@@ -30,6 +30,15 @@ func (bs births) of(child int) (birth, bool) {
 	return birth{}, false
 }
 
+func (bs births) childrenOf(shard int) (children []int) {
+	for _, b := range bs {
+		if b.parent == shard {
+			children = append(children, b.Child)
+		}
+	}
+	return children
+}
+
 // nextChild returns the first child that a topology gives a shard, and that has not been born.
 func (bs births) nextChild(t *topology.Topology, shard int) (child int, planned bool) {
 	for _, child := range t.Children(shard) {

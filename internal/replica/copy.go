@@ -98,8 +98,8 @@ func (n *Node) Offer(reader string, request snapshot.Open) (snapshot.Snapshot, e
 	if err != nil {
 		return snapshot.Snapshot{}, err
 	}
-	return n.offers.Make(reader, g.shard, func(dir string) ([]byte, error) {
-		var at base
+	var at base
+	s, err := n.offers.Make(reader, g.shard, func(dir string) ([]byte, error) {
 		// The machine is waited for even if the caller leaves, since it writes to dir.
 		if err := n.post(n.ctx, func(done func(error)) {
 			g.export(dir, request.Index, func(b base, err error) { at = b; done(err) })
@@ -108,6 +108,10 @@ func (n *Node) Offer(reader string, request snapshot.Open) (snapshot.Snapshot, e
 		}
 		return at.bytes(), nil
 	})
+	if err == nil {
+		s.Children = at.configuration.births.childrenOf(g.shard)
+	}
+	return s, err
 }
 
 // offerToPeer gives a peer the same snapshot again while entries can follow it, so that no compaction

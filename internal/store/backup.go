@@ -108,15 +108,15 @@ func endRestore(dir string) error {
 }
 
 // Restore makes the data folder of one store from snapshots. fill puts the files of a shard's
-// snapshot into a new folder. bases are those of all shards.
+// snapshot into a new folder. bases are by shard, and lack those that had yet to split off.
 // If it fails, the folder is as it was.
 func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill func(shard int, dir string) error) (err error) {
 	id, err := identify(t, name)
 	if err != nil {
 		return err
 	}
-	if len(bases) != len(t.Shards) {
-		return topology.ErrFirstShards(len(bases), len(t.Shards))
+	if len(bases) < t.FirstShards() || len(bases) > len(t.Shards) {
+		return topology.ErrFirstShards(len(bases), t.FirstShards())
 	}
 	if err := checkNotFounded(dir); err != nil {
 		return err
@@ -134,6 +134,9 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		err = errors.Join(err, endRestore(dir))
 	}()
 	for _, held := range t.ShardsOn(name) {
+		if held >= len(bases) || bases[held] == nil {
+			continue
+		}
 		target := SamplesDir(dir, held)
 		made = append(made, target)
 		if err := cmp.Or(os.RemoveAll(target), fsync.MkdirAll(target, 0o755)); err != nil {

@@ -36,7 +36,7 @@ func (n *Node) BackUp(t *testing.T) (bases [][]byte, fill func(shard int, dir st
 		require.NoError(t, json.Unmarshal(reply, &s))
 		require.NoError(t, os.CopyFS(SamplesDir(kept, r.ID), os.DirFS(filepath.Join(RaftDir(n.config.Dir), "transit", s.ID))))
 		n.raft.Offers().Withdraw(backupReader, snapshot.Read{Shard: r.ID, ID: s.ID})
-		bases = append(bases, s.Base)
+		bases = append(append(bases, make([][]byte, r.ID-len(bases))...), s.Base)
 	}
 	return bases, func(shard int, dir string) error { return os.CopyFS(dir, os.DirFS(SamplesDir(kept, shard))) }
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
@@ -149,4 +150,58 @@ func TestASplitCannotBeTakenBack(t *testing.T) {
 			require.ErrorContains(t, c.Stores[0].SetTopology(next), "cannot be changed or taken back")
 		}
 	})
+}
+
+// replaceDisks stops some stores, and starts them on other folders.
+func (c *scraped) replaceDisks(folder func(i int) string, stores ...int) {
+	for _, i := range stores {
+		c.Stores[i].Stop()
+	}
+	for _, i := range stores {
+		c.Restart(c.t, i, folder(i))
+	}
+}
+
+func TestABackupRestoresUnderLaterSplits(t *testing.T) {
+	for name, shards := range map[string]int{"before": 3, "between": 5, "after": 8} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startScraped(t, 3)
+				c.SplitTo(t, shards)
+				c.scrapeFor(time.Second)
+				c.requireEachSampleThrice(c.scrapes)
+				saved := c.scrapes
+				bases, fill := c.Stores[0].BackUp(t)
+				c.SplitTo(t, 8)
+				c.scrapeFor(time.Second)
+
+				c.replaceDisks((&watched{loaded: c.loaded}).restorer(bases, fill), 0, 1, 2)
+				c.scrape()
+				c.requireEachSampleThrice(saved + 1)
+			})
+		})
+	}
+}
+
+func TestBothHalvesAreRecoveredFromOneDisk(t *testing.T) {
+	for name, fromBefore := range map[string]bool{"of after the split": false, "of before the split": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startScraped(t, 3)
+				kept, saved, shards := (&watched{loaded: c.loaded}).copyOf(0), c.scrapes, 3
+				c.SplitTo(t, 6)
+				c.scrapeFor(time.Second)
+				if !fromBefore {
+					kept, saved, shards = c.Stores[0].Folder, c.scrapes, 6
+				}
+				c.replaceDisks(func(i int) string { return []string{kept, t.TempDir(), t.TempDir()}[i] }, 0, 1, 2)
+				time.Sleep(2 * time.Second)
+				for id := range shards {
+					require.NoError(t, store.Recover(t.Context(), kept, id))
+				}
+				c.scrape()
+				c.requireEachSampleThrice(saved + 1)
+			})
+		})
+	}
 }

@@ -46,8 +46,8 @@ func FirstRange(shard, firstShards int) Range {
 
 // A Split gives a new shard all of its parent's hashes from From on. The parent keeps the rest, and its number.
 type Split struct {
-	Parent int  `yaml:"parent"`
-	From   Hash `yaml:"from"`
+	Parent int  `yaml:"parent" json:"parent"`
+	From   Hash `yaml:"from" json:"from,string"`
 }
 
 // A Birth is a split that has been made.

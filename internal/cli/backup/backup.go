@@ -25,8 +25,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/place"
@@ -58,8 +56,8 @@ type Outcome struct {
 
 // Run makes a backup, and then deletes older ones. After an error the backup is good if the outcome has it.
 func (j *Job) Run(ctx context.Context) (o Outcome, err error) {
-	var point api.BackupPoint
-	if err := j.Client.Post(ctx, "backup", &point); err != nil {
+	point, err := j.takePoint(ctx)
+	if err != nil {
 		return o, err
 	}
 	if err := j.announce(ctx); err != nil {
@@ -88,16 +86,8 @@ func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogu
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalogue{Cluster: point.Cluster, Complete: point.Time, Shards: make([]Shard, len(point.Shards)), name: nameAfter(names, point.Time)}
-	shards, inner := errgroup.WithContext(ctx)
-	shards.SetLimit(j.Parallel)
-	for id, p := range point.Shards {
-		shards.Go(func() (err error) {
-			c.Shards[id], err = j.copyShard(inner, id, p)
-			return err
-		})
-	}
-	err = shards.Wait()
+	c := &Catalogue{Cluster: point.Cluster, Complete: point.Time, name: nameAfter(names, point.Time)}
+	err = j.copyShards(ctx, c, point)
 	c.takeMark()
 	if err == nil {
 		err = c.checkPresent(ctx, j.To)
@@ -134,11 +124,8 @@ func (j *Job) survey(ctx context.Context, point api.BackupPoint, names []string)
 
 // copyShard tries each of a shard's stores. Each replica lays out its files differently, so it begins
 // with the store that the last backup used, whose files are mostly copied already.
-func (j *Job) copyShard(ctx context.Context, id int, p api.ShardPoint) (Shard, error) {
-	var last Shard
-	if j.last != nil && id < len(j.last.Shards) {
-		last = j.last.Shards[id]
-	}
+func (j *Job) copyShard(ctx context.Context, id int, point api.BackupPoint) (Shard, error) {
+	p, last := point.Shards[id], j.last.nearestTo(id, point)
 	failures := []error{fmt.Errorf("shard %d cannot be copied", id)}
 	first := id // which spreads the work over the stores
 	if i := slices.Index(p.Stores, last.Store); i >= 0 {
@@ -163,7 +150,7 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 	if err := cmp.Or(err, json.Unmarshal(reply, &snap)); err != nil {
 		return Shard{}, err
 	}
-	s := Shard{Store: from.store, Base: snap.Base, mark: snap.Mark}
+	s := Shard{Store: from.store, Base: snap.Base, mark: snap.Mark, children: snap.Children}
 	for _, f := range snap.Files {
 		if !plainName.MatchString(f.Name) || f.Size <= 0 {
 			return Shard{}, fmt.Errorf("it offers a file that no store has: %q, of %d bytes", f.Name, f.Size)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cli/place"
 )
@@ -44,8 +45,9 @@ type Catalogue struct {
 	Format     int
 	Prerelease int `json:",omitempty"` // see version.Mark
 	Cluster    string
-	Complete   time.Time // it has every write that was acknowledged before then
-	Shards     []Shard
+	Complete   time.Time        // it has every write that was acknowledged before then
+	Shards     []Shard          // by number; zero for one that had yet to split off
+	Splits     []topology.Split `json:",omitempty"` // make the last of the Shards, as in a topology
 
 	name string
 }
@@ -57,7 +59,9 @@ type Shard struct {
 	Base  []byte
 	Files []File
 
-	mark version.Mark // known only while the backup is made
+	// These are known only while the backup is made.
+	mark     version.Mark
+	children []int
 }
 
 // A File has its Name in a shard's folder, and its Key in a Place.
@@ -94,7 +98,7 @@ func (c *Catalogue) checkContinuedBy(p api.BackupPoint) error {
 	switch {
 	case c.Cluster != p.Cluster:
 		return fmt.Errorf("another cluster (%s, not %s)", c.Cluster, p.Cluster)
-	case !slices.EqualFunc(c.Shards, p.Shards, func(s Shard, p api.ShardPoint) bool { return s.Root == p.Root }):
+	case !slices.EqualFunc(c.Shards[:c.firstShards()], p.Shards[:len(p.Shards)-len(p.Splits)], func(s Shard, p api.ShardPoint) bool { return s.Root == p.Root }):
 		return errors.New("another cluster of the same name, as from before a second `fanout init`")
 	}
 	return nil
@@ -162,6 +166,9 @@ func Load(ctx context.Context, from place.Place, name string) (*Catalogue, error
 		return nil, fmt.Errorf("backup %s is from before the first release: restore it with the build that made it, and copy the samples with `fanout import`", name)
 	case slices.ContainsFunc(c.files(), func(f File) bool { return !plainName.MatchString(f.Name) || !plainKey.MatchString(f.Key) }):
 		return nil, fmt.Errorf("%w: the catalogue of %s names a file outside its folder", errDamaged, name)
+	}
+	if _, err := c.layout().Ranges(); err != nil {
+		return nil, fmt.Errorf("%w: the catalogue of %s: %w", errDamaged, name, err)
 	}
 	if err := c.mark().Check("backup " + name); err != nil {
 		return nil, err

@@ -16,6 +16,9 @@ import (
 
 // RestoreStore makes the data folder of one store of a topology.
 func (c *Catalogue) RestoreStore(ctx context.Context, from place.Place, dir string, t *topology.Topology, name string) error {
+	if err := c.checkFits(t); err != nil {
+		return err
+	}
 	if err := c.checkPresent(ctx, from); err != nil {
 		return err
 	}
@@ -27,13 +30,19 @@ func (c *Catalogue) RestoreCluster(ctx context.Context, from place.Place, dir st
 	if err := c.checkPresent(ctx, from); err != nil {
 		return err
 	}
+	t, err := topology.New(len(c.Shards), launch.DefaultQueries)
+	if err != nil {
+		return err
+	}
+	t.Splits = c.Splits
+	t.Record(nil)
 	scratch := filepath.Join(dir, "restoring")
 	fetchedTo := func(shard int) string { return store.SamplesDir(scratch, shard) }
 	fetch := make([]func() error, len(c.Shards))
 	for shard, s := range c.Shards {
 		fetch[shard] = sync.OnceValue(func() error { return s.fetch(ctx, from, fetchedTo(shard)) })
 	}
-	folder, err := launch.Create(dir, len(c.Shards), func(data string, t *topology.Topology, name string) error {
+	folder, err := launch.CreateAs(dir, t, func(data string, t *topology.Topology, name string) error {
 		return store.Restore(data, t, name, c.bases(), func(shard int, dir string) error {
 			if err := fetch[shard](); err != nil {
 				return err

@@ -19,8 +19,8 @@ const (
 	TopologyFile = "topology.yaml"
 	logFolder    = "logs"
 
-	// defaultStores and defaultQueries size a cluster when nobody else does.
-	defaultStores, defaultQueries = 6, 2
+	// defaultStores and DefaultQueries size a cluster when nobody else does.
+	defaultStores, DefaultQueries = 6, 2
 )
 
 // errNoCluster means that a folder is missing, or has no topology.
@@ -57,10 +57,15 @@ func openFolder(dir string) (*Folder, error) {
 // Create makes a new cluster in dir. The topology is written last, so that a
 // half-made folder never passes for a cluster.
 func Create(dir string, stores int, initStore InitFunc) (*Folder, error) {
-	t, err := topology.New(stores, defaultQueries)
+	t, err := topology.New(stores, DefaultQueries)
 	if err != nil {
 		return nil, err
 	}
+	return CreateAs(dir, t, initStore)
+}
+
+// CreateAs is Create for a topology that has no addresses yet.
+func CreateAs(dir string, t *topology.Topology, initStore InitFunc) (*Folder, error) {
 	if err := fsync.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}

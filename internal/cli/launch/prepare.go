@@ -20,7 +20,7 @@ func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 	t := f.Topology
 	stores := t.WithRole(topology.Store)
 	// Query nodes hold nothing, so each run may have as many as it likes.
-	layout, err := topology.New(len(stores), cmp.Or(cfg.Queries, len(t.WithRole(topology.Query)), defaultQueries))
+	layout, err := topology.New(len(stores), cmp.Or(cfg.Queries, len(t.WithRole(topology.Query)), DefaultQueries))
 	if err != nil {
 		return nil, err
 	}

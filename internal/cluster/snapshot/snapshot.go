@@ -35,6 +35,8 @@ type Snapshot struct {
 	ID    string
 	Base  []byte // that entry's place in the log, for replica.Restore
 	Files []File
+	// Children are the shards that had split off by then. The snapshot lacks their series.
+	Children []int `json:",omitempty"`
 	// Mark tells a backup how new the files may be. Version 1 did not send it.
 	Mark version.Mark `json:",omitzero"`
 }
