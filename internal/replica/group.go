@@ -329,7 +329,7 @@ func (g *Group) publish() {
 	} else if s.Leader {
 		s.LeaderName = g.core.name
 	}
-	if problem := g.whyNoWrites(); problem != "" && !g.yields() {
+	if problem := g.whyNoWrites(); problem != "" && !g.yields() && g.phase != nascent {
 		s.Problem = problem
 	}
 	if old := *g.status.Load(); old != s {
@@ -353,6 +353,8 @@ func (g *Group) whyNotServing() string {
 		return g.whyYielding()
 	case g.phase == retired:
 		return "the shard has moved to another store"
+	case g.phase == nascent:
+		return "splitting off its parent"
 	case g.survey().rival() != "":
 		return g.survey().whyRivalStops()
 	case g.phase == polling:
