@@ -37,7 +37,7 @@ func (s *server) beginBackup(c *call) error {
 			return query.Stats{}, err
 		}
 		for shard := range t.Shards {
-			if !read.View.Layout.Has(shard) {
+			if !read.View.Layout.Has(shard) || !read.Pin.Layout.Has(shard) {
 				continue
 			}
 			p := ShardPoint{Index: read.Pin.Shards[shard].Index, Root: read.View.Roots[shard]}
