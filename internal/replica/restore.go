@@ -24,15 +24,8 @@ func seedOf(b base) seed {
 }
 
 // Restore writes the first log of a store whose machines come from Offer. bases are by shard.
-// A shard that has none is yet to split off.
 func Restore(dir, name string, shards [][]string, bases [][]byte) error {
-	seeded := make([][]string, len(bases))
-	for shard, b := range bases {
-		if b != nil {
-			seeded[shard] = shards[shard]
-		}
-	}
-	return writeFirstLog(logIn(dir), name, seeded, func(shard int) (state, error) {
+	return writeFirstLog(logIn(dir), name, shards, func(shard int) (state, error) {
 		b, err := parseBase(bases[shard])
 		return restoredState(b), err
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -133,8 +134,10 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		}
 		err = errors.Join(err, endRestore(dir))
 	}()
+	seeded := slices.Clone(t.Shards)
 	for _, held := range t.ShardsOn(name) {
-		if held >= len(bases) || bases[held] == nil {
+		if t.SplitOf(held) != nil && (held >= len(bases) || bases[held] == nil) {
+			seeded[held] = nil
 			continue
 		}
 		target := SamplesDir(dir, held)
@@ -154,7 +157,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		}
 		id.Mark = max(id.Version, restored).Mark()
 	}
-	if err := replica.Restore(RaftDir(dir), name, t.Shards, bases); err != nil {
+	if err := replica.Restore(RaftDir(dir), name, seeded, bases); err != nil {
 		return err
 	}
 	return id.save(dir)
