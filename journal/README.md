@@ -43,6 +43,7 @@ Add a line here for each new entry; a test checks that.
 | [178](178-check-the-promises-from-a-record.md) | Check each promise from a record, and keep the verdicts out of the manual |
 | [179](179-audit-with-a-second-judge.md) | Audit release 0.2.0 with a second judge |
 | [253](253-notice-a-loss-in-time-on-a-busy-node.md) | Notice a loss in time on a busy node |
+| [260](260-run-full-on-machines.md) | Run `full` on machines |
 | [252](252-measure-the-slice-against-the-target.md) | Measure the slice against the target |
 | [250](250-audit-the-faster-paths.md) | Audit the faster paths against Prometheus, and read every changed test |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |

@@ -1,19 +1,20 @@
 #!/usr/bin/env bash
 # Does one host's part of a measurement on several machines.
 #
+#   scripts/machines.sh HOSTS 0 plan                     once, anywhere: writes the topology to HOSTS.yaml
 #   scripts/machines.sh HOSTS INDEX seed END [FLAGS]     every host, with one END a little after the seeding will end
 #   scripts/machines.sh HOSTS INDEX start [FLAGS]        stores, query nodes and senders; it runs until it is stopped
 #   scripts/machines.sh HOSTS INDEX start-cold [FLAGS]   the same, with nothing left of a query node's cache
 #   scripts/machines.sh HOSTS INDEX load BEGIN [FLAGS]   generators, with one BEGIN at least 30 s ahead; the first reports
 #
-# The file HOSTS is the same everywhere, and has a line "ROLE HOST" for each host. INDEX is this host's line,
+# Copy HOSTS and HOSTS.yaml to every host. HOSTS has a line "ROLE HOST" for each. INDEX is this host's line,
 # from 0. The roles are store-a, store-b and store-c (by zone), query, sender and generator.
 # Times are Unix seconds. FLAGS go to the program. Faults are injected from outside.
 #
 # DIR      this host's data (/var/tmp/fanout)
 # LOGS     its logs (DIR/logs)
 # BIN      the folder of fanout and fanout-lab (bin)
-# DATASET  standin or full (standin). Give seed and start the same
+# DATASET  standin or full (standin). Give every step the same
 # STORES   how many there are (402 of 1.5 GiB for full, else 300 of 1 GiB)
 set -euo pipefail
 
@@ -26,7 +27,7 @@ case ${DATASET:=standin} in
 full) stores=${STORES:-402} store_memory=1536MiB ;;
 *) stores=${STORES:-300} store_memory=1GiB ;;
 esac
-topology=$DIR/topology.yaml sender_port=9000 generator_port=9001
+topology=$hosts.yaml sender_port=9000 generator_port=9001
 mkdir -p "$DIR" "$LOGS"
 
 with() { awk -v role="$1" '$1 == role { print $2 }' "$hosts"; }
@@ -35,16 +36,19 @@ rank=$(head -n "$index" "$hosts" | awk -v role="$role" '$1 == role { n++ } END {
 share=$rank/$(with "$role" | wc -l)
 nodes() { awk -v at="$host:" '$2 == "name:" { name = $3 } $1 == "http:" && index($2, at) == 1 { print name }' "$topology"; }
 
-seed() {
-	local end=$1 zones=(a b c) flags=() i in_zone
-	shift
+plan() {
+	local zones=(a b c) flags=() i in_zone
 	for ((i = 0; i < stores; i++)); do
 		mapfile -t in_zone < <(with "store-${zones[i % 3]}")
 		flags+=("--store=${in_zone[i / 3 % ${#in_zone[@]}]}:$((10000 + i / 3 / ${#in_zone[@]}))")
 	done
 	mapfile -t -O "${#flags[@]}" flags < <(with query | sed 's/^/--query=/')
-	# The first part of the cluster's name is random, and every host must have the same.
-	"$BIN/fanout" topology "${flags[@]}" | sed "s/^cluster: .*-/cluster: lab$end-/" >"$topology"
+	"$BIN/fanout" topology "${flags[@]}" >"$topology"
+}
+
+seed() {
+	local end=$1 flags
+	shift
 	mapfile -t flags < <(nodes | sed 's/^/--store=/')
 	[ "$role" = query ] || "$BIN/fanout-lab" seed --dir "$DIR" --dataset "$DATASET" --late-region --topology "$topology" --end "$end" \
 		"${flags[@]}" "$@" 2>"$LOGS/seed.log" || { tail -n 3 "$LOGS/seed.log" >&2 && exit 1; }
@@ -78,6 +82,7 @@ load() {
 }
 
 case $action in
+plan) plan ;;
 seed) seed "$@" ;;
 start) start "$@" ;;
 start-cold) rm -rf "$DIR"/query-*/ && start "$@" ;;
