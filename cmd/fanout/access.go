@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -8,19 +9,28 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
-// accessFlags say which tenant and which web pages a query node serves.
+// accessFlags say which tenants and which web pages a query node serves.
 type accessFlags struct {
 	api.Access
 	origins string
 }
 
 func (f *accessFlags) add(cmd flagger) {
+	cmd.Flag("tenants", "Keep each tenant's data apart. Requests must then name their tenant in "+tenant.Header+".").BoolVar(&f.HasTenants)
 	cmd.Flag(api.SingleTenant, "Take the requests that name this tenant, and refuse any other's. With no name, it is the first tenant that writes.").
 		PlaceHolder("NAME").SetValue(optional(&f.SingleTenant, settings.ParseTenant))
 	cmd.Flag("web.cors.origin", "A regular expression for the origins of other sites' web pages that may read. By default none may.").
 		PlaceHolder("REGEXP").SetValue(optional(&f.origins, f.parseOrigins))
+}
+
+func (f *accessFlags) check() error {
+	if f.HasTenants && f.SingleTenant != "" {
+		return errors.New("--tenants takes the place of --single-tenant: drop that flag, once `fanout settings` shows that tenant as the owner of the series so far")
+	}
+	return nil
 }
 
 func (f *accessFlags) parseOrigins(text string) (_ string, err error) {

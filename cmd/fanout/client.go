@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/common/config"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/terminal"
@@ -36,6 +37,40 @@ func withClient(cmd *kingpin.CmdClause, run func(context.Context, *client.Client
 	}
 }
 
+// withTenant is withClient for a command that reads or writes a tenant's data.
+func withTenant(cmd *kingpin.CmdClause, run func(context.Context, *client.Client) error) func(context.Context) error {
+	var tenants tenant.Scope
+	cmd.Flag("tenant", "The tenant, in a cluster with --tenants. A read may name several, as 'a|b'.").Envar("FANOUT_TENANT").PlaceHolder("NAME").
+		SetValue(optional(&tenants, func(text string) (tenant.Scope, error) { return tenant.Parse(text, "") }))
+	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		if !tenants.IsZero() {
+			c.Header = http.Header{}
+			c.Header.Set(tenant.Header, tenants.String())
+		}
+		return run(ctx, c)
+	})
+}
+
+func tenantsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	return withTenant(cmd, func(ctx context.Context, c *client.Client) error {
+		var tenants []api.TenantStatus
+		if err := getWithNotes(ctx, c, "status/tenants", nil, &tenants); err != nil {
+			return err
+		}
+		terminal.PrintTenants(os.Stdout, tenants)
+		return nil
+	})
+}
+
+// getWithNotes is Get, and prints the reply's warnings.
+func getWithNotes(ctx context.Context, c *client.Client, path string, params url.Values, data any) error {
+	notes, err := c.Get(ctx, path, params, data)
+	for _, note := range notes {
+		fmt.Fprintln(os.Stderr, note)
+	}
+	return err
+}
+
 // httpClient follows a file of promtool's settings, if one is named.
 func httpClient(file string) (*http.Client, error) {
 	if file == "" {
@@ -49,14 +84,10 @@ func httpClient(file string) (*http.Client, error) {
 }
 
 func haCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+	return withTenant(cmd, func(ctx context.Context, c *client.Client) error {
 		var groups []api.HAGroup
-		notes, err := c.Get(ctx, "status/ha", nil, &groups)
-		if err != nil {
+		if err := getWithNotes(ctx, c, "status/ha", nil, &groups); err != nil {
 			return err
-		}
-		for _, note := range notes {
-			fmt.Fprintln(os.Stderr, note)
 		}
 		terminal.PrintHAGroups(os.Stdout, groups)
 		return nil
@@ -97,15 +128,11 @@ func (q *question) request() (path string, params url.Values) {
 func askCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var q question
 	q.add(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+	return withTenant(cmd, func(ctx context.Context, c *client.Client) error {
 		var answer terminal.Answer
 		path, params := q.request()
-		notes, err := c.Get(ctx, path, params, &answer)
-		if err != nil {
+		if err := getWithNotes(ctx, c, path, params, &answer); err != nil {
 			return err
-		}
-		for _, note := range notes {
-			fmt.Fprintln(os.Stderr, note)
 		}
 		return answer.Print(os.Stdout)
 	})
@@ -114,7 +141,7 @@ func askCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 func explainCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var q question
 	q.add(cmd)
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+	return withTenant(cmd, func(ctx context.Context, c *client.Client) error {
 		var e api.Explanation
 		_, params := q.request()
 		if _, err := c.Get(ctx, "explain", params, &e); err != nil {
@@ -134,7 +161,7 @@ func explainCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 func queriesCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+	return withTenant(cmd, func(ctx context.Context, c *client.Client) error {
 		var running []api.RunningQuery
 		if _, err := c.Get(ctx, "queries", nil, &running); err != nil {
 			return err
@@ -147,7 +174,7 @@ func queriesCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 func cancelCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var id uint64
 	cmd.Arg("id", "The query's id, from `fanout queries`.").Required().SetValue(parsed(&id, typed.ID))
-	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+	return withTenant(cmd, func(ctx context.Context, c *client.Client) error {
 		return c.Delete(ctx, fmt.Sprint("queries/", id))
 	})
 }

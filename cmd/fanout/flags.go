@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"time"
@@ -106,7 +107,7 @@ func (f *queryFlags) addRules(cmd flagger) {
 }
 
 func (f *queryFlags) check() (err error) {
-	if err := f.otlp.check(); err != nil {
+	if err := cmp.Or(f.otlp.check(), f.access.check()); err != nil {
 		return err
 	}
 	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -114,7 +115,7 @@ func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
 
 // checkUsers refuses permissions for users whose passwords nothing would check.
 func checkUsers(users api.Users, g *gate.Gate) error {
-	for _, user := range slices.Concat(users.Readers, users.Writers, users.Admins) {
+	for _, user := range slices.Concat(users.Readers, users.Writers, users.Admins, slices.Sorted(maps.Keys(users.Bindings))) {
 		if !g.Knows(user) {
 			return fmt.Errorf("the user %q has a permission but no password: add it to basic_auth_users in --web.config.file", user)
 		}

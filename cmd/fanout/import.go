@@ -51,7 +51,7 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict, or invalid.").BoolVar(&f.SkipRefused)
 	cmd.Flag("state", "Where progress is recorded, so that the same command can go on after an interruption.").Default("fanout-import.json").SetValue(parsed(&f.State, typed.Path))
 	cmd.Validate(func(*kingpin.CmdClause) error { return f.check() })
-	return withClient(cmd, f.run)
+	return withTenant(cmd, f.run)
 }
 
 func milliseconds(text string) (int64, error) {

@@ -85,6 +85,8 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("readers", "A user of --web.config.file who may query, and scrape /metrics. May be repeated.").PlaceHolder("USER").StringsVar(&f.users.Readers)
 	cmd.Flag("writers", "A user who may write samples.").PlaceHolder("USER").StringsVar(&f.users.Writers)
 	cmd.Flag("admins", "A user who may do everything. If none of these three flags is given, every user may.").PlaceHolder("USER").StringsVar(&f.users.Admins)
+	cmd.Flag("tenant-users", "A user, and the only tenants that it may name; '*' for all. May be repeated. Users who are neither listed nor admins may then name none.").
+		PlaceHolder("'USER=TENANT|...'").SetValue(each(f.users.Bind))
 	f.credentialFlags.add(cmd)
 	f.commonFlags.add(cmd)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/url"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/api/web"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -56,6 +58,9 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err := f.check(); err != nil {
 			return err
 		}
+		if base.users.HasTenants = f.access.HasTenants; len(base.users.Bindings) > 0 && !f.access.HasTenants {
+			return errors.New("--tenant-users needs --tenants, without which every user sees the same series")
+		}
 		if f.rules.ExternalURL != nil {
 			base.externalPath = f.rules.ExternalURL.Path
 		}
@@ -76,7 +81,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		MemoryPath: filepath.Join(n.data, feed.MemoryFile), Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
-		ShortOfCores: query.ShortOfCores,
+		ShortOfCores: query.ShortOfCores, HasTenants: f.access.HasTenants,
 	})
 	if err := reads.MemoryError(); err != nil {
 		reads.Close()
@@ -87,8 +92,15 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
+	var tenants *tenancy.Directory
+	var senders ingest.Tenants
+	if f.access.HasTenants {
+		tenants = tenancy.Open(reads, n.now, n.registry)
+		senders = tenants
+		n.rpc.Handle(tenancy.MethodSpent, tenants.ServeSpent)
+	}
 	writes := ingest.New(ingest.Config{
-		Splits: reads, Holders: reads.Holders, Histories: reads, Seal: reads, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
+		Splits: reads, Holders: reads.Holders, Histories: reads, Seal: reads, Tenants: senders, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
 		OTLP: ingest.OTLPOptions{Naming: &f.otlp.OTLPConfig, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
@@ -109,7 +121,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	})
 	mux := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
-		Parser: f.plan.Features.Parser(), Pool: n.pool,
+		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
@@ -128,6 +140,9 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 			ruler.Close()
 			writes.Close()
 			described.Close()
+			if tenants != nil {
+				tenants.Close()
+			}
 			reads.Close()
 			saver.Wait() // The folder's lock goes next.
 			return nil

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"net/url"
 	"os"
 
@@ -9,22 +11,28 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/terminal"
 )
 
 func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+	var limits limitFlags
 	values := addSettingFlags(cmd, "")
 	confirm := cmd.Flag(api.ConfirmGap, "Confirm that the clocks are right, and that shards really were down for over a day, so that this time counts towards retention.").Bool()
-	var tenant string
-	cmd.Flag(api.SingleTenant, "Rename the cluster's tenant. Requests with this name then see all its series.").PlaceHolder("NAME").SetValue(parsed(&tenant, settings.ParseTenant))
+	var heir string
+	cmd.Flag(api.SingleTenant, "Rename the cluster's tenant. Requests with this name then see all series that were written without --tenants.").PlaceHolder("NAME").SetValue(parsed(&heir, settings.ParseTenant))
+	limits.add(cmd, values)
 	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
 		params := settingParams(values)
 		if *confirm {
 			params.Set(api.ConfirmGap, "true")
 		}
-		if tenant != "" {
-			params.Set(api.SingleTenant, tenant)
+		if heir != "" {
+			params.Set(api.SingleTenant, heir)
+		}
+		if err := limits.addTo(params); err != nil {
+			return err
 		}
 		var now api.Settings
 		if len(params) == 0 {
@@ -32,11 +40,74 @@ func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		} else {
 			err = c.Patch(ctx, "settings", params, &now)
 		}
-		if err == nil {
-			terminal.PrintSettings(os.Stdout, now)
+		if err != nil {
+			return err
 		}
-		return err
+		return limits.print(now)
 	})
+}
+
+// limitFlags are those of `fanout settings` that concern tenants.
+type limitFlags struct {
+	tenant string
+	all    bool
+	given  url.Values // that only a tenant can have
+}
+
+// add shares --max-series with the cluster's setting of that name, which is among values.
+func (f *limitFlags) add(cmd *kingpin.CmdClause, values settings.Values) {
+	const note = " 0 is no limit, and 'default' that of --all-tenants."
+	f.given = url.Values{}
+	cmd.Flag(api.OfTenant, "Show or change the limits of this tenant. --max-series then counts its active series in the whole cluster.").PlaceHolder("NAME").SetValue(parsed(&f.tenant, tenant.ParseName))
+	cmd.Flag(api.OfAllTenants, "Likewise, for every tenant that has no such limit of its own.").BoolVar(&f.all)
+	for limit := range settings.LimitCount {
+		name, flag := limit.String(), cmd.GetFlag(limit.String())
+		isSetting := flag != nil
+		if !isSetting {
+			flag = cmd.Flag(name, limit.Help()+note).PlaceHolder("N")
+		}
+		flag.SetValue(each(func(text string) error {
+			value, err := settings.ParseLimit(text)
+			if f.given.Set(name, text); isSetting && value >= 0 {
+				f.given.Del(name)
+				values[name] = value
+			}
+			return err
+		}))
+	}
+}
+
+// addTo completes the parameters of a change, if there is one.
+func (f *limitFlags) addTo(params url.Values) error {
+	maps.Copy(params, f.given)
+	switch {
+	case f.tenant != "" && f.all, f.tenant == "" && !f.all && len(f.given) > 0:
+		return errors.New("give either --tenant NAME or --all-tenants, to say whose limits these are")
+	case len(params) == 0:
+	case f.all:
+		params.Set(api.OfAllTenants, "true")
+	case f.tenant != "":
+		params.Set(api.OfTenant, f.tenant)
+	}
+	return nil
+}
+
+// print shows the part of the settings that was asked about.
+func (f *limitFlags) print(s api.Settings) error {
+	switch own, listed := s.Tenants[f.tenant]; {
+	case f.tenant == "" && !f.all:
+		terminal.PrintSettings(os.Stdout, s)
+	case s.AllTenants == nil && !listed:
+		return errors.New("that query node has no tenants: start it with --tenants")
+	case f.all:
+		s.Tenants = nil
+	case listed:
+		s.AllTenants, s.Tenants = nil, map[string]map[string]int64{f.tenant: own}
+	default:
+		s.AllTenants, s.Tenants = nil, map[string]map[string]int64{f.tenant: s.AllTenants}
+	}
+	terminal.PrintLimits(os.Stdout, s)
+	return nil
 }
 
 func settingParams(values settings.Values) url.Values {

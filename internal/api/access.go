@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
@@ -24,7 +26,13 @@ const (
 
 // Users lists users by what they may do. An admin may read and write too. If all three lists are empty,
 // everyone may do everything. The server in front has checked passwords.
-type Users struct{ Readers, Writers, Admins []string }
+type Users struct {
+	Readers, Writers, Admins []string
+	// Bindings has, by user, the tenants that it may name.
+	Bindings map[string][]string
+	// HasTenants says that a request which names a tenant is no operator's.
+	HasTenants bool
+}
 
 // Access says which requests the API takes.
 type Access struct {
@@ -43,15 +51,15 @@ func (u Users) allows(user string, p permission) bool {
 	return !u.Restricted() || slices.Contains(u.Admins, user) || slices.Contains(users, user)
 }
 
-// ForReaders serves h to the users who may read.
+// ForReaders serves h to the users who may read, and are no tenant's.
 func (u Users) ForReaders(h http.HandlerFunc) http.HandlerFunc { return u.require(reading, h) }
 
-// ForAdmins serves h to admins.
+// ForAdmins serves h to the admins who are no tenant's.
 func (u Users) ForAdmins(h http.HandlerFunc) http.HandlerFunc { return u.require(administering, h) }
 
 func (u Users) require(p permission, h http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if err := u.check(p, r); err != nil {
+		if err := cmp.Or(u.check(p, r), u.checkOperator(r)); err != nil {
 			writeError(w, http.StatusForbidden, "forbidden", err.Error())
 			return
 		}
@@ -129,7 +137,7 @@ func (a Access) shareAcrossOrigins(header http.Header, r *http.Request) {
 	}
 	header.Set("Access-Control-Allow-Origin", origin)
 	header.Set("Access-Control-Allow-Methods", "GET, POST, OPTIONS")
-	header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, Origin, X-Read-Consistency, "+strings.Join(tenantHeaders, ", "))
+	header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, Origin, X-Read-Consistency, "+strings.Join(tenancy.Headers, ", "))
 	header.Set("Access-Control-Expose-Headers", "Date, Fanout-Sealed-Through, Retry-After")
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
@@ -40,6 +41,7 @@ type Config struct {
 	Lookback time.Duration // likewise
 	Pool     *budget.Pool
 	Access   Access
+	Tenants  *tenancy.Directory // nil without --tenants
 
 	TurnedAway *turnaway.Log
 
@@ -68,6 +70,7 @@ type server struct {
 	claims  tenantClaims
 
 	mux       *http.ServeMux
+	table     []Route
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
 }
@@ -99,9 +102,9 @@ func New(cfg Config) *http.ServeMux {
 		Help: "Queries and look-ups that this node is working on.",
 	}, func() float64 { return float64(s.running.count()) })
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
-	cfg.Server.Handle(methodCosts, s.serveCosts)
-	cfg.Server.Handle(methodSenders, s.serveSenders)
-	cfg.Server.InTurn(methodCosts, methodSenders)
+	offer(s, methodCosts, s.costsOf)
+	offer(s, methodSenders, s.Ingest.Senders)
+	offer(s, methodUsage, s.usageOf)
 	s.routes()
 	return s.mux
 }
@@ -119,32 +122,34 @@ func (s *server) routes() {
 	s.route("explain", s.serve(s.explain), get, post)
 	s.route("format_query", s.serve(s.formatQuery), get, post)
 	s.route("parse_query", s.serve(s.parseQuery), get, post)
-	s.handle(reading, "/federate", s.serve(s.federate), get)
+	s.handle(Tenants, reading, "/federate", s.serve(s.federate), get)
 	s.route("read", s.serve(s.remoteRead), post)
 	// Senders may keep the paths of Mimir, Cortex and Thanos, and the default path of OTLP.
-	Handle(s.mux, s.handle(writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
-	Handle(s.mux, s.handle(writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post), "POST /otlp/v1/metrics", "POST /v1/metrics")
-	s.handle(administering, backfillPath, only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
+	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
+	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post), "POST /otlp/v1/metrics", "POST /v1/metrics")
+	s.handle(OneTenant, administering, backfillPath, only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
 
 	s.route("rules", s.serve(s.rules), get)
 	s.route("alerts", s.serve(s.alerts), get)
 	s.route("alertmanagers", s.serve(s.alertmanagers), get)
 
-	s.route("status/buildinfo", s.serve(s.buildInfo), get)
-	s.route("status/runtimeinfo", s.serve(s.runtimeInfo), get)
+	s.handle(Anybody, reading, "/api/v1/status/buildinfo", s.serve(s.buildInfo), get)
+	s.handle(Anybody, reading, "/api/v1/status/runtimeinfo", s.serve(s.runtimeInfo), get)
 	s.route("status/tsdb", s.serve(s.tsdbStatus), get)
 	s.route("status/costs", s.serve(s.costStatus), get)
 	s.route("status/ha", s.serve(s.haStatus), get)
-	s.route("status/flags", s.serve(constant(s.Flags)), get)
-	s.route("status/cluster", s.serve(s.clusterStatus), get)
-	s.route("settings", s.serve(s.showSettings), get)
-	s.handle(administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
-	s.route("upgrade", s.serve(s.showUpgrade), get)
-	s.handle(administering, "/api/v1/upgrade/finish", takingOnly(withoutBody(s.serve(s.finishUpgrade))), post)
-	s.handle(administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)
-	s.handle(administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
+	s.handle(Anybody, reading, "/api/v1/status/tenants", s.serve(s.tenantStatus), get)
+	s.handle(Anybody, reading, "/api/v1/status/routes", s.serve(constant(&s.table)), get)
+	s.handle(Anybody, reading, "/api/v1/status/flags", s.serve(s.flags), get)
+	s.handle(Anybody, reading, "/api/v1/status/cluster", s.serve(s.clusterStatus), get)
+	s.handle(Anybody, reading, "/api/v1/settings", s.serve(s.showSettings), get)
+	s.handle(Operators, administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
+	s.handle(Anybody, reading, "/api/v1/upgrade", s.serve(s.showUpgrade), get)
+	s.handle(Operators, administering, "/api/v1/upgrade/finish", takingOnly(withoutBody(s.serve(s.finishUpgrade))), post)
+	s.handle(Operators, administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)
+	s.handle(Operators, administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
 	s.route("queries", s.serve(s.listQueries), get)
-	s.handle(administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", takingOnly(withoutBody(s.cancelQuery))), http.MethodDelete)
+	s.handle(Tenants, administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", takingOnly(withoutBody(s.cancelQuery))), http.MethodDelete)
 
 	// Fanout does not scrape, and keeps no exemplars, but clients ask.
 	none := []any{}
@@ -153,17 +158,26 @@ func (s *server) routes() {
 	s.route("targets", s.serve(constant(object{"activeTargets": none, "droppedTargets": none})), get)
 }
 
-// route adds a path under /api/v1/ that only reads.
+// A Route is one element of /api/v1/status/routes, from which a proxy's rules can be made.
+type Route struct {
+	Path     string   `json:"path"`
+	Methods  []string `json:"methods"`
+	Needs    string   `json:"needs"` // the flag that lists its users
+	Audience Audience `json:"audience"`
+}
+
+// route adds a path under /api/v1/ that only reads, and only the data of the request's tenants.
 func (s *server) route(path string, h http.HandlerFunc, methods ...string) {
-	s.handle(reading, "/api/v1/"+path, h, methods...)
+	s.handle(Tenants, reading, "/api/v1/"+path, h, methods...)
 }
 
 // handle adds a path, and returns its handler with the checks and metrics around it.
-func (s *server) handle(needs permission, path string, h http.HandlerFunc, methods ...string) http.HandlerFunc {
+func (s *server) handle(audience Audience, needs permission, path string, h http.HandlerFunc, methods ...string) http.HandlerFunc {
 	if needs == reading {
 		Handle(s.mux, s.Access.preflight, http.MethodOptions+" "+path)
 	}
-	h = s.guard(needs, h)
+	s.table = append(s.table, Route{path, methods, string(needs), audience})
+	h = s.guard(needs, s.forAudience(audience, needs, h))
 	handler := prometheus.Labels{"handler": path}
 	h = promhttp.InstrumentHandlerCounter(s.requests.MustCurryWith(handler), h)
 	h = promhttp.InstrumentHandlerDuration(s.durations.MustCurryWith(handler), h)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -32,7 +33,8 @@ func (s *server) beginBackup(c *call) error {
 	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
 		t := s.Topology()
 		point := BackupPoint{Cluster: t.Cluster, Time: s.Now().UTC(), Shards: make([]ShardPoint, len(t.Shards)), Splits: t.Splits}
-		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), query.Options{Strong: true, Client: c.client}, c.account)
+		anybody, _ := tenant.Parse(tenant.Anonymous, "") // It reads no series.
+		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), query.Options{Tenants: anybody, Strong: true, Client: c.client}, c.account)
 		if err != nil {
 			return query.Stats{}, err
 		}

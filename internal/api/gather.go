@@ -8,12 +8,26 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
-// gather calls a method of every other query node, and returns what they say in JSON together with this node's own.
+// offer lets other query nodes gather what this one has for some tenants.
+func offer[T any](s *server, method string, own func(tenant.Scope) T) {
+	s.Server.Handle(method, func(_ context.Context, request []byte) ([]byte, error) {
+		tenants, err := tenant.FromKey(string(request))
+		if err != nil {
+			return nil, wire.ErrMalformed
+		}
+		return json.Marshal(own(tenants))
+	})
+	s.Server.InTurn(method)
+}
+
+// gather calls a method of every other query node, and returns what they have for the call's tenants together with this node's own.
 // For each node that does not answer in time there is a warning, which says what is missing.
-func gather[T any](s *server, c *call, method, what string, longestReply int, own T) (all []T, warnings []string, err error) {
+func gather[T any](s *server, c *call, method, what string, longestReply int, own func(tenant.Scope) T) (all []T, warnings []string, err error) {
 	const patience = 2 * time.Second
 	nodes := s.Topology().WithRole(topology.Query)
 	if err := c.account.Reserve(int64(len(nodes) * longestReply)); err != nil {
@@ -25,11 +39,11 @@ func gather[T any](s *server, c *call, method, what string, longestReply int, ow
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		if node.Name == s.Name {
-			all[i] = own
+			all[i] = own(c.tenants)
 			continue
 		}
 		calls.Go(func() {
-			reply, err := s.Peers.Get(node.Name).Call(ctx, method, nil)
+			reply, err := s.Peers.Get(node.Name).Call(ctx, method, []byte(c.tenants.Key()))
 			failures[i] = cmp.Or(err, json.Unmarshal(reply[:min(len(reply), longestReply)], &all[i]))
 		})
 	}

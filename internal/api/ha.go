@@ -1,8 +1,6 @@
 package api
 
 import (
-	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +16,7 @@ const (
 
 // An HAGroup is one element of /api/v1/status/ha.
 type HAGroup struct {
+	Tenant  string     `json:"tenant,omitempty"`
 	Name    string     `json:"name"`
 	Senders []HASender `json:"senders"`
 }
@@ -50,27 +49,23 @@ func senderFrom(r ingest.SenderReport, now time.Time) HASender {
 	return s
 }
 
-func (s *server) serveSenders(context.Context, []byte) ([]byte, error) {
-	return json.Marshal(s.Ingest.Senders())
-}
-
 // haStatus lists the HA groups that any query node has heard from.
 func (s *server) haStatus(c *call) error {
 	const longestReply = 8 << 20
-	lists, warnings, err := gather(s, c, methodSenders, "senders", longestReply, s.Ingest.Senders())
+	lists, warnings, err := gather(s, c, methodSenders, "senders", longestReply, s.Ingest.Senders)
 	if err != nil {
 		return err
 	}
-	reports := map[[2]string]ingest.SenderReport{}
+	reports := map[[3]string]ingest.SenderReport{}
 	for _, r := range slices.Concat(lists...) {
-		key := [2]string{r.Group, r.Name}
+		key := [3]string{r.Tenant, r.Group, r.Name}
 		r.Merge(reports[key])
 		reports[key] = r
 	}
 	groups := []HAGroup{}
-	for _, key := range slices.SortedFunc(maps.Keys(reports), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
-		if len(groups) == 0 || groups[len(groups)-1].Name != key[0] {
-			groups = append(groups, HAGroup{Name: key[0]})
+	for _, key := range slices.SortedFunc(maps.Keys(reports), func(a, b [3]string) int { return slices.Compare(a[:], b[:]) }) {
+		if len(groups) == 0 || groups[len(groups)-1].Tenant != key[0] || groups[len(groups)-1].Name != key[1] {
+			groups = append(groups, HAGroup{Tenant: key[0], Name: key[1]})
 		}
 		group := &groups[len(groups)-1]
 		group.Senders = append(group.Senders, senderFrom(reports[key], time.Now()))

@@ -16,7 +16,7 @@ func (s *server) metadata(c *call) error {
 		return n
 	}
 	limit, limitEach, only := number("limit"), number("limit_per_metric"), c.Form.Get("metric")
-	entries, err := s.Metadata.Entries(c.account)
+	entries, err := s.Metadata.Entries(c.tenants, c.account)
 	if err := cmp.Or(c.err, err); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/cache"
@@ -30,7 +31,8 @@ const callBytes = 32 << 10
 // A call is one request, and what it holds until its response is spooled.
 type call struct {
 	*http.Request
-	header   http.Header // the response's, if the call succeeds
+	header   http.Header  // the response's, if the call succeeds
+	tenants  tenant.Scope // zero without --tenants, and for an operator
 	client   string
 	account  *budget.Account
 	body     *spool
@@ -45,11 +47,16 @@ func (s *server) serve(e endpoint) http.HandlerFunc { return s.serveAs(budget.Bu
 
 func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c := &call{Request: r, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
+		tenants, err := s.tenantsOf(r)
+		if err != nil {
+			writeFailure(w, err)
+			return
+		}
+		c := &call{Request: r, tenants: tenants, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
 		defer c.body.close()
 		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
 		arrived := monotonic.Now()
-		err := c.run(e)
+		err = c.run(e)
 		text := abridge(r.Form.Get("query"))
 		r.Form, r.PostForm, r.MultipartForm = nil, nil, nil // They are no longer reserved, and the client may be slow.
 		if err != nil {
@@ -143,6 +150,14 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	if c.err != nil {
 		return c.err
 	}
+	var stats query.Stats
+	if !c.tenants.IsZero() {
+		end, err := s.Tenants.BeginRead(c.tenants)
+		if err != nil {
+			return err
+		}
+		defer func() { end(stats.CPUSeconds) }()
+	}
 	ctx, cancel := context.WithCancelCause(c.Context())
 	defer cancel(nil)
 	ctx, stop := context.WithTimeout(ctx, timeout)
@@ -152,7 +167,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	began := time.Now()
 	defer s.running.remove(s.running.add(c, text, began, cancel))
 	stats, err := work(ctx)
-	s.costs.note(s.Now(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
+	s.costs.note(s.Now(), c.tenants.String(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
 	switch {
 	case err == nil:
 		err = s.checkTenant(c.Request, false) // Another may have claimed the cluster since the read was let in.
@@ -164,7 +179,11 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 		err = failure.New(failure.Timeout, "query timed out after %s: select less, or raise the timeout parameter or --query-timeout", timeout)
 	}
 	if took := time.Since(began); s.SlowQuery > 0 && took >= s.SlowQuery {
-		s.Logger.Warn("slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
+		log := s.Logger
+		if !c.tenants.IsZero() {
+			log = log.With("tenant", abridge(c.tenants.String()))
+		}
+		log.Warn("slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
 			"start", c.Form.Get("start"), "end", c.Form.Get("end"), "step", c.Form.Get("step"), "client", c.RemoteAddr, "user", c.client,
 			"series", stats.Series, "cpuSeconds", stats.CPUSeconds, "networkBytes", stats.NetworkBytes, "hedges", stats.Hedges, "cachedSteps", stats.CachedSteps, "err", err)
 	}

@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
@@ -18,7 +20,8 @@ type RunningQuery struct {
 	Path    string  `json:"path"`
 	Query   string  `json:"query"`
 	Client  string  `json:"client"`
-	Seconds float64 `json:"seconds"` // since it began
+	Tenant  string  `json:"tenant,omitempty"` // or several, as a|b
+	Seconds float64 `json:"seconds"`          // since it began
 
 	began  time.Time
 	cancel context.CancelCauseFunc
@@ -38,8 +41,12 @@ func (r *running) add(c *call, text string, began time.Time, cancel context.Canc
 		r.queries = map[uint64]RunningQuery{}
 	}
 	r.lastID++
-	r.queries[r.lastID] = RunningQuery{ID: r.lastID, Path: c.URL.Path, Query: abridge(text), Client: c.RemoteAddr, began: began, cancel: cancel}
-	return r.lastID
+	id := r.lastID
+	if !c.tenants.IsZero() { // A sequence would tell how many queries the others have sent.
+		id = rand.Uint64N(1 << 53)
+	}
+	r.queries[id] = RunningQuery{ID: id, Tenant: c.tenants.String(), Path: c.URL.Path, Query: abridge(text), Client: c.RemoteAddr, began: began, cancel: cancel}
+	return id
 }
 
 func (r *running) remove(id uint64) {
@@ -54,34 +61,37 @@ func (r *running) count() int {
 	return len(r.queries)
 }
 
-// list returns the oldest first.
-func (r *running) list() []RunningQuery {
+// list returns those of some tenants, the oldest first.
+func (r *running) list(of tenant.Scope) []RunningQuery {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	all := make([]RunningQuery, 0, len(r.queries))
 	for _, q := range r.queries {
-		q.Seconds = time.Since(q.began).Seconds()
-		all = append(all, q)
+		if of.Includes(q.Tenant) {
+			q.Seconds = time.Since(q.began).Seconds()
+			all = append(all, q)
+		}
 	}
-	slices.SortFunc(all, func(a, b RunningQuery) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(all, func(a, b RunningQuery) int { return cmp.Or(a.began.Compare(b.began), cmp.Compare(a.ID, b.ID)) })
 	return all
 }
 
-func (r *running) cancel(id uint64) bool {
+func (r *running) cancel(id uint64, of tenant.Scope) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q, ok := r.queries[id]
-	if ok {
+	if ok = ok && of.Includes(q.Tenant); ok {
 		q.cancel(cache.ErrUnwanted)
 	}
 	return ok
 }
 
-func (s *server) listQueries(c *call) error { return c.replyWith(s.running.list()) }
+func (s *server) listQueries(c *call) error { return c.replyWith(s.running.list(c.tenants)) }
 
 func (s *server) cancelQuery(w http.ResponseWriter, r *http.Request) {
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
-	if err != nil || !s.running.cancel(id) {
+	tenants, unknown := s.tenantsOf(r)
+	if err != nil || unknown != nil || !s.running.cancel(id, tenants) {
 		writeError(w, http.StatusNotFound, "not_found", s.Name+" is not running a query with that id: it may have ended, or be on another query node")
 		return
 	}

@@ -18,8 +18,10 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // ConfirmGap is the parameter by which an operator confirms that shards were down for over a day.
@@ -27,6 +29,9 @@ const ConfirmGap = "confirm-gap"
 
 // SingleTenant is the flag that names the cluster's tenant, and the parameter that renames it.
 const SingleTenant = "single-tenant"
+
+// These parameters say whose limits a change is of: one tenant's, or those of all that have none of their own.
+const OfTenant, OfAllTenants = "tenant", "all-tenants"
 
 // settingsTimeout outlasts an election, and then the spread of a change to every shard.
 const settingsTimeout = 15 * time.Second
@@ -37,6 +42,9 @@ type Settings struct {
 	Values  map[string]string `json:"values"` // by the names of their flags
 	// Tenant is the one whose series the cluster holds, once a request has named it.
 	Tenant string `json:"tenant,omitempty"`
+	// AllTenants has the limits of a tenant that has none of its own, by their names, and Tenants has those of the others. 0 is no limit.
+	AllTenants map[string]int64            `json:"allTenants,omitempty"`
+	Tenants    map[string]map[string]int64 `json:"tenants,omitempty"`
 	// Behind names the stores with a replica that is not known to go by this version.
 	Behind []string `json:"behind,omitempty"`
 	// UnconfirmedGapSeconds is the longest downtime that any shard leaves out of its samples' age.
@@ -67,7 +75,50 @@ func (s *server) showSettings(c *call) error {
 	if shown.Version == 0 {
 		return failure.New(failure.Unavailable, "%s has not heard the cluster's settings from any store yet", s.Name)
 	}
+	if s.Tenants != nil {
+		shown.addLimits(s.Tenants.Limits(), c.tenants)
+	}
 	return c.replyWith(shown)
+}
+
+// addLimits adds those of some tenants, or of all for an operator.
+func (s *Settings) addLimits(table settings.LimitTable, asker tenant.Scope) {
+	limitsOf := func(name string) map[string]int64 {
+		named := map[string]int64{}
+		for limit, value := range table.Of(name) {
+			named[settings.Limit(limit).String()] = value
+		}
+		return named
+	}
+	s.Tenants = map[string]map[string]int64{}
+	if !asker.IsZero() {
+		for one := range asker.Each() {
+			s.Tenants[one.String()] = limitsOf(one.String())
+		}
+		s.Tenant = ""
+		return
+	}
+	for name := range table {
+		s.Tenants[name] = limitsOf(name)
+	}
+	delete(s.Tenants, settings.AllTenants)
+	s.AllTenants = limitsOf(settings.AllTenants)
+}
+
+// checkForTenants refuses limits that nothing would apply, and a new heir whose own series would then be out of reach.
+func (s *server) checkForTenants(ctx context.Context, change ingest.SettingsChange) error {
+	if len(change.Limits.Values) > 0 && s.Tenants == nil {
+		return failure.New(failure.BadData, "%s has no tenants to limit: start the query nodes with --tenants", s.Name)
+	}
+	named, err := tenant.Parse(change.Tenant, "")
+	if err != nil { // No series is stored under such a name.
+		return nil
+	}
+	series, err := s.Query.CountSeries(ctx, query.Options{Tenants: named, Strong: true}, minTime)
+	if series > 0 {
+		return failure.New(failure.BadData, "the tenant %q has series of its own, so it cannot also be given those that are stored under no name", named)
+	}
+	return err
 }
 
 func (s *server) changeSettings(c *call) error {
@@ -81,6 +132,9 @@ func (s *server) changeSettings(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
 	defer cancel()
+	if err := s.checkForTenants(ctx, change); err != nil {
+		return err
+	}
 	changed, err := s.Ingest.ChangeSettings(ctx, s.Query.Watcher, change)
 	if err != nil {
 		return err
@@ -141,7 +195,33 @@ func addJSON(params url.Values, body []byte) error {
 	return nil
 }
 
+// parseLimits reads a change that names whose limits it is of.
+func parseLimits(text map[string]string) (change settings.LimitsChange, err error) {
+	name, ofOne := text[OfTenant]
+	all, ofAll := text[OfAllTenants]
+	delete(text, OfTenant)
+	delete(text, OfAllTenants)
+	switch {
+	case ofAll && (ofOne || all != "true"):
+		return change, fmt.Errorf("give either %s=NAME or %s=true", OfTenant, OfAllTenants)
+	case len(text) == 0:
+		return change, fmt.Errorf("name the limits to change, such as %s=100000", settings.ActiveSeries)
+	case ofOne:
+		if change.Tenant, err = tenant.ParseName(name); err != nil {
+			return change, err
+		}
+	}
+	change.Values, err = settings.ParseLimits(text)
+	return change, err
+}
+
 func parseChange(text map[string]string) (change ingest.SettingsChange, err error) {
+	for name := range text {
+		if name == OfTenant || name == OfAllTenants {
+			change.Limits, err = parseLimits(text)
+			return change, err
+		}
+	}
 	if value, given := text[ConfirmGap]; given {
 		if change.ConfirmGaps, err = strconv.ParseBool(value); err != nil {
 			return change, fmt.Errorf("%s is %q: use true or false", ConfirmGap, value)

@@ -175,7 +175,13 @@ func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func (s *server) clusterStatus(c *call) error { return c.replyWith(s.cluster()) }
+func (s *server) clusterStatus(c *call) error {
+	status := s.cluster()
+	if !c.tenants.IsZero() { // These may name other tenants.
+		status.AlertProblems, status.Settings.Tenant = nil, ""
+	}
+	return c.replyWith(status)
+}
 
 func (s *server) cluster() ClusterStatus {
 	t, layout := s.Topology(), s.Query.Layout()

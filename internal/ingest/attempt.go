@@ -68,6 +68,9 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 			case !markUnknown(l.batch, receipt.Unknown):
 				return fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", l.leader, l.shard)
 			}
+			if l.handBackHeld(); len(l.batch) == 0 {
+				return nil
+			}
 			l.router.metrics.labelResends.Inc()
 			l.shortenBatch(batchLength(l.batch))
 		}

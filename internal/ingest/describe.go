@@ -88,6 +88,7 @@ func familyOf(metric string, kind model.MetricType) string {
 
 // describe reports an entry. Neighbouring series mostly have the same.
 func (d *decoder) describe(e metadata.Entry) error {
+	e.Owner = d.series.owner
 	size := len(e.Name) + len(e.Help) + len(e.Unit)
 	if size <= metadata.Longest && e != d.described {
 		d.described = e

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -17,6 +18,7 @@ const backlogAge = 2 * time.Minute
 // A flowKey names the requests that wait behind each other, and take turns with all others. A request does not name its
 // sender, and many senders may share a proxy's address. So timely requests are told apart by their job too.
 type flowKey struct {
+	tenant  tenant.Scope
 	host    string
 	job     uint64 // a hash
 	backlog bool
@@ -26,6 +28,7 @@ var jobSeed = maphash.MakeSeed()
 
 // flowKey goes by the request's middle sample. So a job is charged for mixed requests as often as it has a share in them.
 func (r *request) flowKey(address string) (key flowKey) {
+	key.tenant = r.tenant
 	key.host, _, _ = net.SplitHostPort(address)
 	if len(r.samples) == 0 {
 		return key
@@ -46,9 +49,12 @@ type flow struct {
 
 // flows orders the requests that wait for shards, by self-clocked fair queueing. Each gets a tag: how many bytes its flow
 // will have had with it, if all flows are served alike. Every shard's queue serves the lowest tags first.
+//
+// A tenant can invent flows. So tenants are served alike, and each one's flows divide its share.
 type flows struct {
 	mu       sync.Mutex
 	byKey    map[flowKey]flow
+	byTenant map[tenant.Scope]int64 // how many flows each has
 	requests int
 	served   int64 // the highest tag of a request that has been stored
 }
@@ -61,7 +67,11 @@ func (f *flows) join(r *request) {
 		return
 	}
 	own := f.byKey[r.flow]
-	r.tag = max(own.lastTag, f.served) + r.used
+	if own.requests == 0 {
+		f.countFlow(r.tenant, 1)
+	}
+	r.weight = r.used * max(f.byTenant[r.tenant], 1)
+	r.tag = max(own.lastTag, f.served) + r.weight
 	f.byKey[r.flow] = flow{own.requests + 1, own.held + r.reserved, r.tag}
 	f.requests++
 }
@@ -76,13 +86,27 @@ func (f *flows) leave(r *request, stored bool) {
 	if stored {
 		f.served = max(f.served, r.tag)
 	} else {
-		own.lastTag -= r.used // or else an outage would put a sender behind by all that it has tried to send
+		own.lastTag -= r.weight // or else an outage would put a sender behind by all that it has tried to send
 	}
 	f.byKey[r.flow] = flow{own.requests - 1, own.held - r.reserved, own.lastTag}
 	if own.requests == 1 {
 		delete(f.byKey, r.flow)
+		f.countFlow(r.tenant, -1)
 	}
 	f.requests--
+}
+
+// countFlow notes that a tenant has one flow more or less. The caller holds mu.
+func (f *flows) countFlow(of tenant.Scope, change int64) {
+	if of.IsZero() {
+		return
+	}
+	if f.byTenant == nil {
+		f.byTenant = map[tenant.Scope]int64{}
+	}
+	if f.byTenant[of] += change; f.byTenant[of] == 0 {
+		delete(f.byTenant, of)
+	}
 }
 
 // waiting counts the senders' requests.
@@ -96,5 +120,9 @@ func (f *flows) waiting() int {
 func (f *flows) withinShare(r *request, bytes int64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.byKey[r.flow].held+r.reserved <= bytes/int64(len(f.byKey)+1)
+	shares := int64(len(f.byKey) + 1)
+	if !r.tenant.IsZero() {
+		shares = int64(len(f.byTenant)+1) * (f.byTenant[r.tenant] + 1)
+	}
+	return f.byKey[r.flow].held+r.reserved <= bytes/shares
 }

@@ -40,17 +40,17 @@ var errFull = errors.New("too many samples are waiting for their shards, so send
 
 // ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
 func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) {
-	r.tellSeal(r.serve(w, req, remoteWrite, r.deliver))
+	r.tellSeal(r.serve(w, req, remoteWrite, false))
 }
 
 // ServeOTLP serves OTLP over HTTP, under the same rules.
 func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
-	r.tellSeal(r.serve(w, req, r.otlp.protocol, r.deliver))
+	r.tellSeal(r.serve(w, req, r.otlp.protocol, false))
 }
 
-// ServeBackfill serves remote write, for samples of any age inside retention.
+// ServeBackfill serves remote write, for samples of any age inside retention. It is an operator's, so no tenant's limit applies.
 func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
-	_, _ = r.serve(w, req, remoteWrite, r.backfill)
+	_, _ = r.serve(w, req, remoteWrite, true)
 }
 
 // A protocol reads a request's body, and answers one that has succeeded with some status.
@@ -72,11 +72,11 @@ func remoteWrite(header http.Header) (protocol, error) {
 }
 
 // serve answers a request, and returns its status with the cause of any refusal.
-func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (protocol, error), deliver func(*request) error) (int, error) {
+func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (protocol, error), backfill bool) (int, error) {
 	began, status := time.Now(), http.StatusUnsupportedMediaType
 	p, err := choose(req.Header)
 	if err == nil {
-		status, err = r.handle(w, req, p, deliver)
+		status, err = r.handle(w, req, p, backfill)
 	}
 	r.metrics.requests.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(began).Seconds())
 	switch {
@@ -92,8 +92,11 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 	return status, err
 }
 
-func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, deliver func(*request) error) (status int, err error) {
+func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, backfill bool) (status int, err error) {
 	sender, err := r.tenants.SenderOf(req)
+	if err == nil && !backfill {
+		err = r.admitRate(w.Header(), sender, 0) // so that a flood is not even decoded
+	}
 	if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
@@ -121,7 +124,12 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, de
 	if !r.hasRoomFor(samples) { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
 	}
-	if err := deliver(samples); err != nil {
+	if backfill {
+		err = r.backfill(samples)
+	} else {
+		err = r.deliverWithinLimits(w.Header(), samples)
+	}
+	if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
 	r.report(w.Header(), samples)
@@ -176,7 +184,7 @@ func (r *Router) report(header http.Header, samples *request) {
 		floats, histograms = floats+f, histograms+h
 	}
 	if !samples.backfill {
-		r.roster.note(samples.senders)
+		r.roster.note(samples.tenant.String(), samples.senders)
 	}
 	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(floats+samples.standby.floats))
 	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms+samples.standby.histograms))

@@ -22,7 +22,8 @@ type part struct {
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
-	unknown             int // series that the shard has said it lacks
+	unknown             int  // series that the shard has said it lacks
+	held                bool // nothing of it is committed, since some of its series need a grant
 
 	// Set by the queue. The receipt's refusals count from this part's first record. If it says Moved, the part must be cut again.
 	receipt write.Receipt
@@ -87,10 +88,15 @@ func markUnknown(parts []*part, records []int) (news bool) {
 		for n, s := range p.samples() {
 			if len(records) > 0 && records[0] == first+n {
 				series := &p.request.series[s.series]
-				if !series.unknown {
+				news, records = news || !series.unknown, records[1:]
+				switch {
+				case series.unknown:
+				case p.request.needsGrants:
+					series.grant, p.held = wanted, true
+				default:
+					series.unknown = true
 					p.unknown++
 				}
-				news, series.unknown, records = news || !series.unknown, true, records[1:]
 			}
 		}
 		first += p.records

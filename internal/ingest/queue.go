@@ -67,8 +67,8 @@ func (l *shardQueue) run() {
 			sleep(l.router.ctx, retryPause)
 			continue
 		}
-		if receipt.Moved {
-			continue // fillBatch hands the parts back
+		if receipt.Moved || len(l.batch) == 0 {
+			continue // fillBatch hands the parts back, unless send has
 		}
 		l.router.metrics.batches.Inc()
 		l.stamp, l.again, l.failures = receipt.Stamp, receipt.Again, 0

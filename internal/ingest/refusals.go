@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// invalid is the one reason for which a sample never reaches its shard.
-	invalid = write.Reasons
+	// For these reasons a sample never reaches its shard's log.
+	overTenantLimit, invalid = write.Reasons, write.Reasons + 1
 	// namedPerReason keeps a reply short when a whole batch is refused.
 	namedPerReason = 5
 )
 
 // reasonNames are the values of the metric's reason label.
 var reasonNames = func() [invalid + 1]string {
-	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Standby: "other_sender", write.HALimit: "series_limit", invalid: "invalid"}
+	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Standby: "other_sender", write.HALimit: "series_limit", overTenantLimit: "series_limit", invalid: "invalid"}
 	for reason := range write.Reasons {
 		if _, _, ok := reason.Limit(); ok {
 			names[reason] = "series_limit"
@@ -123,6 +123,8 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 		return "is from an HA group, and its target has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.HALimit:
 		return "is from a new sender of an HA group, and the shard that decides for that group has no memory for more senders: give each sender a replica label that does not change, or raise the stores' --memory-limit"
+	case overTenantLimit:
+		return "would add a series, but " + p.request.overLimit
 	case write.Expired:
 		return "is too old, outside retention: raise --retention to keep such samples"
 	default:

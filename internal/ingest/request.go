@@ -40,8 +40,10 @@ type request struct {
 	limit          int64 // on used
 	deadline       time.Time
 	tenant         tenant.Scope
+	needsGrants    bool   // for its new series
+	overLimit      string // why some of those got none
 	flow           flowKey
-	tag            int64 // see flows
+	tag, weight    int64 // see flows
 	backfill       bool
 	ruler          bool // it is the cluster's own, so a conflict is no refusal
 
@@ -85,7 +87,8 @@ type requestSeries struct {
 	sender  int32          // see senderOf
 	digest  samples.Digest // set once it has a sample in a part
 	kind    seriesKind
-	unknown bool   // to the shard, which must be sent the key
+	unknown bool // to the shard, which must be sent the key
+	grant   grantState
 	family  uint64 // see series
 }
 

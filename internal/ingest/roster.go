@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 const (
@@ -25,6 +27,7 @@ type SenderReport struct {
 	Mixed time.Time
 	// Collided is when it sent a series that an unrelated sender of its group has too.
 	Collided time.Time
+	Tenant   string `json:",omitempty"`
 }
 
 // Merge adds what another request, or another node, tells of the same sender.
@@ -43,12 +46,13 @@ func (r *SenderReport) Merge(other SenderReport) {
 // A roster lists the senders of HA groups that have written through this node. It decides nothing.
 type roster struct {
 	mu      sync.Mutex
-	reports map[[2]string]SenderReport // by group and name
+	reports map[[3]string]SenderReport // by tenant, group and name
+	listed  map[string]int             // by tenant
 	swept   time.Time
 }
 
 // note takes in the senders of a request that has been tallied.
-func (r *roster) note(senders []sender) {
+func (r *roster) note(tenant string, senders []sender) {
 	if len(senders) == 0 {
 		return
 	}
@@ -66,20 +70,33 @@ func (r *roster) note(senders []sender) {
 	defer r.mu.Unlock()
 	r.sweep(now)
 	for _, s := range senders {
-		key := [2]string{s.group, s.name}
-		if before, known := r.reports[key]; known || len(r.reports) < mostListed {
-			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1), nowIf(s.collides)}
+		key := [3]string{tenant, s.group, s.name}
+		if before, known := r.reports[key]; known || r.takeRoom(tenant) {
+			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1), nowIf(s.collides), tenant}
 			report.Merge(before)
 			r.reports[key] = report
 		}
 	}
 }
 
+// takeRoom reports whether one more sender may be listed. A tenant must leave as much room as it has. The caller holds mu.
+func (r *roster) takeRoom(tenant string) bool {
+	room := mostListed - len(r.reports)
+	if room == 0 || tenant != "" && r.listed[tenant] >= room {
+		return false
+	}
+	r.listed[tenant]++
+	return true
+}
+
 // sweep forgets the senders that have long been silent. The caller holds mu.
 func (r *roster) sweep(now time.Time) {
 	if now.Sub(r.swept) > time.Minute {
-		maps.DeleteFunc(r.reports, func(_ [2]string, s SenderReport) bool { return now.Sub(s.Heard) > senderListedFor })
-		r.swept = now
+		maps.DeleteFunc(r.reports, func(_ [3]string, s SenderReport) bool { return now.Sub(s.Heard) > senderListedFor })
+		r.swept, r.listed = now, map[string]int{}
+		for key := range r.reports {
+			r.listed[key[0]]++
+		}
 	}
 }
 
@@ -90,8 +107,10 @@ func (r *roster) list() []SenderReport {
 	return slices.Collect(maps.Values(r.reports))
 }
 
-// Senders returns the members of HA groups that have written through this node in the last hour, in no order.
-func (r *Router) Senders() []SenderReport { return r.roster.list() }
+// Senders returns the members of some tenants' HA groups that have written through this node in the last hour, in no order.
+func (r *Router) Senders(of tenant.Scope) []SenderReport {
+	return slices.DeleteFunc(r.roster.list(), func(s SenderReport) bool { return !of.Includes(s.Tenant) })
+}
 
 func describeSenders(name, condition string) *prometheus.Desc {
 	help := "For each sender of an HA group that wrote in the last 5 minutes: 1 if " + condition + ", and otherwise 0."
@@ -112,6 +131,9 @@ func (r *roster) Collect(metrics chan<- prometheus.Metric) {
 	for _, s := range r.list() {
 		if time.Since(s.Heard) >= SenderSilentAfter {
 			continue
+		}
+		if s.Tenant != "" {
+			s.Group = s.Tenant + "/" + s.Group
 		}
 		for desc, happened := range map[*prometheus.Desc]time.Time{mixedDesc: s.Mixed, collidesDesc: s.Collided} {
 			lately := 0.0

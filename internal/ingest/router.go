@@ -131,7 +131,7 @@ func New(config Config) *Router {
 		metrics:   newMetrics(config.Registerer),
 		ha:        config.HA,
 		metadata:  config.Metadata,
-		roster:    roster{reports: map[[2]string]SenderReport{}},
+		roster:    roster{reports: map[[3]string]SenderReport{}},
 		pacer:     newPacer(func() int { return splits.Layout().Len() }),
 		flows:     flows{byKey: map[flowKey]flow{}},
 		complain:  rate.Sometimes{Interval: 10 * time.Second},
@@ -189,12 +189,16 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	defer r.waiting.Add(-samples.reserved)
 	samples.deadline = time.Now().Add(timeout)
 	r.flows.join(samples)
+	settle := func() {}
+	defer func() { settle() }()
 	for parts := samples.parts; len(parts) > 0; parts = samples.cutAgain(r.splits.Layout()) {
 		samples.pending.Add(len(parts))
 		for i := range parts {
 			r.queueOf(parts[i].shard, samples.backfill).submit(&parts[i])
 		}
 		samples.pending.Wait()
+		settle()
+		settle = r.grantSeries(samples)
 	}
 
 	var failed []int

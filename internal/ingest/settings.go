@@ -18,6 +18,7 @@ type SettingsChange struct {
 	Values      settings.Values
 	ConfirmGaps bool // those that the shards report
 	Tenant      string
+	Limits      settings.LimitsChange
 }
 
 // ChangeSettings changes some of the cluster's settings. It returns once every replica that is
@@ -33,6 +34,7 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 	return r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
+		s.TenantLimits = s.TenantLimits.With(change.Limits)
 		return s.With(change.Values)
 	})
 }

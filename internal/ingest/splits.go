@@ -39,9 +39,9 @@ func (o owner) isIn(layout *topology.Layout) bool {
 	return layout.Has(o.shard) && layout.Range(o.shard) == o.hashes
 }
 
-// cutAgain deals the samples of the parts whose shards have split into new parts, and returns those.
+// cutAgain deals the samples of the parts whose shards have split, or that were held for a grant, into new parts, and returns those.
 func (r *request) cutAgain(layout *topology.Layout) []part {
-	isMoved := func(p part) bool { return p.receipt.Moved }
+	isMoved := func(p part) bool { return p.receipt.Moved || p.held }
 	if !slices.ContainsFunc(r.parts, isMoved) {
 		return nil
 	}
@@ -52,11 +52,25 @@ func (r *request) cutAgain(layout *topology.Layout) []part {
 	for _, p := range moved {
 		for n, i := 0, p.first; n < p.records; n++ {
 			next := r.samples[i].next
-			r.openPart(layout.Owner(r.series[r.samples[i].series].hash)).link(i)
+			r.dealAgain(layout, i)
 			i = next
 		}
 	}
 	return r.parts[done:]
+}
+
+func (r *request) dealAgain(layout *topology.Layout, i int32) {
+	s := &r.samples[i]
+	series := &r.series[s.series]
+	if series.grant == denied {
+		r.leaveOut(s, overTenantLimit, &part{request: r})
+		return
+	}
+	p := r.openPart(layout.Owner(series.hash))
+	if series.unknown && (p.records == 0 || r.samples[p.last].series != s.series) {
+		p.unknown++
+	}
+	p.link(i)
 }
 
 // A splitError says that a call was cut for a shard that has split, and has a layout which knows of that.

@@ -1,17 +1,131 @@
 package ingest
 
 import (
+	"context"
+	"fmt"
+	"math"
 	"net/http"
+	"slices"
+	"strconv"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// Tenants tells a Router whose samples it is sent.
+// Tenants tells a Router whose samples it is sent, and how many each tenant may send.
 type Tenants interface {
 	// SenderOf returns the one tenant that a request names.
 	SenderOf(*http.Request) (tenant.Scope, error)
+	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
+	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
+	RefundSamples(_ tenant.Scope, samples int)
+	// LimitsSeries reports whether a tenant's new series need GrantSeries. oldest is the time of their first sample.
+	LimitsSeries(tenant.Scope) bool
+	GrantSeries(_ context.Context, _ tenant.Scope, wanted int, oldest int64) (Grant, error)
 }
 
-type noTenants struct{}
+// A Grant says how many new series a request may begin.
+type Grant struct {
+	Series  int
+	Refusal string // why not more, if it wanted more
+	Settle  func() // to be called once their shards have answered
+}
 
-func (noTenants) SenderOf(*http.Request) (tenant.Scope, error) { return tenant.Scope{}, nil }
+type noTenants struct{ Tenants }
+
+func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
+func (noTenants) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
+func (noTenants) RefundSamples(tenant.Scope, int)                       {}
+func (noTenants) LimitsSeries(tenant.Scope) bool                        { return false }
+
+// admitRate returns the cause of a 503 if a tenant is over its rate. The seal does not wait for such a sender.
+func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int) error {
+	wait, err := r.tenants.AdmitSamples(sender, samples)
+	if err == nil {
+		return nil
+	}
+	header.Set("Retry-After", strconv.Itoa(int(math.Ceil(wait.Seconds()))))
+	return sendersFault{err}
+}
+
+// deliverWithinLimits is deliver, under the limits of the request's tenant.
+func (r *Router) deliverWithinLimits(header http.Header, req *request) error {
+	if err := r.admitRate(header, req.tenant, len(req.samples)); err != nil {
+		return err
+	}
+	req.needsGrants = r.tenants.LimitsSeries(req.tenant)
+	err := r.deliver(req)
+	if err != nil {
+		r.tenants.RefundSamples(req.tenant, len(req.samples))
+	}
+	return err
+}
+
+// Only its shard knows that a series is new, and says so before it commits anything. A part that has new series of a
+// tenant with a limit then leaves the queue. Its request gets a grant, and deals the samples again without those that
+// are refused. So no queue waits for a grant, and what is refused never reaches a log.
+
+// handBackHeld finishes the batch's parts that need a grant.
+func (l *shardQueue) handBackHeld() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.batch = slices.DeleteFunc(l.batch, func(p *part) bool {
+		held := p.held
+		if held {
+			l.finish(p, write.Receipt{}, nil)
+		}
+		return held
+	})
+}
+
+// grantSeries decides on the new series of a request's held parts, or else fails those parts. The caller must call settle.
+func (r *Router) grantSeries(req *request) (settle func()) {
+	if !slices.ContainsFunc(req.parts, func(p part) bool { return p.held }) {
+		return func() {}
+	}
+	places, oldest := map[samples.Digest]int{}, int64(math.MaxInt64) // A message may name a series many times.
+	for _, s := range req.samples {
+		if series := &req.series[s.series]; series.grant == wanted {
+			if _, seen := places[series.digest]; !seen {
+				places[series.digest] = len(places)
+			}
+			oldest = min(oldest, s.t)
+		}
+	}
+	ctx, cancel := context.WithDeadline(r.ctx, req.deadline)
+	defer cancel()
+	grant, err := r.tenants.GrantSeries(ctx, req.tenant, len(places), oldest)
+	if err != nil {
+		for i := range req.parts {
+			if p := &req.parts[i]; p.held {
+				p.held, p.err = false, fmt.Errorf("the tenant's series could not be counted: %w", err)
+			}
+		}
+		return func() {}
+	}
+	if grant.Series < len(places) {
+		req.overLimit = grant.Refusal
+	}
+	for i := range req.series {
+		switch series := &req.series[i]; {
+		case series.grant != wanted:
+		case places[series.digest] < grant.Series:
+			series.grant, series.unknown = granted, true
+		default:
+			series.grant = denied
+		}
+	}
+	return grant.Settle
+}
+
+// A grantState is how far a series of a tenant with a limit has got.
+type grantState uint8
+
+const (
+	_      grantState = iota // it is not known to be new
+	wanted                   // its shard lacks it
+	granted
+	denied
+)

@@ -67,7 +67,7 @@ func (n *Node) ledShards() []*shard.Replica {
 // hearOfSettings takes those of a query node as a hint.
 func (n *Node) hearOfSettings(s settings.Settings) {
 	n.hearOfVersion(s.ClusterVersion)
-	if s.Version > 0 && slices.ContainsFunc(n.ledShards(), func(r *shard.Replica) bool { return r.Settings() != s }) {
+	if s.Version > 0 && slices.ContainsFunc(n.ledShards(), func(r *shard.Replica) bool { return r.Settings().Brief() != s }) {
 		n.settings.check()
 	}
 }

@@ -21,6 +21,7 @@ func (s Settings) Proto() *settingspb.Settings {
 		SeriesIdleAfterNanos: int64(s.SeriesIdleAfter),
 		ClusterVersion:       uint32(s.ClusterVersion),
 		Tenant:               []byte(s.Tenant),
+		TenantLimits:         []byte(s.TenantLimits),
 	}
 }
 
@@ -38,6 +39,7 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		SeriesIdleAfter:    time.Duration(p.GetSeriesIdleAfterNanos()),
 		ClusterVersion:     version.Cluster(p.GetClusterVersion()),
 		Tenant:             string(p.GetTenant()),
+		TenantLimits:       EncodedLimits(p.GetTenantLimits()),
 	}
 	if s == (Settings{}) {
 		return s, nil

@@ -43,8 +43,9 @@ type Settings struct {
 	MaxSeriesPerJob, MaxSeriesPerMetric int64 // 0 is a share of MaxSeries
 	SeriesIdleAfter                     time.Duration
 
-	// Tenant is the one tenant that requests may name. It is empty until one has.
-	Tenant string
+	// Tenant owns the series that are stored under no name. Without --tenants, requests may name no other. It is empty until one has.
+	Tenant       string
+	TenantLimits EncodedLimits
 
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.
@@ -203,6 +204,9 @@ func (s Settings) Validate() error {
 		if _, err := ParseTenant(s.Tenant); err != nil {
 			return err
 		}
+	}
+	if len(s.TenantLimits) > longestLimits {
+		return errTooManyLimits
 	}
 	if s.Retention < s.LateWindow {
 		return fmt.Errorf("--retention is %s, but must be at least --late-window, %s", model.Duration(s.Retention), model.Duration(s.LateWindow))

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// Header names a request's tenants, as for Mimir.
+	Header = "X-Scope-OrgID"
 	// Anonymous is the heir of a cluster that has not recorded a tenant. It is Mimir's name for that.
 	Anonymous = "anonymous"
 

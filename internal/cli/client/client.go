@@ -167,7 +167,7 @@ func (c *Client) Open(ctx context.Context, method string, u *url.URL, body []byt
 	if json.Unmarshal(b, &reply) != nil || reply.Error == "" {
 		reply.Error = strings.TrimSpace(string(b[:min(len(b), 2000)]))
 	}
-	if resp.StatusCode == http.StatusUnauthorized {
+	if resp.StatusCode == http.StatusUnauthorized && !strings.Contains(reply.Error, "--tenant") {
 		reply.Error += ": give credentials with " + cmp.Or(c.ConfigFlag, "--http.config.file")
 	}
 	return nil, &StatusError{Code: resp.StatusCode, Message: reply.Error, Header: resp.Header}

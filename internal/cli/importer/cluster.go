@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/remoteread"
@@ -84,6 +85,9 @@ func Target(ctx context.Context, c *client.Client) (string, error) {
 	}
 	if shard := slices.Index(histories, ""); shard >= 0 {
 		return "", fmt.Errorf("no replica of shard %d is serving: run the same command again once `fanout status` succeeds", shard)
+	}
+	if name := c.Header.Get(tenant.Header); name != "" { // What one tenant has been sent is no progress of another's.
+		status.Cluster += " as " + name
 	}
 	return fmt.Sprintf("%s at %016x", status.Cluster, xxhash.Sum64String(strings.Join(histories, " "))), nil
 }

@@ -15,7 +15,7 @@ type poll struct {
 	epoch uint64 // of the last report that the query node has taken in
 	Writes
 	clocks      Clocks
-	settings    settings.Settings // the newest that the query node knows of
+	settings    settings.Settings // the newest that the query node knows of; they arrive brief
 	since       map[int]int64     // for each shard, the stamp from which changes are wanted
 	splitsKnown map[int]int       // for each of those that its layout has, 1 + its children there
 	pinAge      time.Duration     // of the oldest pin that the query node reads at
@@ -24,7 +24,7 @@ type poll struct {
 func (p poll) encode() []byte {
 	m := &feedpb.Poll{
 		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway,
-		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Proto(), PinAgeMillis: p.pinAge.Milliseconds(),
+		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Brief().Proto(), PinAgeMillis: p.pinAge.Milliseconds(),
 	}
 	for shard, stamp := range p.since {
 		m.Shards = append(m.Shards, &feedpb.ShardPoll{Shard: uint32(shard), Since: stamp, TrustedClock: p.TrustedClocks[shard], SplitsKnown: uint32(p.splitsKnown[shard])})

@@ -90,6 +90,9 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 
 	r.clock, r.replicas, r.setAside = p.now().UnixMilli(), p.source.Report(poll.since), p.SetAside()
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones
+	if r.settings.Brief() == poll.settings {
+		r.settings = poll.settings
+	}
 	for i := range r.replicas {
 		if replica := &r.replicas[i]; replica.Children < poll.splitsKnown[replica.Shard] {
 			replica.Births = nil

@@ -10,7 +10,10 @@ type heardSettings struct {
 
 // take notes the settings of a replica of the deciding shard that serves. Versions are compared only within a history.
 func (h *heardSettings) take(s settings.Settings, history uint64) {
-	if s.Version > 0 && (history != h.history || s.Version > h.Version) {
+	if s.IsBrief() && s == h.Brief() {
+		s = h.Settings
+	}
+	if s.Version > 0 && !s.IsBrief() && (history != h.history || s.Version > h.Version) {
 		*h = heardSettings{s, history}
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -49,10 +50,12 @@ type Entry struct {
 	Type string `json:"type"`
 	Help string `json:"help"`
 	Unit string `json:"unit"`
+	// Owner is the tenant whose senders gave it, as in tenant.StoredLabel.
+	Owner string `json:"owner,omitempty"`
 }
 
 func (e Entry) size() int64 {
-	return int64(entryBytes + len(e.Name) + len(e.Type) + len(e.Help) + len(e.Unit))
+	return int64(entryBytes + len(e.Name) + len(e.Type) + len(e.Help) + len(e.Unit) + len(e.Owner))
 }
 
 // A Config is what Open needs.
@@ -76,7 +79,8 @@ type Table struct {
 	mu      sync.RWMutex
 	days    map[Entry]int64 // on which each was last reported, since the epoch
 	bytes   int64
-	version uint64 // drawn anew at each change
+	byOwner map[string]int64 // bytes
+	version uint64           // drawn anew at each change
 }
 
 // A state is a table in its file, or on its way to another node.
@@ -92,7 +96,7 @@ type datedEntry struct {
 
 // Open loads the table, and keeps it in step with the other query nodes until Close.
 func Open(config Config) *Table {
-	t := &Table{config: config, days: map[Entry]int64{}}
+	t := &Table{config: config, days: map[Entry]int64{}, byOwner: map[string]int64{}}
 	text, err := os.ReadFile(config.File)
 	if err == nil {
 		_, err = t.merge(text)
@@ -117,7 +121,7 @@ func (t *Table) today() int64 { return t.config.Now().Unix() / day }
 
 // Report notes that a sender has given an entry. It keeps no reference to the entry's strings.
 func (t *Table) Report(e Entry) {
-	if t != nil && e.Name != "" && e.size() <= entryBytes+Longest {
+	if t != nil && e.Name != "" && e.size() <= int64(entryBytes+Longest+len(e.Owner)) {
 		t.add(e, t.today())
 	}
 }
@@ -130,17 +134,30 @@ func (t *Table) add(e Entry, day int64) {
 		return
 	}
 	valid := func(s string) string { return strings.Clone(strings.ToValidUTF8(s, "?")) } // so that it survives JSON
-	e = Entry{valid(e.Name), valid(e.Type), valid(e.Help), valid(e.Unit)}
+	e = Entry{valid(e.Name), valid(e.Type), valid(e.Help), valid(e.Unit), valid(e.Owner)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if last, known = t.days[e]; !known {
-		if t.bytes+e.size() > t.config.Bytes {
+		if !t.hasRoomFor(e) {
 			return // until expire has made room
 		}
-		t.bytes += e.size()
+		t.charge(e.Owner, e.size())
 	}
 	if day > last {
 		t.days[e], t.version = day, rand.Uint64()
+	}
+}
+
+// hasRoomFor has a tenant leave the others a quarter as much room as it has itself. The caller holds mu, as for charge.
+func (t *Table) hasRoomFor(e Entry) bool {
+	room, own := t.config.Bytes-t.bytes-e.size(), t.byOwner[e.Owner]
+	return room >= 0 && (e.Owner == "" && own == t.bytes || own <= 4*room)
+}
+
+func (t *Table) charge(owner string, bytes int64) {
+	t.bytes += bytes
+	if t.byOwner[owner] += bytes; t.byOwner[owner] == 0 {
+		delete(t.byOwner, owner)
 	}
 }
 
@@ -155,20 +172,32 @@ func (t *Table) expire() {
 	for e, day := range t.days {
 		if day < oldest {
 			delete(t.days, e)
-			t.bytes -= e.size()
+			t.charge(e.Owner, -e.size())
 		}
 	}
 }
 
-// Entries returns all entries by name, and those of one name with the latest first.
-func (t *Table) Entries(account *budget.Account) ([]Entry, error) {
+// Entries returns those of some tenants, without their owners. They are by name, and those of one name with the latest first.
+func (t *Table) Entries(of tenant.Scope, account *budget.Account) ([]Entry, error) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if err := account.Reserve(copies * t.bytes); err != nil {
+	owners, bytes := map[string]bool{}, int64(0)
+	for one := range of.Each() {
+		owners[one.Stored()] = true
+		bytes += t.byOwner[one.Stored()]
+	}
+	if err := account.Reserve(copies * bytes); err != nil {
 		return nil, err
 	}
-	return slices.SortedFunc(maps.Keys(t.days), func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(t.days[b], t.days[a]), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Help, b.Help), cmp.Compare(a.Unit, b.Unit))
+	days := map[Entry]int64{}
+	for e, day := range t.days {
+		if owners[e.Owner] {
+			e.Owner = ""
+			days[e] = max(days[e], day)
+		}
+	}
+	return slices.SortedFunc(maps.Keys(days), func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(days[b], days[a]), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Help, b.Help), cmp.Compare(a.Unit, b.Unit))
 	}), nil
 }
 

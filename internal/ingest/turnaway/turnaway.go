@@ -81,13 +81,18 @@ func (l *Log) Collector() prometheus.Collector { return l.requests }
 
 // Refuse answers a sender, and counts and logs it.
 func (l *Log) Refuse(w http.ResponseWriter, r *http.Request, reason Reason, message string) {
+	l.RefuseWith(w, r, reason, reasons[reason].status, message)
+}
+
+// RefuseWith is Refuse with another status than the reason's own.
+func (l *Log) RefuseWith(w http.ResponseWriter, r *http.Request, reason Reason, httpStatus int, message string) {
 	l.requests.WithLabelValues(reasons[reason].name).Inc()
 	l.throttle[reason].Do(func() {
 		short := func(text string) string { return text[:min(len(text), 500)] }
-		l.logger.Warn("turned a sender away", "reason", reasons[reason].name, "status", reasons[reason].status, "err", short(message),
+		l.logger.Warn("turned a sender away", "reason", reasons[reason].name, "status", httpStatus, "err", short(message),
 			"client", r.RemoteAddr, "agent", short(r.UserAgent()), "path", short(r.URL.Path))
 	})
-	Reply(w, r, reasons[reason].status, message)
+	Reply(w, r, httpStatus, message)
 }
 
 // IsSender reports whether a request looks like remote write or OTLP, even if its path is wrong.
@@ -118,7 +123,7 @@ func mediaType(r *http.Request) string {
 // Reply writes an error in the form that the client's protocol wants: for OTLP a Status in the
 // request's encoding, and otherwise plain text.
 func Reply(w http.ResponseWriter, r *http.Request, httpStatus int, message string) {
-	if httpStatus == http.StatusServiceUnavailable {
+	if httpStatus == http.StatusServiceUnavailable && w.Header().Get("Retry-After") == "" {
 		w.Header().Set("Retry-After", "1")
 	}
 	if !isOTLP(r) {

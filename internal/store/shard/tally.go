@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -23,15 +24,25 @@ func newOwner(job, metric string) jobMetric {
 	return jobMetric{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}}
 }
 
+// of returns o as a job and a metric of one tenant, which no other tenant's of the same names count against.
+func (o jobMetric) of(owner string) jobMetric {
+	if owner != "" {
+		for scope := range o.hashes {
+			o.hashes[scope] += xxhash.Sum64String(owner)
+		}
+	}
+	return o
+}
+
 func combine(a, hash uint64) uint64 { return a*0x9e3779b97f4a7c15 + hash }
 
 func jobMetricOfKey(key []byte) jobMetric {
-	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel))
+	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel)).of(samples.KeyValue(key, tenant.StoredLabel))
 }
 
 func jobMetricsIn(names *samples.Names) func(samples.ID) jobMetric {
-	job, metric := names.Label(model.JobLabel), names.Label(model.MetricNameLabel)
-	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)) }
+	job, metric, owner := names.Label(model.JobLabel), names.Label(model.MetricNameLabel), names.Label(tenant.StoredLabel)
+	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)).of(owner(id)) }
 }
 
 // A tally counts series by job, by metric and by both, in at most 960 KiB however many

@@ -34,6 +34,7 @@ type Settings struct {
 	SeriesIdleAfterNanos int64                  `protobuf:"varint,8,opt,name=series_idle_after_nanos,json=seriesIdleAfterNanos,proto3" json:"series_idle_after_nanos,omitempty"`
 	ClusterVersion       uint32                 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Tenant               []byte                 `protobuf:"bytes,10,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantLimits         []byte                 `protobuf:"bytes,11,opt,name=tenant_limits,json=tenantLimits,proto3" json:"tenant_limits,omitempty"` // a LimitTable, or in a poll or its report a zero byte and a hash of one
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -138,11 +139,114 @@ func (x *Settings) GetTenant() []byte {
 	return nil
 }
 
+func (x *Settings) GetTenantLimits() []byte {
+	if x != nil {
+		return x.TenantLimits
+	}
+	return nil
+}
+
+type LimitTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenants       []*TenantLimits        `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"` // by name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitTable) Reset() {
+	*x = LimitTable{}
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitTable) ProtoMessage() {}
+
+func (x *LimitTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitTable.ProtoReflect.Descriptor instead.
+func (*LimitTable) Descriptor() ([]byte, []int) {
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LimitTable) GetTenants() []*TenantLimits {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type TenantLimits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`               // empty for all tenants
+	Limits        []int64                `protobuf:"zigzag64,2,rep,packed,name=limits,proto3" json:"limits,omitempty"` // by settings.Limit. 0 is no limit, and -1 or none is that of all tenants
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantLimits) Reset() {
+	*x = TenantLimits{}
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantLimits) ProtoMessage() {}
+
+func (x *TenantLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
+func (*TenantLimits) Descriptor() ([]byte, []int) {
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TenantLimits) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TenantLimits) GetLimits() []int64 {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescriptor
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x9d\x03\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xc2\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -155,7 +259,14 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\x17series_idle_after_nanos\x18\b \x01(\x03R\x14seriesIdleAfterNanos\x12'\n" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06tenant\x18\n" +
-	" \x01(\fR\x06tenantB>Z<github.com/fanoutdb/fanout/internal/base/settings/settingspbb\x06proto3"
+	" \x01(\fR\x06tenant\x12#\n" +
+	"\rtenant_limits\x18\v \x01(\fR\ftenantLimits\"E\n" +
+	"\n" +
+	"LimitTable\x127\n" +
+	"\atenants\x18\x01 \x03(\v2\x1d.fanout.settings.TenantLimitsR\atenants\":\n" +
+	"\fTenantLimits\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06limits\x18\x02 \x03(\x12R\x06limitsB>Z<github.com/fanoutdb/fanout/internal/base/settings/settingspbb\x06proto3"
 
 var (
 	file_internal_base_settings_settingspb_settings_proto_rawDescOnce sync.Once
@@ -169,16 +280,19 @@ func file_internal_base_settings_settingspb_settings_proto_rawDescGZIP() []byte 
 	return file_internal_base_settings_settingspb_settings_proto_rawDescData
 }
 
-var file_internal_base_settings_settingspb_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_base_settings_settingspb_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_base_settings_settingspb_settings_proto_goTypes = []any{
-	(*Settings)(nil), // 0: fanout.settings.Settings
+	(*Settings)(nil),     // 0: fanout.settings.Settings
+	(*LimitTable)(nil),   // 1: fanout.settings.LimitTable
+	(*TenantLimits)(nil), // 2: fanout.settings.TenantLimits
 }
 var file_internal_base_settings_settingspb_settings_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: fanout.settings.LimitTable.tenants:type_name -> fanout.settings.TenantLimits
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_settings_settingspb_settings_proto_init() }
@@ -192,7 +306,7 @@ func file_internal_base_settings_settingspb_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_settings_settingspb_settings_proto_rawDesc), len(file_internal_base_settings_settingspb_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

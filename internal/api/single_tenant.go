@@ -2,18 +2,18 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
-// A cluster holds one set of series, so it must never serve two tenants. The first tenant that
+// Without --tenants, a cluster holds one set of series, so it must never serve two tenants. The first tenant that
 // writes is recorded in the cluster's settings, and every node refuses any other.
 // Until then, a tenant sees series only if an operator's flag or an import says that they are its own.
 
@@ -23,32 +23,9 @@ const FirstTenant = "*"
 // claimTimeout outlasts an election.
 const claimTimeout = 8 * time.Second
 
-// tenantHeaders are how the clients of Mimir, Thanos and VictoriaMetrics name a tenant.
-var tenantHeaders = []string{"X-Scope-OrgID", "Thanos-Tenant", "AccountID", "ProjectID"}
-
 // tenantOf returns the tenant that a request names, or "".
 func tenantOf(header http.Header) (string, error) {
-	only := func(names ...string) (found string, err error) {
-		for _, name := range names {
-			for _, value := range header.Values(name) {
-				switch {
-				case found == "":
-					found = value
-				case value != "" && value != found:
-					return "", fmt.Errorf("it names both %.200q and %.200q", found, value)
-				}
-			}
-		}
-		return found, nil
-	}
-	tenant, err := only(tenantHeaders[:3]...)
-	if err != nil {
-		return "", err
-	}
-	project, err := only("ProjectID")
-	if project != "" && project != "0" { // VictoriaMetrics writes a tenant as ACCOUNT:PROJECT.
-		tenant += ":" + project
-	}
+	tenant, err := tenancy.NamedBy(header)
 	if err != nil || tenant == "" {
 		return "", err
 	}
@@ -57,6 +34,9 @@ func tenantOf(header http.Header) (string, error) {
 
 // checkTenant refuses a request that names any tenant but the cluster's.
 func (s *server) checkTenant(r *http.Request, writes bool) error {
+	if s.Tenants != nil {
+		return nil
+	}
 	tenant, err := tenantOf(r.Header)
 	switch accepted := s.Access.SingleTenant; {
 	case err != nil:
@@ -64,10 +44,10 @@ func (s *server) checkTenant(r *http.Request, writes bool) error {
 	case tenant == "":
 		return nil
 	case accepted == "":
-		return failure.New(failure.BadData, "a header names the tenant %q, but Fanout keeps all series together, and would mix this tenant's with any other's: "+
+		return failure.New(failure.BadData, "a header names the tenant %q, but without --tenants Fanout keeps all series together, and would mix this tenant's with any other's: "+
 			"drop the header or, if there is only one tenant, start the query nodes with --single-tenant=%[1]s", tenant)
 	case accepted != FirstTenant && accepted != tenant:
-		return failure.New(failure.BadData, "a header names the tenant %q, but this node has --single-tenant=%s: each tenant needs a cluster of its own", tenant, accepted)
+		return failure.New(failure.BadData, "a header names the tenant %q, but this node has --single-tenant=%s: several tenants need --tenants", tenant, accepted)
 	}
 	owner := s.knownOwner()
 	switch {
@@ -78,7 +58,7 @@ func (s *server) checkTenant(r *http.Request, writes bool) error {
 		owner, err = s.claim(tenant)
 	}
 	if err == nil && owner != "" && owner != tenant {
-		return failure.New(failure.BadData, "a header names the tenant %q, but this cluster holds the series of another: each tenant needs a cluster of its own. "+
+		return failure.New(failure.BadData, "a header names the tenant %q, but this cluster holds the series of another: several tenants need --tenants. "+
 			"If the tenant has been renamed, run `fanout settings --single-tenant=%[1]s`", tenant)
 	}
 	return err

@@ -1,0 +1,117 @@
+package tenancy
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+)
+
+// mostMeters bounds the tenants that a node keeps track of, since a client may make up names. When
+// that is reached, the quarter that has gone unused for longest is forgotten.
+const mostMeters = 20_000
+
+// A Usage is what one tenant has done on a query node since that started.
+type Usage struct {
+	Name       string
+	Samples    int64
+	Queries    int64
+	CPUSeconds float64 // the stores' price for those
+	Running    int64   // reads
+	// Refusals counts the requests that have met each limit.
+	Refusals [settings.LimitCount]int64
+}
+
+// A meter is one tenant on this node.
+type meter struct {
+	used   time.Time // meters.mu guards it
+	series seriesCount
+
+	mu               sync.Mutex
+	usage            Usage
+	samples, queries bucket
+}
+
+type meters struct {
+	mu     sync.Mutex
+	byName map[string]*meter
+}
+
+func (all *meters) of(name string) *meter {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	m := all.byName[name]
+	if m == nil {
+		all.makeRoom()
+		m = &meter{usage: Usage{Name: strings.Clone(name)}, series: seriesCount{turn: make(chan struct{}, 1)}}
+		all.byName[m.usage.Name] = m
+	}
+	m.used = time.Now()
+	return m
+}
+
+func (all *meters) makeRoom() {
+	if len(all.byName) < mostMeters {
+		return
+	}
+	byAge := slices.SortedFunc(maps.Values(all.byName), func(a, b *meter) int { return a.used.Compare(b.used) })
+	for _, m := range byAge[:mostMeters/4] {
+		delete(all.byName, m.usage.Name)
+	}
+}
+
+// each visits every meter, under its lock.
+func (all *meters) each(visit func(*meter)) {
+	all.mu.Lock()
+	list := slices.Collect(maps.Values(all.byName))
+	all.mu.Unlock()
+	for _, m := range list {
+		m.mu.Lock()
+		visit(m)
+		m.mu.Unlock()
+	}
+}
+
+func (all *meters) usage() (list []Usage) {
+	all.each(func(m *meter) { list = append(list, m.usage) })
+	return list
+}
+
+// Usage lists the tenants that this node has served, in no order.
+func (d *Directory) Usage() []Usage { return d.meters.usage() }
+
+var (
+	byTenant     = []string{"tenant"}
+	samplesDesc  = prometheus.NewDesc("fanout_tenant_samples_total", "Samples that a tenant has sent within its rate.", byTenant, nil)
+	queriesDesc  = prometheus.NewDesc("fanout_tenant_queries_total", "Reads that a tenant has begun.", byTenant, nil)
+	cpuDesc      = prometheus.NewDesc("fanout_tenant_cpu_seconds_total", "The stores' price for a tenant's reads.", byTenant, nil)
+	refusalsDesc = prometheus.NewDesc("fanout_tenant_refusals_total", "Requests that have met one of their tenant's limits.", []string{"tenant", "limit"}, nil)
+)
+
+func (all *meters) Describe(descs chan<- *prometheus.Desc) {
+	for _, desc := range []*prometheus.Desc{samplesDesc, queriesDesc, cpuDesc, refusalsDesc} {
+		descs <- desc
+	}
+}
+
+// Collect leaves out the counters that are 0.
+func (all *meters) Collect(metrics chan<- prometheus.Metric) {
+	count := func(desc *prometheus.Desc, n float64, labels ...string) {
+		if n > 0 {
+			metrics <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, n, labels...)
+		}
+	}
+	for _, u := range all.usage() {
+		count(samplesDesc, float64(u.Samples), u.Name)
+		count(queriesDesc, float64(u.Queries), u.Name)
+		count(cpuDesc, u.CPUSeconds, u.Name)
+		for limit, n := range u.Refusals {
+			count(refusalsDesc, float64(n), u.Name, settings.Limit(limit).String())
+		}
+	}
+}

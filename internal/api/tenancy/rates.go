@@ -1,0 +1,179 @@
+package tenancy
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/api/tenancy/tenancypb"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+)
+
+// Each query node has a token bucket with a tenant's whole rate, and takes from it what the tenant spends on any
+// node. So a tenant gets its rate however its requests are spread.
+const (
+	// MethodSpent is the call by which a query node tells another what tenants have spent.
+	MethodSpent = "tenants/spent"
+	sharePeriod = 250 * time.Millisecond
+
+	// burst is how much of its rate a tenant may save up. Prometheus holds samples for up to this long.
+	burst = 5 * time.Second
+	// longestWait bounds a Retry-After, so that a sender soon notices a limit that has been raised.
+	longestWait = 30 * time.Second
+)
+
+// A bucket lets a request in while it has any token, and may so go into debt. A request of any size thus gets its turn.
+// The zero value is full.
+type bucket struct {
+	used   float64 // tokens, as of at
+	at     time.Time
+	untold int64 // what this node has taken, and not told the others
+}
+
+func (b *bucket) refill(rate int64, now time.Time) {
+	b.used, b.at = max(b.used-float64(rate)*now.Sub(b.at).Seconds(), 0), now
+}
+
+// wait returns how long it is until the bucket has a token.
+func (b *bucket) wait(rate int64, now time.Time) time.Duration {
+	if rate == 0 {
+		b.used = 0
+		return 0
+	}
+	b.refill(rate, now)
+	seconds := (b.used+1)/float64(rate) - burst.Seconds()
+	return time.Duration(min(max(seconds, 0), longestWait.Seconds()) * float64(time.Second))
+}
+
+func (b *bucket) take(rate, tokens int64) {
+	if rate > 0 {
+		b.used += float64(tokens)
+		b.untold += tokens
+	}
+}
+
+// AdmitSamples takes some samples from a tenant's rate. If that has no room, it returns why, and when to try again.
+func (d *Directory) AdmitSamples(sender tenant.Scope, samples int) (retryAfter time.Duration, _ error) {
+	name := sender.String()
+	m, rate := d.meters.of(name), d.Limits().Of(name)[settings.SampleRate]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if wait := m.samples.wait(rate, time.Now()); wait > 0 {
+		m.usage.Refusals[settings.SampleRate]++
+		return wait, errors.New(overLimit(name, settings.SampleRate, rate, "send these samples again later"))
+	}
+	m.samples.take(rate, int64(samples))
+	m.usage.Samples += int64(samples)
+	return 0, nil
+}
+
+// RefundSamples gives back the samples of a write that the cluster has failed.
+func (d *Directory) RefundSamples(sender tenant.Scope, samples int) {
+	m, rate := d.meters.of(sender.String()), d.Limits().Of(sender.String())[settings.SampleRate]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.samples.take(rate, -int64(samples))
+}
+
+// BeginRead counts a read against each of its tenants, or fails with failure.Shed. The caller must call end.
+func (d *Directory) BeginRead(tenants tenant.Scope) (end func(cpuSeconds float64), _ error) {
+	var begun []*meter
+	end = func(cpuSeconds float64) {
+		for _, m := range begun {
+			m.mu.Lock()
+			m.usage.Running--
+			m.usage.CPUSeconds += cpuSeconds / float64(len(begun))
+			m.mu.Unlock()
+		}
+	}
+	table := d.Limits()
+	for one := range tenants.Each() {
+		m := d.meters.of(one.String())
+		if err := m.beginRead(table.Of(one.String())); err != nil {
+			end(0)
+			return nil, err
+		}
+		begun = append(begun, m)
+	}
+	return end, nil
+}
+
+func (m *meter) beginRead(limits settings.Limits) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var met settings.Limit
+	switch most := limits[settings.RunningQueries]; {
+	case most > 0 && m.usage.Running >= most:
+		met = settings.RunningQueries
+	case m.queries.wait(limits[settings.QueryRate], time.Now()) > 0:
+		met = settings.QueryRate
+	default:
+		m.queries.take(limits[settings.QueryRate], 1)
+		m.usage.Queries++
+		m.usage.Running++
+		return nil
+	}
+	m.usage.Refusals[met]++
+	return failure.New(failure.Shed, "%s", overLimit(m.usage.Name, met, limits[met], ""))
+}
+
+// shareSpending tells the other query nodes what tenants have spent here. What does not reach one is lost to it.
+func (d *Directory) shareSpending(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for tick := time.Tick(sharePeriod); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+		message := d.untold()
+		if len(message) == 0 {
+			continue
+		}
+		for _, node := range d.cluster.OtherQueryNodes() {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, burst)
+				defer cancel()
+				_, _ = d.cluster.CallQueryNode(ctx, node, MethodSpent, message)
+			})
+		}
+	}
+}
+
+func (d *Directory) untold() []byte {
+	spent := tenancypb.Spent{Tenants: map[string]*tenancypb.Amounts{}}
+	d.meters.each(func(m *meter) {
+		if m.samples.untold != 0 || m.queries.untold != 0 {
+			spent.Tenants[m.usage.Name] = &tenancypb.Amounts{Samples: m.samples.untold, Queries: m.queries.untold}
+			m.samples.untold, m.queries.untold = 0, 0
+		}
+	})
+	return wire.Marshal(&spent)
+}
+
+// ServeSpent is the other end of shareSpending.
+func (d *Directory) ServeSpent(_ context.Context, request []byte) ([]byte, error) {
+	var spent tenancypb.Spent
+	if err := wire.Unmarshal(request, &spent); err != nil {
+		return nil, err
+	}
+	table := d.Limits()
+	for name, amounts := range spent.Tenants {
+		if _, err := tenant.ParseName(name); err != nil {
+			return nil, wire.ErrMalformed
+		}
+		m, limits := d.meters.of(name), table.Of(name)
+		m.mu.Lock()
+		m.samples.refill(limits[settings.SampleRate], time.Now())
+		m.queries.refill(limits[settings.QueryRate], time.Now())
+		m.samples.used += float64(amounts.GetSamples())
+		m.queries.used += float64(amounts.GetQueries())
+		m.mu.Unlock()
+	}
+	return nil, nil
+}
