@@ -13,7 +13,7 @@ import (
 )
 
 func (s *server) rules(c *call) error {
-	f := rules.Filter{Files: c.Form["file[]"], Groups: c.Form["rule_group[]"], Names: c.Form["rule_name[]"], Match: c.Form["match[]"]}
+	f := rules.Filter{Tenants: c.tenants.Names(), Files: c.Form["file[]"], Groups: c.Form["rule_group[]"], Names: c.Form["rule_name[]"], Match: c.Form["match[]"]}
 	kind, known := strings.ToLower(c.Form.Get("type")), false
 	if f.Type, known = map[string]string{"": "", "alert": "alerting", "record": "recording"}[kind]; !known {
 		c.check("type", fmt.Errorf("not supported value %q", kind))
@@ -67,7 +67,7 @@ func (c *call) pageOf(groups []rules.GroupStatus) object {
 }
 
 func (s *server) alerts(c *call) error {
-	groups, warnings, err := s.Rules.Status(c.Context(), rules.Filter{OnlyActive: true}, c.account)
+	groups, warnings, err := s.Rules.Status(c.Context(), rules.Filter{Tenants: c.tenants.Names(), OnlyActive: true}, c.account)
 	if err != nil {
 		return err
 	}

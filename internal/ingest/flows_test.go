@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -103,7 +104,7 @@ func TestAFloodDelaysNeitherOtherSendersNorRules(t *testing.T) {
 				fill()
 				result, _ := requestOfJob(flood.job, 10, flood.age).Marshal()
 				began = time.Now()
-				_, err := c.router.Record(result)
+				_, err := c.router.Record(tenant.Scope{}, result)
 				require.NoError(t, err)
 				require.Less(t, time.Since(began), 2*time.Second)
 			})

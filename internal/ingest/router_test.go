@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -66,7 +67,7 @@ func TestARuleLearnsOfAConflictAndDoesNotFailOfIt(t *testing.T) {
 		record := func(series ...prompb.TimeSeries) (bool, error) {
 			message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 			require.NoError(t, err)
-			return c.router.Record(message)
+			return c.router.Record(tenant.Scope{}, message)
 		}
 		for _, v := range []float64{1, 1, 2} {
 			conflict, err := record(point("mark", now, v))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 type toldSeal struct {
@@ -31,7 +32,7 @@ func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
 		requireStatus(t, http.StatusNoContent, c.backfill(point("b", now+1, 1)))
 		result, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("c", now+2, 1)}}).Marshal()
 		require.NoError(t, err)
-		_, err = c.router.Record(result)
+		_, err = c.router.Record(tenant.Scope{}, result)
 		require.NoError(t, err)
 		require.Equal(t, []int64{now}, seal.delivered)
 

@@ -198,7 +198,7 @@ func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) (sent 
 	if ctx.Err() != nil || !g.ruler.awake() { // This comes last, since the node may stand still anywhere.
 		return false
 	}
-	g.ruler.cluster.notify(expr, batch, g.validity())
+	g.ruler.cluster.of(g.spec.Tenant).notify(expr, batch, g.validity())
 	return true
 }
 

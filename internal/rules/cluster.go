@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
@@ -12,10 +13,9 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -32,6 +32,8 @@ type cluster interface {
 	View() *feed.View
 	Settings() settings.Settings
 
+	// of returns the cluster for the next four as a tenant sees it. If the cluster has tenants, they fail without that.
+	of(tenant string) cluster
 	// query returns a vector that the caller may change, and the stores' price for it.
 	query(context.Context, query.Request, *budget.Account) (_ promql.Vector, cpuSeconds float64, _ error)
 	// samples returns the raw samples in [from, to] that match a selector.
@@ -50,9 +52,25 @@ type node struct {
 	*query.Node
 	config        Config
 	alertmanagers notify.Notifier
+	tenant        string
 }
 
-func (n node) query(ctx context.Context, request query.Request, account *budget.Account) (promql.Vector, float64, error) {
+func (n node) of(tenant string) cluster {
+	n.tenant = tenant
+	return n
+}
+
+func (n node) scope() (tenant.Scope, error) {
+	if !n.config.HasTenants {
+		return tenant.Scope{}, nil
+	}
+	return n.Settings().Scope(n.tenant)
+}
+
+func (n node) query(ctx context.Context, request query.Request, account *budget.Account) (_ promql.Vector, _ float64, err error) {
+	if request.Tenants, err = n.scope(); err != nil {
+		return nil, 0, err
+	}
 	result, err := n.Query(ctx, request, account)
 	if err != nil {
 		return nil, 0, err
@@ -96,7 +114,11 @@ func (n node) samples(ctx context.Context, from, to time.Time, strong bool, acco
 	ctx, cancel := context.WithTimeout(ctx, n.config.Timeout)
 	defer cancel()
 	l := plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: from.UnixMilli(), MaxT: to.UnixMilli(), RuleState: true}
-	read, err := n.Begin(ctx, l.MinT, l.MaxT, query.Options{Rule: true, Strong: strong}, account)
+	scope, err := n.scope()
+	if err != nil {
+		return nil, err
+	}
+	read, err := n.Begin(ctx, l.MinT, l.MaxT, query.Options{Tenants: scope, Rule: true, Strong: strong}, account)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +126,10 @@ func (n node) samples(ctx context.Context, from, to time.Time, strong bool, acco
 }
 
 func (n node) record(samples promql.Vector) (conflict bool, _ error) {
+	scope, err := n.scope()
+	if err != nil {
+		return false, err
+	}
 	var request remotewrite.Request
 	for _, s := range samples {
 		request.Series(s.Metric)
@@ -113,26 +139,19 @@ func (n node) record(samples promql.Vector) (conflict bool, _ error) {
 			request.Float(s.T, s.F)
 		}
 	}
-	return n.config.Ingest.Record(request.Bytes())
+	return n.config.Ingest.Record(scope, request.Bytes())
 }
 
 func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration) {
-	n.alertmanagers.Send(alerts, n.config.ExternalURL.String()+strutil.TableLinkForExpression(expr), validity)
+	link := n.config.ExternalURL.String() + strutil.TableLinkForExpression(expr)
+	if n.tenant != "" {
+		link += "&tenant=" + url.QueryEscape(n.tenant)
+	}
+	n.alertmanagers.Send(n.tenant, alerts, link, validity)
 }
 
-func (n node) others() (names []string) {
-	for _, other := range n.config.Topology().WithRole(topology.Query) {
-		if other.Name != n.config.Name {
-			names = append(names, other.Name)
-		}
-	}
-	return names
-}
+func (n node) others() []string { return n.OtherQueryNodes() }
 
 func (n node) call(ctx context.Context, name, method string, request []byte) ([]byte, error) {
-	peer := n.config.Peers.Get(name)
-	if peer == nil {
-		return nil, failure.New(failure.Unavailable, "%s has left the topology", name)
-	}
-	return peer.Call(ctx, method, request)
+	return n.CallQueryNode(ctx, name, method, request)
 }

@@ -74,7 +74,7 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 		for _, r := range g.rules {
 			byKey[r.key] = r
 		}
-		err := g.ruler.read(ctx, from, until, true, selector, func(s promql.Series) {
+		err := g.ruler.read(ctx, g.spec.Tenant, from, until, true, selector, func(s promql.Series) {
 			if len(s.Floats) == 0 {
 				return
 			}

@@ -240,7 +240,7 @@ func (e *evaluation) marksMayWait(took time.Duration) bool {
 func (g *group) writeMarks(ctx context.Context) (conflict bool, _ error) {
 	marks := g.unwritten
 	g.unwritten = nil
-	return g.ruler.record(ctx, marks)
+	return g.ruler.record(ctx, g.spec.Tenant, marks)
 }
 
 // stopsAt reports whether an error ends the evaluation, so that it must be made again.
@@ -269,7 +269,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	}
 	samples := append(result, vanished.staleMarkers(sampleTime)...)
 	if r.alerting != nil {
-		err = store(ctx, g.ruler, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
+		err = store(ctx, g, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
 	} else {
 		if set := g.ruler.ruleSet(); weak.Make(set) != r.listingIn {
 			r.listing, r.listingIn = set.SharesSeries(g.spec.ID, r.text), weak.Make(set)
@@ -278,7 +278,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		if r.listing {
 			members = result
 		}
-		err = store(ctx, g.ruler, samples, members, func(s promql.Sample) promql.Sample {
+		err = store(ctx, g, samples, members, func(s promql.Sample) promql.Sample {
 			return promql.Sample{Metric: g.stateSeries(r.key, memberPart, seriesLabel, encodeLabels(s.Metric.Map())), T: e.at.UnixMilli(), F: 1}
 		})
 	}
@@ -299,7 +299,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	if !outOfReach(err) {
 		m := g.markOf(r, e.at, len(next))
 		var marking error
-		if second, marking = g.ruler.record(ctx, promql.Vector{m}); err == nil || outOfReach(marking) {
+		if second, marking = g.ruler.record(ctx, g.spec.Tenant, promql.Vector{m}); err == nil || outOfReach(marking) {
 			err = marking
 		}
 		r.marked = m.Metric
@@ -390,7 +390,7 @@ func (e *evaluation) queryWith(ctx context.Context, text string, at time.Time, o
 					account.Close()
 				}
 			}()
-			if vector, cpuSeconds, err = r.cluster.query(ctx, request, account); err == nil {
+			if vector, cpuSeconds, err = r.cluster.of(e.group.spec.Tenant).query(ctx, request, account); err == nil {
 				held = account
 			}
 			return err
@@ -439,10 +439,10 @@ func (g *group) judge(r *rule, err error) {
 }
 
 // record stores samples, and reports whether some series had another value at that time.
-func (r *Ruler) record(ctx context.Context, samples promql.Vector) (conflict bool, err error) {
+func (r *Ruler) record(ctx context.Context, tenant string, samples promql.Vector) (conflict bool, err error) {
 	if len(samples) > 0 {
 		err = retry(ctx, func() (err error) {
-			conflict, err = r.cluster.record(samples)
+			conflict, err = r.cluster.of(tenant).record(samples)
 			return err
 		})
 	}

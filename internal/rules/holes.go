@@ -113,13 +113,13 @@ func (g *group) findFirst(ctx context.Context, marks []promql.FPoint, until time
 // So a stop of all nodes does not make it begin again. After an error it may, and its readers then leave the stop out.
 func (g *group) keepBeginning(ctx context.Context, until time.Time) {
 	var stored bool
-	err := g.ruler.read(ctx, g.oldestState, until, true, g.stateSelector(beginningPart), func(s promql.Series) {
+	err := g.ruler.read(ctx, g.spec.Tenant, g.oldestState, until, true, g.stateSelector(beginningPart), func(s promql.Series) {
 		if last := len(s.Floats) - 1; last >= 0 && !value.IsStaleNaN(s.Floats[last].F) {
 			stored, g.assignedAt = true, earliest(g.assignedAt, timeOf(s.Floats[last].T))
 		}
 	})
 	if err == nil && !stored {
-		_, _ = g.ruler.record(ctx, promql.Vector{{Metric: g.stateSeries(wholeGroup, beginningPart), T: g.assignedAt.UnixMilli()}})
+		_, _ = g.ruler.record(ctx, g.spec.Tenant, promql.Vector{{Metric: g.stateSeries(wholeGroup, beginningPart), T: g.assignedAt.UnixMilli()}})
 	}
 }
 
@@ -276,13 +276,13 @@ func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) erro
 	if at.Before(wentOn) && wentOn.Sub(at) <= leastHole {
 		after, err := resultAt(wentOn)
 		if err == nil {
-			_, err = g.ruler.record(ctx, endings(result, after, wentOn.Add(-g.offset)))
+			_, err = g.ruler.record(ctx, g.spec.Tenant, endings(result, after, wentOn.Add(-g.offset)))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err = g.ruler.record(ctx, samples)
+	_, err = g.ruler.record(ctx, g.spec.Tenant, samples)
 	return err
 }
 

@@ -283,13 +283,13 @@ func (e *evaluation) storeMeanwhile(ctx context.Context, r *rule, next alerts, e
 	if r.inForce {
 		samples = append(samples, g.definitionSample(r, stateAt))
 	}
-	err = store(ctx, g.ruler, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
+	err = store(ctx, g, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
 	if outOfReach(err) {
 		return false, err
 	}
 	r.series.remove(ended)
 	m := g.markOf(r, stateAt, len(next))
-	second, marking := g.ruler.record(ctx, promql.Vector{m})
+	second, marking := g.ruler.record(ctx, g.spec.Tenant, promql.Vector{m})
 	if second || outOfReach(marking) {
 		e.second.Store(true)
 		return false, marking

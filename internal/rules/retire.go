@@ -20,6 +20,7 @@ import (
 // the series are left alone for two intervals. Those that nothing has written by then are marked as stale.
 type retirement struct {
 	ruler    *Ruler
+	tenant   string
 	series   seriesSet
 	at       time.Time // the sample time at which they end
 	patience time.Duration
@@ -28,7 +29,7 @@ type retirement struct {
 func (g *group) retirement(series seriesSet) retirement {
 	now, _ := g.ruler.cluster.Clocks()
 	return retirement{
-		ruler: g.ruler, series: series, at: now.Add(-g.offset),
+		ruler: g.ruler, tenant: g.spec.Tenant, series: series, at: now.Add(-g.offset),
 		patience: 2*g.interval + g.offset + deadAfter, // Another node may load the files a little later.
 	}
 }
@@ -85,7 +86,7 @@ func (t retirement) mark(ctx context.Context, now time.Time) error {
 	slices.Sort(names)
 	if len(names) > 0 {
 		selector := labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(slices.Compact(names), "|"))
-		err := t.ruler.read(ctx, from, now, true, []*labels.Matcher{selector}, func(s promql.Series) {
+		err := t.ruler.read(ctx, t.tenant, from, now, true, []*labels.Matcher{selector}, func(s promql.Series) {
 			key := string(s.Metric.Bytes(nil))
 			if f, h := len(s.Floats)-1, len(s.Histograms)-1; f >= 0 && s.Floats[f].T > t.series[key].last || h >= 0 && s.Histograms[h].T > t.series[key].last {
 				delete(t.series, key)
@@ -96,6 +97,6 @@ func (t retirement) mark(ctx context.Context, now time.Time) error {
 		}
 	}
 	unsealed := timeOf(t.ruler.cluster.View().Seal).Add(handover)
-	_, err := t.ruler.record(ctx, t.series.staleMarkers(latest(t.at, unsealed)))
+	_, err := t.ruler.record(ctx, t.tenant, t.series.staleMarkers(latest(t.at, unsealed)))
 	return err
 }

@@ -78,6 +78,7 @@ type Options struct {
 type Config struct {
 	Options
 	Name       string
+	HasTenants bool   // see rulefile.Config
 	Dir        string // for copies of the firing alerts
 	Topology   func() *topology.Topology
 	Peers      *transport.Peers
@@ -171,7 +172,7 @@ func Start(config Config) (*Ruler, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := start(config, node{config.Query, config, alertmanagers})
+	r := start(config, node{Node: config.Query, config: config, alertmanagers: alertmanagers})
 	r.notifier = alertmanagers
 	config.Ingest.Watch(r.delivered)
 	for method, serve := range r.handlers() {
@@ -197,7 +198,7 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), startedAt: time.Now(),
-		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
+		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure

@@ -112,7 +112,7 @@ func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, 
 	if to.Before(from) {
 		return marks, nil
 	}
-	err := g.ruler.read(ctx, from, to, strong, g.stateSelector(markPart+"|"+listingPart, rules...), func(s promql.Series) {
+	err := g.ruler.read(ctx, g.spec.Tenant, from, to, strong, g.stateSelector(markPart+"|"+listingPart, rules...), func(s promql.Series) {
 		rule := s.Metric.Get(ruleLabel)
 		if len(s.Floats) == 0 || s.Floats[len(s.Floats)-1].T < newest[rule] {
 			return
@@ -149,7 +149,7 @@ func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 	}
 	stored := func(metric string, others ...*labels.Matcher) (found bool) {
 		selector := append([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}, others...)
-		err := g.ruler.read(ctx, g.oldestState, until, true, selector, func(s promql.Series) { found = found || len(s.Floats) > 0 })
+		err := g.ruler.read(ctx, g.spec.Tenant, g.oldestState, until, true, selector, func(s promql.Series) { found = found || len(s.Floats) > 0 })
 		return found || err != nil
 	}
 	anyOf := func(label string, patterns ...string) *labels.Matcher {
@@ -210,14 +210,14 @@ func alertOf(member labels.Labels, h *histogram.FloatHistogram) *alert {
 }
 
 // store writes an evaluation's samples and its members, a few at a time. It goes on after a refusal, since the rest can be stored.
-func store[T any](ctx context.Context, r *Ruler, batch promql.Vector, all []T, member func(T) promql.Sample) (refused error) {
+func store[T any](ctx context.Context, g *group, batch promql.Vector, all []T, member func(T) promql.Sample) (refused error) {
 	for first := true; first || len(all) > 0; first, batch = false, nil {
 		n := min(len(all), membersInAWrite)
 		for _, one := range all[:n] {
 			batch = append(batch, member(one))
 		}
 		all = all[n:]
-		if _, err := r.record(ctx, batch); outOfReach(err) {
+		if _, err := g.ruler.record(ctx, g.spec.Tenant, batch); outOfReach(err) {
 			return err
 		} else if refused == nil {
 			refused = err
@@ -247,7 +247,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 	for !m.alerting() && len(steps) <= marksTogether {
 		steps = append(steps, steps[len(steps)-1]+g.interval)
 	}
-	err := g.ruler.read(ctx, from, from.Add(steps[len(steps)-1]), strong, selector, func(stored promql.Series) {
+	err := g.ruler.read(ctx, g.spec.Tenant, from, from.Add(steps[len(steps)-1]), strong, selector, func(stored promql.Series) {
 		for _, after := range steps {
 			t, sampleTime := from.Add(after).UnixMilli(), m.at.Add(after-m.offset)
 			h := slices.IndexFunc(stored.Histograms, func(p promql.HPoint) bool { return p.T == t })
@@ -272,7 +272,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 		}
 	})
 	if ordinary := steps[1] == g.interval; err == nil && !ordinary && m.alerting() {
-		err = g.ruler.read(ctx, m.at, m.at, strong, g.stateSelector(meanwhilePart, key), func(stored promql.Series) {
+		err = g.ruler.read(ctx, g.spec.Tenant, m.at, m.at, strong, g.stateSelector(meanwhilePart, key), func(stored promql.Series) {
 			for _, p := range stored.Floats {
 				s.meanwhileAt = timeOf(int64(p.F))
 			}
@@ -286,7 +286,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, strong bool) (state, error) {
 	s := state{mark: mark{offset: g.offset}, alerts: alerts{}, series: seriesSet{}}
 	set, firing := g.ruler.ruleSet(), map[uint64]bool{}
-	err := g.ruler.read(ctx, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
+	err := g.ruler.read(ctx, g.spec.Tenant, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, rulefile.AlertsMetric+"|"+rulefile.ActiveAtMetric),
 		labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, r.Name()),
 	}, func(stored promql.Series) {
@@ -325,11 +325,11 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 }
 
 // read visits the series that have samples in [from, to].
-func (r *Ruler) read(ctx context.Context, from, to time.Time, strong bool, selector []*labels.Matcher, visit func(promql.Series)) error {
+func (r *Ruler) read(ctx context.Context, tenant string, from, to time.Time, strong bool, selector []*labels.Matcher, visit func(promql.Series)) error {
 	return r.queries.do(ctx, func() error {
 		account := r.config.Pool.Open()
 		defer account.Close()
-		matrix, err := r.cluster.samples(ctx, from, to, strong, account, selector...)
+		matrix, err := r.cluster.of(tenant).samples(ctx, from, to, strong, account, selector...)
 		for _, s := range matrix {
 			visit(s)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -25,11 +26,16 @@ const methodStatus = "rules/status"
 
 // A Filter picks rules, as the parameters of Prometheus's /api/v1/rules do.
 type Filter struct {
-	Type                 string // "alerting", "recording", or "" for both
+	Tenants              []string // no other's rules are picked; none in a cluster without tenants
+	Type                 string   // "alerting", "recording", or "" for both
 	Files, Groups, Names []string
 	Match                []string // selectors, of which one must match a rule's labels
 	WithoutAlerts        bool
 	OnlyActive           bool // leave out the rules that have no alert
+}
+
+func (f Filter) isFor(tenant string) bool {
+	return slices.Contains(f.Tenants, tenant) || len(f.Tenants) == 0 && tenant == ""
 }
 
 // A GroupStatus is a group in the JSON of Prometheus's API, with its node, its phase and its cost.
@@ -42,6 +48,7 @@ type GroupStatus struct {
 	EvaluationTime float64      `json:"evaluationTime"`
 	LastEvaluation time.Time    `json:"lastEvaluation"`
 
+	Tenant     string  `json:"tenant,omitempty"`
 	Node       string  `json:"node"`
 	Phase      string  `json:"phase"`
 	CPUSeconds float64 `json:"cpuSeconds"` // the stores' price for its last evaluation
@@ -172,6 +179,9 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	r.mu.Lock()
 	groups := slices.Collect(maps.Values(r.groups))
 	for _, err := range r.ruleSet().Refused {
+		if refusal, _ := errors.AsType[*rulefile.Refusal](err); !f.isFor(refusal.Tenant) {
+			continue
+		}
 		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused a rule file, and goes on with any rules that it had from it: %v", r.config.Name, err))
 	}
 	r.mu.Unlock()
@@ -182,7 +192,7 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 	among := func(wanted []string, name string) bool { return len(wanted) == 0 || slices.Contains(wanted, name) }
 	for _, a := range groups {
 		s := a.group.shown.Load()
-		if !among(f.Files, s.spec.File) || !among(f.Groups, s.spec.Name) {
+		if !f.isFor(s.spec.Tenant) || !among(f.Files, s.spec.File) || !among(f.Groups, s.spec.Name) {
 			continue
 		}
 		status := GroupStatus{

@@ -560,6 +560,8 @@ func (n fakeNode) notify(_ string, alerts []*prom.Alert, _ time.Duration) {
 	}
 }
 
+func (n fakeNode) of(string) cluster { return n }
+
 func (n fakeNode) others() []string {
 	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })
 }

@@ -88,6 +88,14 @@ func (s Scope) Several() bool { return strings.Contains(s.text, separator) }
 // String returns the names as a request gives them.
 func (s Scope) String() string { return strings.Replace(s.text, heirMark, "", 1) }
 
+// Names lists the tenants. The zero Scope has none.
+func (s Scope) Names() []string {
+	if s.IsZero() {
+		return nil
+	}
+	return strings.Split(s.String(), separator)
+}
+
 // Each yields the scope of each tenant by itself, in the order of their names. The zero Scope yields itself.
 func (s Scope) Each() iter.Seq[Scope] {
 	return func(yield func(Scope) bool) {

@@ -25,6 +25,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -143,18 +144,25 @@ func (n *Node) waitFor(ctx context.Context, path string) error {
 // probes keeps no connection open and asks no proxy.
 var probes = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func (n *Node) probe(ctx context.Context, path string) error {
+func (n *Node) probe(ctx context.Context, path string) error { return n.probeAs(ctx, "", path) }
+
+// probeAs names a tenant only if the node asks for one.
+func (n *Node) probeAs(ctx context.Context, name, path string) error {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+path, nil)
 	if err != nil {
 		return err
 	}
 	req.Header.Set("X-Read-Consistency", "strong")
 	req.Header.Set("Cache-Control", "no-store")
+	req.Header.Set(tenant.Header, name)
 	resp, err := probes.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusUnauthorized && name == "" {
+		return n.probeAs(ctx, tenant.Anonymous, path)
+	}
 	if resp.StatusCode == http.StatusOK {
 		return nil
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
@@ -49,7 +50,7 @@ type notice struct {
 type sentAlert struct {
 	labels, annotations labels.Labels
 	startsAt, endsAt    time.Time
-	link                string
+	link, tenant        string
 	resolved            bool
 }
 
@@ -127,11 +128,17 @@ func New(c Config) (all Notifier, _ error) {
 	return all, nil
 }
 
-// Send queues alerts for every Alertmanager. Those that are not sent within validity, nor repeated, are dropped.
-func (all Notifier) Send(alerts []*prom.Alert, link string, validity time.Duration) {
+// Send queues a tenant's alerts for every Alertmanager. Those that are not sent within validity, nor repeated, are dropped.
+//
+// A tenant, unless it is "", is named in a header as Mimir's Alertmanager wants. It is also in a label, or any other would merge two tenants' alerts.
+func (all Notifier) Send(owner string, alerts []*prom.Alert, link string, validity time.Duration) {
 	notices, expires := make([]notice, len(alerts)), time.Now().Add(validity)
 	for i, a := range alerts {
-		notices[i] = notice{&sentAlert{a.Labels, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, !a.ResolvedAt.IsZero()}, a.Labels.Hash(), expires}
+		own := a.Labels
+		if owner != "" {
+			own = labels.NewBuilder(own).Set("original_"+tenant.ShownLabel, own.Get(tenant.ShownLabel)).Set(tenant.ShownLabel, owner).Labels()
+		}
+		notices[i] = notice{&sentAlert{own, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, owner, !a.ResolvedAt.IsZero()}, own.Hash(), expires}
 	}
 	for _, o := range all {
 		o.add(notices)
@@ -214,6 +221,9 @@ func (o *outbox) next() (batch []*sentAlert) {
 		o.noteDropped(before)
 	}
 	for size := int64(0); len(o.queue) > 0 && len(batch) < alertsInAPost && size < bytesInAPost; {
+		if len(batch) > 0 && o.queue[0].alert.tenant != batch[0].tenant {
+			break
+		}
 		a := o.pop().alert
 		batch, size = append(batch, a), size+a.size()+int64(len(a.link)) // A rule's alerts share their link only in the queue.
 	}
@@ -253,6 +263,9 @@ func (o *outbox) post(batch []*sentAlert) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if owner := batch[0].tenant; owner != "" {
+		request.Header.Set(tenant.Header, owner)
+	}
 	response, err := o.client.Do(request)
 	if err != nil {
 		return err

@@ -81,7 +81,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 		const count = 2000
 		for minute := range 3 {
 			time.Sleep(time.Minute + time.Second)
-			n.Send(named(count, "a", fmt.Sprint(minute)), "", time.Hour)
+			n.Send("", named(count, "a", fmt.Sprint(minute)), "", time.Hour)
 			waiting, _ := n[0].waiting()
 			require.LessOrEqual(t, waiting, count)
 		}
@@ -92,7 +92,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 		for i, resolved := range []time.Time{{}, time.Now(), time.Now(), {}} {
 			a := named(1, "flaps", fmt.Sprint(i))
 			a[0].ResolvedAt = resolved
-			n.Send(a, "", time.Hour)
+			n.Send("", a, "", time.Hour)
 		}
 		hanging.hangs.Store(false)
 		time.Sleep(postTime)
@@ -108,7 +108,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
 	withManagers(t, 1<<20, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		for round := range 3 {
-			n[:1].Send(named(2000, fmt.Sprint(round), ""), "", 2*postTime)
+			n[:1].Send("", named(2000, fmt.Sprint(round), ""), "", 2*postTime)
 			_, bytes := n[0].waiting()
 			require.LessOrEqual(t, bytes, int64(1<<20))
 		}
@@ -127,7 +127,7 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 			within time.Duration
 		}{{n[1:], time.Second}, {n, 5 * time.Second}} {
 			heard, began := len(sound.all()), time.Now()
-			c.Send(named(1000, "a", ""), "", time.Hour)
+			c.Send("", named(1000, "a", ""), "", time.Hour)
 			c.Flush(2500 * time.Millisecond)
 			require.Equal(t, heard+1000, len(sound.all()))
 			require.Less(t, time.Since(began), c.within)
@@ -138,7 +138,7 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
 	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		n[0].sending = true // so that the test takes the batch
-		n[:1].Send(named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour)
+		n[:1].Send("", named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour)
 		body, err := json.Marshal(n[0].next())
 		require.NoError(t, err)
 		require.Less(t, len(body), 2*bytesInAPost)
@@ -158,7 +158,7 @@ func TestAFailedDeliveryShowsUntilOneSucceeds(t *testing.T) {
 	require.NoError(t, err)
 	problemsAfter := func(code int64) string {
 		status.Store(code)
-		n.Send(named(1, "a", ""), "", time.Hour)
+		n.Send("", named(1, "a", ""), "", time.Hour)
 		n.Flush(time.Minute)
 		return strings.Join(n.Problems(), "")
 	}

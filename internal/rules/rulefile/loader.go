@@ -21,16 +21,18 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // Config is what NewLoader needs.
 type Config struct {
-	Patterns []string // as for filepath.Glob
-	Root     string   // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
-	Pool     *budget.Pool
-	Parser   parser.Parser
-	Logger   *slog.Logger
+	Patterns   []string // as for filepath.Glob
+	Root       string   // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
+	HasTenants bool     // each file belongs to the tenant that its folder is named after
+	Pool       *budget.Pool
+	Parser     parser.Parser
+	Logger     *slog.Logger
 }
 
 // A Loader follows the rule files. A file that is loaded keeps its room. It is not safe for concurrent use.
@@ -145,13 +147,38 @@ func (f *Loader) read(path string, others int64) file {
 		err = errors.Join(l.hold(0), f.keep(others+l.kept))
 	}
 	if err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
+		owner, _ := f.tenantOf(path) // If it has none, that is the problem.
+		err = &Refusal{owner, fmt.Errorf("%s: %w", path, err)}
 		if content != old.content || err.Error() != old.problem.Error() {
 			f.Logger.Error("a rule file is refused", "groupsKept", len(old.groups), "err", err)
 		}
 		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, room: l.room}
 	}
 	return file{content: content, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
+}
+
+// A Refusal is why a file is not loaded.
+type Refusal struct {
+	Tenant string
+	error
+}
+
+func (r *Refusal) Unwrap() error { return r.error }
+
+// tenantOf returns the tenant of a file, or "" in a cluster without tenants.
+func (f *Loader) tenantOf(path string) (string, error) {
+	if !f.HasTenants {
+		return "", nil
+	}
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	name, err := tenant.ParseName(filepath.Base(filepath.Dir(path)))
+	if err != nil {
+		return "", fmt.Errorf("its folder must be named after its tenant, but %w", err)
+	}
+	return name, nil
 }
 
 // keepUnchanged replaces each group by the one of an earlier load, if that has the same text.
@@ -174,7 +201,8 @@ func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, e
 			err = fmt.Errorf("it has met a bug: %.1000v", cause)
 		}
 	}()
-	if err := l.measure(text); err != nil {
+	owner, err := f.tenantOf(path)
+	if err := cmp.Or(err, l.measure(text)); err != nil {
 		return nil, err
 	}
 	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, l, f.Logger)
@@ -186,7 +214,7 @@ func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, e
 		return nil, fmt.Errorf("%.4000s", errors.Join(problems[:min(len(problems), mostProblems)]...).Error())
 	}
 	for _, text := range parsed.Groups {
-		g, err := f.newGroup(l, path, text)
+		g, err := f.newGroup(l, owner, path, text)
 		if err != nil {
 			return nil, err
 		}
@@ -195,7 +223,7 @@ func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, e
 	return groups, nil
 }
 
-func (f *Loader) newGroup(l *loading, path string, text rulefmt.RuleGroup) (*Group, error) {
+func (f *Loader) newGroup(l *loading, owner, path string, text rulefmt.RuleGroup) (*Group, error) {
 	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
 		return nil, err
 	}
@@ -203,10 +231,10 @@ func (f *Loader) newGroup(l *loading, path string, text rulefmt.RuleGroup) (*Gro
 		ID: xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name),
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(path, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
-		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, text: text,
+		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: owner, text: text,
 	}
 	for _, ruleText := range text.Rules {
-		r := newRule(text, ruleText, l.parsed[ruleText.Expr])
+		r := newRule(g, ruleText, l.parsed[ruleText.Expr])
 		if r.Record == samples.RuleState || r.AllLabels.Has(model.MetricNameLabel) {
 			return nil, fmt.Errorf("group %q: the metric %s and the label %s are reserved", text.Name, samples.RuleState, model.MetricNameLabel)
 		}

@@ -31,6 +31,7 @@ const (
 // A Group is a rule group as its file gives it.
 type Group struct {
 	ID          uint64 // the same on every node that has a group of this name in a file of this path
+	Tenant      string // whose series it reads and writes; empty in a cluster without tenants
 	File, Name  string
 	Interval    time.Duration  // 0 if it gives none
 	QueryOffset *time.Duration // nil if it gives none
@@ -47,18 +48,19 @@ type Rule struct {
 	Parsed    parser.Expr
 	Selectors [][]*labels.Matcher
 	AllLabels labels.Labels // its own and its group's
+	tenant    string
 }
 
-// An Edition names a rule as it stands between two edits.
+// An Edition names one tenant's rule as it stands between two edits.
 type Edition struct {
 	Identity   string // what the rule keeps through an edit, as in Prometheus
 	Definition uint64 // a hash of what decides when its alerts fire, which a float holds exactly
 }
 
-func newRule(g rulefmt.RuleGroup, text rulefmt.Rule, expr parser.Expr) *Rule {
-	r := &Rule{Rule: text, Parsed: expr, Selectors: parser.ExtractSelectors(expr), AllLabels: prom.FromMaps(g.Labels, text.Labels)}
-	r.Identity = r.Alert + "/" + r.Record + r.AllLabels.String()
-	r.Definition = xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d", r.Alert, r.Expr, r.For, r.KeepFiringFor)) >> 11
+func newRule(g *Group, text rulefmt.Rule, expr parser.Expr) *Rule {
+	r := &Rule{Rule: text, Parsed: expr, Selectors: parser.ExtractSelectors(expr), AllLabels: prom.FromMaps(g.text.Labels, text.Labels), tenant: g.Tenant}
+	r.Identity = r.Alert + "/" + r.Record + r.AllLabels.String() + g.Tenant
+	r.Definition = xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d%s", r.Alert, r.Expr, r.For, r.KeepFiringFor, g.Tenant)) >> 11
 	return r
 }
 
@@ -109,7 +111,7 @@ type Set struct {
 	IDs     []uint64 // ascending
 	Version uint64   // a hash of IDs
 	Bytes   int64    // about what the rules take on a node that evaluates them all
-	Refused []error  // one for each file that is not loaded as it is on disk
+	Refused []error  // a *Refusal for each file that is not loaded as it is on disk
 
 	identities map[string][]uint64   // the definitions that each has
 	arrivals   map[Edition]time.Time // of the alerting rules
@@ -203,7 +205,7 @@ func (set *Set) FitsAnother(group uint64, r *Rule, series labels.Labels) bool {
 // r may be from an earlier set, so it is told by its group and identity.
 func (set *Set) hasOtherWriter(group uint64, r *Rule, known labels.Labels, test func(*Rule) bool) bool {
 	var passedSelf bool
-	for w := range set.writers.matching(SelectorOf(labels.NewBuilder(known).Set(model.MetricNameLabel, r.metrics()[0]).Labels())) {
+	for w := range set.writers.matching(r.tenant, SelectorOf(labels.NewBuilder(known).Set(model.MetricNameLabel, r.metrics()[0]).Labels())) {
 		if !passedSelf && w.group.ID == group && w.rule.Identity == r.Identity {
 			passedSelf = true
 		} else if test(w.rule) {

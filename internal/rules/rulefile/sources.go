@@ -94,7 +94,7 @@ func (set *Set) graphOf(counts func(*Rule) bool) map[uint64]*vertex {
 				continue
 			}
 			for _, selector := range r.Selectors {
-				if s := set.vertexOf(selector, selectors, groups); len(s.next) > 0 {
+				if s := set.vertexOf(r.tenant, selector, selectors, groups); len(s.next) > 0 {
 					v.recordsFrom[s] = v.recordsFrom[s] || r.Alert == ""
 				}
 			}
@@ -110,13 +110,13 @@ func (set *Set) graphOf(counts func(*Rule) bool) map[uint64]*vertex {
 	return groups
 }
 
-// vertexOf returns a selector's vertex. Selectors share one if they differ only in labels that no rule sets.
-func (set *Set) vertexOf(selector []*labels.Matcher, known map[string]*vertex, byGroup map[uint64]*vertex) *vertex {
+// vertexOf returns a selector's vertex. A tenant's selectors share one if they differ only in labels that no rule sets.
+func (set *Set) vertexOf(tenant string, selector []*labels.Matcher, known map[string]*vertex, byGroup map[uint64]*vertex) *vertex {
 	selector = slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return !set.writers.names[m.Name] })
-	key := fmt.Sprint(selector)
+	key := fmt.Sprint(tenant, selector)
 	if known[key] == nil {
 		var groups []*vertex
-		for w := range set.writers.matching(selector) {
+		for w := range set.writers.matching(tenant, selector) {
 			groups = append(groups, byGroup[w.group.ID])
 		}
 		slices.SortFunc(groups, func(a, b *vertex) int { return cmp.Compare(a.group.ID, b.group.ID) })

@@ -21,8 +21,8 @@ type writer struct {
 // A rule's series may have any value for a label that the rule does not set. So the index keeps
 // together the rules that set the same label names, and searches each such *shape* by those names alone.
 type Writers struct {
-	shapes map[string]*shape
-	names  map[string]bool // of all shapes
+	shapes map[string]map[string]*shape // by tenant, and then by names
+	names  map[string]bool              // of all shapes
 }
 
 type shape struct {
@@ -33,36 +33,39 @@ type shape struct {
 // Add indexes a rule of a group.
 func (index *Writers) Add(g *Group, r *Rule) {
 	if index.shapes == nil {
-		index.shapes, index.names = map[string]*shape{}, map[string]bool{}
+		index.shapes, index.names = map[string]map[string]*shape{}, map[string]bool{}
+	}
+	if index.shapes[r.tenant] == nil {
+		index.shapes[r.tenant] = map[string]*shape{}
 	}
 	for _, metric := range r.metrics() {
 		w := &writer{g, r, labels.NewBuilder(r.knownLabels()).Set(model.MetricNameLabel, metric).Labels()}
-		s := index.shapeOf(w.labels)
+		s := index.shapeOf(index.shapes[r.tenant], w.labels)
 		s.all = append(s.all, w)
 		w.labels.Range(func(l labels.Label) { s.postings[l.Name][l.Value] = append(s.postings[l.Name][l.Value], w) })
 	}
 }
 
-func (index *Writers) shapeOf(known labels.Labels) *shape {
+func (index *Writers) shapeOf(shapes map[string]*shape, known labels.Labels) *shape {
 	var names []string
 	known.Range(func(l labels.Label) { names = append(names, l.Name) })
 	key := strings.Join(names, "\xff")
-	if index.shapes[key] == nil {
+	if shapes[key] == nil {
 		s := &shape{postings: map[string]map[string][]*writer{}}
 		for _, name := range names {
 			s.postings[name] = map[string][]*writer{}
 			index.names[name] = true
 		}
-		index.shapes[key] = s
+		shapes[key] = s
 	}
-	return index.shapes[key]
+	return shapes[key]
 }
 
 // ReadBy yields the rules whose results a rule's expression may read. It may yield one more than once.
 func (index *Writers) ReadBy(r *Rule) iter.Seq[*Rule] {
 	return func(yield func(*Rule) bool) {
 		for _, selector := range r.Selectors {
-			for w := range index.matching(selector) {
+			for w := range index.matching(r.tenant, selector) {
 				if !yield(w.rule) {
 					return
 				}
@@ -71,10 +74,10 @@ func (index *Writers) ReadBy(r *Rule) iter.Seq[*Rule] {
 	}
 }
 
-// matching yields the writers whose series the selector may match.
-func (index *Writers) matching(selector []*labels.Matcher) iter.Seq[*writer] {
+// matching yields a tenant's writers whose series the selector may match.
+func (index *Writers) matching(tenant string, selector []*labels.Matcher) iter.Seq[*writer] {
 	return func(yield func(*writer) bool) {
-		for _, s := range index.shapes {
+		for _, s := range index.shapes[tenant] {
 			for _, w := range s.candidates(selector) {
 				if mayMatch(selector, w.labels) && !yield(w) {
 					return

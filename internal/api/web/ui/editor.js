@@ -5,6 +5,7 @@ import { setDiagnostics } from "@codemirror/lint";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
 import { tagHighlighter, tags } from "@lezer/highlight";
 import { PromQLExtension } from "@prometheus-io/codemirror-promql";
+import { fetchAsTenant } from "./tenant.js";
 
 // Classes, so that the colours can live with the themes in style.css.
 const highlighter = tagHighlighter([
@@ -19,7 +20,7 @@ const highlighter = tagHighlighter([
 export function newEditor(parent, run) {
   // The server judges queries; a linter here would know neither its version nor its features.
   const promql = new PromQLExtension().activateLinter(false).setComplete({
-    remote: { url: new URL(".", location).href.slice(0, -1), lookbackInterval: 60 * 60 * 1000 },
+    remote: { url: new URL(".", location).href.slice(0, -1), fetchFn: fetchAsTenant, lookbackInterval: 60 * 60 * 1000 },
   });
   const view = new EditorView({
     parent,

@@ -10,6 +10,7 @@ import { drawPlan } from "./plan.js";
 import { drawGraph, drawTable } from "./result.js";
 import { watchRules } from "./rules.js";
 import { drawUsage } from "./usage.js";
+import { tenant } from "./tenant.js";
 
 const form = $("ask");
 const fields = form.elements;
@@ -31,6 +32,7 @@ function submit() {
   const params = new URLSearchParams({ "g0.expr": editor.get(), "g0.tab": fields.tab.value });
   for (const name of texts) if (fields[name].value) params.set(`g0.${name}`, fields[name].value);
   for (const name of switches) if (fields[name].checked) params.set(`g0.${name}`, 1);
+  if (tenant) params.set("tenant", tenant);
   if (location.search !== `?${params}`) history.pushState(null, "", `?${params}`);
   run();
 }
