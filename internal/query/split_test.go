@@ -17,6 +17,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -58,7 +59,7 @@ func (n splitNode) write(metric string, first, series int, at time.Time) {
 	}
 	message, err := request.Marshal()
 	assert.NoError(n.t, err)
-	_, err = n.router.Record(message)
+	_, err = n.router.Record(tenant.Scope{}, message)
 	assert.NoError(n.t, err)
 }
 
