@@ -26,6 +26,10 @@ Two query nodes that have heard of different splits do not work for each other, 
 one that lagged behind a split would still answer for the child's sealed history.
 
 In `TestDozensOfSplitsInARowFailNoReadOrWrite`, 27 splits under four kinds of read and a writer fail nothing, on a node that never gets the topology. Five planted flaws fail those tests.
+The same traffic also passed 40 runs in which a store was paused or stopped in mid-split.
+
+With real processes on four cores, `small` on six stores went from 6 shards to 36 in 3 s, under 300 dashboard queries a second, rules and writes (one run). Nothing failed, no query began again,
+and 125 checked answers were right. The p99 of those ten seconds was 0.8 s, against 0.05 to 0.1 s before and after, and no sender was over 1.6 s behind.
 
 ## What failed
 

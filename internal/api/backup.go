@@ -38,12 +38,13 @@ func (s *server) beginBackup(c *call) error {
 		if err != nil {
 			return query.Stats{}, err
 		}
-		for shard := range t.Shards {
-			if !read.View.Layout.Has(shard) || !read.Pin.Layout.Has(shard) {
-				continue
+		view := s.Query.View() // The pin may have children that were born since the read began.
+		for shard := range read.Pin.Layout.All() {
+			if shard >= len(t.Shards) || !view.Layout.Has(shard) {
+				return query.Stats{}, failure.New(failure.Unavailable, "shard %d has split off, and %s does not have the topology that lists it: try again once it has", shard, s.Name)
 			}
-			p := ShardPoint{Index: read.Pin.Shards[shard].Index, Root: read.View.Roots[shard]}
-			for _, holder := range read.View.Shards[shard] {
+			p := ShardPoint{Index: read.Pin.Shards[shard].Index, Root: view.Roots[shard]}
+			for _, holder := range view.Shards[shard] {
 				if holder.Fit {
 					p.Stores = append(p.Stores, holder.Store)
 				}

@@ -38,7 +38,7 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 		missed, ok := errors.AsType[scatter.PinMissed](err)
 		if missed.Miss == scatter.OtherRange && splits < dispatch.MostSplits {
 			splits++
-			if !n.awaitSplit(ctx) {
+			if n.AwaitLayout(ctx, feed.Demand{MaxT: math.MinInt64, End: math.MinInt64}) != nil {
 				return result, err
 			}
 		}
@@ -49,9 +49,4 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 		n.repinned.Inc()
 		account.ForgetWork()
 	}
-}
-
-// awaitSplit waits until a read that has met a split is worth another try, and reports whether it is.
-func (n *Node) awaitSplit(ctx context.Context) bool {
-	return n.AwaitLayout(ctx, feed.Demand{MaxT: math.MinInt64, End: math.MinInt64}) == nil
 }

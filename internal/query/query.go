@@ -20,7 +20,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -391,16 +390,11 @@ func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Lo
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a
 // look-up of series or labels, or a remote read.
 func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*dispatch.Read, error) {
-	for splits := 0; ; splits++ {
-		read, err := n.begin(ctx, mint, maxt, maxt, o, pinning{}, account)
-		if err == nil {
-			read.Unrelated = true
-		}
-		// A strong read asks every shard for its read index, and one may just have split.
-		if missed, _ := errors.AsType[scatter.PinMissed](err); missed.Miss != scatter.OtherRange || splits == dispatch.MostSplits || !n.awaitSplit(ctx) {
-			return read, err
-		}
+	read, err := n.begin(ctx, mint, maxt, maxt, o, pinning{}, account)
+	if err == nil {
+		read.Unrelated = true
 	}
+	return read, err
 }
 
 func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how pinning, account *budget.Account) (*dispatch.Read, error) {

@@ -214,3 +214,16 @@ func TestAQueryKeepsItsPinWhileTheChildrenStayAndBeginsAgainOnceTheyLeave(t *tes
 		})
 	}
 }
+
+func TestAStrongLookUpBeginsWhileShardsSplit(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c, n := start(t)
+		meanwhile(t, 0, func() { c.SplitTo(t, 6) })
+		for shards := 0; shards < 6; time.Sleep(10 * time.Millisecond) {
+			read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{Strong: true}, nil)
+			require.NoError(t, err)
+			shards = read.Shards()
+		}
+	})
+}

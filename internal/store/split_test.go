@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"testing"
@@ -204,4 +205,51 @@ func TestBothHalvesAreRecoveredFromOneDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The shards split again at once, and their children are of new histories.
+func TestAQueryNodeFollowsARestoreFromBeforeSplits(t *testing.T) {
+	for name, stopped := range map[string]bool{"running": false, "stopped meanwhile": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startWatched(t)
+				restored := c.restorer(c.Stores[0].BackUp(t))
+				c.feed.SetTopology(c.SplitTo(t, 9))
+				c.settle()
+				abandoned := c.feed.View().Histories
+				if stopped {
+					c.feed.Close()
+				}
+				c.replaceAll(restored)
+				c.AwaitSplits(t)
+				if stopped {
+					c.restartFeed()
+				}
+				c.settle()
+				require.NoError(t, c.cover())
+				require.Equal(t, 9, c.feed.Layout().Len())
+				require.NotEqual(t, abandoned, c.feed.View().Histories)
+			})
+		})
+	}
+}
+
+func TestAQueryNodeRefusesOldDisksFromBeforeSplits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		old := c.replaceAll(func(i int) string {
+			dir := t.TempDir()
+			require.NoError(t, os.CopyFS(dir, os.DirFS(c.Stores[i].Dir())))
+			return dir
+		})
+		c.feed.SetTopology(c.SplitTo(t, 6))
+		c.settle()
+		c.replaceAll(func(i int) string { return old[i] })
+		c.AwaitSplits(t)
+		for range 2 {
+			c.settle()
+			require.ErrorContains(t, c.cover(), "has gone on without writes")
+			c.restartFeed()
+		}
+	})
 }

@@ -154,19 +154,11 @@ const (
 // A job asks each store once, so it goes out again if a shard seems lost that the newest view still covers.
 func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, error) {
 	var failedAt time.Time
-	for rounds, splits := 1, 0; ; {
-		began, view := time.Now(), r.config.View()
-		result, err := r.config.Scatterer.Run(ctx, job, view, r.Account)
+	for rounds := 1; ; {
+		began := time.Now()
+		result, err := r.scatterAcrossSplits(ctx, job)
 		missed, _ := errors.AsType[scatter.PinMissed](err)
-		if missed.Miss == scatter.OtherRange && job.Pins != nil {
-			return result, err // Only the query can take another pin.
-		}
-		metSplit := missed.Miss == scatter.OtherRange || missed.Miss == scatter.NoMiss && failure.KindOf(err) == failure.Unavailable && view.IsSplitting()
-		if metSplit && splits < MostSplits && r.config.AwaitLayout(ctx, job.Demand) == nil {
-			splits++
-			continue
-		}
-		if failure.KindOf(err) != failure.Unavailable || !r.config.View().Covers(job.Demand) {
+		if failure.KindOf(err) != failure.Unavailable || missed.Miss == scatter.OtherRange || !r.config.View().Covers(job.Demand) {
 			return result, err
 		}
 		failedAt = cmp.Or(failedAt, time.Now())
@@ -180,6 +172,21 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 				return result, err
 			}
 		default:
+			return result, err
+		}
+	}
+}
+
+// scatterAcrossSplits runs a job by the newest view, and again if a split has kept some shard from answering.
+func (r *Read) scatterAcrossSplits(ctx context.Context, job scatter.Job) (scatter.Result, error) {
+	for splits := 0; ; splits++ {
+		view := r.config.View()
+		result, err := r.config.Scatterer.Run(ctx, job, view, r.Account)
+		again := failure.KindOf(err) == failure.Unavailable && view.IsSplitting()
+		if missed, ok := errors.AsType[scatter.PinMissed](err); ok {
+			again = missed.Miss == scatter.OtherRange && job.Pins == nil // Only the query can take another pin.
+		}
+		if !again || splits == MostSplits || r.config.AwaitLayout(ctx, job.Demand) != nil {
 			return result, err
 		}
 	}

@@ -74,7 +74,7 @@ func (r *Read) GetReadIndexes(ctx context.Context) error {
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
 	pin := &feed.Pin{AsOf: r.View.Heard, At: monotonic.Now()}
-	result, err := r.config.Scatterer.Run(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true}, r.View, r.Account)
+	result, err := r.scatterAcrossSplits(ctx, scatter.Job{Fragment: e.B, Demand: r.Demand, GetReadIndexes: true})
 	if err != nil {
 		return err
 	}
