@@ -36,7 +36,7 @@ Only those in bold were built.
 | It waits for as long as P20 allows | 35 of the 40 s are taken by [settling](145-report-only-a-settled-seal.md), so this adds 5 s to two hours |
 | Q redirects S to a peer | The peer's address may not be one that S can use. Clients drop their password on a redirect to another host, and Prometheus drops its samples on the 401 |
 | Q keeps the samples and backfills them later | A sealed window would change with no operator's act |
-| Followers pass refusals to their leaders | Adds only a Q that reaches nothing but stores which no other query node reaches, while those still reach their peers |
+| Followers pass refusals to their leaders | Adds only a Q that reaches nothing but stores which no other query node reaches, while those still reach their peers. Built later, in [268](268-pass-refusals-between-stores.md) |
 
 ## Choice
 

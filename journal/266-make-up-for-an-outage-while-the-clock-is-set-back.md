@@ -25,7 +25,7 @@ Only the last was built.
 - A stored position is also the proof that the jump was a correction. So if an outage outlasts the wait, what is owed is evaluated before the first ordinary evaluation, when the senders could no longer show it.
 - As in any catching up, an edited rule is not evaluated for times before it was in force, and a group that stays late for five minutes skips to the present.
 
-Seeds 0 to 399 now pass (`-stories 400`), and the three that failed always run.
+Of seeds 0 to 399 (`-stories 400`), 10 failed before and none does now. The three above always run.
 
 The time before the senders bear a jump out is still not evaluated. A sender that was ahead too may be silent until its clock passes its last sample, and those times then hold only the past.
 

@@ -76,6 +76,7 @@ Add a line here for each new entry; a test checks that.
 | [145](145-report-only-a-settled-seal.md) | Report only a seal that covers no young write |
 | [146](146-hold-the-seal-for-refused-senders.md) | Hold the seal still for every sender that got a 503 |
 | [189](189-carry-refusals-between-query-nodes.md) | Carry refusals between query nodes, and do not wait for one that has vanished |
+| [268](268-pass-refusals-between-stores.md) | Pass refusals between stores too |
 | [190](190-wait-for-a-current-seal-after-a-pause.md) | After a pause, wait for the reports that bring a current seal |
 | [173](173-try-to-break-pins-the-seal-and-marks.md) | Go by what the seal goes by, and report it with its index |
 | [043](043-give-each-shard-a-clock.md) | Give each shard a clock that runs on monotonic time |

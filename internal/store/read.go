@@ -41,6 +41,7 @@ func (n *Node) serveReads() {
 			r.Samples().KeepPins(age)
 		}
 	}
+	n.gossipRefusals()
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
 	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)

@@ -31,6 +31,7 @@ type Publisher struct {
 	SetAside func() []string
 	// KeepPins is told at each poll the age of the oldest pin that any query node reads at. Set it before the first poll.
 	KeepPins func(age time.Duration)
+	Gossip   Gossip
 
 	source Source
 	now    func() time.Time
@@ -87,6 +88,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	}
 	p.mu.Unlock()
 	p.KeepPins(pinAge)
+	r.turnedAway = p.Gossip.exchange(r.turnedAway)
 
 	r.clock, r.replicas, r.setAside = p.now().UnixMilli(), p.source.Report(poll.since), p.SetAside()
 	r.settings, r.ignoredFlags = p.source.Settings() // last, so that no replica in the report has newer ones

@@ -13,7 +13,8 @@ import (
 
 // The seal waits for a sender that got a 503, so the time of the last one must reach every leader, most of all from a node
 // that reaches none. Polls take it to the stores, and reports to the other query nodes. Two query nodes that
-// share no store tell each other. It travels as a stamp, since an age would get younger with each hop.
+// share no store tell each other, and so do stores that share a shard; see Gossip.
+// It travels as a stamp, since an age would get younger with each hop.
 
 // RelayMethod is the call by which two query nodes exchange Writes.TurnedAway.
 const RelayMethod = "relay-refusals"
