@@ -42,12 +42,16 @@ func (n *Node) startSplitter() {
 	ctx, stop := context.WithCancel(context.Background())
 	n.splitter.planned, n.splitter.stop = make(chan struct{}, 1), stop
 	n.splitter.running.Go(func() {
-		for quietSince := time.Now(); ; {
-			if err := n.splitLedShards(ctx); err == nil {
-				quietSince = time.Now()
-			} else if time.Since(quietSince) >= splitPatience && ctx.Err() == nil {
+		var warnAt time.Time
+		for {
+			switch err := n.splitLedShards(ctx); {
+			case err == nil:
+				warnAt = time.Time{}
+			case warnAt.IsZero():
+				warnAt = time.Now().Add(splitPatience)
+			case time.Now().After(warnAt) && ctx.Err() == nil:
 				n.config.Logger.Warn("a shard has yet to split", "err", err)
-				quietSince = time.Now()
+				warnAt = time.Time{}
 			}
 			select {
 			case <-n.nextLookAtSplits():
