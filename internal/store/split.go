@@ -24,6 +24,8 @@ type splitter struct {
 	planned chan struct{} // holds a token after a new topology
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	holdsPurges bool
 }
 
 func (s *splitter) wake() {
@@ -44,6 +46,7 @@ func (n *Node) startSplitter() {
 	n.splitter.running.Go(func() {
 		var warnAt time.Time
 		for {
+			n.holdPurges(slices.ContainsFunc(n.Shards(), n.mustSplit))
 			switch err := n.splitLedShards(ctx); {
 			case err == nil:
 				warnAt = time.Time{}
@@ -61,6 +64,21 @@ func (n *Node) startSplitter() {
 			}
 		}
 	})
+}
+
+// holdPurges takes the turn of the store's purges if that is free, or gives it back. A purge that ran between two splits would slow the second, and be repeated after it.
+func (n *Node) holdPurges(hold bool) {
+	switch s := &n.splitter; {
+	case hold && !s.holdsPurges:
+		select {
+		case n.purges <- struct{}{}:
+			s.holdsPurges = true
+		default:
+		}
+	case !hold && s.holdsPurges:
+		<-n.purges
+		s.holdsPurges = false
+	}
 }
 
 func (n *Node) nextLookAtSplits() <-chan time.Time {

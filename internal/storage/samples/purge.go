@@ -26,7 +26,8 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	if cells != nil {
 		held.blocks = cells.blocks
 	}
-	job := rewrite{blocks: held.blocks, mint: math.MinInt64, live: live, segments: v.segments, next: v.next, pacer: &db.mergePacer}
+	job := rewrite{blocks: held.blocks, mint: math.MinInt64, live: live, segments: v.segments, next: v.next, pacer: new(pacer)}
+	job.pacer.on.Store(true) // Nothing waits for it.
 	held.each(resource.Retain)
 	defer held.each(resource.Release)
 	v.Close()
@@ -35,6 +36,9 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 		select {
 		case turns <- struct{}{}:
 			defer func() { <-turns }()
+		case <-db.wake: // The merges after a flush must not wait for the turn.
+			db.wakeCompaction()
+			return true, nil
 		case <-ctx.Done():
 			return true, ctx.Err()
 		}
