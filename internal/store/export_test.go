@@ -69,3 +69,5 @@ func (n *Node) OpenSnapshot(ctx context.Context, open snapshot.Open) ([]byte, er
 func (n *Node) ReadSnapshot(ctx context.Context, read snapshot.Read) ([]byte, error) {
 	return n.readSnapshot(ctx, snapshot.Encode(read))
 }
+
+func (n *Node) RelativeWidth(shard int) float64 { return n.relativeWidth(shard) }

@@ -155,7 +155,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 			}
 		},
 		OnVersion: n.config.Peers.Version().Raise,
-		HeadBytes: n.headShare,
+		HeadBytes: func() int64 { return n.headShare(id) },
 		Memory:    n.heads,
 		Purges:    n.purges,
 		HA:        n.ha,
@@ -175,9 +175,13 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 func logBytes(headBytes int64) int64 { return min(max(headBytes/2, 64<<20), 256<<20) }
 
 // headShare divides the heads' memory among the replicas held now: a move can double their number.
-func (n *Node) headShare() int64 {
+func (n *Node) headShare(id int) int64 {
 	<-n.started
-	return n.config.HeadBytes / int64(max(len(n.raft.Groups()), topology.Replicas))
+	even := n.config.HeadBytes / int64(max(len(n.raft.Groups()), topology.Replicas))
+	if len(n.topology.Load().Splits) == 0 {
+		return even
+	}
+	return int64(float64(even) * n.relativeWidth(id)) // or else the children of one shard would lower the limits of the next
 }
 
 func (n *Node) reportCorrupt(id int, err error) {

@@ -109,6 +109,26 @@ func (n *Node) splitLedShards(ctx context.Context) (failed error) {
 
 // mustSplit reports whether a replica has hashes that the topology gives to a child.
 func (n *Node) mustSplit(r *shard.Replica) bool {
-	owned := r.Status().Range
+	owned := r.Range()
 	return slices.ContainsFunc(n.topology.Load().Splits, func(s topology.Split) bool { return s.Parent == r.ID && owned.Has(s.From) })
+}
+
+// relativeWidth compares the range of a shard with the mean of all on the store. It is 1 for an empty replica.
+func (n *Node) relativeWidth(id int) float64 {
+	var own, all, count float64
+	for _, group := range n.raft.Groups() {
+		r := shard.Of(group).Range()
+		if r.IsZero() {
+			continue
+		}
+		width := float64(r.Last - r.First)
+		all, count = all+width, count+1
+		if group.Shard() == id {
+			own = width
+		}
+	}
+	if own == 0 {
+		return 1
+	}
+	return own / all * count
 }

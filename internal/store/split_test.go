@@ -141,6 +141,16 @@ func TestSplitsOutlastRestartsAndALostDisk(t *testing.T) {
 	})
 }
 
+func TestASplitTakesNoMemoryFromOtherShards(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.Start(t)
+		parent := c.SplitTo(t, 4).Splits[0].Parent
+		for id, share := range map[int]float64{parent: 1. / 6, 3: 1. / 6, (parent + 1) % 3: 1. / 3} {
+			require.InDelta(t, share, c.Stores[0].RelativeWidth(id)/4, 1e-9)
+		}
+	})
+}
+
 func TestASplitCannotBeTakenBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := storetest.Start(t)

@@ -65,3 +65,6 @@ func rangeProto(r topology.Range) *shardpb.Range {
 func rangeOf(p *shardpb.Range) topology.Range {
 	return topology.Range{First: topology.Hash(p.GetFirst()), Last: topology.Hash(p.GetLast())}
 }
+
+// Range is a cheap Status.Range. It may narrow a moment before the samples do, so no read may go by it.
+func (r *Replica) Range() topology.Range { return r.machine.shown.Load().owned.Range }
