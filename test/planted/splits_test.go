@@ -16,14 +16,42 @@ var flawedRouting = map[string]edit{
 	"a query gives up when a child has moved": {"query/pin.go", "if !ok ||", "if !ok || splits > 0 ||"},
 }
 
+// A store would lose or double some series at a split, or hold up their senders. They are by the package whose tests must notice.
+var flawedDivisions = map[string]map[string]edit{
+	"storage/samples": {
+		"a child cannot be pinned before its birth": {"storage/samples/inherit.go", "		db.writer.undo = parent.writer.undo.clone(&db.options)\n", ""},
+		"both halves write to one undo page":        {"storage/samples/inherit.go", "records != nil && i+1 == len(old.pages)", "i < 0"},
+		"a purge does not wait for a checkpoint":    {"storage/samples/purge.go", "live := v.spanFile.living()", "live := v.spans.freeze()\n	live.forgetting = v.spanFile.forgetting\n	for _, b := range v.blocks {\n		b.purged = 0\n	}"},
+		"the series hashed beforehand are dropped":  {"storage/samples/inherit.go", "0, earlier.Words(yield);", "0, true;"},
+	},
+	"store/shard": {
+		"a parent keeps its child's series":       {"store/shard/split.go", "m.db.Forget(upper.Set)", "_ = upper"},
+		"a batch from before a split is stored":   {"store/shard/machine.go", "err == nil && !a.receipt.Moved", "err == nil"},
+		"a child rules on its parent's HA groups": {"store/shard/split.go", "		state.Rulings = state.Rulings.Within(owned.Range)\n", ""},
+	},
+	"store": {
+		"a child waits for its turn to campaign": {"replica/split.go", "g.eagerCampaigns = silenceTicks", "g.eagerCampaigns = 0"},
+	},
+}
+
 func TestFlawedRoutingAcrossSplitsIsCaught(t *testing.T) {
-	for name, flaw := range flawedRouting {
+	requireCaughtAtSplits(t, "query", flawedRouting)
+}
+
+func TestFlawedDivisionsOfSamplesAreCaught(t *testing.T) {
+	for by, flaws := range flawedDivisions {
+		requireCaughtAtSplits(t, by, flaws)
+	}
+}
+
+func requireCaughtAtSplits(t *testing.T, by string, flaws map[string]edit) {
+	for name, flaw := range flaws {
 		t.Run(name, func(t *testing.T) {
 			planted := overlayOf(t, []edit{flaw})
 			if !*plant {
 				return
 			}
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", "Split|Children", "../../internal/query").CombinedOutput()
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", "Split|Children|Halves|Purge", "../../internal/"+by).CombinedOutput()
 			require.Regexp(t, failed, string(output))
 			t.Log(failed.FindAllString(string(output), -1))
 		})
