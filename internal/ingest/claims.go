@@ -39,8 +39,10 @@ type piece struct {
 	taken                map[uint64]*ha.Span
 
 	// See ha.Claim.
-	probed bool
-	held   []uint64
+	probed  bool
+	held    []uint64
+	packing packing
+	samples []byte
 }
 
 // A pieceLabel is a label that some of a piece's series have.
@@ -194,6 +196,7 @@ func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
 // claim asks for verdicts on some of the piece's scrapes. groupLabel names the label of its sender's group.
 func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
 	c := &ha.Claim{Up: p.kind == upSeries, Colons: p.kind == colonSeries, Series: p.hashes, Ended: p.ended, Probed: p.probed, Held: p.held}
+	c.Packed, c.Samples = p.packing == packed, p.samples
 	namedBy := model.InstanceLabel
 	if p.kind == ruleSeries {
 		namedBy = model.MetricNameLabel

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This file holds HA groups to their promises on series as real exporters and rules name them.
@@ -96,7 +95,7 @@ func scrapeVLLM(t *testing.T, upFirst bool) fleet {
 	return f
 }
 
-func requireOneVersionOfVLLM(t known.T, f fleet) {
+func requireOneVersionOfVLLM(t *testing.T, f fleet) {
 	for at := int64(1); at < 900; at++ {
 		versions := f.reads("vllm:info job=llm instance=2 v=a", at) + f.reads("vllm:info job=llm instance=2 v=b", at)
 		require.Equal(t, f.reads("vllm:running job=llm instance=2", at), versions, "at %d", at)
@@ -108,9 +107,8 @@ func TestScrapedNamesWithColonsFollowTheirTarget(t *testing.T) {
 }
 
 // Until its first up, a sender with a series of its own may be unrelated.
-func TestKnownAVersionBeforeAStandbysFirstUpCountsOnce(t *testing.T) {
-	f := scrapeVLLM(t, false)
-	known.Bug(t, "IY1", func(t known.T) { requireOneVersionOfVLLM(t, f) })
+func TestAVersionBeforeAStandbysFirstUpCountsOnce(t *testing.T) {
+	requireOneVersionOfVLLM(t, scrapeVLLM(t, false))
 }
 
 func TestScrapedNamesWithColonsReadAsOneSender(t *testing.T) {

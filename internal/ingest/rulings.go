@@ -81,7 +81,7 @@ func (r *Router) rule(samples *request) error {
 // A leaderCall makes a call of package ha to a shard's leader.
 type leaderCall func(to owner, method string, request proto.Message) (*ha.Reply, error)
 
-// settle asks for rulings until every piece has its verdicts. In between, it divides and probes the pieces as it is told to.
+// settle asks for rulings until every piece has its verdicts. In between, it divides, probes and packs the pieces as it is told to.
 func (r *request) settle(call leaderCall) error {
 	pieces := r.cut()
 	r.notePartial(pieces)
@@ -91,7 +91,10 @@ func (r *request) settle(call leaderCall) error {
 			return err
 		}
 		splits := slices.ContainsFunc(pieces, func(p *piece) bool { return p.split != nil })
-		pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return p.probe == nil || p.split != nil })
+		pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return p.probe == nil && p.packing != toPack || p.split != nil })
+		if err := r.pack(pieces); err != nil {
+			return err
+		}
 		if err := r.probe(pieces, call); err != nil {
 			return err
 		}
@@ -139,7 +142,7 @@ func (r *request) probe(pieces []*piece, call leaderCall) error {
 	}
 	for _, p := range pieces {
 		slices.Sort(p.held)
-		p.probe, p.probed = nil, true
+		p.probe, p.probed = nil, p.probed || p.probe != nil
 	}
 	return err
 }
@@ -209,6 +212,8 @@ func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 			asked.piece.split = ruling.Split
 		case ruling.Probe != nil:
 			asked.piece.probe = ruling.Probe
+		case ruling.Pack:
+			asked.piece.packing, asked.piece.taken = toPack, ruling.Taken
 		case len(ruling.Verdicts) != len(asked.scrapes):
 			return errRulingsDoNotFit
 		default:
@@ -257,7 +262,7 @@ func (r *Router) sweepFor(deciding owner) {
 		reply, err := r.callLeader(ctx, deciding, ha.MethodRule, &ha.Request{WantsSweeps: true, Swept: swept})
 		swept = reply.GetOrders()
 		if len(swept) > 0 {
-			err = r.sweep(ctx, swept)
+			err = r.carryOut(ctx, swept)
 		}
 		cancel()
 		if _, split := errors.AsType[splitError](err); split {
@@ -272,6 +277,28 @@ func (r *Router) sweepFor(deciding owner) {
 			return
 		}
 	}
+}
+
+// carryOut carries out some orders, and leaves of each parcel only what the deciding shard needs to hear.
+func (r *Router) carryOut(ctx context.Context, orders []*ha.Order) error {
+	var sweeps []*ha.Order
+	var stores errgroup.Group
+	stores.SetLimit(callsAtOnce)
+	for _, order := range orders {
+		if order.Parcel == nil {
+			sweeps = append(sweeps, order)
+			continue
+		}
+		stores.Go(func() error {
+			err := r.storeParcel(order)
+			order.Parcel = &ha.Parcel{Id: order.Parcel.Id}
+			return err
+		})
+	}
+	if len(sweeps) > 0 {
+		stores.Go(func() error { return r.sweep(ctx, sweeps) })
+	}
+	return stores.Wait()
 }
 
 // sweep has every shard carry out some orders.

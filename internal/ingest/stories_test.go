@@ -66,7 +66,11 @@ func (s *quickStage) wait(millis int64) {
 		s.clock = min(s.clock+second, end)
 		orders := s.book.Orders(math.MaxInt)
 		for _, order := range orders {
-			s.sweep(order)
+			if order.Parcel != nil {
+				s.storeParcel(order)
+			} else {
+				s.sweep(order)
+			}
 		}
 		s.commit(&ha.Request{Swept: orders})
 		if s.clock%(97*second) == 0 {
@@ -112,9 +116,22 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 		}
 		return s.rule(request.(*ha.Request)), nil
 	}))
+	return s.storeKept(r)
+}
+
+func (s *quickStage) storeParcel(order *ha.Order) {
+	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())
+	defer r.release()
+	require.NoError(s.t, r.unpack(order))
+	require.Equal(s.t, http.StatusNoContent, s.storeKept(r))
+}
+
+func (s *quickStage) storeKept(r *request) (status int) {
 	for i := range r.samples {
-		sample := &r.samples[i]
-		reason := r.ruledOut(sample)
+		sample, reason := &r.samples[i], write.Accepted
+		if r.series[sample.series].sender != 0 {
+			reason = r.ruledOut(sample)
+		}
 		if reason == write.Accepted {
 			stored := samples.KeyLabels(r.at(r.series[sample.series].key))
 			if _, known := s.series[s.nameOf(stored)]; !known {

@@ -38,7 +38,7 @@ type Book struct {
 	// These follow from the state.
 	joined map[uint64]int64 // by group, the stamp at which its newest sender joined
 	bytes  int64
-	busy   map[uint64]*Family // those with a sweep or a doubt
+	busy   map[uint64]*Family // those with a sweep, a doubt or a parcel
 }
 
 // Now describes the log entry that is being applied.
@@ -110,7 +110,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	defer b.mu.Unlock()
 	reply = &Reply{}
 	for _, order := range request.Swept {
-		b.finishSweep(order)
+		b.finish(order)
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
@@ -180,7 +180,7 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 	}
 	tg, unlisted := p.judge(), p.unlisted()
 	m := tg.member(h.report.Sender)
-	if m == nil || c.Colons && !tg.Colons || p.alike() != nil || tg == home && p.startsSeries() {
+	if m == nil || c.Colons && !tg.Colons || p.alike() != nil || tg == home && (len(home.Parcels) > 0 || p.startsSeries()) {
 		return nil, nil
 	}
 	ruling = p.newRuling(tg)
@@ -223,7 +223,7 @@ func (r *Request) Valid() bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(r.Swept, func(o *Order) bool { return o.Sweep == nil })
+	return !slices.ContainsFunc(r.Swept, func(o *Order) bool { return o.Sweep == nil && o.Parcel == nil })
 }
 
 // forget drops the targets and senders that have long been silent. Nothing that they ruled on can still be written.
@@ -242,7 +242,7 @@ func (b *Book) forget() {
 				tg.Census = nil
 			}
 		}
-		return len(f.Targets) == 0
+		return len(f.Targets) == 0 && len(f.Released) == 0
 	})
 	b.recount()
 }
@@ -268,7 +268,7 @@ func (b *Book) recount() {
 // account takes in the changes to a family that had so many bytes.
 func (b *Book) account(hash uint64, f *Family, had int64) {
 	b.bytes += f.bytes() - had
-	if slices.ContainsFunc(f.Targets, func(tg *Target) bool { return tg.Doubt != 0 || len(tg.Sweeps) > 0 }) {
+	if len(f.Released) > 0 || slices.ContainsFunc(f.Targets, func(tg *Target) bool { return tg.Doubt != 0 || len(tg.Sweeps)+len(tg.Parcels) > 0 }) {
 		b.busy[hash] = f
 	} else {
 		delete(b.busy, hash)
@@ -279,12 +279,13 @@ func (b *Book) account(hash uint64, f *Family, had int64) {
 const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3072, 288, 384, 560, 160, 3
 
 func (f *Family) bytes() int64 {
-	n := familyBytes + copies*len(f.Key)
+	n := familyBytes + copies*len(f.Key) + bytesOf(f.Released)
 	for _, name := range f.Inner {
 		n += itemBytes/2 + copies*len(name)
 	}
 	for _, tg := range f.Targets {
 		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)) + tg.Census.bytes() + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
+		n += bytesOf(tg.Parcels)
 		for _, m := range tg.Members {
 			n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred))
 		}

@@ -164,6 +164,8 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 		if lost := lastOf(tg.Live); lost != nil && lost.Sender != lastOf(best.Live).GetSender() {
 			best.Strays = max(best.Strays, lost.Last)
 			f.Contested = h.now.Stamp + minute
+		} else { // Parcels stand or fall with the turns that kept them.
+			best.Parcels, best.ParcelsDue = append(best.Parcels, tg.Parcels...), max(best.ParcelsDue, tg.ParcelsDue)
 		}
 	}
 	f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return tg != best && slices.Contains(same, tg) })

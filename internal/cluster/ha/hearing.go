@@ -71,6 +71,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	if span := p.probe(); span != nil {
 		return &Ruling{Probe: span}
 	}
+	p.noteShared()
 	tg := p.judge()
 	tg.Written, tg.Colons = h.now.Stamp, tg.Colons || c.Colons
 	m := tg.join(h.report.Sender, h.now.Stamp)
@@ -80,6 +81,13 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_PUT_OFF}, len(c.Times))}
 	}
 	ruling := p.newRuling(tg)
+	var doubt *trial
+	if tg == home {
+		doubt = p.trial()
+	}
+	if doubt != nil && !c.Packed && len(p.own(ruling.Taken)) > 0 {
+		return &Ruling{Pack: true, Taken: ruling.Taken}
+	}
 	for i := range c.Times {
 		if h.backfill {
 			ruling.Verdicts[i] = h.ruleBackfill(tg, c, i)
@@ -88,7 +96,15 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		}
 	}
 	ruling.Contested = ruling.Contested || h.now.Stamp < f.Contested
-	p.record(tg == home && slices.Contains(ruling.Verdicts, Verdict_KEEP))
+	kept := tg == home && slices.Contains(ruling.Verdicts, Verdict_KEEP)
+	switch {
+	case kept && doubt != nil && c.Packed && doubt.shares:
+		p.setAside(doubt, ruling)
+		kept = false
+	case kept && len(home.Parcels) > 0 && len(p.own(ruling.Taken)) > 0:
+		h.release(f, home)
+	}
+	p.record(kept)
 	h.review(tg)
 	tg.Live, tg.Failed = newest(tg.Live, mostTurns), newest(tg.Failed, fewTurns)
 	if !h.roomy() {

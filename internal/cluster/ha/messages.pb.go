@@ -299,6 +299,8 @@ type Claim struct {
 	Colons        bool     `protobuf:"varint,11,opt,name=colons,proto3" json:"colons,omitempty"`     // the series' names have colons, so they may be rules' and not their instance's
 	Probed        bool     `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`     // the query node has done what Ruling.probe asks
 	Held          []uint64 `protobuf:"fixed64,14,rep,packed,name=held,proto3" json:"held,omitempty"` // the hashes of the series that it found, sorted
+	Packed        bool     `protobuf:"varint,15,opt,name=packed,proto3" json:"packed,omitempty"`     // the query node has done what Ruling.pack asks
+	Samples       []byte   `protobuf:"bytes,16,opt,name=samples,proto3" json:"samples,omitempty"`    // as in a Parcel; empty if they were too many
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,20 @@ func (x *Claim) GetProbed() bool {
 func (x *Claim) GetHeld() []uint64 {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Claim) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
+func (x *Claim) GetSamples() []byte {
+	if x != nil {
+		return x.Samples
 	}
 	return nil
 }
@@ -602,6 +618,7 @@ type Ruling struct {
 	Probe         *Span                  `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`                                                                             // ask the series' own shards which of them they have at these times
 	Taken         map[uint64]*Span       `protobuf:"bytes,6,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the times at which a series is dropped whatever the verdict, since another target has it
 	Collides      bool                   `protobuf:"varint,7,opt,name=collides,proto3" json:"collides,omitempty"`                                                                      // an unrelated sender has one of the very same series
+	Pack          bool                   `protobuf:"varint,8,opt,name=pack,proto3" json:"pack,omitempty"`                                                                              // put the samples that are not taken into the claim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +702,106 @@ func (x *Ruling) GetCollides() bool {
 	return false
 }
 
+func (x *Ruling) GetPack() bool {
+	if x != nil {
+		return x.Pack
+	}
+	return false
+}
+
+// A Parcel has samples that wait in the deciding shard until their sender has shown whether it is a standby.
+type Parcel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Samples       []byte                 `protobuf:"bytes,2,opt,name=samples,proto3" json:"samples,omitempty"`                                                                         // a message of remote write 1.0, not compressed, and without the replica label
+	Series        []uint64               `protobuf:"fixed64,3,rep,packed,name=series,proto3" json:"series,omitempty"`                                                                  // their hashes
+	Times         []int64                `protobuf:"fixed64,4,rep,packed,name=times,proto3" json:"times,omitempty"`                                                                    // only the samples at these are stored; sorted
+	Taken         map[uint64]*Span       `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in a Ruling; set when it is released
+	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`
+	Rival         uint64                 `protobuf:"fixed64,7,opt,name=rival,proto3" json:"rival,omitempty"` // the sender whose standby that one may be
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parcel) Reset() {
+	*x = Parcel{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parcel) ProtoMessage() {}
+
+func (x *Parcel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
+func (*Parcel) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Parcel) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Parcel) GetSamples() []byte {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *Parcel) GetSeries() []uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+func (x *Parcel) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *Parcel) GetTaken() map[uint64]*Span {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
+func (x *Parcel) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Parcel) GetRival() uint64 {
+	if x != nil {
+		return x.Rival
+	}
+	return 0
+}
+
 // A Probe asks a shard which of some series it has, each in some span.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +813,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +825,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +838,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetDigests() [][]byte {
@@ -747,7 +864,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +876,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +889,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Orders) GetOrders() []*Order {
@@ -782,7 +899,7 @@ func (x *Orders) GetOrders() []*Order {
 	return nil
 }
 
-// An Order tells every shard to carry out a sweep.
+// An Order tells every shard to carry out a sweep, or else has a parcel to store.
 type Order struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FamilyHash    uint64                 `protobuf:"fixed64,1,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
@@ -793,13 +910,14 @@ type Order struct {
 	Issued        int64                  `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`         // the deciding shard's stamp
 	Colons        bool                   `protobuf:"varint,7,opt,name=colons,proto3" json:"colons,omitempty"`         // see Target
 	Spared        []uint64               `protobuf:"fixed64,8,rep,packed,name=spared,proto3" json:"spared,omitempty"` // hashes of series that may have the labels, but are another target's; sorted
+	Parcel        *Parcel                `protobuf:"bytes,9,opt,name=parcel,proto3" json:"parcel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +929,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +942,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Order) GetFamilyHash() uint64 {
@@ -883,6 +1001,13 @@ func (x *Order) GetSpared() []uint64 {
 	return nil
 }
 
+func (x *Order) GetParcel() *Parcel {
+	if x != nil {
+		return x.Parcel
+	}
+	return nil
+}
+
 // A Sweep ends the series that a target has lost unannounced. It looks at each series' last sample up to until.
 // If that is no stale marker and is not later than after, the series gets a stale marker at the time at.
 type Sweep struct {
@@ -898,7 +1023,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1035,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1048,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sweep) GetAfter() int64 {
@@ -977,7 +1102,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
 	"\apartial\x18\x03 \x03(\fR\apartial\x12(\n" +
 	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\x12\x12\n" +
-	"\x04lone\x18\x05 \x01(\bR\x04lone\"\xc4\x03\n" +
+	"\x04lone\x18\x05 \x01(\bR\x04lone\"\xf6\x03\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\fR\x06family\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x18\n" +
@@ -994,7 +1119,9 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	" \x01(\x04R\x06target\x12\x16\n" +
 	"\x06colons\x18\v \x01(\bR\x06colons\x12\x16\n" +
 	"\x06probed\x18\r \x01(\bR\x06probed\x12\x12\n" +
-	"\x04held\x18\x0e \x03(\x06R\x04held\x1a8\n" +
+	"\x04held\x18\x0e \x03(\x06R\x04held\x12\x16\n" +
+	"\x06packed\x18\x0f \x01(\bR\x06packed\x12\x18\n" +
+	"\asamples\x18\x10 \x01(\fR\asamples\x1a8\n" +
 	"\n" +
 	"EndedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -1011,7 +1138,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05moved\x18\x0f \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xcd\x02\n" +
+	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xe1\x02\n" +
 	"\x06Ruling\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x12.fanout.ha.VerdictR\bverdicts\x12\x14\n" +
 	"\x05split\x18\x02 \x03(\fR\x05split\x12\x1c\n" +
@@ -1020,7 +1147,20 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"from_rules\x18\x04 \x01(\bR\tfromRules\x12%\n" +
 	"\x05probe\x18\x05 \x01(\v2\x0f.fanout.ha.SpanR\x05probe\x122\n" +
 	"\x05taken\x18\x06 \x03(\v2\x1c.fanout.ha.Ruling.TakenEntryR\x05taken\x12\x1a\n" +
-	"\bcollides\x18\a \x01(\bR\bcollides\x1aI\n" +
+	"\bcollides\x18\a \x01(\bR\bcollides\x12\x12\n" +
+	"\x04pack\x18\b \x01(\bR\x04pack\x1aI\n" +
+	"\n" +
+	"TakenEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\x8d\x02\n" +
+	"\x06Parcel\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\asamples\x18\x02 \x01(\fR\asamples\x12\x16\n" +
+	"\x06series\x18\x03 \x03(\x06R\x06series\x12\x14\n" +
+	"\x05times\x18\x04 \x03(\x10R\x05times\x122\n" +
+	"\x05taken\x18\x05 \x03(\v2\x1c.fanout.ha.Parcel.TakenEntryR\x05taken\x12\x16\n" +
+	"\x06sender\x18\x06 \x01(\x06R\x06sender\x12\x14\n" +
+	"\x05rival\x18\a \x01(\x06R\x05rival\x1aI\n" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
@@ -1029,7 +1169,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12%\n" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.fanout.ha.SpanR\x05spans\"2\n" +
 	"\x06Orders\x12(\n" +
-	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xe0\x01\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\x8b\x02\n" +
 	"\x05Order\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -1039,7 +1179,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05sweep\x18\x05 \x01(\v2\x10.fanout.ha.SweepR\x05sweep\x12\x16\n" +
 	"\x06issued\x18\x06 \x01(\x03R\x06issued\x12\x16\n" +
 	"\x06colons\x18\a \x01(\bR\x06colons\x12\x16\n" +
-	"\x06spared\x18\b \x03(\x06R\x06spared\"k\n" +
+	"\x06spared\x18\b \x03(\x06R\x06spared\x12)\n" +
+	"\x06parcel\x18\t \x01(\v2\x11.fanout.ha.ParcelR\x06parcel\"k\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -1071,7 +1212,7 @@ func file_internal_cluster_ha_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ha_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_cluster_ha_messages_proto_goTypes = []any{
 	(Health)(0),     // 0: fanout.ha.Health
 	(Verdict)(0),    // 1: fanout.ha.Verdict
@@ -1081,34 +1222,39 @@ var file_internal_cluster_ha_messages_proto_goTypes = []any{
 	(*Span)(nil),    // 5: fanout.ha.Span
 	(*Reply)(nil),   // 6: fanout.ha.Reply
 	(*Ruling)(nil),  // 7: fanout.ha.Ruling
-	(*Probe)(nil),   // 8: fanout.ha.Probe
-	(*Orders)(nil),  // 9: fanout.ha.Orders
-	(*Order)(nil),   // 10: fanout.ha.Order
-	(*Sweep)(nil),   // 11: fanout.ha.Sweep
-	nil,             // 12: fanout.ha.Claim.EndedEntry
-	nil,             // 13: fanout.ha.Ruling.TakenEntry
+	(*Parcel)(nil),  // 8: fanout.ha.Parcel
+	(*Probe)(nil),   // 9: fanout.ha.Probe
+	(*Orders)(nil),  // 10: fanout.ha.Orders
+	(*Order)(nil),   // 11: fanout.ha.Order
+	(*Sweep)(nil),   // 12: fanout.ha.Sweep
+	nil,             // 13: fanout.ha.Claim.EndedEntry
+	nil,             // 14: fanout.ha.Ruling.TakenEntry
+	nil,             // 15: fanout.ha.Parcel.TakenEntry
 }
 var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
 	3,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
-	10, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
+	11, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
 	3,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
 	4,  // 3: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
-	12, // 4: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
+	13, // 4: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
 	0,  // 5: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
 	7,  // 6: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
-	10, // 7: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
+	11, // 7: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
 	1,  // 8: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
 	5,  // 9: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
-	13, // 10: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
-	5,  // 11: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
-	10, // 12: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	11, // 13: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	5,  // 14: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 10: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
+	15, // 11: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
+	5,  // 12: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	11, // 13: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	12, // 14: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	8,  // 15: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
+	5,  // 16: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	5,  // 17: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }
@@ -1122,7 +1268,7 @@ func file_internal_cluster_ha_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_messages_proto_rawDesc), len(file_internal_cluster_ha_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

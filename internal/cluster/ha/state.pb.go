@@ -27,7 +27,7 @@ type State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Senders       map[uint64]*Sender     `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Families      map[uint64]*Family     `protobuf:"bytes,2,rep,name=families,proto3" json:"families,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by a hash of the key
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                                                                // the last number given out as a sender's rank or a target's id
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                                                                // the last number given out as a sender's rank, or a target's or a parcel's id
 	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                                                  // of the last log entry
 	Outage        int64                  `protobuf:"varint,5,opt,name=outage,proto3" json:"outage,omitempty"`                                                                                // the last stamp at which the cluster took no writes, or had only just resumed
 	Upgraded      int64                  `protobuf:"varint,6,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                                                                            // the stamp of the last log entry of cluster version 1, if there was one
@@ -307,6 +307,7 @@ type Twin struct {
 	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                             // up to this time, the two are expected to find the same new targets
 	UpUntil       int64                  `protobuf:"varint,3,opt,name=up_until,json=upUntil,proto3" json:"up_until,omitempty"`          // the same, going only by their up series
 	ApartUntil    int64                  `protobuf:"varint,4,opt,name=apart_until,json=apartUntil,proto3" json:"apart_until,omitempty"` // up to this time they count as unrelated, since each has lasting series that the other lacks
+	Shares        bool                   `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`                           // the sender has sent a series that a target of this twin had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +370,13 @@ func (x *Twin) GetApartUntil() int64 {
 	return 0
 }
 
+func (x *Twin) GetShares() bool {
+	if x != nil {
+		return x.Shares
+	}
+	return false
+}
+
 // A Family is the targets that share a group, a job and an instance. Usually there is one.
 // Series of rules, and those without an instance, have a family for each metric instead.
 type Family struct {
@@ -379,6 +387,7 @@ type Family struct {
 	Inner         [][]byte               `protobuf:"bytes,4,rep,name=inner,proto3" json:"inner,omitempty"`          // names of labels that are known not to tell senders apart, sorted
 	Apart         [][]byte               `protobuf:"bytes,5,rep,name=apart,proto3" json:"apart,omitempty"`          // names of the labels in which the targets' up series differ, sorted
 	Contested     int64                  `protobuf:"varint,6,opt,name=contested,proto3" json:"contested,omitempty"` // until this stamp, a target that is new may turn out to be another, or a scrape meet a failed one
+	Released      []*Parcel              `protobuf:"bytes,7,rep,name=released,proto3" json:"released,omitempty"`    // these wait for a query node to store them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +464,13 @@ func (x *Family) GetContested() int64 {
 	return 0
 }
 
+func (x *Family) GetReleased() []*Parcel {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
 // A Target is a set of series that reads as one sender's at a time.
 type Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -467,12 +483,14 @@ type Target struct {
 	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`     // of scrapes that succeeded
 	Failed        []*Turn                `protobuf:"bytes,8,rep,name=failed,proto3" json:"failed,omitempty"` // of scrapes that failed, which count only outside the live turns
 	Sweeps        []*Sweep               `protobuf:"bytes,9,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
-	Doubt         int64                  `protobuf:"varint,10,opt,name=doubt,proto3" json:"doubt,omitempty"`       // the stamp at which it counts as gone, though its holder has not said so; or 0
-	Written       int64                  `protobuf:"varint,11,opt,name=written,proto3" json:"written,omitempty"`   // the stamp of its last claim
-	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"` // it needs no sweep for the upgrade from cluster version 1, or has had it
-	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`     // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
-	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`     // its scrapes have names with colons, so such series of its instance are its own
-	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`      // its first sender, or the last that has held it and is no guest
+	Doubt         int64                  `protobuf:"varint,10,opt,name=doubt,proto3" json:"doubt,omitempty"`                             // the stamp at which it counts as gone, though its holder has not said so; or 0
+	Written       int64                  `protobuf:"varint,11,opt,name=written,proto3" json:"written,omitempty"`                         // the stamp of its last claim
+	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"`                       // it needs no sweep for the upgrade from cluster version 1, or has had it
+	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`                           // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
+	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`                           // its scrapes have names with colons, so such series of its instance are its own
+	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`                            // its first sender, or the last that has held it and is no guest
+	Parcels       []*Parcel              `protobuf:"bytes,16,rep,name=parcels,proto3" json:"parcels,omitempty"`                          // what its turns have kept while its owner may be a rival's standby
+	ParcelsDue    int64                  `protobuf:"varint,17,opt,name=parcels_due,json=parcelsDue,proto3" json:"parcels_due,omitempty"` // the stamp at which those are released
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +626,20 @@ func (x *Target) GetColons() bool {
 func (x *Target) GetOwner() uint64 {
 	if x != nil {
 		return x.Owner
+	}
+	return 0
+}
+
+func (x *Target) GetParcels() []*Parcel {
+	if x != nil {
+		return x.Parcels
+	}
+	return nil
+}
+
+func (x *Target) GetParcelsDue() int64 {
+	if x != nil {
+		return x.ParcelsDue
 	}
 	return 0
 }
@@ -1137,20 +1169,22 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06joined\x18\v \x01(\x03R\x06joined\x12#\n" +
 	"\rjoined_second\x18\f \x01(\bR\fjoinedSecond\x12\x1d\n" +
 	"\n" +
-	"round_ends\x18\r \x01(\x03R\troundEnds\"p\n" +
+	"round_ends\x18\r \x01(\x03R\troundEnds\"\x88\x01\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
 	"\bup_until\x18\x03 \x01(\x03R\aupUntil\x12\x1f\n" +
 	"\vapart_until\x18\x04 \x01(\x03R\n" +
-	"apartUntil\"\xa7\x01\n" +
+	"apartUntil\x12\x16\n" +
+	"\x06shares\x18\x05 \x01(\bR\x06shares\"\xd6\x01\n" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12+\n" +
 	"\atargets\x18\x03 \x03(\v2\x11.fanout.ha.TargetR\atargets\x12\x14\n" +
 	"\x05inner\x18\x04 \x03(\fR\x05inner\x12\x14\n" +
 	"\x05apart\x18\x05 \x03(\fR\x05apart\x12\x1c\n" +
-	"\tcontested\x18\x06 \x01(\x03R\tcontested\"\xbd\x03\n" +
+	"\tcontested\x18\x06 \x01(\x03R\tcontested\x12-\n" +
+	"\breleased\x18\a \x03(\v2\x11.fanout.ha.ParcelR\breleased\"\x8b\x04\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
@@ -1167,7 +1201,10 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
 	"\x06strays\x18\r \x01(\x03R\x06strays\x12\x16\n" +
 	"\x06colons\x18\x0e \x01(\bR\x06colons\x12\x14\n" +
-	"\x05owner\x18\x0f \x01(\x06R\x05owner\"\x84\x01\n" +
+	"\x05owner\x18\x0f \x01(\x06R\x05owner\x12+\n" +
+	"\aparcels\x18\x10 \x03(\v2\x11.fanout.ha.ParcelR\aparcels\x12\x1f\n" +
+	"\vparcels_due\x18\x11 \x01(\x03R\n" +
+	"parcelsDue\"\x84\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
@@ -1242,7 +1279,8 @@ var file_internal_cluster_ha_state_proto_goTypes = []any{
 	nil,             // 13: fanout.ha.State.FamiliesEntry
 	nil,             // 14: fanout.ha.State.GroupsEntry
 	(*Span)(nil),    // 15: fanout.ha.Span
-	(*Sweep)(nil),   // 16: fanout.ha.Sweep
+	(*Parcel)(nil),  // 16: fanout.ha.Parcel
+	(*Sweep)(nil),   // 17: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	12, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
@@ -1251,24 +1289,26 @@ var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	15, // 3: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
 	3,  // 4: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
 	5,  // 5: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	7,  // 6: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	6,  // 7: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	11, // 8: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	11, // 9: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	16, // 10: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	8,  // 11: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	8,  // 12: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	10, // 13: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	15, // 14: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	9,  // 15: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	2,  // 16: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 17: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 18: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 6: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	7,  // 7: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	6,  // 8: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	11, // 9: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	11, // 10: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	17, // 11: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	16, // 12: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	8,  // 13: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	8,  // 14: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	10, // 15: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	15, // 16: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	9,  // 17: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	2,  // 18: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 19: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 20: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

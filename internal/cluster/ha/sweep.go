@@ -128,10 +128,15 @@ func (h *hearing) review(tg *Target) {
 	}
 }
 
-// settleDoubts sweeps the targets whose holders have stayed silent.
+// settleDoubts sweeps the targets whose holders have stayed silent, and releases the parcels whose senders have.
 func (b *Book) settleDoubts() {
 	for hash, f := range b.busy {
 		for _, tg := range f.Targets {
+			if len(tg.Parcels) > 0 && tg.ParcelsDue <= b.now.Stamp {
+				had := f.bytes()
+				b.release(f, tg)
+				b.account(hash, f, had)
+			}
 			if tg.Doubt == 0 || tg.Doubt > b.now.Stamp {
 				continue
 			}
@@ -143,14 +148,21 @@ func (b *Book) settleDoubts() {
 	}
 }
 
-// Orders returns up to most of the sweeps that are due. Each stays due until a Request names it as swept.
+// Orders returns up to most of the sweeps and parcels that are due. Each stays due until a Request names it as swept.
 func (b *Book) Orders(most int) (orders []*Order) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if b.recovering() {
 		return nil
 	}
+	size := 0
 	for hash, f := range b.busy {
+		for _, parcel := range f.Released { // A released parcel never changes.
+			size += len(parcel.Samples)
+			if orders = append(orders, &Order{FamilyHash: hash, Labels: f.Key, Parcel: parcel}); len(orders) == most || size >= MostParcelBytes {
+				return orders
+			}
+		}
 		for _, tg := range f.Targets {
 			for _, s := range tg.Sweeps {
 				if s.Due > b.state.Stamp {
@@ -240,13 +252,17 @@ var (
 	notFromRule  = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, AlertsPrefix+".*|.*:.*") // see FromRule
 )
 
-// finishSweep takes in an order that every shard has carried out. If samples may have been under way then, the sweep is due again.
-func (b *Book) finishSweep(o *Order) {
+// finish takes in an order that has been carried out. If samples may have been under way then, a sweep is due again.
+func (b *Book) finish(o *Order) {
 	f := b.state.Families[o.FamilyHash]
 	if f == nil {
 		return
 	}
 	defer b.account(o.FamilyHash, f, f.bytes())
+	if o.Parcel != nil {
+		f.Released = slices.DeleteFunc(f.Released, func(p *Parcel) bool { return p.Id == o.Parcel.Id })
+		return
+	}
 	for _, tg := range f.targets(func(tg *Target) bool { return tg.Id == o.Target }) {
 		tg.Sweeps = slices.DeleteFunc(tg.Sweeps, func(s *Sweep) bool {
 			if s.At != o.Sweep.At {

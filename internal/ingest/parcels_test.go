@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+// In this file, a new sender with one queue brings some of another's series and some of its own.
+
+func TestALargeFirstScrapeOfAStandbyLeavesNoVersions(t *testing.T) {
+	for _, interval := range []int64{2, 15, 60} {
+		t.Run(fmt.Sprint(interval, "s"), func(t *testing.T) {
+			s := newScene(t)
+			requests := [][]string{{"x", "pod1_vb"}, {"pod2_vb"}, {"y"}, {"pod3_vb", "up"}}
+			for now := range 5*interval + 200 {
+				if now%interval == 0 {
+					require.True(t, s.scrape("a", host, now, "up", "x", "y", "pod1_va", "pod2_va", "pod3_va"))
+				}
+				if now > 5*interval && len(requests) > 0 && s.try("b", host, 5*interval+1, requests[0]...) == http.StatusAccepted {
+					requests = requests[1:]
+				}
+				s.wait(second)
+			}
+			require.Empty(t, requests)
+			require.Len(t, s.stored(), 6)
+		})
+	}
+}
+
+func TestABriefVersionOfANewStandbyWithoutAnUpIsNotStored(t *testing.T) {
+	s, target := newScene(t), bare+"/0"
+	scrapes := [][]string{{"x", "pod_vb"}, {"x", "pod_va", "-pod_vb"}, {"x", "pod_va"}}
+	sent := 0
+	for now := range int64(300) {
+		if now%15 == 0 {
+			require.True(t, s.scrape("a", target, now, "x", "pod_va"))
+		}
+		if at := 67 + 15*int64(sent); at <= now && s.try("b", target, at, scrapes[min(sent, 2)]...) == http.StatusAccepted {
+			sent++
+		}
+		s.wait(second)
+	}
+	require.Equal(t, 16, sent)
+	require.Len(t, s.stored(), 2)
+}
+
+func TestAnUnrelatedSendersFirstScrapesAreStoredHoweverFewOrLarge(t *testing.T) {
+	for name, c := range map[string]struct{ scrapes, series, room int }{
+		"one scrape": {1, 3, 1 << 30}, "two scrapes": {2, 3, 1 << 30}, "many scrapes": {9, 3, 1 << 30}, "too large": {2, 3000, 1 << 30}, "no room": {3, 50, 200 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			f.room = int64(c.room)
+			own := numbered("own%d job=node instance=1 text="+strings.Repeat("x", 200), c.series)
+			for i := range int64(20) {
+				f.write("a", 15*i, 1, "up job=node instance=1", "x job=node instance=1")
+				if 4 <= i && int(i) < 4+c.scrapes {
+					f.write("c", 15*i+7, 3, append(slices.Clip(own), "x job=node instance=1")...)
+				}
+			}
+			f.requireAll(20, 1, "x job=node instance=1")
+			f.requireAll(c.scrapes, 3, own...)
+			require.Empty(t, f.book.Orders(1))
+			require.Len(t, f.stored(), 2+c.series)
+		})
+	}
+}
+
+// Sender b is a standby, and c is unrelated. Both query nodes and the deciding leader are lost before either has shown that.
+func TestSamplesThatAreSetAsideOutliveTheirNodes(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		s := newRealStage(t)
+		start := s.now()
+		send := func(sender, target string, at int64, names ...string) (status int) {
+			var series []prompb.TimeSeries
+			for _, name := range names {
+				series = append(series, reading{target: exporter + target, series: name, sender: sender, t: at * second, readAt: 1}.timeSeries(start))
+			}
+			for status = s.send(series); status == http.StatusServiceUnavailable; status = s.send(series) {
+				s.wait(second)
+			}
+			return status
+		}
+		for _, at := range []int64{-240, -120, 0} {
+			require.Equal(t, http.StatusNoContent, send("a", "/1", at, "up", "x", "pod_va"))
+			require.Equal(t, http.StatusNoContent, send("a", "/2", at, "up", "x"))
+		}
+		require.Equal(t, http.StatusAccepted, send("b", "/1", 1, "x", "pod_vb"))
+		require.Equal(t, http.StatusAccepted, send("c", "/2", 2, "x", "own"))
+		require.Len(t, s.stored(), 5)
+
+		for i, node := range s.nodes {
+			node.router.Close()
+			s.nodes[i] = s.withRouter()
+		}
+		leader := s.leaderOf(decidingShard("c"))
+		leader.Stop()
+		s.Restart(t, slices.Index(s.Stores, leader), leader.Folder)
+
+		require.Equal(t, http.StatusAccepted, send("b", "/1", 1, "up"))
+		s.wait(4 * minute)
+		stored := s.stored()
+		require.Equal(t, history{{start + 2*second, reading{sender: "c", readAt: 1}.value()}}, stored["own@"+exporter+"/2"])
+		require.Len(t, stored, 6)
+	})
+}
