@@ -52,7 +52,7 @@ func (tg *Target) cadence(t int64) cadence {
 		if len(m.Steps) > 1 && slices.Min(m.Steps[len(m.Steps)-2:]) > Lookback+mostSlack {
 			slow++
 		}
-		if len(m.Steps) > 0 && distance(m.Heard.Through, t) <= max(3*slices.Min(m.Steps), minute) {
+		if len(m.Steps) > 0 && max(m.Heard.From-t, t-m.Heard.Through) <= max(3*slices.Min(m.Steps), minute) {
 			steps = append(steps, m.Steps...)
 		}
 	}
@@ -78,7 +78,7 @@ func (tg *Target) cadence(t int64) cadence {
 			return cadence{steps[end-1], true}
 		}
 	}
-	return cadence{interval: steps[0]}
+	return cadence{interval: slices.Min(tg.steps())} // A lone step must not outweigh what any sender has shown.
 }
 
 // steps returns the latest steps of all members.

@@ -33,6 +33,7 @@ type scrape struct {
 	t      int64
 	health Health
 	cadence
+	backwards bool // its witness has had a later sample
 }
 
 func (h *hearing) rule(c *Claim) *Ruling {
@@ -177,6 +178,7 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	if c.Up || !tg.HasUp {
 		step = m.witness(c.Witnesses[i], s.t, tg.cadence(s.t).patience())
 		h.sender.followRound(s.t, c.Up, step > 0)
+		s.backwards = step < 0
 	}
 	if !tg.HasUp { // Any one of its series may skip scrapes.
 		step = s.t - m.Heard.Through
@@ -251,8 +253,10 @@ func (h *hearing) decide(s scrape) Verdict {
 	// Nor does a target need a first scrape that comes just before another sender's.
 	interval := cmp.Or(s.interval, usualInterval)
 	needless := !continues && distance(s.t, run.From) < interval/2 && after.rivals(sender) && after.From-s.t < interval
+	// These waits count on the sender's next scrapes being kept. If it delivers newest first, those have been dropped already.
+	waited := s.backwards && covers(s.member.Barred, s.t+s.interval, s.interval/2)
 	switch {
-	case after == nil && s.givesWay(before), tooSoon, waits, needless, h.nearUpgrade(s, after):
+	case after == nil && (s.givesWay(before) || s.blocksReturn(before, run)), (tooSoon || waits) && !waited, needless, h.nearUpgrade(s, after):
 		s.bar(before, after)
 		return Verdict_DROP
 	case (senior || deposes) && h.mustWait(s.t):
@@ -300,6 +304,16 @@ func (s scrape) givesWay(own *Turn) bool {
 		return false
 	}
 	return own.Through <= own.Last+mostSlack && s.t <= own.Last+s.interval+giveWayFor
+}
+
+// blocksReturn reports whether a sender's new run starts just as a holder that gave way in vain is due back.
+// The gap before a turn that started here would drop that holder's scrapes for longer than a takeover may last.
+func (s scrape) blocksReturn(before *Turn, run *Run) bool {
+	if !before.rivals(s.member.Sender) || before.Heir == 0 {
+		return false
+	}
+	back := before.Last + 2*s.interval + giveWayFor
+	return back < s.t && s.t <= back+gap && run.From > before.Through+gap
 }
 
 // followsTooSoon reports whether another sender's next scrape is not yet overdue. That sender's turn does
