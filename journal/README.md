@@ -38,6 +38,8 @@ Add a line here for each new entry; a test checks that.
 | [137](137-carry-ha-pairs-through-the-upgrade.md) | Carry HA pairs through the upgrade with frozen elections |
 | [174](174-try-to-break-ha-rulings.md) | Let a target's up say which samples are its scrapes |
 | [181](181-tell-ha-senders-apart-by-their-series.md) | Let an HA sender join a target only on evidence, and give each series to one target until then |
+| [263](263-set-a-new-senders-own-series-aside.md) | Set a new HA sender's own series aside until it shows what it is |
+| [264](264-end-four-long-takeovers.md) | End four rare takeovers that outlasted the promise |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
 | [128](128-sweep-with-fresh-seeds.md) | Sweep with fresh seeds: the runs of the fault checker from before the fixes |
 | [178](178-check-the-promises-from-a-record.md) | Check each promise from a record, and keep the verdicts out of the manual |
@@ -292,7 +294,6 @@ Each has [a test that is expected to fail](../test/known/README.md). Many were m
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
-| [IY1](bug-IY1-a-version-before-a-standbys-first-up.md) | A version that a new standby sends before its first `up` counts twice |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [PX3](bug-PX3-the-fixes-overload-one-machine.md) | The fixes overload the one-machine set-up (mended in part) |
 | [Q9](bug-Q9-parts-of-one-age.md) | A read catches up with the stores, and a step is stale only on a busy node |

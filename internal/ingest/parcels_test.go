@@ -8,9 +8,13 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 )
 
 // In this file, a new sender with one queue brings some of another's series and some of its own.
@@ -72,6 +76,36 @@ func TestAnUnrelatedSendersFirstScrapesAreStoredHoweverFewOrLarge(t *testing.T) 
 			require.Len(t, f.stored(), 2+c.series)
 		})
 	}
+}
+
+func TestAParcelGivesBackItsTenantsSamples(t *testing.T) {
+	empty := func() *request {
+		r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())
+		t.Cleanup(r.release)
+		return r
+	}
+	contents := func(r *request) (all []string) {
+		for _, s := range r.samples {
+			all = append(all, fmt.Sprint(r.at(r.series[s.series].key), r.series[s.series].hash, s.t, s.f, r.at(s.histogram)))
+		}
+		return all
+	}
+	series := reading{target: host, series: "x", sender: "b", t: -1}.timeSeries(0)
+	series.Histograms = []prompb.Histogram{prompb.FromIntHistogram(2, tsdbutil.GenerateTestHistogram(1))}
+	message, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{series}}).Marshal()
+	require.NoError(t, err)
+	sent, got := empty(), empty()
+	d := &decoder{out: sent}
+	d.series.ha, d.series.owner = defaultHALabels, "team"
+	require.NoError(t, sent.fill(func() error { return d.version1(message) }))
+
+	pieces := sent.cut()
+	pieces[0].packing = toPack
+	require.NoError(t, sent.pack(pieces))
+	c := pieces[0].claim("cluster", pieces[0].scrapes)
+	require.NoError(t, got.unpack(&ha.Order{Labels: c.Family, Parcel: &ha.Parcel{Samples: c.Samples, Series: c.Series, Times: c.Times}}))
+	require.Len(t, got.samples, 2)
+	require.Equal(t, contents(sent), contents(got))
 }
 
 // Sender b is a standby, and c is unrelated. Both query nodes and the deciding leader are lost before either has shown that.

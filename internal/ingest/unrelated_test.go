@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // In this file, labels put senders into one group that are no pair.
@@ -61,6 +63,19 @@ func TestShardsThatShareSomeResultsOfARuleKeepTheOthers(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Both scrape themselves at one address. A pair sends the same if each of its senders also reaches a target that the other does not.
+func TestKnownUnrelatedSendersThatShareAnUpKeepTheResultsOfTheirRules(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 15 {
+		for _, sender := range []string{"a", "c"} {
+			f.write(sender, at, 1, "up job=prometheus instance=localhost", "up job=node instance="+sender, "ns:cpu:sum job=node ns="+sender)
+		}
+	}
+	f.requireAll(20, 1, "up job=node instance=a", "ns:cpu:sum job=node ns=a")
+	require.GreaterOrEqual(t, len(f.history("up job=node instance=c")), 18)
+	known.Bug(t, "IX4", func(t known.T) { require.Len(t, f.history("ns:cpu:sum job=node ns=c"), 20) })
 }
 
 func TestASeriesOfARuleMovesBetweenShards(t *testing.T) {

@@ -714,8 +714,8 @@ type Parcel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Samples       []byte                 `protobuf:"bytes,2,opt,name=samples,proto3" json:"samples,omitempty"`                                                                         // a message of remote write 1.0, not compressed, and without the replica label
-	Series        []uint64               `protobuf:"fixed64,3,rep,packed,name=series,proto3" json:"series,omitempty"`                                                                  // their hashes
-	Times         []int64                `protobuf:"fixed64,4,rep,packed,name=times,proto3" json:"times,omitempty"`                                                                    // only the samples at these are stored; sorted
+	Series        []uint64               `protobuf:"fixed64,3,rep,packed,name=series,proto3" json:"series,omitempty"`                                                                  // only the samples of the series with these hashes are stored; sorted
+	Times         []int64                `protobuf:"fixed64,4,rep,packed,name=times,proto3" json:"times,omitempty"`                                                                    // and only those at these times; sorted
 	Taken         map[uint64]*Span       `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in a Ruling; set when it is released
 	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`
 	Rival         uint64                 `protobuf:"fixed64,7,opt,name=rival,proto3" json:"rival,omitempty"` // the sender whose standby that one may be

@@ -58,10 +58,10 @@ func (p placement) trial() (doubt *trial) {
 	return doubt
 }
 
-// own returns those of the claim's series that rivals do not store throughout.
+// own returns those of the claim's series that rivals do not store throughout, sorted.
 func (p placement) own(taken map[uint64]*Span) []uint64 {
 	c := p.claim
-	return slices.DeleteFunc(slices.Clone(c.Series), func(hash uint64) bool { return taken[hash].Has(c.Times[0]) && taken[hash].Has(c.last()) })
+	return slices.DeleteFunc(slices.Sorted(slices.Values(c.Series)), func(hash uint64) bool { return taken[hash].Has(c.Times[0]) && taken[hash].Has(c.last()) })
 }
 
 // setAside moves what a ruling keeps of a packed claim into a parcel. The home's parcels then wait for the sender's next scrape.
@@ -123,8 +123,10 @@ func (f *Family) storedBeside(tg *Target, hash uint64, t int64) *Span {
 
 // Keeps reports whether a released parcel's sample is to be stored.
 func (p *Parcel) Keeps(key []byte, t int64) bool {
+	hash := SeriesHash(key)
+	_, own := slices.BinarySearch(p.Series, hash)
 	_, kept := slices.BinarySearch(p.Times, t)
-	return kept && !p.Taken[SeriesHash(key)].Has(t)
+	return own && kept && !p.Taken[hash].Has(t)
 }
 
 func parcelBytes(samples []byte, series []uint64, times []int64) int64 {
