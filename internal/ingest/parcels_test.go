@@ -78,6 +78,33 @@ func TestAnUnrelatedSendersFirstScrapesAreStoredHoweverFewOrLarge(t *testing.T) 
 	}
 }
 
+func TestASlowUnrelatedSenderKeepsTheSeriesThatWereSetAside(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 660; at += 15 {
+		f.write("a", at, 1, "up job=node instance=1", "x job=node instance=1")
+		if at%60 == 30 {
+			f.write("c", at+7, 3, "own job=node instance=1", "x job=node instance=1")
+		}
+		if at == 90 { // It comes late, just after the first has been stored.
+			f.write("c", 52, 3, "own job=node instance=1", "x job=node instance=1")
+		}
+	}
+	f.requireAll(12, 3, "own job=node instance=1")
+}
+
+func TestAnyTargetsUpEndsTheDoubtAboutAStandby(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 15 {
+		f.write("a", at, 1, "up job=node instance=1", "ALERTS alertname=Watchdog", "ALERTS alertname=Slow state=firing")
+		if at == 60 {
+			f.write("b", at+7, 2, "ALERTS alertname=Watchdog", "ALERTS alertname=Slow state=pending")
+			f.write("b", at+7, 1, "up job=node instance=1")
+			f.wait(minute) // The holder's next request would merge the two targets.
+		}
+	}
+	require.Len(t, f.stored(), 3)
+}
+
 func TestAParcelGivesBackItsTenantsSamples(t *testing.T) {
 	empty := func() *request {
 		r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())

@@ -78,6 +78,28 @@ func TestKnownUnrelatedSendersThatShareAnUpKeepTheResultsOfTheirRules(t *testing
 	known.Bug(t, "IX4", func(t known.T) { require.Len(t, f.history("ns:cpu:sum job=node ns=c"), 20) })
 }
 
+func TestAnUnrelatedSenderIsNoTwinAfterAPause(t *testing.T) {
+	for _, pause := range []int64{15, 30, 60, 600} {
+		for name, requests := range map[string][][]string{"together": {{"x", "y", "own"}}, "shared first": {{"x"}, {"y"}, {"own"}}} {
+			for _, held := range [][]string{{"x", "y"}, {"x", "y", "up"}} {
+				t.Run(fmt.Sprint(pause, "s,", name, held), func(t *testing.T) {
+					s, sent := newScene(t), 0
+					for at := int64(0); at < 1200; at += 15 {
+						require.True(t, s.scrape("a", host, at, held...))
+						if at < 300 || at >= 300+pause {
+							for _, series := range requests {
+								s.scrape("c", host, at+7, series...)
+							}
+							sent++
+						}
+					}
+					require.Equal(t, sent, len(s.stored()["own@"+host]))
+				})
+			}
+		}
+	}
+}
+
 func TestASeriesOfARuleMovesBetweenShards(t *testing.T) {
 	f := newFleet(t)
 	const moving = "ns:cpu:sum job=node ns=moving"

@@ -56,7 +56,7 @@ func (tg *Target) cadence(t int64) cadence {
 			steps = append(steps, m.Steps...)
 		}
 	}
-	if len(steps) == 0 {
+	if len(steps) <= 1 { // A lone step may be an outage, and must not outweigh what other senders have shown.
 		steps = tg.steps()
 	}
 	if slow == 1 && slices.Min(steps) > Lookback+mostSlack { // One sender's long steps may be equal outages.
@@ -78,7 +78,7 @@ func (tg *Target) cadence(t int64) cadence {
 			return cadence{steps[end-1], true}
 		}
 	}
-	return cadence{interval: slices.Min(tg.steps())} // A lone step must not outweigh what any sender has shown.
+	return cadence{interval: steps[0]}
 }
 
 // steps returns the latest steps of all members.

@@ -3,6 +3,7 @@ package ha
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -97,6 +98,17 @@ func (c *Census) prune(seal int64) {
 		}
 	}
 	c.resize(n)
+}
+
+// unbrokenSince returns when the oldest of the series that last beyond t began, or math.MaxInt64 if none does.
+func (c *Census) unbrokenSince(t int64) int64 {
+	since := int64(math.MaxInt64)
+	for l := range c.all() {
+		if l.until > t {
+			since = min(since, l.since)
+		}
+	}
+	return since
 }
 
 // exceeds reports whether a census has a series that another has never had, and that lasts through a span.

@@ -68,6 +68,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		home = h.merge(f, []*Target{home, same})
 		p = h.place(f, home, c)
 	}
+	p.dropLapsedCensuses()
 	home.Written = h.now.Stamp
 	if span := p.probe(); span != nil {
 		return &Ruling{Probe: span}
@@ -306,10 +307,10 @@ func (s scrape) givesWay(own *Turn) bool {
 	return own.Through <= own.Last+mostSlack && s.t <= own.Last+s.interval+giveWayFor
 }
 
-// blocksReturn reports whether a sender's new run starts just as a holder that gave way in vain is due back.
-// The gap before a turn that started here would drop that holder's scrapes for longer than a takeover may last.
+// blocksReturn reports whether a sender's new run starts just after a holder has given way in vain.
+// The gap before a turn that started here would drop the other senders' scrapes for longer than a takeover may last.
 func (s scrape) blocksReturn(before *Turn, run *Run) bool {
-	if !before.rivals(s.member.Sender) || before.Heir == 0 {
+	if before.GetHeir() == 0 {
 		return false
 	}
 	back := before.Last + 2*s.interval + giveWayFor

@@ -38,7 +38,7 @@ func (h *hearing) place(f *Family, home *Target, c *Claim) placement {
 	if len(c.Series) == 0 {
 		return p
 	}
-	p.rivals = f.targets(func(tg *Target) bool { return tg != home && p.overlaps(tg) && !h.isOwn(tg, c) && p.isCurrent(tg) })
+	p.rivals = f.targets(func(tg *Target) bool { return tg != home && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0]) })
 	if i := slices.IndexFunc(p.rivals, func(tg *Target) bool { return tg.HasUp || tg.Census.GetIncomplete() }); i >= 0 {
 		p.uncounted = cmp.Or(f.nearestUp(c.Labels, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
 	}
@@ -53,10 +53,21 @@ func (p placement) overlaps(tg *Target) bool {
 	return p.fits(p.family, tg.Labels, p.home.Labels, nil)
 }
 
-// isCurrent reports whether a target is being written, or has samples that show at the claim's times.
-func (p placement) isCurrent(tg *Target) bool {
-	first := p.claim.Times[0]
-	return first < tg.Written+Lookback+2*tg.cadence(first).interval
+// isCurrent reports whether a target is being written, or has samples that show at t.
+func (tg *Target) isCurrent(t int64) bool {
+	return t < tg.Written+Lookback+2*tg.cadence(t).interval
+}
+
+// dropLapsedCensuses has probes speak for each rival with an up that has been without rivals, and so has stopped renewing its census.
+func (p placement) dropLapsedCensuses() {
+	if len(p.rivals) == 0 || p.family.target(func(tg *Target) bool { return !tg.HasUp && tg.isCurrent(p.now.Stamp) }) != nil {
+		return
+	}
+	for _, rival := range p.rivals {
+		if rival.HasUp {
+			rival.Census = nil
+		}
+	}
 }
 
 // probe returns the times at which the claim's series must be looked for on their shards, or nil if the censuses tell enough.
@@ -189,13 +200,14 @@ func (p placement) isUnsure(m *Member) bool {
 
 // alike returns a rival that has turned out to have the same series as the home, or nil. It waits for the second scrape of
 // both, by when the first are complete. Series that have come since are left out until they last, as a pair's states may flap.
+// All listings lapse while their sender is silent, so after a pause it waits for a second scrape again.
 func (p placement) alike() *Target {
 	own, t := p.home.Census, p.claim.Times[0]
 	for _, rival := range p.rivals {
 		if len(own.GetHashes()) == 0 || len(rival.Census.GetHashes()) == 0 || p.kinship(rival.Owner, t) == unrelated {
 			continue
 		}
-		met := max(slices.Min(own.Since), slices.Min(rival.Census.Since))
+		met := max(own.unbrokenSince(t), slices.Min(rival.Census.Since))
 		if t <= met || rival.Id > p.home.Id || !p.shares(rival) {
 			continue
 		}
