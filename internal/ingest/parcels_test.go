@@ -85,7 +85,8 @@ func TestASlowUnrelatedSenderKeepsTheSeriesThatWereSetAside(t *testing.T) {
 		if at%60 == 30 {
 			f.write("c", at+7, 3, "own job=node instance=1", "x job=node instance=1")
 		}
-		if at == 90 { // It comes late, just after the first has been stored.
+		if at == 75 { // It comes late, just after the first has been stored.
+			f.wait(10 * second)
 			f.write("c", 52, 3, "own job=node instance=1", "x job=node instance=1")
 		}
 	}

@@ -177,7 +177,7 @@ func TestThePromiseHoldsThoughRequestsAreResentOrReversed(t *testing.T) {
 }
 
 // hardSeeds have each had a takeover that was too long.
-var hardSeeds = []uint64{1799, 2603, 3436, 9821, 11291, 12486, 16404, 21198}
+var hardSeeds = []uint64{1799, 2603, 3436, 9821, 11291, 12486, 16404, 21198, 36665}
 
 func requirePromises(t *testing.T, draw func(*rand.Rand) ([]int64, []delivery)) {
 	seeds := slices.DeleteFunc(slices.Clone(hardSeeds), func(seed uint64) bool { return seed < *stories })

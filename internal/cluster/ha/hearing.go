@@ -314,7 +314,7 @@ func (s scrape) blocksReturn(before *Turn, run *Run) bool {
 		return false
 	}
 	back := before.Last + 2*s.interval + giveWayFor
-	return back < s.t && s.t <= back+gap && run.From > before.Through+gap
+	return back < s.t && s.t <= back+gap && before.Through+gap < run.From && run.From <= s.t
 }
 
 // followsTooSoon reports whether another sender's next scrape is not yet overdue. That sender's turn does

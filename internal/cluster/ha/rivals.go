@@ -38,7 +38,9 @@ func (h *hearing) place(f *Family, home *Target, c *Claim) placement {
 	if len(c.Series) == 0 {
 		return p
 	}
-	p.rivals = f.targets(func(tg *Target) bool { return tg != home && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0]) })
+	p.rivals = f.targets(func(tg *Target) bool {
+		return tg != home && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0])
+	})
 	if i := slices.IndexFunc(p.rivals, func(tg *Target) bool { return tg.HasUp || tg.Census.GetIncomplete() }); i >= 0 {
 		p.uncounted = cmp.Or(f.nearestUp(c.Labels, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
 	}
