@@ -70,6 +70,9 @@ type Config struct {
 // leastSharers is how many recent fragments must have wanted the same rows before those are shared.
 const leastSharers = 6
 
+// leastSkipping is the fewest shards among which fragments skip some. With fewer, that saves hardly a call.
+const leastSkipping = 12
+
 // A Node answers queries.
 type Node struct {
 	*feed.Watcher
@@ -80,6 +83,7 @@ type Node struct {
 	cache      *cache.Cache
 	fuser      *root.Fuser
 	sharer     *root.Sharer
+	skipper    *root.Skipper
 	spent      tally
 	repinned   prometheus.Counter
 	topology   atomic.Pointer[topology.Topology]
@@ -105,6 +109,7 @@ func New(config Config) *Node {
 		Watcher: feed.Watch(config.Name, config.MemoryPath, config.Topology, config.Peers, config.Now),
 		config:  config,
 		fuser:   root.NewFuser(config.Pool, config.Registerer),
+		skipper: root.NewSkipper(leastSkipping),
 		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
 	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
@@ -375,7 +380,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	if !read.Cached {
 		return root.Sources{Stores: read}
 	}
-	return root.Sources{Stores: read, Cache: n.cache, Sharer: n.sharer, Reader: cache.Reader{
+	return root.Sources{Stores: read, Cache: n.cache, Sharer: n.sharer, Skipper: n.skipper, Reader: cache.Reader{
 		Tenants: read.Tenants, Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
 		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}

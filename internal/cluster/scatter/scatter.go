@@ -56,9 +56,10 @@ type Job struct {
 	Pins []feed.ShardPin
 
 	// These are not sent.
-	Layout   *topology.Layout // that of Pins; nil for the view's
-	SizeOnly bool             // it reads only indexes, so the metrics leave it out
-	Linger   time.Duration    // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
+	Layout   *topology.Layout  // that of Pins; nil for the view's
+	Skip     topology.ShardSet // shards that would add nothing. They are not asked, and the result does not cover them
+	SizeOnly bool              // it reads only indexes, so the metrics leave it out
+	Linger   time.Duration     // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 
 // A Result is the merged answer of all shards, and how it came about. It has a
@@ -102,6 +103,7 @@ type Scatterer struct {
 	batchers       [Classes]batcher
 	routing        atomic.Pointer[routing] // of the last view
 	asked          *prometheus.CounterVec
+	skipped        prometheus.Counter
 }
 
 // New returns a Scatterer. A node needs one, whichever its role.
@@ -112,6 +114,10 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 			Name: "fanout_fragment_shards_total",
 			Help: "Shards asked to run a fragment, by why: first; because another replica was silent, slow or lagging, or refused; or as a trial of one that has lagged.",
 		}, []string{"reason"}),
+		skipped: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_fragment_shards_skipped_total",
+			Help: "Shards that were not asked to run a fragment, because they were known to have none of its series.",
+		}),
 	}
 }
 
@@ -124,7 +130,11 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 			return Result{}, err
 		}
 	}
+	if job.Skip.Len() > 0 {
+		routes = slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return job.Skip.Has(r.ID) })
+	}
 	g := s.newGather(ctx, job, routes, account)
+	s.skipped.Add(float64(job.Skip.Len()))
 	g.result.Layout = cmp.Or(job.Layout, view.Layout)
 	if len(job.Fragment) > largeFragment && len(g.shards) > directShards {
 		g.appointMergers()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 )
 
@@ -33,6 +34,7 @@ const (
 	SendSeries
 	SendLabelNames
 	SendLabelValues
+	SendCensus // each shard's values of the label, as a cardinality.Census
 
 	outputs
 )
@@ -101,6 +103,9 @@ type Fragment struct {
 	Brackets []byte
 	// SizeOnly has every store answer with its size. Such a fragment needs no Inputs.
 	SizeOnly bool
+
+	// Skip has shards that are known to have none of its series. It is not sent.
+	Skip topology.ShardSet
 
 	selectors [][]*labels.Matcher // of each Scan, if it was decoded
 }
@@ -215,7 +220,7 @@ func (f *Fragment) String() string {
 		size = "size of "
 	}
 	if f.Root == nil {
-		return fmt.Sprintf("%s%s of %v", size, [...]string{"samples", "signatures", "tally", "series", "label names", "label values"}[f.Output-SendSamples], f.Lookup.Matchers)
+		return fmt.Sprintf("%s%s of %v", size, [...]string{"samples", "signatures", "tally", "series", "label names", "label values", "census"}[f.Output-SendSamples], f.Lookup.Matchers)
 	}
 	if f.Only != nil && f.Tenants.IsZero() { // The label may be that of another tenant's sender.
 		return fmt.Sprintf("%s%s where %s", size, f.Root.name(), f.Only)

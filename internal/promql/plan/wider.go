@@ -32,7 +32,7 @@ const mostChoices = 4
 // All of them lack the matchers that only exclude something, since those rarely exclude much.
 func (p *Plan) Widenings(scan *Node) []Widening {
 	matchers := scan.Selector.LabelMatchers
-	if len(scan.Inputs) > 0 || !scan.Divisible || scan.Once || scan.Tiered || len(matchers) > 64 || !slices.ContainsFunc(matchers, namesMetric) {
+	if len(scan.Inputs) > 0 || !scan.Divisible || scan.Once || scan.Tiered || len(matchers) > 64 || !slices.ContainsFunc(matchers, NamesMetric) {
 		return nil
 	}
 	narrowest := Widening{Series: xxhash.Sum64String(p.Tenants.Key()), plan: p, scan: scan}
@@ -59,7 +59,8 @@ func (p *Plan) Widenings(scan *Node) []Widening {
 	return all
 }
 
-func namesMetric(m *labels.Matcher) bool {
+// NamesMetric reports whether a matcher selects just one metric.
+func NamesMetric(m *labels.Matcher) bool {
 	return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != ""
 }
 

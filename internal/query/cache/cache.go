@@ -194,6 +194,21 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	}
 }
 
+// Peek is Reuse for a value that is not worth a wait. If the cache cannot serve it, Peek reports false, and has
+// it computed for later readers, unless compute is nil. g must be aligned.
+func (c *Cache) Peek(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, bool) {
+	key.Text = r.own(key.Text)
+	n := c.find(r, key, g)
+	n.reader = r.judging()
+	if version, ok := n.old.answers(n.reader, key, g); ok {
+		return Value{n.old.table.Pick(g), version}, true
+	}
+	if compute != nil {
+		c.launch(ctx, n, compute)
+	}
+	return Value{}, false
+}
+
 // find returns what a reader needs of the cache. Its entry is the key's, unless the same expression at a finer step
 // lacks far fewer steps of g.
 func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {

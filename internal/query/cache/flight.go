@@ -242,6 +242,11 @@ func (c *Cache) refreshAhead(ctx context.Context, n need, served Version, comput
 	if _, ok := n.old.answers(n.reader, n.key, n.grid); ok {
 		return
 	}
+	c.launch(ctx, n, compute)
+}
+
+// launch sees to it that some flight computes n, and does not wait for it.
+func (c *Cache) launch(ctx context.Context, n need, compute Compute) {
 	if f, _ := c.board(ctx, n, compute, true); f != nil {
 		c.leave(f, nil)
 	}

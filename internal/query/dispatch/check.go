@@ -12,7 +12,7 @@ import (
 // specOf returns the kind of partial that stores send for f.
 func specOf(f *plan.Fragment) partial.Spec {
 	switch {
-	case f.Output == plan.SendSamples || f.Output == plan.SendSignatures || f.Output == plan.SendTally:
+	case f.Output == plan.SendSamples || f.Output == plan.SendSignatures || f.Output == plan.SendTally || f.Output == plan.SendCensus:
 		return partial.Spec{Op: partial.Records}
 	case f.Output == plan.SendState:
 		return operator.StateOf(f.Root, f.Grid)

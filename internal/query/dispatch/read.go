@@ -92,7 +92,7 @@ func (r *Read) GetReadIndexes(ctx context.Context) error {
 // No series has a label without a name.
 var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", "any")}}
 
-// Scatter runs f once on every shard.
+// Scatter runs f once on every shard that it does not skip.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	scope := r.Account.Scope()
 	defer scope.Close()
@@ -108,7 +108,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	var e wire.Encoder
 	f.Encode(&e)
 	pin := r.Pin
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Skip: f.Skip}
 	if pin.Heard {
 		job.QuietSince = r.View.QuietSince(f.Window())
 	}
@@ -132,7 +132,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	}
 	stage := Stage{
 		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
-		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, NetworkBytes: result.NetworkBytes},
+		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Skipped: int64(f.Skip.Len()), NetworkBytes: result.NetworkBytes},
 	}
 	if stage.TooLarge = result.Count != nil; !stage.TooLarge {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU

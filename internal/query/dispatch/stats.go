@@ -35,6 +35,7 @@ type Stage struct {
 type Work struct {
 	Fragments    int64   `json:"fragments"` // calls to stores
 	Hedges       int64   `json:"hedges"`
+	Skipped      int64   `json:"skippedShards,omitempty"` // known to have none of the series
 	Series       int64   `json:"series"`
 	Samples      int64   `json:"samples"`
 	CPUSeconds   float64 `json:"cpuSeconds"` // of the stores, by their price
@@ -69,6 +70,7 @@ func (r *Read) RecordFrom(node string, theirs Stats) {
 	defer r.mu.Unlock()
 	r.stats.Fragments += theirs.Fragments
 	r.stats.Hedges += theirs.Hedges
+	r.stats.Skipped += theirs.Skipped
 	r.stats.Series += theirs.Series
 	r.stats.Samples += theirs.Samples
 	r.stats.CPUSeconds += theirs.CPUSeconds
@@ -109,14 +111,14 @@ func DecodeStats(d *wire.Decoder) Stats {
 }
 
 func (w Work) encode(e *wire.Encoder) {
-	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Series, w.Samples, int64(w.CPUSeconds * float64(time.Second)), w.NetworkBytes} {
+	for _, v := range [...]int64{w.Fragments, w.Hedges, w.Skipped, w.Series, w.Samples, int64(w.CPUSeconds * float64(time.Second)), w.NetworkBytes} {
 		e.Varint(v)
 	}
 }
 
 func decodeWork(d *wire.Decoder) Work {
 	return Work{
-		Fragments: d.Varint(), Hedges: d.Varint(), Series: d.Varint(), Samples: d.Varint(),
+		Fragments: d.Varint(), Hedges: d.Varint(), Skipped: d.Varint(), Series: d.Varint(), Samples: d.Varint(),
 		CPUSeconds: time.Duration(d.Varint()).Seconds(), NetworkBytes: d.Varint(),
 	}
 }

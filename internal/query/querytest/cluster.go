@@ -55,6 +55,8 @@ type Cluster struct {
 	Uncached bool
 	// Sharer, if it is set, lets queries share rows.
 	Sharer *root.Sharer
+	// Skipper, if it is set, lets fragments skip shards. Its censuses outlive their queries.
+	Skipper *root.Skipper
 	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
 	Seal int64
 	// Delayed makes each reply take a time that follows from the seed. On a fake
@@ -199,7 +201,7 @@ func (c *Cluster) ask(q suite.Query, options plan.Options, seed func() uint64, f
 		return suite.Answer{}, err
 	}
 	stores, pool := &stores{Cluster: c, plan: p, tenants: p.Tenants, seed: seed()}, c.Pool()
-	from := root.Sources{Stores: stores, Sharer: c.Sharer, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
+	from := root.Sources{Stores: stores, Sharer: c.Sharer, Skipper: c.Skipper, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
 	if !c.Uncached {
 		_, maxt := p.Window()
 		from.Cache, from.Reader = c.cache, cache.Reader{
@@ -320,8 +322,9 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 	started, r := time.Now(), s.receive(e.B)
 	byStore := make([][]scan.Shard, 1+r.IntN(s.Shards()))
 	for _, shard := range s.Cluster.Shards {
-		i := r.IntN(len(byStore))
-		byStore[i] = append(byStore[i], shard)
+		if i := r.IntN(len(byStore)); !f.Skip.Has(shard.ID) {
+			byStore[i] = append(byStore[i], shard)
+		}
 	}
 	result := dispatch.Result{Version: cache.VersionOfRead(s.stamp, started, 0, 0)}
 	for _, shards := range slices.DeleteFunc(byStore, func(shards []scan.Shard) bool { return shards == nil }) {

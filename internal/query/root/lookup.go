@@ -36,10 +36,15 @@ func Text(row steps.Row) string { return row.Labels.Get(textLabel) }
 func LookUp(ctx context.Context, output plan.Output, l plan.Lookup, from Sources, account *budget.Account) (found Found, err error) {
 	var searched atomic.Bool // perhaps by a computation that outlives this call
 	over := func(ctx context.Context, mint, maxt int64) (cache.Value, error) {
-		l := l
-		l.MinT, l.MaxT = mint, maxt
+		f, read := plan.NewLookup(output, l), cache.NewDependencies()
+		f.Lookup.MinT, f.Lookup.MaxT = mint, maxt
 		searched.Store(true)
-		return search(ctx, plan.NewLookup(output, l), from.Stores, account)
+		if mint == l.MinT && maxt == l.MaxT && from.skips() { // Two rounded windows are compared, so each must be of a known state.
+			f.Skip = from.emptyShards(ctx, l, read)
+		}
+		value, err := search(ctx, f, from.Stores, account)
+		read.Add(value.Version)
+		return cache.Value{Table: value.Table, Version: read.Version()}, err
 	}
 	var value cache.Value
 	if from.Cache == nil || l.MinT > l.MaxT {

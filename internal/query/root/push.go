@@ -90,6 +90,9 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 	}
 	f := plan.NewFragment(program, g, sent)
 	f.Partition, f.Only = r.partition, r.only
+	if r.readsAlone(f) && r.from.skips() {
+		f.Skip = r.from.emptyShards(ctx, f.Root.Selects(g, r.Lookback), r.read)
+	}
 	if r.sample > 0 {
 		if f.Brackets, err = r.brackets(ctx, f); err != nil {
 			return nil, nil, err
@@ -115,6 +118,14 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 	}
 	return merged, annos, nil
 }
+
+// readsAlone reports whether f is all that its steps of the answer read.
+func (r *root) readsAlone(f *plan.Fragment) bool {
+	return !r.readsPart() && len(f.Inputs) == 0 && r.plan.Node(f.Root.ID) == f.Root && r.plan.RoleOf(f.Root) == plan.Alone
+}
+
+// readsPart reports whether r's fragments read only some of the series that they select.
+func (r *root) readsPart() bool { return r.whole != nil || r.only != nil || r.partition.Count > 0 }
 
 // send runs a fragment of this root. A task's was charged with its whole stage.
 func (r *root) send(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {

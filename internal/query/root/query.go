@@ -17,6 +17,7 @@
 //	fuse.go     computes the aggregations of many rules as one
 //	share.go    evaluates a subtree here, over rows that many queries share
 //	sharer.go   decides which rows are worth that
+//	census.go   finds the shards that a fragment need not ask
 //	lookup.go   series, label names, label values and raw samples
 //	estimate.go what a query would cost, for explain
 //
@@ -60,6 +61,8 @@ type Sources struct {
 
 	// Sharer, if not nil, lets ranges that read the same few series share their rows in the cache.
 	Sharer *Sharer
+	// Skipper, if not nil, lets fragments skip the shards that the cache knows to have none of their series.
+	Skipper *Skipper
 
 	// Fuser, if not nil, computes the aggregations of an instant query together with those of others.
 	Fuser *Fuser

@@ -28,8 +28,7 @@ var errUnshared = errors.New("the rows cannot be shared")
 
 // fromSharedRows returns the value of n, which would be pushed down, if all its Scans have shared rows. Otherwise it returns nil.
 func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	readsPart := r.whole != nil || r.only != nil || r.partition.Count > 0
-	if r.from.Sharer == nil || r.from.Cache == nil || !r.plan.Grid.Aligned() || !g.Aligned() || n.Once || !n.Divisible || readsPart || r.unshared.Load() {
+	if r.from.Sharer == nil || r.from.Cache == nil || !r.plan.Grid.Aligned() || !g.Aligned() || n.Once || !n.Divisible || r.readsPart() || r.unshared.Load() {
 		return nil, nil
 	}
 	open := r.openFrom(g.Step)

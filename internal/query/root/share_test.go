@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -55,40 +56,61 @@ func TestACrowdGetsTheBytesThatEachWouldAlone(t *testing.T) {
 	some, shared := 1+*worlds/4, 0.0
 	for seed := *firstWorld; seed < *firstWorld+some; seed++ {
 		g := newGenerator(seed)
-		c, samples := querytest.New(t, 1+g.IntN(6), seed), g.samples()
-		j := newJudge(t, samples)
-		j.exact, c.Delayed, c.Seal = g.whole, true, g.origin+g.Int64N(dataSpan)
-		metrics := prometheus.NewRegistry()
+		c, metrics := querytest.New(t, 1+g.IntN(6), seed), prometheus.NewRegistry()
 		c.Sharer = root.NewSharer(float64(seed%3), 1<<30, metrics)
-		var queries []suite.Query
-		for len(queries) < queriesPerWorld {
-			queries = append(queries, g.views()...)
-		}
-		gap := g.origin + g.Int64N(dataSpan)
-		late := func(s promql.Sample) bool {
-			return gap <= s.T && s.T < gap+60_000 || s.Metric.Get("instance") == "2" && s.T > gap
-		}
-		bubble.Test(t, func(t *testing.T) {
-			c.LoadInBlocks(slices.DeleteFunc(slices.Clone(samples), late))
-			c.AskTogether(queries[:len(queries)*2/3], nil)
-			c.Load(slices.DeleteFunc(slices.Clone(samples), func(s promql.Sample) bool { return !late(s) }))
-			answers, errs := c.AskTogether(queries, nil)
-			c.Uncached = true
-			for i, q := range queries {
-				got := answers[i]
-				want, wantErr := c.Ask(q)
-				require.Equal(t, wantErr == nil, errs[i] == nil, "seed %d: %+v: %v, and %v uncached", seed, q, errs[i], wantErr)
-				require.Equal(t, fmt.Sprint(want.Warnings, want.Infos), fmt.Sprint(got.Warnings, got.Infos), "seed %d: %+v", seed, q)
-				require.True(t, bytesOf(want) == bytesOf(got), "seed %d: %+v:\n%.700v\n\n%.700v", seed, q, want.Value, got.Value)
-				_, problem := j.check(q, got, errs[i])
-				require.NoError(t, problem, "seed %d: %+v", seed, q)
-			}
-		})
-		c.Close()
+		t.Log("seed", seed)
+		askAsACrowd(t, g, c, func(promql.Sample) bool { return false })
 		shared += sharedFragments(t, metrics)
 	}
 	t.Log(shared)
 	require.Greater(t, shared, 100*float64(some), "too few queries share rows")
+}
+
+// askAsACrowd checks one world, closes its cluster, and returns how many shards its fragments have skipped.
+func askAsACrowd(t *testing.T, g generator, c *querytest.Cluster, alsoLate func(promql.Sample) bool) (skipped int) {
+	samples := g.samples()
+	j := newJudge(t, samples)
+	j.exact, c.Delayed, c.Seal = g.whole, true, g.origin+g.Int64N(dataSpan)
+	var queries []suite.Query
+	for len(queries) < queriesPerWorld {
+		queries = append(queries, g.views()...)
+	}
+	gap := g.origin + g.Int64N(dataSpan)
+	late := func(s promql.Sample) bool {
+		return gap <= s.T && s.T < gap+60_000 || s.Metric.Get("instance") == "2" && s.T > gap || alsoLate(s)
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c.LoadInBlocks(slices.DeleteFunc(slices.Clone(samples), late))
+		c.AskTogether(queries[:len(queries)*2/3], nil)
+		time.Sleep(100 * time.Millisecond) // for work that nobody waits for
+		c.Load(slices.DeleteFunc(slices.Clone(samples), func(s promql.Sample) bool { return !late(s) }))
+		var answers []suite.Answer
+		var errs []error
+		wave := len(queries)
+		if c.Skipper != nil { // A census serves only those who come after it.
+			wave = 10
+		}
+		for some := range slices.Chunk(queries, wave) {
+			more, moreErrs := c.AskTogether(some, nil)
+			answers, errs = append(answers, more...), append(errs, moreErrs...)
+			time.Sleep(2 * time.Millisecond)
+			for _, f := range c.Sent {
+				skipped += f.Skip.Len()
+			}
+		}
+		c.Uncached = true
+		for i, q := range queries {
+			got := answers[i]
+			want, wantErr := c.Ask(q)
+			require.Equal(t, wantErr == nil, errs[i] == nil, "%+v: %v, and %v uncached", q, errs[i], wantErr)
+			require.Equal(t, fmt.Sprint(want.Warnings, want.Infos), fmt.Sprint(got.Warnings, got.Infos), "%+v", q)
+			require.True(t, bytesOf(want) == bytesOf(got), "%+v:\n%.700v\n\n%.700v", q, want.Value, got.Value)
+			_, problem := j.check(q, got, errs[i])
+			require.NoError(t, problem, "%+v", q)
+		}
+	})
+	c.Close()
+	return skipped
 }
 
 func sharedFragments(t *testing.T, metrics *prometheus.Registry) float64 {

@@ -54,10 +54,20 @@ type Sharer struct {
 
 // A demand is that for the rows of one widening at one step.
 type demand struct {
-	fragments   float64
-	at          time.Time
+	fragments   fading
 	lastQuery   uint64 // The refreshes of one query have nothing to share.
 	barredUntil time.Time
+}
+
+// A fading is a sum whose terms count less as they get older.
+type fading struct {
+	sum float64
+	at  time.Time
+}
+
+func (f *fading) add(term float64, now time.Time, memory time.Duration) (sum float64) {
+	f.sum, f.at = f.sum*math.Exp(-now.Sub(f.at).Seconds()/memory.Seconds())+term, now
+	return f.sum
 }
 
 type seriesCount struct {
@@ -110,10 +120,10 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	now := monotonic.Now()
 	for _, w := range widenings {
 		d := s.count(w.Rows+entry, query, now)
-		if d.fragments < s.leastDemand || best != nil && d.fragments <= widerDemand*best.demand.fragments {
+		if d.fragments.sum < s.leastDemand || best != nil && d.fragments.sum <= widerDemand*best.demand.fragments.sum {
 			continue
 		}
-		paidFor := int64(d.fragments * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
+		paidFor := int64(d.fragments.sum * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
 		c := choice{Widening: w, sealed: sealed, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
 		if c.mostSeries > 0 && c.standsAt(now) {
 			best = &c
@@ -133,11 +143,11 @@ func (s *Sharer) count(key, query uint64, now time.Time) *demand {
 		d = new(demand)
 		s.demands.Put(key, d, 1)
 	}
-	d.fragments *= math.Exp(-now.Sub(d.at).Seconds() / demandMemory.Seconds())
+	var fragments float64
 	if query != d.lastQuery {
-		d.fragments++
+		fragments, d.lastQuery = 1, query
 	}
-	d.at, d.lastQuery = now, query
+	d.fragments.add(fragments, now, demandMemory)
 	return d
 }
 

@@ -30,7 +30,7 @@ type lookup struct {
 
 func (s *Scan) newLookup() (job, error) {
 	f, spec := s.fragment, partial.Spec{Op: partial.Records}
-	if f.Output >= plan.SendSeries {
+	if f.Output >= plan.SendSeries && f.Output != plan.SendCensus {
 		if spec.Op = partial.Strings; f.Output == plan.SendSeries {
 			spec.Op = partial.LabelSets
 		}
@@ -42,8 +42,8 @@ func (s *Scan) newLookup() (job, error) {
 }
 
 func (l *lookup) run(from, to, _ int) error {
-	for _, p := range l.parts[from:to] {
-		if err := lookUpShard(l.ctx, l.fragment, p.view, l.out, l.account); err != nil {
+	for i, p := range l.parts[from:to] {
+		if err := lookUpShard(l.ctx, l.fragment, l.shards[from+i].ID, p.view, l.out, l.account); err != nil {
 			return err
 		}
 	}
@@ -63,7 +63,7 @@ func (l *lookup) Close() {
 	}
 }
 
-func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out *partial.Partial, account *budget.Account) error {
+func lookUpShard(ctx context.Context, f *plan.Fragment, shard int, view *samples.View, out *partial.Partial, account *budget.Account) error {
 	scope := account.Scope()
 	defer scope.Close()
 	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
@@ -73,6 +73,8 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, view *samples.View, out 
 		return search.LabelNames(ctx, out.AddString)
 	case plan.SendLabelValues:
 		return search.LabelValues(ctx, f.Lookup.Name, out.AddString)
+	case plan.SendCensus:
+		return addCensus(ctx, search, f.Lookup.Name, shard, out)
 	case plan.SendTally:
 		counter := cardinality.NewCounter(scope)
 		series, err := search.CountLabels(ctx, counter.Add)

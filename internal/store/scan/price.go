@@ -45,7 +45,7 @@ func (s *Scan) priceLookup() {
 		each = listSeries
 	case len(l.Matchers) == 0: // the index lists its strings, and looks for one series that has each
 		each = time.Nanosecond
-	case out == plan.SendLabelValues:
+	case out == plan.SendLabelValues, out == plan.SendCensus:
 		each = testSeries
 	case out == plan.SendLabelNames:
 		each = readSeries
