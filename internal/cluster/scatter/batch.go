@@ -12,15 +12,21 @@ import (
 // batches: one message to each store, and one back. The gap between batches grows with the calls
 // that this node has lately made in that class: 1.5 ms at a thousand a second, which is not worth a wait, and 15 ms
 // at ten thousand. Where many query nodes share the load, each waits that much less. Each class has its
-// own batches, so that the few jobs that a person waits for do not wait as long as the many rules.
+// own gap, so that the few jobs that a person waits for do not wait as long as the many rules. But a batch takes along
+// whatever else is waiting.
 const (
 	gapAtThousand         = 1500 * time.Microsecond
 	leastGap, greatestGap = 2 * time.Millisecond, 40 * time.Millisecond
 	rateMemory            = time.Second
+	// The gaps of rules grow so many times as fast, and up to twice as long.
+	rulePatience = 4
 )
 
 // A batcher decides when jobs leave. It is the only place where a call waits for company.
 type batcher struct {
+	forRules bool
+	all      []batcher // of every class, this one too; or nil
+
 	mu     sync.Mutex
 	rate   float64 // calls a second, each fading over rateMemory
 	rateAt time.Time
@@ -55,6 +61,9 @@ func (r *batcher) wait(calls int, now time.Time) time.Duration {
 	r.rate = r.rate*math.Exp(-float64(now.Sub(r.rateAt))/float64(rateMemory)) + float64(calls)/rateMemory.Seconds()
 	r.rateAt = now
 	gap := min(time.Duration(r.rate/1000*float64(gapAtThousand)), greatestGap)
+	if r.forRules {
+		gap = min(rulePatience*gap, 2*greatestGap)
+	}
 	if gap < leastGap {
 		return 0
 	}
@@ -62,17 +71,31 @@ func (r *batcher) wait(calls int, now time.Time) time.Duration {
 }
 
 func (r *batcher) send() {
-	r.mu.Lock()
-	jobs, gone := r.jobs, r.gone
-	r.jobs, r.left = nil, time.Now()
-	r.mu.Unlock()
-	if len(jobs) == 0 { // a timer was reset as it fired
+	jobs, gone := r.take(nil, nil)
+	if len(jobs) == 0 { // another batch took them, or a timer was reset as it fired
 		return
+	}
+	for i := range r.all {
+		jobs, gone = r.all[i].take(jobs, gone)
 	}
 	var calls transport.Batch
 	for _, begin := range jobs {
 		begin(&calls)
 	}
 	calls.Send()
-	close(gone)
+	for _, each := range gone {
+		close(each)
+	}
+}
+
+// take moves the jobs that are waiting, if any, into a batch that is about to leave.
+func (r *batcher) take(jobs []func(*transport.Batch), gone []chan struct{}) ([]func(*transport.Batch), []chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.jobs) > 0 {
+		r.timer.Stop()
+		jobs, gone = append(jobs, r.jobs...), append(gone, r.gone)
+		r.jobs, r.left = nil, time.Now()
+	}
+	return jobs, gone
 }

@@ -108,7 +108,7 @@ type Scatterer struct {
 
 // New returns a Scatterer. A node needs one, whichever its role.
 func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
-	return &Scatterer{
+	s := &Scatterer{
 		peers: peers,
 		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_fragment_shards_total",
@@ -119,6 +119,10 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 			Help: "Shards that were not asked to run a fragment, because they were known to have none of its series.",
 		}),
 	}
+	for class := range Classes {
+		s.batchers[class].forRules, s.batchers[class].all = class == Rule, s.batchers[:]
+	}
+	return s
 }
 
 // Run runs a job on every shard of a view.
