@@ -26,7 +26,10 @@ func TestANewSeriesShowsInTimeOnAShardThatWasSkipped(t *testing.T) {
 			for i := range 4 {
 				at, written := time.Now(), time.Time{}
 				for tick := range int64(200) {
-					if tick == 40 {
+					if tick%10 == 0 { // Another sender keeps the census in flux, but touches no panel.
+						writeOne(t, c, 100, time.Now().Add(2*time.Second), write.Origin{})
+					}
+					if tick == 20+7*int64(i) {
 						writeOne(t, c, i, at, write.Origin{})
 						written = time.Now()
 					}

@@ -18,19 +18,19 @@ const (
 	gapAtThousand         = 1500 * time.Microsecond
 	leastGap, greatestGap = 2 * time.Millisecond, 40 * time.Millisecond
 	rateMemory            = time.Second
-	// The gaps of rules grow so many times as fast, and up to twice as long.
-	rulePatience = 4
+	// Where jobs take long anyway, the gap may be as long as they take, up to slowGaps times itself and slowGap.
+	slowGaps, slowGap = 4, 80 * time.Millisecond
 )
 
 // A batcher decides when jobs leave. It is the only place where a call waits for company.
 type batcher struct {
-	forRules bool
-	all      []batcher // of every class, this one too; or nil
+	all []batcher // of every class, this one too; or nil
 
 	mu     sync.Mutex
 	rate   float64 // calls a second, each fading over rateMemory
 	rateAt time.Time
-	left   time.Time // when the last batch did
+	took   time.Duration // the mean of the last jobs' times on the stores
+	left   time.Time     // when the last batch did
 
 	// The next batch: its jobs, when it leaves, and the timer for that.
 	jobs  []func(*transport.Batch)
@@ -61,13 +61,19 @@ func (r *batcher) wait(calls int, now time.Time) time.Duration {
 	r.rate = r.rate*math.Exp(-float64(now.Sub(r.rateAt))/float64(rateMemory)) + float64(calls)/rateMemory.Seconds()
 	r.rateAt = now
 	gap := min(time.Duration(r.rate/1000*float64(gapAtThousand)), greatestGap)
-	if r.forRules {
-		gap = min(rulePatience*gap, 2*greatestGap)
-	}
+	gap = max(gap, min(r.took, slowGaps*gap, slowGap))
 	if gap < leastGap {
 		return 0
 	}
 	return r.left.Add(gap).Sub(now)
+}
+
+// ended notes how long a job was on the stores.
+func (r *batcher) ended(took time.Duration) {
+	const jobs = 16
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.took += (min(took, 4*slowGap) - r.took) / jobs
 }
 
 func (r *batcher) send() {

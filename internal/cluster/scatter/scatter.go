@@ -120,7 +120,7 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 		}),
 	}
 	for class := range Classes {
-		s.batchers[class].forRules, s.batchers[class].all = class == Rule, s.batchers[:]
+		s.batchers[class].all = s.batchers[:]
 	}
 	return s
 }
@@ -149,6 +149,7 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 		s.batchers[job.Ticket.Class].join(len(g.shards)/topology.Replicas, job.Linger, g.begin)
 	}
 	err := g.run(transport.Lost, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
+	s.batchers[job.Ticket.Class].ended(time.Since(g.started))
 	if err == nil && !g.tooHeavy() {
 		err = g.shortfall()
 	}
