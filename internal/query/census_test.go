@@ -27,7 +27,7 @@ func TestANewSeriesShowsInTimeOnAShardThatWasSkipped(t *testing.T) {
 				at, written := time.Now(), time.Time{}
 				for tick := range int64(200) {
 					if tick%10 == 0 { // Another sender keeps the census in flux, but touches no panel.
-						writeOne(t, c, 100, time.Now().Add(2*time.Second), write.Origin{})
+						writeOne(t, c, 100, time.Now().Add(5*time.Minute), write.Origin{})
 					}
 					if tick == 20+7*int64(i) {
 						writeOne(t, c, i, at, write.Origin{})
@@ -36,13 +36,15 @@ func TestANewSeriesShowsInTimeOnAShardThatWasSkipped(t *testing.T) {
 					// The panels come round again, so those that were cached without the series must not stay so.
 					text := fmt.Sprintf(`count by (x%d) (m{n="%d"})`, tick%80, i)
 					end := at.Truncate(time.Second).UnixMilli() + 1000
-					result, err := n.Query(t.Context(), Request{Text: text, Start: end, End: end, Options: Options{Linger: 20 * time.Millisecond}}, nil)
+					o := Options{Linger: 20 * time.Millisecond}
+					valueAt(t, n, `m{n="none"}`, time.Now(), o) // which makes the census worth its cost
+					result, err := n.Query(t.Context(), Request{Text: text, Start: end, End: end, Options: o}, nil)
 					require.NoError(t, err)
 					if !written.IsZero() && time.Since(written) >= due {
 						require.NotEmpty(t, result.Value, "%s after the write", time.Since(written))
 					}
 					skipped += result.Stats.Skipped
-					time.Sleep(40 * time.Millisecond)
+					time.Sleep(20 * time.Millisecond)
 				}
 			}
 			require.Greater(t, skipped, int64(300))
