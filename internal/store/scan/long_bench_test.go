@@ -7,8 +7,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -26,15 +28,17 @@ import (
 var seeded = flag.String("seeded", "", "a folder in which BenchmarkPanels keeps its shards for the next run")
 
 // seededCluster has six of the 30 shards of the lab's `medium`, which are too many for the processor's caches.
-func seededCluster(b *testing.B, name string, spec dataset.Spec) cluster {
+// The seeder writes them up to the first of some times. From there to each next one they get a block, and then a head.
+func seededCluster(b *testing.B, name string, spec dataset.Spec, flushes ...int64) cluster {
 	spec.Size, spec.Seed, spec.End, spec.ShortHistory = "medium", 1, benchEnd, 5*minute
 	fleet, err := dataset.New(spec)
 	require.NoError(b, err)
 	t, err := topology.New(30, 1)
 	require.NoError(b, err)
 	dir, stores := filepath.Join(cmp.Or(*seeded, b.TempDir()), name), []string{"store-0", "store-3"}
-	if _, err := os.Stat(dir); err != nil {
-		_, err = seed.Seeder{Dir: dir, Fleet: fleet, Through: ledger.At(benchEnd), Progress: io.Discard}.Stores(b.Context(), t, stores)
+	_, missing := os.Stat(dir)
+	if missing != nil {
+		_, err = seed.Seeder{Dir: dir, Fleet: fleet, Through: ledger.At(flushes[0]), Progress: io.Discard}.Stores(b.Context(), t, stores)
 		require.NoError(b, err)
 	}
 	c, selections := newCluster(b, 0, 1), scan.NewSelections(1<<30)
@@ -45,7 +49,37 @@ func seededCluster(b *testing.B, name string, spec dataset.Spec) cluster {
 			c.Shards = append(c.Shards, scan.Shard{ID: id, Samples: db, Selections: selections})
 		}
 	}
+	for i := 1; i < len(flushes) && missing != nil; i++ {
+		appendFloats(b, c, len(t.Shards), fleet, flushes[i-1]+1, flushes[i])
+		for _, shard := range c.Shards {
+			shard.Samples.Cut(shard.Samples.Checkpoint())
+			require.NoError(b, shard.Samples.Flush())
+		}
+	}
+	if last := flushes[len(flushes)-1]; last < benchEnd {
+		appendFloats(b, c, len(t.Shards), fleet, last+1, benchEnd)
+	}
 	return c
+}
+
+// appendFloats writes a fleet's requests to those of so many shards that c has.
+func appendFloats(b *testing.B, c cluster, shards int, fleet *dataset.Fleet, mint, maxt int64) {
+	for s := range fleet.Select(mint, maxt, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")) {
+		series := s.Labels()
+		shard := topology.ShardOf(series, shards)
+		i := slices.IndexFunc(c.Shards, func(s scan.Shard) bool { return s.ID == shard })
+		if i < 0 {
+			continue
+		}
+		db := c.Shards[i].Samples
+		id, err := db.Create(samples.AppendKey(nil, series))
+		require.NoError(b, err)
+		ts, vs := s.Append(nil, nil, mint, maxt)
+		for j := 0; j < len(ts) && err == nil; j++ {
+			_, err = db.Append(id, ts[j], vs[j])
+		}
+		require.NoError(b, err)
+	}
 }
 
 // BenchmarkPanels times what a store does for panels that no cache has. One operation is the
@@ -57,9 +91,9 @@ func BenchmarkPanels(b *testing.B) {
 		name, text        string
 		length, step, ago int64
 	}
-	run := func(name string, spec dataset.Spec, panels ...panel) {
+	run := func(name string, spec dataset.Spec, flushes []int64, panels ...panel) {
 		b.Run(name, func(b *testing.B) {
-			c := seededCluster(b, name, spec)
+			c := seededCluster(b, name, spec, flushes...)
 			for _, p := range panels {
 				b.Run(p.name, func(b *testing.B) {
 					timeFragments(b, c, suite.Query{Text: p.text, Start: benchEnd - p.ago - p.length, End: benchEnd - p.ago, Step: p.step})
@@ -67,7 +101,7 @@ func BenchmarkPanels(b *testing.B) {
 			}
 		})
 	}
-	run("week", dataset.Spec{},
+	run("week", dataset.Spec{}, []int64{benchEnd},
 		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
 		panel{"twin", `sum by (region) (rate(http_requests_total[10m15s]))`, 7 * day, 10 * minute, 0},
 		panel{"twin_20m", `sum by (region) (rate(http_requests_total[20m15s]))`, 7 * day, 20 * minute, 0},
@@ -77,6 +111,14 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"instant_6d", `sum by (region) (increase(http_requests_total[6d]))`, 0, 0, 277_123},
 		panel{"fractions", `sum by (region) (rate(container_cpu_usage_seconds_total[5m]))`, 7 * day, 10 * minute, 0},
 		panel{"join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 7 * day, 10 * minute, 0},
+		panel{"irate", `sum by (region) (irate(http_requests_total[10m15s]))`, 7 * day, 10 * minute, 0},
+		panel{"buckets", `histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`, 7 * day, 10 * minute, 0},
+		panel{"native", `histogram_quantile(0.99, sum(rate(rpc_duration_seconds[5m])))`, 7 * day, 10 * minute, 0},
+		panel{"native_count", `sum by (region) (histogram_count(rate(rpc_duration_seconds[5m])))`, 7 * day, 10 * minute, 0},
+		panel{"mean_latency", `avg by (route) (rate(http_request_duration_seconds_sum[5m]) / rate(http_request_duration_seconds_count[5m]))`, 7 * day, 10 * minute, 0},
+		panel{"flapping", `sum by (region) (changes(up[10m15s]))`, 7 * day, 10 * minute, 0},
+		panel{"availability", `avg by (region) (avg_over_time(up[1d]))`, 7 * day, 10 * minute, 0},
+		panel{"prediction", `max by (region) (predict_linear(` + memory + `[1h], 14400))`, 7 * day, 10 * minute, 0},
 		panel{"gauge", `avg by (region) (` + memory + `)`, 7 * day, 10 * minute, 0},
 		panel{"gauge_max", `max by (region) (max_over_time(` + memory + `[1h]))`, 7 * day, 10 * minute, 0},
 		panel{"gauge_max_10m", `max by (region) (max_over_time(` + memory + `[10m]))`, 7 * day, 10 * minute, 0},
@@ -87,7 +129,16 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"six_hours", flagship, 6 * hour, minute / 2, 0},
 		panel{"day", `sum by (region) (rate(http_requests_total[2m15s]))`, day, 2 * minute, 0},
 	)
-	run("aged", dataset.Spec{Aged: true},
+	run("live", dataset.Spec{}, []int64{benchEnd - 64*minute, benchEnd - 18*minute, benchEnd - 2*minute},
+		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
+		panel{"twin", `sum by (region) (rate(http_requests_total[10m15s]))`, 7 * day, 10 * minute, 0},
+		panel{"quarter", `sum by (region) (rate(http_requests_total[1m]))`, 15 * minute, minute / 4, 0},
+		panel{"hour", `sum by (region) (rate(http_requests_total[1m]))`, hour, minute / 4, 0},
+		panel{"six_hours", flagship, 6 * hour, minute / 2, 0},
+		panel{"step_20s", `sum by (region) (rate(http_requests_total[1m]))`, 6 * hour, minute / 3, 0},
+		panel{"day", `sum by (region) (rate(http_requests_total[2m15s]))`, day, 2 * minute, 0},
+	)
+	run("aged", dataset.Spec{Aged: true}, []int64{benchEnd},
 		panel{"month", flagship, 30 * day, 10 * minute, 0},
 		panel{"month_1h", `sum by (region) (rate(http_requests_total[1h15s]))`, 30 * day, hour, 0},
 		panel{"instant_30d", `sum by (region) (increase(http_requests_total[30d]))`, 0, 0, 277_123},
