@@ -5,11 +5,14 @@ import "golang.org/x/sys/cpu"
 // addPairs is addPairsPlain, eight or four values at a time.
 func addPairs(hi, lo, values []float64) int {
 	done := 0
-	if n := len(values); n >= 8 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ {
-		done = addPairsAVX512(&hi[0], &lo[0], &values[0], n&^7)
+	switch n := len(values); {
+	case n >= 4 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ:
+		done = addPairsAVX512(&hi[:n][0], &lo[:n][0], &values[0], n)
+	case n >= 4 && cpu.X86.HasAVX2:
+		done = addPairsAVX2(&hi[:n][0], &lo[:n][0], &values[0], n&^3)
 	}
-	if n := len(values) - done; n >= 4 && cpu.X86.HasAVX2 {
-		done += addPairsAVX2(&hi[done], &lo[done], &values[done], n&^3)
+	if done == len(values) {
+		return done
 	}
 	return done + addPairsPlain(hi[done:], lo[done:], values[done:])
 }
@@ -20,7 +23,7 @@ func addPairs(hi, lo, values []float64) int {
 //go:noescape
 func addPairsAVX2(hi, lo, values *float64, n int) (done int)
 
-// addPairsAVX512 is the same for eight.
+// addPairsAVX512 is the same for eight, and for any positive n.
 //
 //go:noescape
 func addPairsAVX512(hi, lo, values *float64, n int) (done int)

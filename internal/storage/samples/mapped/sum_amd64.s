@@ -39,6 +39,51 @@ GLOBL powers<>(SB), RODATA|NOPTR, $80
 	ADDQ      $size, DI \
 	SUBQ      $size, CX
 
+// The same two without AVX-512.
+#define FOLD_VEX(sum, powers, data, t) \
+	VPCLMULQDQ $0x00, powers, sum, t   \
+	VPCLMULQDQ $0x11, powers, sum, sum \
+	VPXOR      data, t, t              \
+	VPXOR      t, sum, sum
+
+#define COPY_VEX(size, reg) \
+	VMOVDQU (SI), reg \
+	VMOVDQU reg, (DI) \
+	ADDQ    $size, SI \
+	ADDQ    $size, DI \
+	SUBQ    $size, CX
+
+// FINISH takes the sums of 64 bytes in X0, X1, X2 and X4, and copies the rest. It then goes from 16 bytes to 12, to 8, and by
+// Barrett's division to 4, which it leaves in AX.
+#define FINISH \
+	VMOVDQU    BY_16, X5               \
+	FOLD_VEX(X0, X5, X1, X3)           \
+	FOLD_VEX(X0, X5, X2, X3)           \
+	FOLD_VEX(X0, X5, X4, X3)           \
+rest:                                  \
+	TESTQ      CX, CX                  \
+	JZ         reduce                  \
+	COPY_VEX(16, X2)                   \
+	FOLD_VEX(X0, X5, X2, X3)           \
+	JMP        rest                    \
+reduce:                                \
+	VPCMPEQD   X4, X4, X4              \
+	VPSRLQ     $32, X4, X4             \
+	VPCLMULQDQ $0x10, X5, X0, X1       \
+	VPSRLDQ    $8, X0, X0              \
+	VPXOR      X1, X0, X0              \
+	VPAND      X4, X0, X1              \
+	VPCLMULQDQ $0x00, BY_4, X1, X1     \
+	VPSRLDQ    $4, X0, X0              \
+	VPXOR      X1, X0, X0              \
+	VPAND      X4, X0, X1              \
+	VPCLMULQDQ $0x10, DIVISION, X1, X1 \
+	VPAND      X4, X1, X1              \
+	VPCLMULQDQ $0x00, DIVISION, X1, X1 \
+	VPXOR      X1, X0, X0              \
+	VPEXTRD    $1, X0, AX              \
+	VZEROUPPER
+
 // func copyAndSumAVX512(dst, src *byte, n int, remainder uint32) uint32
 TEXT ·copyAndSumAVX512(SB), NOSPLIT, $0-36
 	MOVQ            dst+0(FP), DI
@@ -74,35 +119,43 @@ narrow:
 	VEXTRACTI32X4 $1, Z0, X1
 	VEXTRACTI32X4 $2, Z0, X2
 	VEXTRACTI32X4 $3, Z0, X4
-	VMOVDQU       BY_16, X5
-	FOLD(X0, X5, X1, X3)
-	FOLD(X0, X5, X2, X3)
-	FOLD(X0, X5, X4, X3)
+	FINISH
+	MOVL          AX, ret+32(FP)
+	RET
 
-rest:
-	TESTQ CX, CX
-	JZ    reduce
-	COPY(16, X2)
-	FOLD(X0, X5, X2, X3)
-	JMP   rest
+// func copyAndSumAVX2(dst, src *byte, n int, remainder uint32) uint32
+TEXT ·copyAndSumAVX2(SB), NOSPLIT, $0-36
+	MOVQ           dst+0(FP), DI
+	MOVQ           src+8(FP), SI
+	MOVQ           n+16(FP), CX
+	MOVL           remainder+24(FP), AX
+	VMOVD          AX, X1
+	VBROADCASTI128 BY_64, Y5
+	COPY_VEX(32, Y0)
+	VPXOR          Y1, Y0, Y0
+	COPY_VEX(32, Y2)
 
-reduce:
-	// From 16 bytes to 12, to 8, and by Barrett's division to 4.
-	VPCMPEQD   X4, X4, X4
-	VPSRLQ     $32, X4, X4
-	VPCLMULQDQ $0x10, X5, X0, X1
-	VPSRLDQ    $8, X0, X0
-	VPXOR      X1, X0, X0
-	VPAND      X4, X0, X1
-	VPCLMULQDQ $0x00, BY_4, X1, X1
-	VPSRLDQ    $4, X0, X0
-	VPXOR      X1, X0, X0
-	VPAND      X4, X0, X1
-	VPCLMULQDQ $0x10, DIVISION, X1, X1
-	VPAND      X4, X1, X1
-	VPCLMULQDQ $0x00, DIVISION, X1, X1
-	VPXOR      X1, X0, X0
-	VPEXTRD    $1, X0, AX
-	MOVL       AX, ret+32(FP)
-	VZEROUPPER
+two:
+	CMPQ CX, $64
+	JLT  narrow
+	COPY_VEX(32, Y1)
+	FOLD_VEX(Y0, Y5, Y1, Y3)
+	COPY_VEX(32, Y1)
+	FOLD_VEX(Y2, Y5, Y1, Y3)
+	JMP  two
+
+narrow:
+	VEXTRACTI128 $1, Y0, X1
+	VEXTRACTI128 $1, Y2, X4
+	FINISH
+	MOVL         AX, ret+32(FP)
+	RET
+
+// func multipliesVectors() bool
+TEXT ·multipliesVectors(SB), NOSPLIT, $0-1
+	MOVL  $7, AX
+	XORL  CX, CX
+	CPUID
+	BTL   $10, CX
+	SETCS ret+0(FP)
 	RET
