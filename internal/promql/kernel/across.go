@@ -86,7 +86,8 @@ func resetsAcross(e *chunk.Ends, out []float64) {
 // extrapolatedAcross reuses the code for many windows of one series: they all end at time 0.
 func extrapolatedAcross(kind int64) func(*chunk.Ends, []float64) {
 	return func(e *chunk.Ends, out []float64) {
-		x := newExtrapolation(kind, &e.First, &e.Last, steps.Grid{}, e.Width)
+		x := extrapolation{first: &e.First, last: &e.Last}
+		x.reset(kind, e.Width)
 		x.all(out)
 		slices.SortStableFunc(e.Resets, func(a, b chunk.Reset) int { return a.Window - b.Window })
 		var s timing

@@ -75,7 +75,8 @@ func extrapolatePaired(kind int64) func(*chunk.Pairs, steps.Grid, int64, []float
 	return func(p *chunk.Pairs, g steps.Grid, width int64, out []float64) {
 		var s timing
 		var pair chunk.Pair
-		x := newExtrapolation(kind, nil, nil, g, width)
+		var x extrapolation
+		x.reset(kind, width)
 		one := func(i int) {
 			if out[i] = steps.Absent; p.At(i, &pair) {
 				out[i] = x.stretch(&s, pair.FirstT-(g.At(i)-width), g.At(i)-pair.LastT, pair.Gaps, pair.FirstV, pair.Change)

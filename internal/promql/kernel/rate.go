@@ -20,12 +20,12 @@ type extrapolation struct {
 	seconds     float64 // what the result is divided by
 }
 
-func newExtrapolation(kind int64, first, last *chunk.Samples, g steps.Grid, width int64) extrapolation {
-	x := extrapolation{first: first, last: last, start: g.Start, step: g.Step, width: width, kind: kind, seconds: 1}
+// reset sets all but the windows. It is no constructor, since a copy of the result would wait for its stores.
+func (x *extrapolation) reset(kind, width int64) {
+	x.width, x.kind, x.seconds = width, kind, 1
 	if kind&perSecond != 0 {
 		x.seconds = rangeSeconds(width)
 	}
-	return x
 }
 
 // rangeSeconds rounds as time.Duration does.

@@ -1,63 +1,79 @@
 package kernel
 
 import (
+	"math"
+
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
-// takeRises extrapolates the windows of a stretch that has Rises.
-func (r *rates) takeRises(s *chunk.Stretch) {
-	rises, out := s.Rises, r.out[s.From:s.To]
-	if usual := &r.usual; len(rises.Befores) == 0 {
-		if s.Before != usual.before || s.After != usual.after || s.Gaps != usual.gaps {
-			r.measure(usual, s.Before, s.After, s.Gaps)
-		}
-		scaleChanges(out, rises.Changes, usual.factor)
-	} else {
-		for i := r.timeEach(rises, s.Gaps, 0, out); i < len(out); i = r.timeEach(rises, s.Gaps, i+1, out) {
-			out[i] = r.window(rises, i)
+// fromRises extrapolates the windows that r has found.
+func (x *extrapolation) fromRises(r *chunk.Rises, out []float64) {
+	const oddShare = 6 // with more odd windows than one in so many, it is quicker to time all
+	uneven, odd := r.Uneven, r.Odd
+	if len(odd)*oddShare > len(out) || !chunk.GapsSuffice(r.Gaps, x.width, r.Before, r.After) {
+		uneven = chunk.Range{To: len(out)}
+	}
+	if uneven.To-uneven.From < len(out) {
+		scaleChanges(out, r.Changes, x.factorOf(r.Before, r.After))
+		for _, i := range odd {
+			out[i] = x.ofRise(r, int(i), math.Inf(1))
 		}
 	}
-	for _, i := range rises.Odd {
-		out[i] = r.window(rises, int(i))
+	for i := uneven.From; i < uneven.To; i++ {
+		if i = x.timeEach(r, i, out[:uneven.To]); i < uneven.To {
+			out[i] = x.ofRise(r, i, math.Inf(1))
+		}
 	}
-	r.done = s.To
+	for _, low := range r.Lows {
+		out[low.Window] = x.ofRise(r, low.Window, float64(low.First))
+	}
 }
 
-func (r *rates) window(rises *chunk.Rises, i int) float64 {
-	before, after, gaps, first, change := rises.Window(i)
+// ofRise extrapolates any one window. Its first value is infinite if it is too far from zero to matter.
+func (x *extrapolation) ofRise(r *chunk.Rises, i int, first float64) float64 {
+	before, after := r.Times(i)
+	change, gaps := float64(r.Changes[i]), r.Gaps
 	switch {
-	case gaps < 1:
+	case chunk.GapsSuffice(gaps, x.width, before, after):
+		if first > math.MaxFloat64 {
+			return change * x.factorOf(before, after)
+		}
+	case before+after >= x.width:
 		return steps.Absent
 	case change == 0:
 		return 0
+	default:
+		gaps = r.CountGaps(i)
 	}
-	return r.stretch(&r.other, before, after, gaps, first, change)
+	return x.stretch(new(timing), before, after, gaps, first, change)
+}
+
+// factorOf is for a window that is extrapolated all the way to both its edges, which are so far from its samples.
+func (x *extrapolation) factorOf(before, after int64) float64 {
+	return x.factor(seconds(x.width-before-after), seconds(before), seconds(after))
 }
 
 func scaleChangesPortable(out []float64, changes []int32, factor float64) {
+	for ; len(out) >= 4 && len(changes) >= 4; out, changes = out[4:], changes[4:] {
+		out[0], out[1], out[2], out[3] = float64(changes[0])*factor, float64(changes[1])*factor, float64(changes[2])*factor, float64(changes[3])*factor
+	}
 	for i, change := range changes[:len(out)] {
 		out[i] = float64(change) * factor
 	}
 }
 
 // timeEachPortable extrapolates the windows from one on, each by its own times, as if none were near zero. It stops
-// at one for which a bound on the gaps does not suffice, and returns which, or else len(out).
-func (x *extrapolation) timeEachPortable(r *chunk.Rises, mostGaps int64, from int, out []float64) int {
-	befores, afters, changes := r.Befores[:len(out)], r.Afters[:len(out)], r.Changes[:len(out)]
-	var before, after int32 // no window has its first sample on its start
-	var factor float64      // or 0 if it is not known
+// at one for which the bound on the gaps does not suffice, and returns which, or else len(out).
+func (x *extrapolation) timeEachPortable(r *chunk.Rises, from int, out []float64) int {
 	for i := from; i < len(out); i++ {
-		if befores[i] != before || afters[i] != after {
-			before, after, factor = befores[i], afters[i], 0
-			if !chunk.GapsSuffice(mostGaps, x.width, int64(before), int64(after)) {
-				return i
-			}
+		before, after := r.Times(i)
+		if !chunk.GapsSuffice(r.Gaps, x.width, before, after) {
+			return i
 		}
-		if factor == 0 && changes[i] != 0 {
-			factor = x.factor(seconds(x.width-int64(before)-int64(after)), seconds(int64(before)), seconds(int64(after)))
+		if out[i] = 0; r.Changes[i] != 0 {
+			out[i] = float64(r.Changes[i]) * x.factorOf(before, after)
 		}
-		out[i] = float64(changes[i]) * factor
 	}
 	return len(out)
 }

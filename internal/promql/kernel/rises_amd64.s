@@ -39,8 +39,8 @@ last:
 #define THOUSANDTH Z20
 #define MOST_GAPS Z21 // over 1.09
 
-// func timeEachAVX512(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int) (done int)
-TEXT ·timeEachAVX512(SB), NOSPLIT, $0-72
+// func timeEachAVX512(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int, before, after float64) (done int)
+TEXT ·timeEachAVX512(SB), NOSPLIT, $0-88
 	MOVQ           x+0(FP), BX
 	MOVQ           changes+8(FP), SI
 	MOVQ           befores+16(FP), R8
@@ -57,6 +57,8 @@ TEXT ·timeEachAVX512(SB), NOSPLIT, $0-72
 	CONSTANT($0x3f50624dd2f1a9fc, THOUSANDTH)
 	CONSTANT($0x3fed5b98a919d5b9, MOST_GAPS)
 	VMULPD.BCST    mostGaps+32(FP), MOST_GAPS, MOST_GAPS
+	VBROADCASTSD   before+64(FP), Z6
+	VBROADCASTSD   after+72(FP), Z7
 	KXNORB         K1, K1, K1
 
 loop:
@@ -64,8 +66,10 @@ loop:
 	JLT  few
 
 step:
-	VCVTDQ2PD (R8)(DX*4), Z0 // to the start
-	VCVTDQ2PD (R9)(DX*4), Z1 // to the end
+	VCVTDQ2PD (R8)(DX*4), Z0
+	VCVTDQ2PD (R9)(DX*4), Z1
+	VADDPD    Z6, Z0, Z0     // to the start
+	VADDPD    Z7, Z1, Z1     // to the end
 	VSUBPD    Z0, WIDTH, Z2
 	VSUBPD    Z1, Z2, Z2     // sampled
 	VMAXPD    Z0, Z1, Z4
@@ -87,7 +91,7 @@ step:
 	SUBQ      $8, CX
 	JGT       loop
 	ADDQ      CX, DX
-	MOVQ      DX, done+64(FP)
+	MOVQ      DX, done+80(FP)
 	VZEROUPPER
 	RET
 
@@ -95,7 +99,7 @@ stop:
 	KMOVB  K2, AX
 	TZCNTL AX, AX
 	ADDQ   AX, DX
-	MOVQ   DX, done+64(FP)
+	MOVQ   DX, done+80(FP)
 	VZEROUPPER
 	RET
 
@@ -128,10 +132,10 @@ loop:
 #define FOUR_OF(value, reg) MOVQ value, AX; VMOVQ AX, X3; VPBROADCASTQ X3, reg
 #define DIVIDE_FOUR(x, divisor, reciprocal) VMULPD reciprocal, x, Y3; VFNMADD231PD divisor, Y3, x; VFMADD213PD Y3, reciprocal, x
 
-// func timeEachAVX2(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int) (done int)
+// func timeEachAVX2(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int, before, after float64) (done int)
 //
 // Y8 to Y13 are WIDTH to MOST_GAPS.
-TEXT ·timeEachAVX2(SB), NOSPLIT, $0-72
+TEXT ·timeEachAVX2(SB), NOSPLIT, $0-88
 	MOVQ         x+0(FP), BX
 	MOVQ         changes+8(FP), SI
 	MOVQ         befores+16(FP), R8
@@ -149,10 +153,14 @@ TEXT ·timeEachAVX2(SB), NOSPLIT, $0-72
 	FOUR_OF($0x3fed5b98a919d5b9, Y13)
 	VBROADCASTSD mostGaps+32(FP), Y0
 	VMULPD       Y0, Y13, Y13
+	VBROADCASTSD before+64(FP), Y6
+	VBROADCASTSD after+72(FP), Y7
 
 loop:
 	VCVTDQ2PD (R8)(DX*4), Y0
 	VCVTDQ2PD (R9)(DX*4), Y1
+	VADDPD    Y6, Y0, Y0
+	VADDPD    Y7, Y1, Y1
 	VSUBPD    Y0, Y8, Y2
 	VSUBPD    Y1, Y2, Y2
 	VMAXPD    Y0, Y1, Y4
@@ -179,6 +187,6 @@ loop:
 stop:
 	BSFL AX, AX
 	ADDQ AX, DX
-	MOVQ DX, done+64(FP)
+	MOVQ DX, done+80(FP)
 	VZEROUPPER
 	RET

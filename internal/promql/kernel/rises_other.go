@@ -8,6 +8,6 @@ func scaleChanges(out []float64, changes []int32, factor float64) {
 	scaleChangesPortable(out, changes, factor)
 }
 
-func (x *extrapolation) timeEach(r *chunk.Rises, mostGaps int64, from int, out []float64) int {
-	return x.timeEachPortable(r, mostGaps, from, out)
+func (x *extrapolation) timeEach(r *chunk.Rises, from int, out []float64) int {
+	return x.timeEachPortable(r, from, out)
 }

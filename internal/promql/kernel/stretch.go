@@ -4,17 +4,38 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 // extrapolated is the Func of rate, increase and delta.
 func extrapolated(kind int64) Func {
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
-		k := &w.seeker
-		r := rates{extrapolation: newExtrapolation(kind, &k.First, &k.Last, at.Grid, at.Width), seeker: k, out: out}
-		k.Stretches(s, at.Grid, at.Width, kind&counter != 0, r.take)
-		r.upTo(len(out))
+		if len(s.Tables) == 0 || !w.rises.Find(s, at.Grid, at.Width, kind&counter != 0) {
+			w.seekRates(kind, s, at.Grid, at.Width, out)
+			return
+		}
+		from, to := w.rises.From, w.rises.To
+		var x extrapolation
+		x.reset(kind, at.Width)
+		x.fromRises(&w.rises, out[from:to])
+		if from > 0 {
+			w.seekRates(kind, s, at.Grid.Slice(0, from), at.Width, out[:from])
+		}
+		if to < at.Len {
+			w.seekRates(kind, s, at.Grid.Slice(to, at.Len), at.Width, out[to:])
+		}
 	}
+}
+
+// seekRates serves any series.
+func (w *Scratch) seekRates(kind int64, s *chunk.Series, g steps.Grid, width int64, out []float64) {
+	k := &w.seeker
+	var r rates
+	r.reset(kind, width)
+	r.first, r.last, r.start, r.step, r.seeker, r.out = &k.First, &k.Last, g.Start, g.Step, k, out
+	k.Stretches(s, g, width, kind&counter != 0, r.take)
+	r.upTo(len(out))
 }
 
 // rates are the row of one series, while its Seeker goes along.
@@ -59,10 +80,6 @@ func (r *rates) one(i int) {
 // take extrapolates all windows through those of a stretch.
 func (r *rates) take(s *chunk.Stretch) {
 	r.upTo(s.From)
-	if s.Rises != nil {
-		r.takeRises(s)
-		return
-	}
 	usual, out := &r.usual, r.out[s.From:s.To]
 	if s.Before != usual.before || s.After != usual.after || s.Gaps != usual.gaps {
 		r.measure(usual, s.Before, s.After, s.Gaps)

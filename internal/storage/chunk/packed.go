@@ -123,15 +123,12 @@ func (p *packed) sumPortable(from, to int) (sum int64) {
 	return sum
 }
 
-// addEveryPortable sets out[i] to base plus item from + i*every, times a sign, plus what it was if that is to be kept. The list has Slack.
-func (p *packed) addEveryPortable(out []int32, from, every int, base, sign int32, keep bool) {
-	if !keep {
-		clear(out)
-	}
+// addEveryPortable adds to out[i] a base, and item from + i*every times a sign. The list has Slack.
+func (p *packed) addEveryPortable(out []int32, from, every int, base, sign int32) {
 	// Inverting an item's bits takes it from the mask.
 	list, mask, bit, stride := p.bytes, uint32(lowBits[uint8(p.width)]), uint(from)*p.width, uint(every)*p.width
 	invert := uint64(int64(sign) >> 63)
-	base = sign*base - int32(mask&uint32(invert))
+	base -= int32(mask & uint32(invert))
 	for ; len(out) >= 4 && 3*stride+p.width <= 57; out, bit = out[4:], bit+4*stride {
 		a := bitsAt(list, bit) ^ invert
 		b := a >> (stride & 63)

@@ -3,6 +3,7 @@ package chunk
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -109,23 +110,61 @@ func (p *patched) accumulate(from int, sum int64, out []int64) {
 	}
 }
 
-// addEvery sets out[i] to item from + i*every, times a sign, plus what it was if that is to be kept.
-// out is not empty, and has room for wideLanes more, which may be overwritten.
-func (p *patched) addEvery(out []int32, from, every int, sign int32, keep bool) {
-	items := p.items()
-	items.addEvery(out, from, every, int32(p.base), sign, keep)
-	if p.patches == 0 {
-		return
+// addEvery adds item from + i*every, times a sign, to out[i]. out is not empty, and has room for wideLanes more.
+func (p *patched) addEvery(out []int32, from, every int, sign int32) {
+	if p.width != 0 || p.base != 0 {
+		items := p.items()
+		items.addEvery(out, from, every, sign*int32(p.base), sign)
 	}
-	perStep := uint64(math.MaxUint32/uint32(every)) + 1 // times which a place is divided
+	if p.patches != 0 {
+		p.addPatches(out, from, every, sign)
+	}
+}
+
+// A stride turns the places of a list into steps of so many, without a division.
+type stride struct {
+	every   int
+	inverse uint64
+}
+
+func strideOf(every int) stride { return stride{every, uint64(math.MaxUint32/uint32(every)) + 1} }
+
+// step returns the last one that is not after a place, and all ones if it is before. A branch would be taken at random.
+func (s stride) step(place int) (i int, missed int32) {
+	i = int(uint64(place) * s.inverse >> 32)
+	return i, int32((i*s.every - place) >> 63)
+}
+
+// addPatches is the part of addEvery that is about the patches' excesses.
+func (p *patched) addPatches(out []int32, from, every int, sign int32) {
+	s := strideOf(every)
 	for patch := p.patchesBefore(from); patch < p.patchCount(); patch++ {
-		at := p.place(patch) - from
-		i := int(uint64(at) * perStep >> 32)
+		i, missed := s.step(p.place(patch) - from)
 		if i >= len(out) {
 			return
 		}
-		out[i] += sign * int32(p.excess(patch)) &^ int32((i*every-at)>>63) // a branch would be taken at random
+		out[i] += sign * int32(p.excess(patch)) &^ missed
 	}
+}
+
+// addAndListPatches is addPatches for out[first:]. It appends to a list where in out it has added one.
+func (p *patched) addAndListPatches(out []int32, first, from, every int, sign int32, list []int32) []int32 {
+	s, start, n := strideOf(every), len(list), len(list)
+	list = slices.Grow(list, p.patchCount())[:n+p.patchCount()]
+	for patch := p.patchesBefore(from); patch < p.patchCount(); patch++ {
+		_, missed := s.step(p.place(patch) - from)
+		list[n] = int32(patch)
+		n += int(1 + missed)
+	}
+	for at := start; at < n; at++ {
+		i, _ := s.step(p.place(int(list[at])) - from)
+		if i += first; i >= len(out) {
+			return list[:at]
+		}
+		out[i] += sign * int32(p.excess(int(list[at])))
+		list[at] = int32(i)
+	}
+	return list[:n]
 }
 
 // A patchedEncoder is scratch space.

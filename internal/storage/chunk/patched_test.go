@@ -49,19 +49,17 @@ func TestAPatchedListGivesBackItsItems(t *testing.T) {
 		items.accumulatePortable(from, base, 7, twin)
 		require.Equal(t, twin, got)
 
-		every, sign, keep := 1+rng.IntN(1<<rng.IntN(5)), int32(1-2*rng.IntN(2)), rng.IntN(2) == 0
+		every, sign := 1+rng.IntN(1<<rng.IntN(5)), int32(1-2*rng.IntN(2))
 		n := (len(want) + every - 1) / every
-		sums, added, twinAdded := make([]int32, n), roomy32(nil, n), make([]int32, n)
-		for i := range sums {
-			if sums[i], added[i] = sign*int32(want[i*every]), int32(i); keep {
-				sums[i] += int32(i)
-			}
+		sums, added, twinAdded := make([]int32, n+wideLanes), roomy32(nil, n), make([]int32, n)
+		for i := range added {
+			sums[i], added[i] = sign*int32(want[i*every])+int32(i), int32(i)
 		}
-		p.addEvery(added, from, every, sign, keep)
-		require.Equal(t, sums, added)
+		p.addEvery(added, from, every, sign)
+		require.Equal(t, sums, added[:n+wideLanes])
 		copy(twinAdded, added)
-		items.addEvery(added, from, every, 5, sign, keep)
-		items.addEveryPortable(twinAdded, from, every, 5, sign, keep)
+		items.addEvery(added, from, every, 5, sign)
+		items.addEveryPortable(twinAdded, from, every, 5, sign)
 		require.Equal(t, twinAdded, added)
 	}
 }

@@ -1,213 +1,350 @@
 package chunk
 
-import "math"
+import (
+	"math"
+	"slices"
 
-// Rises are the windows of a Stretch that lies in a table of small whole numbers, as most counters' tables are.
-// Those add up without rounding, so a window's change is the sum of its cells' rises, and no value is ever formed.
-// That takes a sixth of the instructions, since it is done in 32 bits, and for short windows reads only their own cells.
+	"github.com/fanoutdb/fanout/internal/base/steps"
+)
+
+// Rises finds the change in each of many windows, from a series' tables of small whole numbers, as most counters' tables are.
+// Those add up without rounding, so a window's change is the sum of its cells' rises, and no value is ever formed. That is done
+// in 32 bits, and each table adds its share to one list, so a window that spans two tables costs next to nothing more.
+//
+// Its results are valid until its next Find. The zero value is ready.
 type Rises struct {
+	// From and To bound the windows that were found. The lists have an item for each of those, and all else counts them from From.
+	// Each list has room for vector code to read past it.
+	From, To int
 	// Changes has each window's last value less its first, plus the value before each of its drops.
-	// It may be wrong for a window that is Odd. Like Befores and Afters, it has room for vector code to read past it.
 	Changes []int32
-	// Befores and Afters stand in for the Stretch's Before and After where many windows differ from those, and are otherwise empty.
-	// The Stretch's Gaps then suffices only for the windows for which GapsSuffice says so.
+	// Before is the usual time from a window's start to its first sample, and After from its last sample to its end.
+	// Gaps bounds the gaps between any window's samples: see GapsSuffice.
+	Before, After, Gaps int64
+	// Befores and Afters have how far each window's times are above the usual. They are zero unless the window is Uneven or Odd.
+	// In a window with under two samples, the two times add up to its width or more.
 	Befores, Afters []int32
-	// Odd are the windows for which Window must be asked, in no order.
-	Odd []int32
+	Uneven          Range
+	Odd             []int32 // in no order
+	// Lows has the windows whose first value may be so near zero that it matters.
+	Lows []Low
 
-	table                    *table
-	start, every, cells      int // the boundary at which the first window starts; cells in a step; cells in a window
-	lead                     int64
-	drops                    []tableDrop
+	// Boundaries are numbered so that window i starts a lead before boundary i*every, and ends so many cells after that.
+	every, cells int
+	lead, origin int64 // origin is the time of boundary 0
+	parts        []part
+
 	totals, bridges, behinds []int32 // scratch
 }
 
+// A Low is a window's first value.
+type Low struct {
+	Window int
+	First  int64
+}
+
+// A part is one of some tables, each of which begins in the cell in which the one before ends, or in the next.
+type part struct {
+	*tableHeader
+	shift         int   // the number of its boundary 0
+	from, through int   // the boundaries that end the cells of its first sample and of its last
+	jump          int64 // from the last value of the part before to its first, or from zero if that is a drop
+}
+
+func (p *part) firstTime() int64 { return p.minT + int64(p.firstT) }
+func (p *part) lastTime() int64  { return p.minT + int64(p.lastT) }
+
 const (
-	// fewOddTimes is the most patches of a table's times for which asking for each odd window beats timing all windows.
-	fewOddTimes = 16
 	// wideLanes is how many 32-bit items the vector code takes at once.
 	wideLanes = 16
+	// longest bounds a step, a window and a table, so that times within them fit in 32 bits.
+	longest = 1 << 30
+	// fewOverhangs is the most windows that are found where they reach beyond one end of the tables. Those take a while
+	// each, so more are left to a Seeker.
+	fewOverhangs = 8
 )
 
 func roomy32(list []int32, n int) []int32 { return resize(list, n+2*wideLanes)[:n] }
 
-// risesOfTable is stretchOfTable for a table of small whole numbers, and reports whether k.table is one.
-func (k *Seeker) risesOfTable(from, to int) bool {
-	t, s, r := &k.table, &k.stretch, &k.rises
-	width := k.last.Start - k.first.Start
-	cells := int64(uint64(width) / CellMillis)
-	if cells*int64(t.steepest) > math.MaxInt32 || !k.wantDrops && t.dropCount > 0 {
+// Size returns roughly the bytes that r holds.
+func (r *Rises) Size() int64 { return int64(48*cap(r.Changes) + 4*cap(r.totals)) }
+
+// Find reads those of the windows (t-width, t] at the steps t of g that have samples of only some consecutive tables of s, and reports
+// whether it has found any. The tables reach as far as the windows need. Unless s is a counter, it reads no table that has a drop.
+func (r *Rises) Find(s *Series, g steps.Grid, width int64, counter bool) bool {
+	r.forget()
+	if width >= longest || g.Step >= longest || g.End()-g.Start >= longest*CellMillis {
 		return false
 	}
-	r.start, r.lead, r.every = k.first.inTable(t)
-	r.table, r.cells, r.drops, r.Odd = t, int(cells), t.drops(), r.Odd[:0]
-	behind, ahead := &t.columns[behinds], &t.columns[aheads]
-	bridged := behind.base >= r.lead
-	s.From, s.To, s.Rises = from, to, r
-	s.Before, s.After, s.Gaps = r.lead-behind.base, behind.base, cells*int64(t.fullest)
-	if bridged {
-		s.Before = r.lead + ahead.base
+	r.every, r.cells, r.lead = max(int(uint64(g.Step)/CellMillis), 1), int(uint64(width)/CellMillis), int64(uint64(width)%CellMillis)
+	r.origin = g.Start - width + r.lead
+	earlier, later := r.findParts(s, g.End(), counter)
+	if len(r.parts) == 0 {
+		return false
 	}
-	if r.lead == 0 {
-		s.Gaps--
+
+	r.From, r.To = g.Before(earlier+width), g.Before(later)
+	inside := Range{max(r.stepsBefore(r.parts[0].from), r.From), min(r.stepsBefore(r.parts[len(r.parts)-1].through+1-r.cells), r.To)}
+	if inside.From-r.From > fewOverhangs {
+		r.From = inside.From
 	}
-	r.sumRises(to - from)
-	if behind.width|ahead.width == 0 && behind.patchCount()+ahead.patchCount() <= fewOddTimes && GapsSuffice(s.Gaps, width, s.Before, s.After) {
-		if bridged {
-			r.addBridges(r.Changes, -1, true)
-		}
-		r.Befores, r.Afters = r.Befores[:0], r.Afters[:0]
-		r.noteOddTimes(bridged)
-	} else {
-		r.timeAll()
+	if r.To-inside.To > fewOverhangs {
+		r.To = inside.To
 	}
-	for _, l := range t.lows() {
-		// Only the last of its windows have a change.
-		for i := r.stepsBefore(max(int(l.from), int(l.through)-r.cells+1) - r.start); i < len(r.Changes) && r.start+i*r.every <= int(l.through); i++ {
-			r.Odd = append(r.Odd, int32(i))
-		}
+	n := r.To - r.From
+	if n <= 0 {
+		return false
 	}
+	r.origin += int64(r.From*r.every) * CellMillis
+	for i := range r.parts {
+		p, by := &r.parts[i], r.From*r.every
+		p.shift, p.from, p.through = p.shift-by, p.from-by, p.through-by
+	}
+	if cap(r.Changes) < n+2*wideLanes {
+		room := g.Len + 2*wideLanes
+		r.Changes, r.Befores, r.Afters = make([]int32, room), make([]int32, room), make([]int32, room)
+	}
+	r.Changes, r.Befores, r.Afters = r.Changes[:n], r.Befores[:n], r.Afters[:n]
+	r.sumRises()
+	r.findEdges()
+	r.findLows()
 	return true
 }
 
-// stepsBefore counts the multiples of r.every, from 0 on, that are below so many cells.
-func (r *Rises) stepsBefore(cells int) int {
-	return int(uint32(max(cells, 0)+r.every-1) / uint32(r.every))
+// forget leaves zeros in Befores and Afters.
+func (r *Rises) forget() {
+	befores, afters := r.Befores, r.Afters
+	for _, i := range r.Odd {
+		befores[i], afters[i] = 0, 0
+	}
+	if u := r.Uneven; u.From < u.To {
+		clear(befores[u.From:u.To])
+		clear(afters[u.From:u.To])
+	}
+	r.Odd, r.Lows, r.Uneven = r.Odd[:0], r.Lows[:0], Range{}
 }
 
-// sumRises sets n Changes to the rise from the sample behind each window's start.
-func (r *Rises) sumRises(n int) {
-	r.Changes = roomy32(r.Changes, n)
-	changes, column := r.Changes, &r.table.columns[rises]
+// findParts sets the parts and Gaps. It returns the last time of the series' pieces before them, and the first of those after.
+func (r *Rises) findParts(s *Series, maxt int64, counter bool) (earlier, later int64) {
+	earlier, later = math.MinInt64, math.MaxInt64
+	tables := s.Tables
+	for len(tables) > 0 && (tables[0].MaxT <= r.origin-r.lead || headerOf(tables[0].Data).steepest == notWhole) {
+		earlier, tables = tables[0].MaxT, tables[1:]
+	}
+	if len(s.T) > 0 {
+		later = s.T[0]
+	}
+	for i := 0; i < len(s.Chunks) && len(tables) > 0; i++ {
+		if c := &s.Chunks[i]; c.MinT > tables[0].MinT {
+			later = c.MinT
+			break
+		}
+		earlier = max(earlier, s.Chunks[i].MaxT)
+	}
+
+	var fullest, steepest, jumps int64
+	parts := resize(r.parts, len(tables))
+	n := 0
+	for ; n < len(tables) && tables[n].MinT < later && tables[n].MinT <= maxt; n++ {
+		p, h := &parts[n], headerOf(tables[n].Data)
+		p.tableHeader, p.jump = h, 0
+		p.shift, p.from, p.through = r.boundaryFrom(h.minT), r.boundaryFrom(p.firstTime()), r.boundaryFrom(p.lastTime())
+		drops, samples := h.dropCount > 0, int64(h.fullest)
+		if n > 0 {
+			before := &parts[n-1]
+			// A lead may take in only one sample, and a table cannot know of those before it.
+			if p.from > before.through+1 || r.time(p.from)-before.lastTime() < r.lead {
+				break
+			}
+			if p.jump = h.first - before.last; p.jump < 0 {
+				p.jump, drops = h.first, true
+			}
+			if p.from == before.through {
+				samples = max(samples, before.columns[counts].at(p.from-before.shift)+h.columns[counts].at(p.from-p.shift))
+			}
+		}
+		steepest, jumps = max(steepest, int64(h.steepest)), jumps+p.jump
+		if h.steepest == notWhole || int64(r.cells+n)*steepest+jumps > math.MaxInt32 || drops && !counter || h.length >= longest || p.from == p.through {
+			break
+		}
+		fullest = max(fullest, samples)
+	}
+	if n < len(tables) {
+		later = min(later, tables[n].MinT)
+	}
+	r.parts, r.Gaps = parts[:n], int64(r.cells)*fullest
+	if r.lead == 0 {
+		r.Gaps--
+	}
+	return earlier, later
+}
+
+// boundaryFrom returns the first one that is not earlier than t, which is in a table that ends after the first window starts.
+func (r *Rises) boundaryFrom(t int64) int {
+	const tableCells = math.MaxUint32/CellMillis + 2
+	return int(uint64(t-r.origin+(tableCells+1)*CellMillis-1)/CellMillis) - tableCells
+}
+
+func (r *Rises) time(boundary int) int64 { return r.origin + int64(boundary)*CellMillis }
+
+// stepsBefore counts the multiples of r.every, from 0 on, that are below a boundary.
+func (r *Rises) stepsBefore(boundary int) int {
+	return int(uint32(max(boundary, 0)+r.every-1) / uint32(r.every))
+}
+
+// starting returns the windows that start at the boundaries from one up to, but not including, another.
+func (r *Rises) starting(from, to int) Range {
+	return Range{r.stepsBefore(from), min(r.stepsBefore(to), len(r.Changes))}
+}
+
+// sumRises sets each of Changes to the rise from the sample behind the window's start.
+func (r *Rises) sumRises() {
 	const fewCells, manyCells = 4, 48
+	changes := r.Changes
 	switch {
 	case r.cells <= fewCells:
-		for c := range r.cells {
-			column.addEvery(changes, r.start+1+c, r.every, 1, c > 0)
+		clear(changes)
+		for i := range r.parts {
+			p := &r.parts[i]
+			for cell := 1; cell <= r.cells; cell++ {
+				if w := r.starting(p.from-cell, p.through+1-cell); w.From < w.To {
+					p.columns[rises].addEvery(changes[w.From:w.To], w.From*r.every+cell-p.shift, r.every, 1)
+				}
+			}
 		}
 	case r.every >= max(r.cells, manyCells):
 		for i := range changes {
-			changes[i] = int32(column.sum(r.start+i*r.every+1, r.start+i*r.every+1+r.cells))
+			changes[i] = int32(r.sum(rises, i))
 		}
 	default:
-		r.totals = roomy32(r.totals, (n-1)*r.every+r.cells+1)
-		column.addEvery(r.totals, r.start, 1, 1, false)
-		differences(changes, r.totals, r.every, r.cells)
+		r.totals = roomy32(r.totals, (len(changes)-1)*r.every+r.cells+1)
+		clear(r.totals)
+		for i := range r.parts {
+			p := &r.parts[i]
+			if from, to := max(p.from, 0), min(p.through+1, len(r.totals)); from < to {
+				p.columns[rises].addEvery(r.totals[from:to], from-p.shift, 1, 1)
+			}
+		}
+		runningTotals(r.totals)
+		for i, totals, every, cells := 0, r.totals, r.every, r.cells; i < len(changes); i++ {
+			changes[i] = totals[i*every+cells] - totals[i*every]
+		}
 	}
-	for _, d := range r.drops {
-		r.addToStarts(changes, int(d.cell)-r.cells, int(d.cell), int32(int64(d.from)))
+	for i := range r.parts {
+		p := &r.parts[i]
+		if p.jump != 0 {
+			addTo(changes, r.starting(p.from-r.cells, p.from), int32(p.jump))
+		}
+		for _, d := range p.drops() {
+			cell := p.shift + int(d.cell)
+			addTo(changes, r.starting(cell-r.cells, cell), int32(int64(d.from)))
+		}
 	}
 }
 
-// differences turns rises into their running totals, which may wrap. It sets out[i] to the sum of so many rises after number i*every.
-func differences(out, rises []int32, every, cells int) {
+func addTo(list []int32, w Range, x int32) {
+	for i := w.From; i < w.To; i++ {
+		list[i] += x
+	}
+}
+
+// runningTotalsPortable adds to each item of a roomy list all those before it. The totals may wrap.
+func runningTotalsPortable(list []int32) {
 	var sum int32
-	for rest := rises[:(len(rises)+3)&^3]; len(rest) >= 4; rest = rest[4:] {
+	for rest := list[:(len(list)+3)&^3]; len(rest) >= 4; rest = rest[4:] {
 		first := sum + rest[0]
 		second := first + rest[1]
 		third := second + rest[2]
 		sum = third + rest[3]
 		rest[0], rest[1], rest[2], rest[3] = first, second, third, sum
 	}
-	for i := range out {
-		out[i] = rises[i*every+cells] - rises[i*every]
-	}
 }
 
-// addBridges adds the rise across each window's start, times a sign, to a list or else to zeros.
-func (r *Rises) addBridges(list []int32, sign int32, keep bool) {
-	r.table.columns[bridges].addEvery(list, r.start, r.every, sign, keep)
-	for _, d := range r.drops {
-		if d.bridged < d.cell {
-			r.addToStarts(list, int(d.bridged), int(d.cell), sign*int32(int64(d.from)))
+// sum adds up a column over the cells of a window.
+func (r *Rises) sum(column, window int) (sum int64) {
+	start := window * r.every
+	for i := range r.parts {
+		p := &r.parts[i]
+		if from, through := max(p.from, start+1), min(p.through, start+r.cells); from <= through {
+			sum += p.columns[column].sum(from-p.shift, through+1-p.shift)
+		}
+	}
+	return sum
+}
+
+// Times returns the time from a window's start to its first sample, and from its last sample to its end.
+func (r *Rises) Times(window int) (before, after int64) {
+	return r.Before + int64(r.Befores[window]), r.After + int64(r.Afters[window])
+}
+
+// isBridged reports whether a window's first sample is ahead of the boundary at which it starts.
+func (r *Rises) isBridged(window int) bool { return r.Before+int64(r.Befores[window]) > r.lead }
+
+// CountGaps counts those between the samples of a window that has any.
+func (r *Rises) CountGaps(window int) int64 {
+	gaps := r.sum(counts, window)
+	if r.isBridged(window) {
+		gaps--
+	}
+	return gaps
+}
+
+// findLows fills Lows.
+func (r *Rises) findLows() {
+	for i := range r.starting(0, r.parts[0].from).To {
+		r.Lows = append(r.Lows, Low{i, r.parts[0].first})
+	}
+	for i := range r.parts {
+		p := &r.parts[i]
+		within := p.through // windows that start before this have no sample of a later part
+		if i+1 < len(r.parts) {
+			next := &r.parts[i+1]
+			within = max(next.from-r.cells, p.from)
+			r.findLowsBetween(p, next, r.starting(within, next.from))
+		}
+		for _, l := range p.lows() {
+			// Only the last of its windows have a change.
+			w := r.starting(max(p.shift+max(int(l.from), int(l.through)-r.cells+1), p.from), min(p.shift+int(l.through)+1, within))
+			for i := w.From; i < w.To; i++ {
+				first := l.values[0]
+				if r.isBridged(i) {
+					first = l.values[1]
+				}
+				if first != notLow && r.Changes[i] != 0 {
+					r.Lows = append(r.Lows, Low{i, int64(first)})
+				}
+			}
 		}
 	}
 }
 
-// addToStarts adds x for each window that starts at a boundary from one up to, but not including, another.
-func (r *Rises) addToStarts(list []int32, from, to int, x int32) {
-	for i := r.stepsBefore(from - r.start); i < len(list) && r.start+i*r.every < to; i++ {
-		list[i] += x
-	}
-}
-
-// noteOddTimes lists the windows at whose edges the times are patched, but for patches that change nothing.
-func (r *Rises) noteOddTimes(bridged bool) {
-	behind, ahead := &r.table.columns[behinds], &r.table.columns[aheads]
-	note := func(start int) {
-		if i, ok := stepAt(start-r.start, r.every); ok && i < len(r.Changes) {
-			r.Odd = append(r.Odd, int32(i))
+// findLowsBetween is for windows that start in one part and end in a later one, which may rise faster than the first one's lows allow for.
+func (r *Rises) findLowsBetween(p, next *part, w Range) {
+	for i := w.From; i < w.To; i++ {
+		change, start, bridged := int64(r.Changes[i]), i*r.every-p.shift, r.isBridged(i)
+		if change == 0 {
+			continue
 		}
-	}
-	for patch := range behind.patchCount() {
-		note(behind.place(patch) - r.cells)
-		if r.lead > 0 && (!bridged || behind.base+behind.excess(patch) < r.lead) {
-			note(behind.place(patch))
+		// The window gets from its first value to the next peak by no more than its change.
+		first, exact := p.last-change, false
+		if bridged && start == p.through-p.shift {
+			first, exact = next.first, true
+		} else if at := slices.IndexFunc(p.drops(), func(d tableDrop) bool { return int(d.cell) > start }); at >= 0 {
+			d := &p.drops()[at]
+			if first = int64(d.from) - change; int(d.bridged) <= start {
+				first = 0
+			}
 		}
-	}
-	for patch := 0; bridged && patch < ahead.patchCount(); patch++ {
-		note(ahead.place(patch))
-	}
-}
-
-// timeAll fills Befores and Afters, and completes Changes.
-func (r *Rises) timeAll() {
-	t, n := r.table, len(r.Changes)
-	r.Befores, r.Afters = roomy32(r.Befores, n), roomy32(r.Afters, n)
-	t.columns[aheads].addEvery(r.Befores, r.start, r.every, 1, false)
-	t.columns[behinds].addEvery(r.Afters, r.start+r.cells, r.every, 1, false)
-	if r.lead == 0 {
-		r.addBridges(r.Changes, -1, true)
-		return
-	}
-	r.bridges, r.behinds = roomy32(r.bridges, n), roomy32(r.behinds, n)
-	r.addBridges(r.bridges, 1, false)
-	if r.cells == r.every { // Each window starts where the one before ends.
-		r.behinds[0] = int32(t.columns[behinds].at(r.start))
-		copy(r.behinds[1:], r.Afters)
-	} else {
-		t.columns[behinds].addEvery(r.behinds, r.start, r.every, 1, false)
-	}
-	r.chooseFirsts()
-}
-
-// chooseFirstsPortable has each window begin with the sample behind its boundary if the lead takes that in, and else with the one ahead.
-func (r *Rises) chooseFirstsPortable() {
-	n, lead := len(r.behinds), int32(r.lead)
-	befores, changes, bridges := r.Befores[:n], r.Changes[:n], r.bridges[:n]
-	for i, behind := range r.behinds {
-		ahead := (lead - 1 - behind) >> 31 // no branch: it would be taken at random where scrapes keep to no grid
-		befores[i], changes[i] = lead-behind+(befores[i]+behind)&ahead, changes[i]-bridges[i]&ahead
-	}
-}
-
-// Window returns all that is needed to extrapolate window i. Its gaps may be just a bound that suffices, and
-// its first value is infinite unless that is near enough to zero to matter.
-func (r *Rises) Window(i int) (before, after, gaps int64, first, change float64) {
-	t, start := r.table, r.start+i*r.every
-	end, bridged := start+r.cells, true
-	if r.lead > 0 {
-		before = r.lead - t.columns[behinds].at(start)
-		bridged = before <= 0
-	}
-	sum, skipped := t.columns[rises].sum(start+1, end+1), int64(0)
-	if bridged {
-		before, sum, skipped = r.lead+t.columns[aheads].at(start), sum-t.columns[bridges].at(start), 1
-	}
-	for _, d := range r.drops {
-		if start < int(d.cell) && int(d.cell) <= end && !(bridged && int(d.bridged) <= start) {
-			sum += int64(d.from)
+		before, after := r.Times(i)
+		if sampled := int64(r.cells)*CellMillis + r.lead - before - after; float64(first)*float64(sampled) > 2*float64(change*before) {
+			continue
 		}
-	}
-	after, gaps = t.columns[behinds].at(end), int64(r.cells)*int64(t.fullest)-skipped
-	if !GapsSuffice(gaps, int64(r.cells)*CellMillis+r.lead, before, after) {
-		gaps = t.columns[counts].sum(start+1, end+1) - skipped
-	}
-	first = math.Inf(1)
-	for _, l := range t.lows() {
-		if value := l.values[skipped]; int(l.from) <= start && start <= int(l.through) && value != notLow {
-			first = float64(value)
+		if !exact {
+			t := table{tableHeader: p.tableHeader, boundaries: p.through + 1 - p.shift}
+			if first = t.integerBy(start); bridged {
+				first += p.columns[bridges].at(start)
+			}
 		}
+		r.Lows = append(r.Lows, Low{i, first})
 	}
-	return before, after, gaps, first, float64(sum)
 }

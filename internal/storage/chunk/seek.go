@@ -39,7 +39,6 @@ type Seeker struct {
 	frames      frames
 	table       table
 	unpacked    unpacked
-	rises       Rises
 	stretch     Stretch
 	ts          []int64
 	vs          []float64
@@ -47,7 +46,7 @@ type Seeker struct {
 
 // Size returns roughly the bytes that k holds.
 func (k *Seeker) Size() int64 {
-	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 24*cap(k.rises.Changes) + 4*cap(k.rises.totals) + 8*(cap(k.ts)+cap(k.vs)))
+	return int64(64*cap(k.Last.T) + 16*cap(k.Drops) + 8*columnCount*cap(k.unpacked.integers) + 8*(cap(k.ts)+cap(k.vs)))
 }
 
 // A sample is one item of Samples.
@@ -90,8 +89,14 @@ func (k *Seeker) Latest(s *Series, g steps.Grid, width int64) {
 func (k *Seeker) visit(s *Series, mint int64, take func(*Stretch)) {
 	maxt := k.last.End()
 	k.Drops, k.latest, k.nextRank = k.Drops[:0], nothingBefore, 0
-	mint = max(mint, s.Floor)
 	tables := s.Tables
+	for len(tables) > 0 && tables[0].MaxT < mint {
+		tables = tables[1:]
+	}
+	for len(tables) > 0 && tables[len(tables)-1].MinT > maxt {
+		tables = tables[:len(tables)-1]
+	}
+	mint = max(mint, s.Floor)
 	for i := range s.Chunks {
 		if len(tables) > 0 {
 			tables = k.visitTables(tables, s.Chunks[i].MinT, take)

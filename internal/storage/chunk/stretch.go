@@ -9,8 +9,6 @@ type Stretch struct {
 	// Odd has a bit for each window from From on that is not like the rest. Only for those does
 	// the Seeker have First and Last, whose ranks may then also be just a bound.
 	Odd []uint64
-	// Rises, unless it is nil, stands in for Odd and for the values.
-	Rises *Rises
 
 	// The integers of window From+i are item i*every of these. Its first is firsts plus bridges, if there are any.
 	// Each list has room for 2*lanes more.

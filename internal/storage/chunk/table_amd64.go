@@ -67,38 +67,38 @@ func (c *crossing) choose(lead int64) {
 	}
 }
 
-// addEvery may write wideLanes past out.
-func (p *packed) addEvery(out []int32, from, every int, base, sign int32, keep bool) {
+// addEvery may add zeros to wideLanes items past out.
+func (p *packed) addEvery(out []int32, from, every int, base, sign int32) {
 	// Each item must lie in four bytes, and all that are taken at once in two vectors.
 	const widest, reach = 32 - 7, 8*(Slack-4) - 7
 	switch stride := every * int(p.width); {
 	case !hasAVX512 && cpu.X86.HasAVX2 && p.width <= widest && stride <= 32: // four in 16 bytes
-		addEveryAVX2(p, &out[0], len(out), from, every, base, sign, keep)
+		addEveryAVX2(p, &out[0], len(out), from, every, base, sign)
 	case !hasAVX512 || p.width > widest || (lanes-1)*stride > reach:
-		p.addEveryPortable(out, from, every, base, sign, keep)
+		p.addEveryPortable(out, from, every, base, sign)
 	case (wideLanes-1)*stride > reach:
-		addEveryAVX512(p, &out[0], len(out), from, every, lanes, base, sign, keep)
+		addEveryAVX512(p, &out[0], len(out), from, every, lanes, base, sign)
 	default:
-		addEveryAVX512(p, &out[0], len(out), from, every, wideLanes, base, sign, keep)
+		addEveryAVX512(p, &out[0], len(out), from, every, wideLanes, base, sign)
 	}
 }
 
-func (r *Rises) chooseFirsts() {
-	if hasAVX512 {
-		chooseFirstsAVX512(r)
+func runningTotals(list []int32) {
+	if cpu.X86.HasAVX2 {
+		runningTotalsAVX2(&list[0], len(list))
 	} else {
-		r.chooseFirstsPortable()
+		runningTotalsPortable(list)
 	}
 }
 
 //go:noescape
-func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32, keep bool)
+func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32)
 
 //go:noescape
-func addEveryAVX2(p *packed, out *int32, n, from, every int, base, sign int32, keep bool)
+func addEveryAVX2(p *packed, out *int32, n, from, every int, base, sign int32)
 
 //go:noescape
-func chooseFirstsAVX512(r *Rises)
+func runningTotalsAVX2(list *int32, n int)
 
 //go:noescape
 func sumAVX512(p *packed, from, n int) int64

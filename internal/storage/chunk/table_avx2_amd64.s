@@ -18,10 +18,10 @@ GLOBL lanes<>(SB), RODATA|NOPTR, $8
 	VPXOR       Y4, Y0, Y0             \
 	VPADDD      Y5, Y0, Y0
 
-// func addEveryAVX2(p *packed, out *int32, n, from, every int, base, sign int32, keep bool)
+// func addEveryAVX2(p *packed, out *int32, n, from, every int, base, sign int32)
 //
 // Its registers are those of addEveryAVX512.
-TEXT ·addEveryAVX2(SB), NOSPLIT, $0-49
+TEXT ·addEveryAVX2(SB), NOSPLIT, $0-48
 	MOVQ  p+0(FP), BX
 	MOVQ  out+8(FP), DI
 	MOVQ  packed_width(BX), CX
@@ -58,32 +58,58 @@ TEXT ·addEveryAVX2(SB), NOSPLIT, $0-49
 
 	MOVL  sign+44(FP), AX
 	MOVL  base+40(FP), R8
-	IMULL AX, R8
 	SARL  $31, AX
 	SUBL  AX, R8
 	BROADCAST(AX, X4, Y4)
 	BROADCAST(R8, X5, Y5)
 	MOVQ  n+16(FP), CX
-	CMPB  keep+48(FP), $0
-	JNE   add
+	SUBQ  $8, CX
+	JLE   last
 
-set:
-	GATHER
-	VMOVDQU Y0, (DI)
-	ADDQ    DX, SI
-	ADDQ    $32, DI
-	SUBQ    $8, CX
-	JGT     set
-	VZEROUPPER
-	RET
-
-add:
+loop:
 	GATHER
 	VPADDD  (DI), Y0, Y0
 	VMOVDQU Y0, (DI)
 	ADDQ    DX, SI
 	ADDQ    $32, DI
 	SUBQ    $8, CX
-	JGT     add
+	JGT     loop
+
+last:
+	GATHER
+	ADDL      $8, CX
+	BROADCAST(CX, X1, Y1)
+	VPMOVZXBD lanes<>(SB), Y2
+	VPCMPGTD  Y2, Y1, Y1
+	VPAND     Y1, Y0, Y0
+	VPADDD    (DI), Y0, Y0
+	VMOVDQU   Y0, (DI)
+	VZEROUPPER
+	RET
+
+// func runningTotalsAVX2(list *int32, n int)
+TEXT ·runningTotalsAVX2(SB), NOSPLIT, $0-16
+	MOVQ  list+0(FP), DI
+	MOVQ  n+8(FP), CX
+	MOVL  $7, AX
+	BROADCAST(AX, X3, Y3)
+	VPXOR Y2, Y2, Y2 // the total so far
+
+loop:
+	VMOVDQU    (DI), Y0
+	VPSLLDQ    $4, Y0, Y1
+	VPADDD     Y1, Y0, Y0
+	VPSLLDQ    $8, Y0, Y1
+	VPADDD     Y1, Y0, Y0
+	VPSHUFD    $0xff, Y0, Y1
+	VPERM2I128 $0x08, Y1, Y1, Y1
+	VPADDD     Y1, Y0, Y0
+	VPADDD     Y2, Y0, Y1
+	VMOVDQU    Y1, (DI)
+	VPERMD     Y0, Y3, Y0
+	VPADDD     Y0, Y2, Y2
+	ADDQ       $32, DI
+	SUBQ       $8, CX
+	JGT        loop
 	VZEROUPPER
 	RET

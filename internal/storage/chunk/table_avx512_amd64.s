@@ -287,8 +287,8 @@ GLOBL wideLanes<>(SB), RODATA|NOPTR, $16
 	VPTERNLOGD $0x9a, Z4, Z3, Z0  \
 	VPADDD     Z5, Z0, Z0
 
-// func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32, keep bool)
-TEXT ·addEveryAVX512(SB), NOSPLIT, $0-57
+// func addEveryAVX512(p *packed, out *int32, n, from, every, atOnce int, base, sign int32)
+TEXT ·addEveryAVX512(SB), NOSPLIT, $0-56
 	MOVQ  p+0(FP), BX
 	MOVQ  out+8(FP), DI
 	MOVQ  n+16(FP), CX
@@ -323,72 +323,39 @@ TEXT ·addEveryAVX512(SB), NOSPLIT, $0-57
 	// An item is negated by inverting its bits, by Z4, and adding 1, to the base.
 	MOVL         sign+52(FP), AX
 	MOVL         base+48(FP), R8
-	IMULL        AX, R8
 	SARL         $31, AX
 	SUBL         AX, R8
 	VPBROADCASTD AX, Z4
 	VPBROADCASTD R8, Z5
-	CMPB         keep+56(FP), $0
-	JNE          add
+	CMPQ         R9, $16
+	JNE          eight
 
-set:
-	GATHER
-	VMOVDQU32 Z0, (DI)
-	ADDQ      DX, SI
-	LEAQ      (DI)(R9*4), DI
-	SUBQ      R9, CX
-	JGT       set
-	VZEROUPPER
-	RET
-
-add:
-	CMPQ R9, $16
-	JNE  addEight
-
-addSixteen:
+sixteen:
 	GATHER
 	VPADDD    (DI), Z0, Z0
+	CMPQ      CX, $16
+	JLE       last
 	VMOVDQU32 Z0, (DI)
 	ADDQ      DX, SI
 	ADDQ      $64, DI
 	SUBQ      $16, CX
-	JGT       addSixteen
-	VZEROUPPER
-	RET
+	JMP       sixteen
 
-addEight:
+eight:
 	GATHER
 	VPADDD  (DI), Y0, Y0
+	CMPQ    CX, $8
+	JLE     last
 	VMOVDQU Y0, (DI)
 	ADDQ    DX, SI
 	ADDQ    $32, DI
 	SUBQ    $8, CX
-	JGT     addEight
-	VZEROUPPER
-	RET
+	JMP     eight
 
-// func chooseFirstsAVX512(r *Rises)
-TEXT ·chooseFirstsAVX512(SB), NOSPLIT, $0-8
-	MOVQ         r+0(FP), BX
-	MOVQ         Rises_Befores(BX), R8
-	MOVQ         Rises_Changes(BX), R9
-	MOVQ         Rises_bridges(BX), R10
-	MOVQ         Rises_behinds(BX), R11
-	MOVQ         (Rises_behinds+8)(BX), CX
-	VPBROADCASTD Rises_lead(BX), Z4
-	XORQ         DX, DX
-
-loop:
-	VMOVDQU32 (R11)(DX*4), Z0
-	VPCMPD    NOT_BELOW, Z4, Z0, K1 // the sample ahead is the first
-	VPSUBD    Z0, Z4, Z0
-	VPADDD    (R8)(DX*4), Z4, K1, Z0
-	VMOVDQU32 Z0, (R8)(DX*4)
-	VMOVDQU32 (R9)(DX*4), Z1
-	VPSUBD    (R10)(DX*4), Z1, K1, Z1
-	VMOVDQU32 Z1, (R9)(DX*4)
-	ADDQ      $16, DX
-	CMPQ      DX, CX
-	JLT       loop
+last:
+	MOVL      $-1, AX
+	BZHIL     CX, AX, AX
+	KMOVW     AX, K1
+	VMOVDQU32 Z0, K1, (DI)
 	VZEROUPPER
 	RET

@@ -23,8 +23,8 @@ func pickValues(out []float64, from []int64, every int, divisor float64) {
 
 func (c *crossing) choose(lead int64) { c.choosePortable(lead) }
 
-func (p *packed) addEvery(out []int32, from, every int, base, sign int32, keep bool) {
-	p.addEveryPortable(out, from, every, base, sign, keep)
+func (p *packed) addEvery(out []int32, from, every int, base, sign int32) {
+	p.addEveryPortable(out, from, every, base, sign)
 }
 
-func (r *Rises) chooseFirsts() { r.chooseFirstsPortable() }
+func runningTotals(list []int32) { runningTotalsPortable(list) }

@@ -74,11 +74,10 @@ func (k *Seeker) visitTable(c *Chunk, next int64, take func(*Stretch)) {
 	if from := k.first.done; take != nil && from < starts {
 		// A window that ends on the last boundary is also inside, unless the next piece has begun by then.
 		to := min(starts, k.last.Before(min(next, t.time(t.boundaries-1)+1)))
-		if from < to && (k.risesOfTable(from, to) || k.stretchOfTable(from, to, k.Drops[earlier:])) {
+		if from < to && k.stretchOfTable(from, to, k.Drops[earlier:]) {
 			k.settleEnds(from)
 			k.first.done, k.last.done = to, to
 			take(&k.stretch)
-			k.stretch.Rises = nil
 		}
 	}
 	k.settleStarts(starts)
