@@ -27,15 +27,21 @@ import (
 
 var seeded = flag.String("seeded", "", "a folder in which BenchmarkPanels keeps its shards for the next run")
 
-// seededCluster has six of the 30 shards of the lab's `medium`, which are too many for the processor's caches.
+var evict = flag.Int("evict", 0, "MiB to write before each operation of BenchmarkPanels, so that it finds the processor's caches as a busy store does")
+
+// seededCluster has six shards of the lab's `medium` or `slice`, which are too many for the processor's caches.
 // The seeder writes them up to the first of some times. From there to each next one they get a block, and then a head.
 func seededCluster(b *testing.B, name string, spec dataset.Spec, flushes ...int64) cluster {
-	spec.Size, spec.Seed, spec.End, spec.ShortHistory = "medium", 1, benchEnd, 5*minute
+	count, stores := 30, []string{"store-0", "store-3"}
+	if spec.Size == "slice" {
+		count = 21
+	}
+	spec.Size, spec.Seed, spec.End, spec.ShortHistory = cmp.Or(spec.Size, "medium"), 1, benchEnd, cmp.Or(spec.ShortHistory, 5*minute)
 	fleet, err := dataset.New(spec)
 	require.NoError(b, err)
-	t, err := topology.New(30, 1)
+	t, err := topology.New(count, 1)
 	require.NoError(b, err)
-	dir, stores := filepath.Join(cmp.Or(*seeded, b.TempDir()), name), []string{"store-0", "store-3"}
+	dir := filepath.Join(cmp.Or(*seeded, b.TempDir()), name)
 	_, missing := os.Stat(dir)
 	if missing != nil {
 		_, err = seed.Seeder{Dir: dir, Fleet: fleet, Through: ledger.At(flushes[0]), Progress: io.Discard}.Stores(b.Context(), t, stores)
@@ -138,6 +144,15 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"step_20s", `sum by (region) (rate(http_requests_total[1m]))`, 6 * hour, minute / 3, 0},
 		panel{"day", `sum by (region) (rate(http_requests_total[2m15s]))`, day, 2 * minute, 0},
 	)
+	const job = `sum by (route) (rate(http_requests_total{cluster="eu-west-1",status="200"}[5m]))`
+	run("dense", dataset.Spec{Size: "slice", Aged: true, History: 8 * day, ShortHistory: 25 * minute}, []int64{benchEnd},
+		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
+		panel{"errors", `sum by (route) (rate(http_requests_total{status=~"5.."}[10m15s]))`, 7 * day, 10 * minute, 0},
+		panel{"few", job, 7 * day, 10 * minute, 0},
+		panel{"few_now", job, 0, 0, 0},
+		panel{"few_hour", job, hour, minute / 4, 0},
+		panel{"now", flagship, 0, 0, 0},
+	)
 	run("aged", dataset.Spec{Aged: true}, []int64{benchEnd},
 		panel{"month", flagship, 30 * day, 10 * minute, 0},
 		panel{"month_1h", `sum by (region) (rate(http_requests_total[1h15s]))`, 30 * day, hour, 0},
@@ -158,9 +173,13 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 		requests = append(requests, request.B)
 	}
 	var reply []byte
-	began, series := cpuTime(b), int64(0)
+	var spent, series int64
+	other := make([]byte, *evict<<20)
 	least := int64(math.MaxInt64) // on which other work on the machine tells least
 	for i := 0; b.Loop(); i++ {
+		for at := 0; at < len(other); at += 64 {
+			other[at]++
+		}
 		before := cpuTime(b)
 		for _, request := range requests {
 			f, err := plan.DecodeFragment(request)
@@ -173,9 +192,10 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 			}
 			reply, series = out.Partial.Encode(reply[:0]), series+out.Partial.Series
 		}
-		least = min(least, cpuTime(b)-before)
+		took := cpuTime(b) - before
+		least, spent = min(least, took), spent+took
 	}
 	b.ReportMetric(float64(least)/1e6, "least-cpu-ms")
-	b.ReportMetric(float64(cpuTime(b)-began)/1e6/float64(b.N), "cpu-ms")
+	b.ReportMetric(float64(spent)/1e6/float64(b.N), "cpu-ms")
 	b.ReportMetric(float64(series)/float64(b.N), "series")
 }
