@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
@@ -342,28 +343,10 @@ func (e *Ends) AddSamples(i int, ts []int64, vs []float64) {
 // Prefetch asks the processor to load b, which is not empty, and does not wait for it.
 func Prefetch(b []byte) { prefetch(b) }
 
+// PrefetchEach is Prefetch for the first byte of some items of a list, each of which takes so many sixteenths of a byte. Any place will do.
+func PrefetchEach(list []byte, places []int32, sixteenths int) {
+	prefetchEach(unsafe.SliceData(list), places, sixteenths)
+}
+
 // PrefetchedWhole is the size up to which a chunk is prefetched whole.
 const PrefetchedWhole = 384
-
-// Prefetch is the function Prefetch for c's header, and for where its samples in [mint, maxt] are likely to begin and end.
-func (c *Chunk) Prefetch(mint, maxt int64) {
-	const (
-		header = 128
-		margin = 64 // by which a guess may be off
-	)
-	if len(c.Data) <= PrefetchedWhole {
-		prefetch(c.Data)
-		return
-	}
-	prefetch(c.Data[:header])
-	if mint, maxt = max(mint, c.MinT), min(maxt, c.MaxT); mint > maxt {
-		return
-	}
-	perMilli := float64(len(c.Data)-header) / float64(c.MaxT-c.MinT+1)
-	from, to := header+int(float64(mint-c.MinT)*perMilli), header+int(float64(maxt-c.MinT)*perMilli)
-	if to-from > PrefetchedWhole {
-		prefetch(c.Data[from-margin : from+margin])
-		from = to
-	}
-	prefetch(c.Data[from-margin : min(to+margin, len(c.Data))])
-}

@@ -106,9 +106,15 @@ const tableHeaderSize = int(unsafe.Sizeof(tableHeader{}))
 func boundaryFrom(t int64) int64 { return t + (CellMillis-t%CellMillis)%CellMillis }
 
 // TableOf returns the table that a TableEncoder has made.
-func TableOf(data []byte) Chunk {
+func TableOf(data []byte) (c Chunk) {
+	c.SetTable(data)
+	return c
+}
+
+// SetTable is TableOf in place. A copy of the result would wait for its stores.
+func (c *Chunk) SetTable(data []byte) {
 	h := headerOf(data)
-	return Chunk{h.minT, h.minT + int64(h.length), data}
+	c.MinT, c.MaxT, c.Data = h.minT, h.minT+int64(h.length), data
 }
 
 func headerOf(table []byte) *tableHeader {

@@ -160,3 +160,6 @@ func readValuesAVX512(r *run, from int, out *float64, n int)
 //
 //go:noescape
 func prefetch(b []byte)
+
+//go:noescape
+func prefetchEach(list *byte, places []int32, sixteenths int)

@@ -9,3 +9,5 @@ func (r *run) readValues(from int, out []float64) { r.readValuesPortable(from, o
 func (k *Seeker) fetch(r *run) { k.fetchPlain(r) }
 
 func prefetch([]byte) {}
+
+func prefetchEach(*byte, []int32, int) {}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/native"
@@ -43,7 +44,8 @@ type block struct {
 	claimed bool   // see DB.claim
 	purged  uint64 // 1 + the spans.forgetting as of which it has no forgotten series, or 0; only compaction uses it
 
-	stretches sync.Map // what stretchesFrom has returned
+	pageGroups atomic.Pointer[[]pageGroup] // see ranking
+	stretches  sync.Map                    // what stretchesFrom has returned
 }
 
 // A leasedBlock is a block as one read sees it. Its tables panic on damage: see mapped.Catch.
@@ -60,6 +62,7 @@ type leasedBlock struct {
 func (b *block) read(lease *mapped.Lease) *leasedBlock {
 	u, sums := lease.Use(b.File), b.Section(9)
 	l := &leasedBlock{block: b, use: u, data: b.Section(0)}
+	l.groups = &b.pageGroups
 	l.entries = mapped.TableOf[entry](u, 1, &sums)
 	l.bases = mapped.TableOf[ID](u, 2, &sums)
 	l.pages = mapped.TableOf[directoryPage](u, 3, &sums)

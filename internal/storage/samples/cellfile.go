@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -32,8 +33,9 @@ const (
 // them (see standing), so it cannot fall behind. A sample that comes late is in another block, or in a head.
 type cellFile struct {
 	*mapped.File
-	sources []string // the names of its blocks, by day
-	blocks  []*block // beside sources
+	sources    []string                    // the names of its blocks, by day
+	blocks     []*block                    // beside sources
+	pageGroups atomic.Pointer[[]pageGroup] // see ranking
 }
 
 // A cellEntry leads to one series' table. So a reader knows which pages it will need before it has any.
@@ -59,6 +61,7 @@ type leasedCells struct {
 
 func (f *cellFile) read(u *mapped.Use) leasedCells {
 	l, sums := leasedCells{cellFile: f, use: u, tables: f.Section(cellTables)}, f.Section(cellLineSums)
+	l.groups = &f.pageGroups
 	l.entries = mapped.TableOf[cellEntry](u, cellEntries, &sums)
 	l.bases = mapped.TableOf[ID](u, cellBases, &sums)
 	l.pages = mapped.TableOf[directoryPage](u, cellPages, &sums)

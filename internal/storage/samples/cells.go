@@ -12,16 +12,26 @@ import (
 // A cellCursor is a Reader's place in a cell file.
 type cellCursor struct {
 	leasedCells
-	finger   finger
-	first    *cursor // of the blocks that it stands for, which are the file's last ones
-	untabled int     // series of the located batch that must be read from the file's blocks
+	finger finger
+	first  *cursor // of the blocks that it stands for, which are the file's last ones
+
+	// These are of the located batch.
+	from, to int              // in Reader.tables
+	untabled []untabledSeries // which must be read from the file's blocks
+	ranks    []int32          // or nil if the file has none of it
 }
 
-// A located table is what a cell file has of one series of a batch. If the series is untabled, its blocks are read instead.
+// A locatedTable is what a cell file has of one series of a batch.
 type locatedTable struct {
-	data     []byte // unverified; empty if there is none to read
-	sum      uint32
-	untabled bool
+	cellEntry
+	series, file int32 // in the batch, and in Reader.cells
+	next         int32 // one more than the place of the series' next table, or 0
+}
+
+// An untabledSeries has no table with the reach, and samples in some times.
+type untabledSeries struct {
+	series int
+	timeRange
 }
 
 // ReadCells is Read for windows that need a reach. In place of chunks it gives Tables, wherever those serve.
@@ -36,7 +46,8 @@ func (r *Reader) ReadCells(id ID, reach chunk.Reach) error {
 // tablesAreApart reports whether the series is as chunk.Series requires. It is unless samples came out of order, and no compaction has merged them yet.
 func (r *Reader) tablesAreApart() bool {
 	chunks := r.Chunks
-	for i, t := range r.Tables {
+	for i := range r.Tables {
+		t := &r.Tables[i]
 		for len(chunks) > 0 && chunks[0].MaxT < t.MinT {
 			chunks = chunks[1:]
 		}
@@ -88,52 +99,66 @@ func (r *Reader) addCellCursors(within timeRange) {
 	r.hasCells, r.cellsWithin = true, within
 }
 
-// locateTables fills r.tables for a batch of series, and asks the disk for them.
+// locateTables fills r.tables for a batch of series, and asks the disk for them. See locate for its stages.
 func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
-	r.tables = slices.Grow(r.tables[:0], len(r.cells)*len(ids))[:len(r.cells)*len(ids)]
-	clear(r.tables)
-	r.numbers = slices.Grow(r.numbers[:0], len(r.tables))[:len(r.tables)]
+	r.numbers = slices.Grow(r.numbers[:0], len(r.cells)*len(ids))
 	for i := range r.cells {
-		r.cells[i].rankAll(ids, r.numbers[i*len(ids):])
+		c := &r.cells[i]
+		if c.ranks = r.numbers[i*len(ids) : (i+1)*len(ids)]; c.placeAll(ids, c.ranks, &c.finger) {
+			prefetchItems(&c.pages, c.ranks)
+		} else {
+			c.ranks = nil
+		}
 	}
+	for i := range r.cells {
+		if c := &r.cells[i]; c.ranks != nil && c.rankAll(ids, c.ranks, &c.finger) {
+			prefetchItems(&c.entries, c.ranks)
+		} else {
+			c.ranks = nil
+		}
+	}
+	r.tables, r.untabled, r.firstTables = r.tables[:0], r.untabled[:0], slices.Grow(r.firstTables[:0], len(ids)+1)[:len(ids)+1]
+	clear(r.firstTables)
 	evictions := mapped.Evictions()
-	for i := range r.cells {
-		c, tables := &r.cells[i], r.tables[i*len(ids):][:len(ids)]
-		c.Doubt(evictions)
-		c.untabled = 0
-		origin := c.blocks[0].day
-		from, to := uint16((max(r.MinT, c.first.day)-origin)/chunk.CellMillis), uint16((min(r.MaxT, origin+cellPeriod)-origin)/chunk.CellMillis)
-		for j, rank := range r.numbers[i*len(ids):][:len(ids)] {
-			if rank < 0 {
-				continue
-			}
-			switch e, t := c.entries.At(int(rank)), &tables[j]; {
-			case e.last < from || to < e.first:
-			case e.reach < reach:
-				t.untabled = true
-				c.untabled++
-			default:
-				t.data, t.sum = c.unchecked(e), e.sum
-				r.ahead.Want(c.File, t.data)
-			}
+	for i := len(r.cells) - 1; i >= 0; i-- {
+		c, untabled := &r.cells[i], len(r.untabled)
+		c.from = len(r.tables)
+		if c.ranks != nil {
+			c.Doubt(evictions)
+			r.addTables(i, reach)
 		}
+		c.to, c.untabled = len(r.tables), r.untabled[untabled:]
 	}
 }
 
-// rankAll finds the ranks of some series, and has the processor fetch their entries.
-func (c *cellCursor) rankAll(ids []ID, ranks []int32) {
-	const perLine = int32(64 / unsafe.Sizeof(cellEntry{}))
-	line := int32(-1)
-	for i, id := range ids {
-		if ranks[i] = c.rank(id, &c.finger); ranks[i] >= 0 && ranks[i]/perLine != line {
-			line = ranks[i] / perLine
-			entry, sum := c.entries.Unchecked(int(ranks[i]))
-			chunk.Prefetch(entry)
-			chunk.Prefetch(sum)
+// addTables puts those of one file before the ones that their series have.
+func (r *Reader) addTables(file int, reach chunk.Reach) {
+	c := &r.cells[file]
+	origin := c.blocks[0].day
+	from, to := uint16((max(r.MinT, c.first.day)-origin)/chunk.CellMillis), uint16((min(r.MaxT, origin+cellPeriod)-origin)/chunk.CellMillis)
+	var start, end int // of the last few tables, which lie side by side
+	for j, rank := range c.ranks {
+		if rank < 0 {
+			continue
+		}
+		switch e := c.entries.At(int(rank)); {
+		case e.last < from || to < e.first:
+		case e.reach < reach:
+			r.untabled = append(r.untabled, untabledSeries{j, timeRange{origin + int64(e.first)*chunk.CellMillis, origin + (int64(e.last)+1)*chunk.CellMillis - 1}})
+		default:
+			r.tables = append(r.tables, locatedTable{e, int32(j), int32(file), r.firstTables[j]})
+			r.firstTables[j] = int32(len(r.tables))
+			if int(e.start)*tableUnit != end {
+				r.ahead.Want(c.File, c.tables[start:end])
+				start = int(e.start) * tableUnit
+			}
+			end = (int(e.start) + int(e.size)) * tableUnit
 		}
 	}
+	r.ahead.Want(c.File, c.tables[start:end])
 }
 
+// makeRoomForTables leaves the copies so far where they are.
 func (r *Reader) makeRoomForTables(size int) error {
 	if size += chunk.Slack; size <= len(r.tableCopies) {
 		return nil
@@ -147,43 +172,50 @@ func (r *Reader) makeRoomForTables(size int) error {
 }
 
 // addTableEnds adds a file's tables of the located batch.
-func (r *Reader) addTableEnds(c *cellCursor, tables []locatedTable, e *chunk.Ends) error {
+func (r *Reader) addTableEnds(c *cellCursor, e *chunk.Ends) error {
 	const ahead = 2
+	tables := r.tables[c.from:c.to]
 	for i := -ahead; i < len(tables); i++ {
-		if i+ahead < len(tables) && len(tables[i+ahead].data) > 0 {
-			chunk.Prefetch(tables[i+ahead].data)
+		if i+ahead < len(tables) {
+			chunk.Prefetch(c.unchecked(tables[i+ahead].cellEntry))
 		}
-		if i < 0 || len(tables[i].data) == 0 {
+		if i < 0 {
 			continue
 		}
-		if err := r.makeRoomForTables(len(tables[i].data)); err != nil {
+		data := c.unchecked(tables[i].cellEntry)
+		if err := r.makeRoomForTables(len(data)); err != nil {
 			return err
 		}
-		e.AddTable(i, c.use.CopySummed(r.tableCopies, tables[i].data, tables[i].sum), c.first.day)
+		e.AddTable(int(tables[i].series), c.use.CopySummed(r.tableCopies, data, tables[i].sum), c.first.day)
 	}
 	return nil
 }
 
 // readTables copies those of a series, given its place in the prefetched batch.
 func (r *Reader) readTables(nth int) error {
-	n, size := len(r.prefetched), 0
-	for i := nth; i < len(r.tables); i += n {
-		size += len(r.tables[i].data)
-	}
-	if err := r.makeRoomForTables(size); err != nil {
-		return err
-	}
-	room := r.tableCopies
-	for i := range r.cells {
-		if t := &r.tables[i*n+nth]; len(t.data) > 0 {
-			r.Tables = append(r.Tables, chunk.TableOf(r.cells[i].use.CopySummed(room, t.data, t.sum)))
-			room = room[len(t.data):]
+	used := 0
+	for at := r.firstTables[nth]; at > 0; {
+		t := &r.tables[at-1]
+		c := &r.cells[t.file]
+		data := c.unchecked(t.cellEntry)
+		if used+len(data)+chunk.Slack > len(r.tableCopies) {
+			if err := r.makeRoomForTables(used + len(data)); err != nil {
+				return err
+			}
 		}
+		r.Tables = append(r.Tables, chunk.Chunk{})
+		r.Tables[len(r.Tables)-1].SetTable(c.use.CopySummed(r.tableCopies[used:], data, t.sum))
+		at, used = t.next, used+len(data)
 	}
-	for i := nth + 1; i < len(r.tables) && nth+1 < n; i += n {
-		if next := r.tables[i].data; len(next) > 0 {
-			chunk.Prefetch(next)
-		}
-	}
+	r.prefetchTables(nth + 1)
 	return nil
+}
+
+// prefetchTables asks for those of a series, which then arrive while the one before it is evaluated.
+func (r *Reader) prefetchTables(nth int) {
+	for at := r.firstTables[nth]; at > 0; {
+		t := &r.tables[at-1]
+		chunk.Prefetch(r.cells[t.file].unchecked(t.cellEntry))
+		at = t.next
+	}
 }

@@ -4,8 +4,10 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sort"
+	"sync/atomic"
+	"unsafe"
 
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -23,15 +25,26 @@ type directory struct {
 type ranking struct {
 	bases mapped.Table[ID]            // the first id of each page that has a series, ascending
 	pages mapped.Table[directoryPage] // beside bases
+	// groups is the file's own, and is made from bases when it is first needed. It takes 16 bytes for up to 4,096 ids.
+	groups *atomic.Pointer[[]pageGroup]
 }
 
-// A finger is where a search of a ranking ended: on a page, or in a gap between two. It answers for
-// all ids of either without a look at the file. So series that began after the file's time, or ended before it, cost
-// next to nothing. The zero value is ready.
+// A pageGroup says which of 64 consecutive pages a ranking has, so that a page is found without a search of the file.
+type pageGroup struct {
+	word   uint64
+	number uint32 // see groupOf
+	before uint32 // pages in earlier groups
+}
+
+// groupOf numbers the groups from 1.
+func groupOf(id ID) uint32 { return uint32(id/(64*pageIDs)) + 1 }
+
+// A finger remembers the group and the page in which a search of a ranking ended, even if the file lacks them. So series
+// that began after the file's time, or ended before it, cost next to nothing. The zero value is ready.
 type finger struct {
-	from, ids uint64 // that it answers for
-	directoryPage
-	next int // the first page after those ids
+	group pageGroup
+	held  int32 // one more than the place of the page
+	page  directoryPage
 }
 
 type directoryPage struct {
@@ -51,62 +64,88 @@ func (d *directory) find(id ID, f *finger) int {
 	return -1
 }
 
-// findAll sets firsts to what find returns for each of some series, and reports whether it found any.
-func (d *directory) findAll(ids []ID, firsts []int32, f *finger) bool {
-	all := int32(-1)
-	for i, id := range ids {
-		if !f.has(id) {
-			d.move(f, id)
-		}
-		firsts[i] = f.rankOf(id)
-		all &= firsts[i]
-	}
-	if all < 0 {
-		return false
-	}
-	for i, rank := range firsts {
-		if rank >= 0 {
-			firsts[i] = int32(d.firsts.At(int(rank)))
-		}
-	}
-	return true
-}
-
 // rank counts the series before one, or returns -1 if the file lacks it.
 func (r *ranking) rank(id ID, f *finger) int32 {
-	if !f.has(id) {
-		r.move(f, id)
-	}
-	return f.rankOf(id)
+	ids, ranks := [...]ID{id}, [1]int32{}
+	r.placeAll(ids[:], ranks[:], f)
+	r.rankAll(ids[:], ranks[:], f)
+	return ranks[0]
 }
 
-func (f *finger) has(id ID) bool { return uint64(id)-f.from < f.ids }
-
-func (f *finger) rankOf(id ID) int32 {
-	absent := int32(f.word>>(id%pageIDs)&1) - 1
-	return int32(int(f.rank)+bits.OnesCount64(f.word&(bit(id)-1))) | absent
+// placeAll sets where in pages each of some series would be, or -1, and reports whether there is any such page.
+func (r *ranking) placeAll(ids []ID, places []int32, f *finger) bool {
+	all, places := int32(-1), places[:len(ids)]
+	for i, id := range ids {
+		if groupOf(id) != f.group.number {
+			f.group = r.group(groupOf(id))
+		}
+		places[i] = rankIn(f.group.word, f.group.before, uint(id/pageIDs))
+		all &= places[i]
+	}
+	return all >= 0
 }
 
-// move makes a finger answer for an id.
-func (r *ranking) move(f *finger, id ID) {
-	base := id &^ (pageIDs - 1)
-	if uint64(id) < f.from {
-		*f = finger{}
+// rankAll turns such places into the series' ranks, and reports whether the file has any of those.
+func (r *ranking) rankAll(ids []ID, places []int32, f *finger) bool {
+	all := int32(-1)
+	for i, place := range places[:len(ids)] {
+		if place < 0 {
+			continue
+		}
+		if place+1 != f.held {
+			f.page, f.held = r.pages.At(int(place)), place+1
+		}
+		places[i] = rankIn(f.page.word, f.page.rank, uint(ids[i]))
+		all &= places[i]
 	}
-	// The page is at the last of these places, unless pages are missing since the finger.
-	from := f.next
-	at := min(from+int((uint64(base)-f.from-f.ids)/pageIDs), r.bases.Len())
-	if at == r.bases.Len() || r.bases.At(at) != base {
-		at = from + sort.Search(at-from, func(i int) bool { return r.bases.At(from+i) >= base })
+	return all >= 0
+}
+
+// rankIn adds to a count the bits of a word below number n%64, or returns -1 if that one is clear.
+func rankIn(word uint64, before uint32, n uint) int32 {
+	word <<= ^n & 63
+	return (int32(before) + int32(bits.OnesCount64(word)) - 1) | ^int32(int64(word)>>63)
+}
+
+// group returns an empty one if the file has no such pages.
+func (r *ranking) group(number uint32) pageGroup {
+	if r.groups.Load() == nil {
+		var groups []pageGroup
+		for i := range r.bases.Len() {
+			base := r.bases.At(i)
+			if i == 0 || groups[len(groups)-1].number != groupOf(base) {
+				groups = append(groups, pageGroup{number: groupOf(base), before: uint32(i)})
+			}
+			groups[len(groups)-1].word |= 1 << (base / pageIDs % 64)
+		}
+		r.groups.Store(new(slices.Clone(groups)))
 	}
-	switch {
-	case at == r.bases.Len():
-		*f = finger{from: uint64(base), ids: 1 << 32, next: at}
-	case r.bases.At(at) > base:
-		*f = finger{from: uint64(base), ids: uint64(r.bases.At(at) - base), next: at}
-	default:
-		*f = finger{uint64(base), pageIDs, r.pages.At(at), at + 1}
+	groups := *r.groups.Load()
+	if len(groups) == 0 {
+		return pageGroup{number: number}
 	}
+	// These two bounds are equal unless groups are missing.
+	last := len(groups) - 1
+	from, through := max(last+int(number)-int(groups[last].number), 0), min(int(number)-int(groups[0].number), last)
+	for from < through {
+		if middle := (from + through) / 2; groups[middle].number < number {
+			from = middle + 1
+		} else {
+			through = middle
+		}
+	}
+	if from > through || groups[from].number != number {
+		return pageGroup{number: number}
+	}
+	return groups[from]
+}
+
+// prefetchItems has the processor fetch some items of a table, and their checksums. A place may be -1.
+func prefetchItems[T any](t *mapped.Table[T], places []int32) {
+	items, sums := t.Unchecked()
+	size := int(unsafe.Sizeof(*new(T)))
+	chunk.PrefetchEach(items, places, 16*size)
+	chunk.PrefetchEach(sums, places, size)
 }
 
 // words yields the pages that may have a sample in [mint, maxt], which must overlap the block.

@@ -28,7 +28,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	added := 0
 	addTablesBefore := func(place int) (err error) {
 		for ; added < len(cells) && cells[added].first.place < place && err == nil; added++ {
-			err = r.addTableEnds(&cells[added], r.tables[added*len(ids):][:len(ids)], e)
+			err = r.addTableEnds(&cells[added], e)
 		}
 		return err
 	}
@@ -49,6 +49,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	if err := addTablesBefore(len(r.cursors)); err != nil {
 		return err
 	}
+	r.prefetchRecords(ids)
 	for i, h := range r.slotHeads {
 		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
 			return err
@@ -61,12 +62,16 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 const lookAhead = 16
 
 func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
-	mint, maxt := e.Bounds()
-	const atOnce = lookAhead / 4
-	b.prefetch(places[:min(len(places), lookAhead)], mint, maxt)
+	asked := 0
 	for i, p := range places {
-		if next := i + lookAhead; i%atOnce == 0 && next < len(places) {
-			b.prefetch(places[next:min(next+atOnce, len(places))], mint, maxt)
+		// Neighbours share their sectors, so more of those can be on their way.
+		if asked <= i+2 && asked < len(places) {
+			n := min(2, len(places)-asked)
+			if far := asked + lookAhead; far <= len(places) && uint32(places[far-1].entry-places[asked].entry) < 2*lookAhead && len(b.at(p)) <= chunk.PrefetchedWhole {
+				n = lookAhead
+			}
+			b.prefetch(places[asked : asked+n])
+			asked += n
 		}
 		if b.entries.At(int(p.entry)).maxT&histogramRun != 0 {
 			e.Skip(int(p.series))

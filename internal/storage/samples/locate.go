@@ -25,6 +25,15 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 		r.prefetchBlock(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.soles[i*len(ids):][:len(ids)])
 	}
 	r.ahead.Wait()
+	if reach != chunk.NoTable {
+		r.prefetchTables(0)
+	}
+	for i, b := range r.blocks {
+		if s := &r.soles[i*len(ids)]; s.apart {
+			b.prefetchSole(s)
+		}
+	}
+	r.prefetchRecords(ids)
 	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 }
 
@@ -33,13 +42,14 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 type sole struct {
 	entry
 	start uint64 // of its data
+	// apart says that its sectors are fetched while the series before it is evaluated. It is long, so
+	// that a batch of such would overflow the processor's cache, or it does not follow that series.
+	apart bool
 }
 
-// isLong reports whether a batch of such entries would overflow the processor's cache.
-func (s *sole) isLong() bool { return s.end-s.start > chunk.PrefetchedWhole }
-
-// prefetchBlock takes the first entry of each series, and fills soles. It leaves long ones to prefetchLong.
+// prefetchBlock takes the first entry of each series, and fills soles.
 func (r *Reader) prefetchBlock(b *leasedBlock, firsts []int32, soles []sole) {
+	var start, end uint64 // of the last few, which lie side by side
 	for i, first := range firsts {
 		s := &soles[i]
 		*s = sole{}
@@ -49,26 +59,34 @@ func (r *Reader) prefetchBlock(b *leasedBlock, firsts []int32, soles []sole) {
 		if b.nextEntry(int(first)) >= 0 {
 			places := r.placesIn(b, firsts[i:i+1], r.MinT, r.MaxT)
 			r.want(b, places)
-			b.prefetch(places, r.MinT, r.MaxT)
+			b.prefetch(places[:min(len(places), 2)])
 			continue
 		}
 		s.start, s.entry = b.startOf(int(first)), b.entries.At(int(first))
 		if mint, maxt := s.times(b.day); maxt < r.MinT || r.MaxT < mint {
 			continue
 		}
-		r.ahead.Want(b.File, b.data[s.start:s.end])
-		if !s.isLong() {
+		if s.apart = s.start != end; s.apart {
+			r.ahead.Want(b.File, b.data[start:end])
+			start = s.start
+		}
+		if end = s.end; s.end-s.start > chunk.PrefetchedWhole {
+			s.apart = true
+		} else {
 			chunk.Prefetch(b.data[s.start:s.end])
 		}
 	}
+	r.ahead.Want(b.File, b.data[start:end])
 }
 
-// prefetchLong asks for all the sectors of a long entry, which then arrive while the series before it is evaluated.
-func (b *leasedBlock) prefetchLong(s *sole) {
+func (b *leasedBlock) prefetchSole(s *sole) { b.prefetchSectors(b.data[s.start:s.end]) }
+
+// prefetchSectors asks for all that a verified copy of some data will read.
+func (b *leasedBlock) prefetchSectors(data []byte) {
 	const most = 8 << 10 // after which the processor has seen the pattern
-	if s.isLong() {
-		chunk.Prefetch(b.Sectors(b.data[s.start:min(s.end, s.start+most)]))
-	}
+	sectors, sums := b.Sectors(data[:min(len(data), most)])
+	chunk.Prefetch(sums)
+	chunk.Prefetch(sectors)
 }
 
 // locate finds a batch of series in the blocks and the heads whose times are wanted. It leaves out a block
@@ -79,32 +97,44 @@ func (b *leasedBlock) prefetchLong(s *sole) {
 func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int64) bool) {
 	r.blocks, r.firsts, r.slotHeads, r.slots = r.blocks[:0], r.firsts[:0], r.slotHeads[:0], r.slots[:0]
 	r.prefetched = r.prefetched[:0]
+	r.prefetchNewest(ids)
 	if reach != chunk.NoTable {
 		r.locateTables(ids, reach)
 	}
-	evictions := mapped.Evictions()
 	for i := range r.cursors {
 		c := &r.cursors[i]
 		tabled := reach != chunk.NoTable && c.cells >= 0
-		if tabled && r.cells[c.cells].untabled == 0 || !wanted(c.minT, c.maxT) {
+		if tabled && len(r.cells[c.cells].untabled) == 0 || !wanted(c.minT, c.maxT) {
 			continue
 		}
 		r.firsts = slices.Grow(r.firsts, len(ids))
-		firsts := r.firsts[len(r.firsts):][:len(ids)]
-		if tabled {
-			for j, t := range r.tables[c.cells*len(ids):][:len(ids)] {
-				if firsts[j] = -1; t.untabled {
-					firsts[j] = int32(c.first(ids[j]))
-				}
-			}
-		} else {
-			followed := r.follow(c.ids.Len(), c.ids.At, ids, firsts, func(id ID) int { return c.find(id, &c.finger) })
-			if !c.findAll(ids[followed:], firsts[followed:], &c.finger) && (followed == 0 || slices.Max(firsts[:followed]) < 0) {
-				continue
-			}
+		if firsts := r.firsts[len(r.firsts):][:len(ids)]; tabled && r.findUntabled(c, ids, firsts) || !tabled && r.beginToFind(c, ids, firsts) {
+			r.blocks, r.firsts = append(r.blocks, c), r.firsts[:len(r.firsts)+len(ids)]
+		}
+	}
+	kept, evictions := 0, mapped.Evictions()
+	for i, c := range r.blocks {
+		firsts := r.firsts[i*len(ids):][:len(ids)]
+		if c.rankAll(ids[c.followed:], firsts[c.followed:], &c.finger) {
+			prefetchItems(&c.firsts, firsts[c.followed:])
+		} else if !slices.ContainsFunc(firsts[:c.followed], func(first int32) bool { return first >= 0 }) {
+			continue
 		}
 		c.Doubt(evictions)
-		r.blocks, r.firsts = append(r.blocks, c), r.firsts[:len(r.firsts)+len(ids)]
+		copy(r.firsts[kept*len(ids):], firsts)
+		r.blocks[kept] = c
+		kept++
+	}
+	r.blocks, r.firsts = r.blocks[:kept], r.firsts[:kept*len(ids)]
+	for i, c := range r.blocks {
+		ranks := r.firsts[i*len(ids):][c.followed:len(ids)]
+		for j, rank := range ranks {
+			if rank >= 0 {
+				ranks[j] = int32(c.firsts.At(int(rank)))
+			}
+		}
+		prefetchItems(&c.entries, ranks)
+		prefetchItems(&c.ids, ranks)
 	}
 	for _, h := range r.heads {
 		if wanted(h.minT.Load(), h.maxT.Load()) {
@@ -114,6 +144,31 @@ func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int6
 		}
 	}
 	r.located += len(ids)
+}
+
+// findUntabled sets the first entry of each series that a block's cell file has no table for, and reports whether there is any.
+func (r *Reader) findUntabled(c *cursor, ids []ID, firsts []int32) (found bool) {
+	for _, u := range r.cells[c.cells].untabled {
+		if !c.overlaps(u.from, u.to) {
+			continue
+		}
+		for j := 0; !found && j < len(firsts); j++ {
+			firsts[j] = -1
+		}
+		firsts[u.series], found = int32(c.first(ids[u.series])), true
+	}
+	c.followed = len(ids)
+	return found
+}
+
+// beginToFind sets the first entries of the series that can be followed, and the pages of the rest. It reports whether the block may have any.
+func (r *Reader) beginToFind(c *cursor, ids []ID, firsts []int32) bool {
+	c.followed = r.follow(c.ids.Len(), c.ids.At, ids, firsts, func(id ID) int { return c.find(id, &c.finger) })
+	if !c.placeAll(ids[c.followed:], firsts[c.followed:], &c.finger) {
+		return c.followed > 0
+	}
+	prefetchItems(&c.pages, firsts[c.followed:])
+	return true
 }
 
 // follow finds the first place of each series in order, which lists the series of a block or a head metric by metric,
@@ -156,8 +211,8 @@ type place struct{ series, entry int32 }
 // at returns the data at a place, which only a mapped.Window may read.
 func (b *leasedBlock) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
 
-// prefetch asks for what reading [mint, maxt] needs of a few places.
-func (b *leasedBlock) prefetch(places []place, mint, maxt int64) {
+// prefetch asks for a few places.
+func (b *leasedBlock) prefetch(places []place) {
 	if len(places) == 0 {
 		return
 	}
@@ -168,10 +223,7 @@ func (b *leasedBlock) prefetch(places []place, mint, maxt int64) {
 		}
 	}
 	for _, p := range places {
-		var c chunk.Chunk
-		c.MinT, c.MaxT = b.entries.At(int(p.entry)).times(b.day)
-		c.Data = b.at(p)
-		c.Prefetch(mint, maxt)
+		b.prefetchSectors(b.at(p))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/native"
@@ -73,6 +74,16 @@ func (u *undoList) touches(after, through uint64, window timeRange) bool {
 	return false
 }
 
+// record returns nil if it has been dropped.
+func (u *undoList) record(n uint64) *undoRecord {
+	if page := u.pages.Load().of(n); page != nil {
+		if records := page.records.Load(); records != nil {
+			return &records[n%undoPageRecords]
+		}
+	}
+	return nil
+}
+
 // appendAdded appends the times that overlap a window, of a series' records after one number and up to another.
 func (u *undoList) appendAdded(dst []timeRange, id ID, after, through uint64, window timeRange) ([]timeRange, error) {
 	var n uint64
@@ -80,14 +91,10 @@ func (u *undoList) appendAdded(dst []timeRange, id ID, after, through uint64, wi
 		n = series.of[id%pageIDs].Load()
 	}
 	for n > after {
-		var records *[undoPageRecords]undoRecord
-		if page := u.pages.Load().of(n); page != nil {
-			records = page.records.Load()
-		}
-		if records == nil {
+		r := u.record(n)
+		if r == nil {
 			break
 		}
-		r := &records[n%undoPageRecords]
 		if added := (timeRange{r.from, r.from + int64(r.span.Load())}); n <= through && added.overlaps(window) {
 			dst = append(dst, added)
 		}
@@ -117,6 +124,36 @@ func (r *Reader) mayHide() bool {
 	}
 	return r.touched
 }
+
+// prefetchNewest has the processor fetch the number of each series' newest record, if findHidden will need that.
+func (r *Reader) prefetchNewest(ids []ID) {
+	for i := 0; i < len(ids) && r.mayHide(); i++ {
+		if series := r.view.undo.series.page(ids[i]); series != nil {
+			prefetchAt(&series.of[ids[i]%pageIDs])
+		}
+	}
+}
+
+// prefetchRecords is the next stage, for those records.
+func (r *Reader) prefetchRecords(ids []ID) {
+	if !r.mayHide() {
+		return
+	}
+	u := r.view.undo
+	for _, id := range ids {
+		series := u.series.page(id)
+		if series == nil {
+			continue
+		}
+		if n := series.of[id%pageIDs].Load(); n > r.view.shown {
+			if record := u.record(n); record != nil {
+				prefetchAt(record)
+			}
+		}
+	}
+}
+
+func prefetchAt[T any](p *T) { chunk.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), 1)) }
 
 // findHidden sets r.hidden to the times in the window at which a series has got samples since the view's pin.
 func (r *Reader) findHidden(id ID) (err error) {

@@ -64,7 +64,9 @@ type Reader struct {
 	prefetchedRead  int  // how many of it have been read since
 	prefetchedReach chunk.Reach
 	soles           []sole         // beside firsts
-	tables          []locatedTable // for each series of it, that in one of cells, then in the next
+	tables          []locatedTable // of the located batch, file by file
+	firstTables     []int32        // for each series of that, and one more: see locatedTable.next
+	untabled        []untabledSeries
 
 	account                    *budget.Account
 	floatBytes, histogramBytes int64 // bound the series' samples, once they are unpacked
@@ -116,11 +118,12 @@ func (r *Reader) reserve(more int) error {
 // A cursor remembers where in a block the last series was.
 type cursor struct {
 	leasedBlock
-	finger finger
-	place  int // among the reader's
-	entry  int
-	cells  int            // which of the reader's stands for the block, or -1
-	window *mapped.Window // holds what the Reader has copied from the block
+	finger   finger
+	place    int // among the reader's
+	entry    int
+	followed int            // how many series of the located batch were found by Reader.follow
+	cells    int            // which of the reader's stands for the block, or -1
+	window   *mapped.Window // holds what the Reader has copied from the block
 }
 
 func (r *Reader) addCursor(b *leasedBlock) {
@@ -247,8 +250,8 @@ func (r *Reader) readFiles(id ID, reach chunk.Reach) (err error) {
 		} else if first := r.firsts[at]; first >= 0 {
 			err = r.readBlock(b, int(first))
 		}
-		if nth+1 < len(r.prefetched) {
-			r.blocks[i].prefetchLong(&r.soles[at+1])
+		if nth+1 < len(r.prefetched) && r.soles[at+1].apart {
+			r.blocks[i].prefetchSole(&r.soles[at+1])
 		}
 	}
 	return err
@@ -317,7 +320,9 @@ func (r *Reader) readData(b *cursor, e entry, start uint64) error {
 	if e.maxT&histogramRun != 0 {
 		r.addRun(native.NewRun(data, mint, maxt))
 	} else {
-		r.Chunks = append(r.Chunks, chunk.Chunk{MinT: mint, MaxT: maxt, Data: data})
+		r.Chunks = append(r.Chunks, chunk.Chunk{})
+		c := &r.Chunks[len(r.Chunks)-1] // set in place: a copy would wait for these stores
+		c.MinT, c.MaxT, c.Data = mint, maxt, data
 	}
 	return nil
 }

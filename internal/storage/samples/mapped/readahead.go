@@ -136,8 +136,9 @@ type pageBits []atomic.Uint64
 func (b pageBits) has(page uint) bool { return b[page/64].Load()>>(page%64)&1 != 0 }
 func (b pageBits) set(page uint)      { b[page/64].Or(1 << (page % 64)) }
 
-// Sectors returns, in place, all that a copy of b will verify. b is a part of a section of f, and not empty.
-func (f *File) Sectors(b []byte) []byte {
+// Sectors returns, in place, all that a copy of b will verify, and the checksums of that. b is a part of a section of f, and not empty.
+func (f *File) Sectors(b []byte) (sectors, sums []byte) {
 	at := f.offset(b)
-	return f.run(at/sectorSize, (at+uint(len(b))-1)/sectorSize+1)
+	from, to := at/sectorSize, (at+uint(len(b))-1)/sectorSize+1
+	return f.run(from, to), f.sums[4*(max(from, 1)-1) : 4*to]
 }

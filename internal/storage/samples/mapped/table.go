@@ -48,10 +48,8 @@ func (t *Table[T]) At(i int) T {
 	return *(*T)(unsafe.Add(unsafe.Pointer(&t.copy), at%lineSize))
 }
 
-// Unchecked returns where an item and its checksum begin, so that they can be prefetched.
-func (t *Table[T]) Unchecked(i int) (item, sum []byte) {
-	return Cast[byte](t.items[i : i+1])[:1], t.sums[4*(uint(i)*uint(unsafe.Sizeof(t.items[i]))/lineSize):][:1]
-}
+// Unchecked returns the items and their checksums, which take a sixteenth as much, so that they can be prefetched.
+func (t *Table[T]) Unchecked() (items, sums []byte) { return Cast[byte](t.items), t.sums }
 
 func (t *Table[T]) load(n uint) {
 	t.held = 0

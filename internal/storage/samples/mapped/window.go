@@ -1,9 +1,6 @@
 package mapped
 
-import (
-	"fmt"
-	"runtime/debug"
-)
+import "fmt"
 
 const (
 	lineSize = 64
@@ -75,16 +72,8 @@ func Sum(record []byte) uint32 { return extendSum(0, record) }
 
 // CopySummed copies such a record of u's file to the start of dst, and returns the copy once that is verified. It panics on damage, so it must be called under Catch.
 func (u *Use) CopySummed(dst, record []byte, sum uint32) []byte {
-	if err := u.file.copySummed(dst[:len(record)], record, sum); err != nil {
-		u.lease.fail(err)
+	if f := u.file; copyAndSum(dst, record, 0) != sum {
+		u.lease.fail(&CorruptError{f.path, fmt.Sprintf("the record at byte %d fails its checksum", f.offset(record))})
 	}
 	return dst[:len(record)]
-}
-
-func (f *File) copySummed(dst, record []byte, sum uint32) (err error) {
-	defer Catch(debug.SetPanicOnFault(true), &err)
-	if copyAndSum(dst, record, 0) != sum {
-		return &CorruptError{f.path, fmt.Sprintf("the record at byte %d fails its checksum", f.offset(record))}
-	}
-	return nil
 }
