@@ -29,7 +29,12 @@ func (x *extrapolation) reset(kind, width int64) {
 }
 
 // rangeSeconds rounds as time.Duration does.
-func rangeSeconds(width int64) float64 { return float64(width/1000) + float64(width%1000*1e6)/1e9 }
+func rangeSeconds(width int64) float64 {
+	if width%1000 == 0 {
+		return float64(width / 1000)
+	}
+	return float64(width/1000) + float64(width%1000*1e6)/1e9
+}
 
 // allPortable fills out as if no counter had been reset.
 func (x *extrapolation) allPortable(out []float64) {

@@ -164,6 +164,11 @@ func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) 
 	}
 }
 
+// HasOnlyFloats reports whether each selector has read some series, and none of those has had native histograms.
+func (p *Pipeline) HasOnlyFloats() bool {
+	return !slices.ContainsFunc(p.selectors, func(s *selector) bool { return s.keptRows == 0 || s.native != nil || s.slider != nil })
+}
+
 // Run adds a batch to the partial. After an error the pipeline runs no more, and the error goes to Finish.
 func (p *Pipeline) Run(b *Batch) error {
 	p.held = 0

@@ -40,6 +40,8 @@ type selector struct {
 	iterator   chunkenc.Iterator
 	across     *kernel.Across // nil unless the steps are few
 	reach      chunk.Reach    // that the function and the windows need of tables of cells
+	overlap    int64          // how many windows of a function one sample is in
+	rereads    bool           // see kernel.ReadsEachWindow
 	summed     bool           // its rows go straight into a sum or a mean, which drops empty buckets
 
 	// These are the latest batch's series, and a row for each, without labels. They are reusable
@@ -70,6 +72,10 @@ func (s *base) selector() (operator, error) {
 		leaf.across = kernel.LookupAcross(leaf.function())
 	} else if w.kernel != nil && !w.pinned && w.at.Lookback == 0 {
 		leaf.reach = kernel.ReachOf(leaf.function(), w.at.Grid, w.at.Width)
+	}
+	if w.call != nil && !w.timestamps() {
+		leaf.overlap = min(int64(w.at.Len), w.at.Width/max(w.at.Step, 1)+1)
+		leaf.rereads = !w.at.Approximate && kernel.ReadsEachWindow(leaf.function())
 	}
 	s.selectors = append(s.selectors, leaf)
 	return leaf, nil
@@ -221,13 +227,12 @@ func (s *selector) readFloats(id samples.ID, r *row) error {
 // on reading each one, or each of its resets, at a few nanoseconds a sample.
 func (s *selector) samplesPerWindow(floats *chunk.Series) int {
 	const quicker = 8
-	overlap := min(int64(s.at.Len), s.at.Width/max(s.at.Step, 1)+1) // the windows that one sample is in
 	switch {
-	case s.call == nil || s.timestamps():
+	case s.overlap == 0:
 		return 0
-	case !s.at.Approximate && kernel.ReadsEachWindow(s.function()):
+	case s.rereads:
 		return floats.MostWithin(s.at.Width)
-	case int64(s.reader.MostFloats())*overlap/quicker <= int64(s.thresholds.KernelSamples):
+	case int64(s.reader.MostFloats())*s.overlap/quicker <= int64(s.thresholds.KernelSamples):
 		return 0
 	}
 	return floats.MostWithin(s.at.Width) / quicker

@@ -33,6 +33,7 @@ type window struct {
 	kernel   kernel.Func            // may be nil
 	at, part kernel.Windows         // all windows, and those that the kernel is given
 	pinned   bool                   // every step has the first one's window
+	uniform  bool                   // windows differ only in their times, so part differs from at only in its grid
 	operand  int                    // what annotations about the range point at
 
 	names       *renaming
@@ -107,6 +108,7 @@ func (s *base) window() (*window, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.part, w.uniform = w.at, !w.pinned && len(w.at.Params[0]) <= 1 && len(w.at.Params[1]) <= 1
 	return w, w.reserveScratch(64 * s.grid.Len)
 }
 
@@ -180,9 +182,14 @@ func (w *window) reserveScratch(size int) error {
 	return w.keep(more)
 }
 
-// runKernel sets r's span and floats, from floats of which no window has more than so many.
+// runKernel sets r's span and floats, from floats of which no window has more than so many. The caller then reserves the scratch.
 func (w *window) runKernel(r *row, floats *chunk.Series, windowSamples int) error {
 	r.from, r.to = w.at.Span(floats)
+	if windowSamples == 0 && w.uniform && r.from < r.to {
+		w.part.Grid = w.at.Grid.Slice(r.from, r.to)
+		w.kernel(&w.kernels, floats, &w.part, r.Floats[r.from:r.to])
+		return nil
+	}
 	const bytesPerSample = 48 // decoded, and as keys to sort
 	if err := w.reserveScratch(bytesPerSample * windowSamples); err != nil {
 		return err
@@ -203,7 +210,7 @@ func (w *window) runKernel(r *row, floats *chunk.Series, windowSamples int) erro
 		}
 	}
 	r.to = max(r.from, r.to)
-	return w.reserveScratch(w.size())
+	return nil
 }
 
 // finish takes rows that have their series' labels, and none of which is empty.
@@ -275,6 +282,9 @@ func (q *subquery) eval(b *Batch) ([]row, error) {
 			return nil, err
 		}
 		q.emit(&out)
+	}
+	if err := q.reserveScratch(q.size()); err != nil {
+		return nil, err
 	}
 	return q.finish(q.out)
 }

@@ -69,14 +69,39 @@ func (s *exactSums) addRow(first int, values []float64) {
 // cannot hold, and returns how many it has done.
 func addPairsPlain(hi, lo, values []float64) int {
 	hi, lo = hi[:len(values)], lo[:len(values)]
+	for i := 0; i < len(values); i++ {
+		if i += addSmaller(hi[i:], lo[i:], values[i:]); i == len(values) {
+			break
+		}
+		// Where one value is not smaller, the next are seldom so.
+		for end := min(i+16, len(values)) - 1; ; i++ {
+			h, carry := twoSum(hi[i], values[i]+0) // which is never -0
+			// Taking the larger term from a sum is exact, so that gives back the other only if nothing was lost.
+			if l := lo[i] + carry; l-lo[i] == carry && l-carry == lo[i] {
+				hi[i], lo[i] = h, l
+			} else if !steps.IsAbsent(values[i]) {
+				return i
+			}
+			if i == end {
+				break
+			}
+		}
+	}
+	return len(values)
+}
+
+// addSmaller is addPairsPlain for as long as each value lies from +0 up to its sum. The rounding error then takes two subtractions (Dekker).
+func addSmaller(hi, lo, values []float64) int {
+	hi, lo = hi[:len(values)], lo[:len(values)]
 	for i, v := range values {
-		h, carry := twoSum(hi[i], v+0) // v+0 is never -0
-		// Taking the larger term from a sum is exact, so that gives back the other only if nothing was lost.
-		if l := lo[i] + carry; l-lo[i] == carry && l-carry == lo[i] {
-			hi[i], lo[i] = h, l
-		} else if !steps.IsAbsent(v) {
+		sum, rest := hi[i], lo[i]
+		h := sum + v
+		carry := v - (h - sum)
+		l := rest + carry
+		if !(v < sum && v >= 0 && l-rest == carry && l-carry == rest) {
 			return i
 		}
+		hi[i], lo[i] = h, l
 	}
 	return len(values)
 }

@@ -18,6 +18,8 @@ import (
 const (
 	// mostBatchSeries bounds a batch of short rows.
 	mostBatchSeries = 128
+	// floatBatches is how many times as many points a batch of floats may have.
+	floatBatches = 9
 	// fetchSeries is how many series' samples are fetched together, from the disk or into the processor's cache.
 	fetchSeries = 32
 )
@@ -28,6 +30,7 @@ type program struct {
 	leaves      []leaf
 	unlabelled  bool // an operator has a row of its own, in the unit without labels
 	batchSeries int
+	floatSeries int  // in its place, once it seems that no series has native histograms, which are far larger
 	projects    bool // series that agree on the needed labels are one class
 	guesses     bool // see guessIsBad
 	mostClasses int  // of any selection, if it projects
@@ -68,7 +71,8 @@ func (s *Scan) findLeaves() {
 		s.unlabelled, s.guesses = s.unlabelled || n.Calls("vector"), s.guesses || n.MatchesOnSome()
 	})
 	s.projects = projects
-	s.batchSeries = min(max(s.account.Limits().BatchPoints/widest, 1), mostBatchSeries)
+	points := s.account.Limits().BatchPoints
+	s.batchSeries, s.floatSeries = min(max(points/widest, 1), mostBatchSeries), min(max(floatBatches*points/widest, 1), mostBatchSeries)
 }
 
 // selectAll finds the series of every shard.
@@ -318,10 +322,13 @@ func (w *worker) seek(p *part, unit, end int) {
 
 // cut makes the batch of the next few units from first on, and returns the unit at which it ends.
 func (w *worker) cut(first, last int32) int {
-	all := &w.part.all
+	all, most := &w.part.all, w.batchSeries
+	if w.HasOnlyFloats() {
+		most = w.floatSeries
+	}
 	for i, c := range w.cursors {
-		if units := all.Selected[i].Units; c.at+w.batchSeries < len(units) {
-			last = min(last, max(units[c.at+w.batchSeries], units[c.at]+1))
+		if units := all.Selected[i].Units; c.at+most < len(units) {
+			last = min(last, max(units[c.at+most], units[c.at]+1))
 		}
 	}
 	for i := range w.cursors {
@@ -331,8 +338,9 @@ func (w *worker) cut(first, last int32) int {
 			c.at++
 		}
 		if c.at > c.fetched {
-			upTo := max(c.at, min(c.fetched+fetchSeries, c.end))
-			w.Prefetch(all.View, i, selected.IDs[c.fetched:upTo])
+			// A fetch replaces the last, so it must have all of this batch. It is best used up by whole batches.
+			upTo := max(c.at, min(from+(fetchSeries+most-1)/most*most, c.end))
+			w.Prefetch(all.View, i, selected.IDs[from:upTo])
 			c.fetched = upTo
 		}
 		b := &w.batch.Selected[i]
