@@ -145,7 +145,7 @@ func TestASplitMakesRoomForSeries(t *testing.T) {
 	}
 }
 
-func TestEachHalfGoesOnWithTheRulingsOfItsGroups(t *testing.T) {
+func TestBothHalvesGoOnWithTheRulingsOfTheirGroups(t *testing.T) {
 	parent := newParent(t, testLimits)
 	report := func(group topology.Hash, member uint64) []*ha.Report {
 		claim := &ha.Claim{Family: keyOf("cluster", fmt.Sprint(group)), Up: true, Times: []int64{parent.now}, Healths: []ha.Health{ha.Health_ALIVE}, Witnesses: []uint64{1}}
