@@ -72,8 +72,8 @@ func (r *Router) rule(samples *request) error {
 			sleep(r.ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
 			reply, err = ask(to, method, request)
 		}
-		if reply.GetSweepsPending() && r.deciderOf(to.shard).sweeping.CompareAndSwap(false, true) {
-			go r.sweepFor(to)
+		if reply.GetSweepsPending() {
+			r.startSweeping(to)
 		}
 		return reply, err
 	})
@@ -249,11 +249,25 @@ func (r *request) ruledOut(s *sample) write.Reason {
 	}
 }
 
+// startSweeping calls sweepFor in the background, unless that is under way. If the shard splits, it goes on for both halves.
+func (r *Router) startSweeping(deciding owner) {
+	sweeping := &r.deciderOf(deciding.shard).sweeping
+	if !sweeping.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		after := r.sweepFor(deciding)
+		sweeping.Store(false)
+		if after != nil {
+			_ = everyOwner(after, deciding.hashes, func(half owner) error { r.startSweeping(half); return nil })
+		}
+	}()
+}
+
 // sweepFor carries out the sweeps of a deciding shard until it has none pending. They stay in that shard's
 // log until all shards have done them, so if this node dies, the next that writes for any of its groups goes on.
-// The same goes for a shard that splits.
-func (r *Router) sweepFor(deciding owner) {
-	defer r.deciderOf(deciding.shard).sweeping.Store(false)
+// If the shard splits first, it returns the layout after that.
+func (r *Router) sweepFor(deciding owner) *topology.Layout {
 	var swept []*ha.Order
 	for r.ctx.Err() == nil {
 		if len(swept) == 0 {
@@ -266,8 +280,8 @@ func (r *Router) sweepFor(deciding owner) {
 			err = r.carryOut(ctx, swept)
 		}
 		cancel()
-		if _, split := errors.AsType[splitError](err); split {
-			return
+		if split, ok := errors.AsType[splitError](err); ok {
+			return split.layout
 		}
 		if err != nil {
 			swept = nil
@@ -275,9 +289,10 @@ func (r *Router) sweepFor(deciding owner) {
 				r.logger.Warn("series of an HA group cannot be swept after a takeover, so they may count twice until they are", "err", err)
 			})
 		} else if !reply.SweepsPending {
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // carryOut carries out some orders, and leaves of each parcel only what the deciding shard needs to hear.
