@@ -36,7 +36,7 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("stores", "With --kubernetes, the number of stores.").PlaceHolder("3").SetValue(count{&storePods, topology.Replicas})
 	cmd.Flag("queries", "With --kubernetes, the number of query nodes.").PlaceHolder("2").SetValue(count{&queryPods, 1})
 	var shards int
-	cmd.Flag("shards", "The number of shards, which never changes. Give as many as the stores that the cluster may grow to.").
+	cmd.Flag("shards", "The number of shards to begin with. `fanout rebalance` splits them as the cluster grows.").
 		PlaceHolder("STORES").SetValue(count{&shards, 1})
 
 	return func(context.Context) error {

@@ -21,6 +21,7 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		PlaceHolder("NAME,ZONE,HOST[:PORT][,RPC]").Strings()
 	retire := cmd.Flag("retire", "A store to move every shard off. Keep it running, if it can, until it holds none.").PlaceHolder("NAME").Strings()
 	remove := cmd.Flag("remove", "A retired store to strike from the topology, once it holds nothing or has stopped for good. Backfills no longer wait for it.").PlaceHolder("NAME").Strings()
+	split := cmd.Flag("split", "Split shards if new stores would otherwise get unequal shares. A split cannot be taken back.").Default("true").Bool()
 
 	return func(context.Context) error {
 		old, err := topology.Load(*path)
@@ -31,20 +32,41 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if edited.Nodes, err = editStores(old, *add, *retire, *remove); err != nil {
 			return err
 		}
-		next, err := edited.Rebalanced()
+		rebalanced := edited.Rebalanced
+		if *split {
+			rebalanced = edited.RebalancedWithSplits
+		}
+		next, err := rebalanced()
 		if err != nil {
 			return err
 		}
 		if err := next.Save(*path); err != nil {
 			return err
 		}
-		for shard, holders := range next.Shards {
-			if !slices.Equal(holders, old.Shards[shard]) {
-				fmt.Printf("shard %d: %s -> %s\n", shard, strings.Join(old.Shards[shard], " "), strings.Join(holders, " "))
-			}
-		}
+		printChanges(old, next)
 		fmt.Printf("%s is now version %d. Run `fanout certs` again for new stores, and start them with empty folders, without init; `fanout status` shows the replicas move.\n", *path, next.Version)
 		return nil
+	}
+}
+
+// printChanges lists the splits and moves from one topology to the next, and the stores that get nothing.
+func printChanges(old, next *topology.Topology) {
+	used := map[string]bool{}
+	for shard, holders := range next.Shards {
+		switch {
+		case shard >= len(old.Shards):
+			fmt.Printf("shard %d: splits off shard %d -> %s\n", shard, next.SplitOf(shard).Parent, strings.Join(holders, " "))
+		case !slices.Equal(holders, old.Shards[shard]):
+			fmt.Printf("shard %d: %s -> %s\n", shard, strings.Join(old.Shards[shard], " "), strings.Join(holders, " "))
+		}
+		for _, name := range holders {
+			used[name] = true
+		}
+	}
+	for _, n := range next.WithRole(topology.Store) {
+		if !n.Retired && !used[n.Name] {
+			fmt.Printf("%s stays empty, since zone %s has more stores than the %d shards.\n", n.Name, n.Zone, len(next.Shards))
+		}
 	}
 }
 

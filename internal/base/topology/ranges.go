@@ -21,6 +21,9 @@ func (r Range) Has(h Hash) bool { return r.First <= h && h <= r.Last }
 // Covers reports whether the range has all of another.
 func (r Range) Covers(other Range) bool { return r.Has(other.First) && r.Has(other.Last) }
 
+// Share returns its part of all hashes.
+func (r Range) Share() float64 { return (float64(r.Last-r.First) + 1) / (1 << 64) }
+
 // IsZero reports whether no range has been given. No shard is so narrow.
 func (r Range) IsZero() bool { return r == Range{} }
 
@@ -127,11 +130,17 @@ func (t *Topology) SplitTo(shards int) (*Topology, error) {
 	next := t.next()
 	for len(ranges) < shards {
 		widest := slices.MaxFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Last-a.First, b.Last-b.First) })
-		s := Split{slices.Index(ranges, widest), widest.First + (widest.Last-widest.First)/2 + 1}
-		ranges = append(ranges, Range{s.From, widest.Last})
-		ranges[s.Parent].Last = s.From - 1
-		next.Splits, next.Shards = append(next.Splits, s), append(next.Shards, slices.Clone(next.Shards[s.Parent]))
+		ranges = next.halve(ranges, slices.Index(ranges, widest))
 	}
 	next.Record(t)
 	return next, nil
+}
+
+// halve adds a split to a topology that is being made, and returns its ranges after that.
+func (t *Topology) halve(ranges []Range, parent int) []Range {
+	whole := ranges[parent]
+	s := Split{parent, whole.First + (whole.Last-whole.First)/2 + 1}
+	t.Splits, t.Shards = append(t.Splits, s), append(t.Shards, slices.Clone(t.Shards[parent]))
+	ranges[parent].Last = s.From - 1
+	return append(ranges, Range{s.From, whole.Last})
 }

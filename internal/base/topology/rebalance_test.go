@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,58 @@ func TestRetiringSpreadsShardsWithinTheZone(t *testing.T) {
 	next.Nodes[4].Retired, next.Nodes[7].Retired = true, true
 	_, err = next.Rebalanced()
 	require.ErrorContains(t, err, "zone b would have no store left")
+}
+
+// sharesOf returns the share of all hashes that each active store holds.
+func sharesOf(t *testing.T, layout *Topology) (shares []float64) {
+	ranges, err := layout.Ranges()
+	require.NoError(t, err)
+	held := map[string]float64{}
+	for shard, stores := range layout.Shards {
+		for _, name := range stores {
+			held[name] += ranges[shard].Share()
+		}
+	}
+	for _, n := range layout.WithRole(Store) {
+		if !n.Retired {
+			shares = append(shares, held[n.Name])
+		}
+	}
+	return shares
+}
+
+func TestGrowingSplitsOnlyAsFarAsItMust(t *testing.T) {
+	for _, c := range []struct{ from, to, mostShards int }{{6, 9, 6}, {3, 6, 4}, {3, 24, 16}, {21, 42, 28}, {3, 15, 14}, {12, 21, 28}, {3, 1200, 1800}} {
+		old, err := New(c.from, 1)
+		require.NoError(t, err)
+		for i := c.from; i < c.to; i++ {
+			old.add(Store, i)
+		}
+		grown, err := old.RebalancedWithSplits()
+		require.NoError(t, err)
+		require.NoError(t, grown.CheckShardsAfter(old))
+		t.Log(c, len(grown.Shards))
+		require.LessOrEqual(t, len(grown.Shards), c.mostShards, c)
+		shares := sharesOf(t, grown)
+		require.LessOrEqual(t, slices.Max(shares)/slices.Min(shares), 1.126, c)
+		triples := map[[Replicas]string]bool{}
+		for _, stores := range grown.Shards {
+			triples[[Replicas]string(stores)] = true
+		}
+		require.Len(t, triples, c.to/Replicas)
+
+		again, err := grown.RebalancedWithSplits()
+		require.NoError(t, err)
+		require.Equal(t, grown.Shards, again.Shards)
+	}
+}
+
+func TestReplacingAStoreOfAnUnevenZoneSplitsNothing(t *testing.T) {
+	old, err := New(5, 1)
+	require.NoError(t, err)
+	old.Nodes[0].Retired = true
+	old.add(Store, 6)
+	next, err := old.RebalancedWithSplits()
+	require.NoError(t, err)
+	require.Empty(t, next.Splits)
 }
