@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,7 +75,7 @@ func checkNewCluster(dir string, values settings.Values) error {
 
 // configure finishes any upgrade of a cluster that has just started, and changes its settings.
 func configure(ctx context.Context, query *launch.Node, values settings.Values, log *slog.Logger) error {
-	c := &client.Client{URL: &url.URL{Scheme: "http", Host: query.HTTP}, HTTP: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	c := query.Client()
 	err := patiently(log, "still finishing the upgrade", func() error { return c.Post(ctx, finishUpgradePath, nil) })
 	if err != nil || len(values) == 0 {
 		return err

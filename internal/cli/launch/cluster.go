@@ -7,6 +7,7 @@
 //
 //	DIR/topology.yaml   the cluster's identity and layout
 //	DIR/cluster.json    the running processes
+//	DIR/resize/         what `fanout resize` asks of the owner, and how far that has got
 //	DIR/NAME/           a node's data
 //	DIR/logs/NAME.log   a node's output
 package launch
@@ -19,6 +20,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,6 +29,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cli/client"
 )
 
 const clusterFile = "cluster.json"
@@ -56,28 +59,38 @@ type Node struct {
 
 // ReadCluster describes the cluster that is running in dir.
 func ReadCluster(dir string) (*Cluster, error) {
-	path := filepath.Join(dir, clusterFile)
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no cluster is running in %s: start one with `fanout up --dir %[1]s`", dir)
-	}
-	if err != nil {
-		return nil, err
-	}
 	c := new(Cluster)
-	if err := json.Unmarshal(b, c); err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	if err := readJSON(filepath.Join(dir, clusterFile), c); errors.Is(err, fs.ErrNotExist) {
+		return nil, errNotRunning(dir)
+	} else if err != nil {
+		return nil, err
 	}
 	return c, nil
 }
 
-// write renames the file into place, since scripts poll for it.
-func (c *Cluster) write(dir string) error {
-	b, err := json.MarshalIndent(c, "", "  ")
+func errNotRunning(dir string) error {
+	return fmt.Errorf("no cluster is running in %s: start one with `fanout up --dir %[1]s`", dir)
+}
+
+func readJSON(path string, value any) error {
+	b, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, clusterFile)
+	if err := json.Unmarshal(b, value); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+func (c *Cluster) write(dir string) error { return writeJSON(filepath.Join(dir, clusterFile), c) }
+
+// writeJSON renames a file into place, since others poll for it.
+func writeJSON(path string, value any) error {
+	b, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
 	if err := os.WriteFile(path+".tmp", append(b, '\n'), 0o644); err != nil {
 		return err
 	}
@@ -107,6 +120,11 @@ func (c *Cluster) Role(role topology.Role) []*Node {
 
 // URL is the root of the node's HTTP server.
 func (n *Node) URL() string { return "http://" + n.HTTP }
+
+// Client calls a query node.
+func (n *Node) Client() *client.Client {
+	return &client.Client{URL: &url.URL{Scheme: "http", Host: n.HTTP}, HTTP: &http.Client{Transport: probes.Transport}}
+}
 
 // Signal sends sig to the node's process.
 func (n *Node) Signal(sig syscall.Signal) error {

@@ -14,12 +14,14 @@ const lockPatience = 2 * time.Second
 
 // Lock claims a folder for this process, until it closes the result or dies.
 // The lock is on the folder itself, so it leaves nothing behind to go stale.
-func Lock(dir string) (io.Closer, error) {
+func Lock(dir string) (io.Closer, error) { return lockWithin(dir, lockPatience) }
+
+func lockWithin(dir string, patience time.Duration) (io.Closer, error) {
 	f, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(lockPatience); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
 		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if err == nil {
 			return f, nil

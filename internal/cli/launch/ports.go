@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // Node ports lie below the ephemeral range. Otherwise some outgoing connection
@@ -63,6 +65,13 @@ func (p *Ports) Claim() (string, error) {
 		return addr, nil
 	}
 	return "", fmt.Errorf("no port from %d to %d could be opened: start fewer nodes, or raise the limit on open files", firstPort, firstPort+portCount-1)
+}
+
+func (p *Ports) claimFor(n *topology.Node) (err error) {
+	if n.HTTP, err = p.Claim(); err == nil {
+		n.RPC, err = p.Claim()
+	}
+	return err
 }
 
 // Release gives up every claim.

@@ -31,10 +31,7 @@ func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 		if err := checkIdle(f.Data(n.Name)); err != nil {
 			return nil, fmt.Errorf("%s is still running: %w", n.Name, err)
 		}
-		if n.HTTP, err = ports.Claim(); err != nil {
-			return nil, err
-		}
-		if n.RPC, err = ports.Claim(); err != nil {
+		if err := ports.claimFor(n); err != nil {
 			return nil, err
 		}
 		listen := n.HTTP

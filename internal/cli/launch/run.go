@@ -67,24 +67,22 @@ func (r *run) await(ctx context.Context, n *Node) error {
 	}
 }
 
-// watch reports deaths until ctx ends.
-func (r *run) watch(ctx context.Context) {
-	for i, p := range r.processes {
-		n := &r.cluster.Nodes[i]
-		go func() {
-			// Ctrl-C reaches the nodes too, and may reach them first.
-			if outcome := p.Outcome(); ctx.Err() == nil && !outcome.Success() {
-				r.log.Warn("a node has died; its argv in cluster.json starts it again", "node", n.Name, "outcome", outcome, "log", n.Log)
-			}
-		}()
+// watch reports the death of a node's process, unless ctx has ended.
+func (r *run) watch(ctx context.Context, n Node, p *Process) {
+	// Ctrl-C reaches the nodes too, and may reach them first.
+	if outcome := p.Outcome(); ctx.Err() == nil && !outcome.Success() {
+		r.log.Warn("a node has died; its argv in cluster.json starts it again", "node", n.Name, "outcome", outcome, "log", n.Log)
 	}
-	<-ctx.Done()
 }
 
 func (r *run) stop() {
 	r.log.Info("stopping nodes")
+	stopAll(r.processes)
+}
+
+func stopAll(processes []*Process) {
 	var wg sync.WaitGroup
-	for _, p := range r.processes {
+	for _, p := range processes {
 		wg.Go(func() { p.Stop(stopGrace) })
 	}
 	wg.Wait()

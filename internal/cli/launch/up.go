@@ -44,6 +44,9 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := os.Remove(published); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := os.RemoveAll(filepath.Join(f.Path, resizeFolder)); err != nil {
+		return err
+	}
 	ports := NewPorts(f.Path)
 	defer ports.Release()
 	ports.hold(cfg.Listen)
@@ -68,7 +71,10 @@ func Up(ctx context.Context, cfg Config) error {
 		return err
 	}
 	r.log.Info("the cluster is ready", "url", c.Role(topology.Query)[0].URL(), "nodes", published)
-	r.watch(ctx)
+	for i, p := range r.processes {
+		go r.watch(ctx, c.Nodes[i], p)
+	}
+	(&resizer{r, f, cfg, ports}).serve(ctx)
 	return nil
 }
 
@@ -89,7 +95,7 @@ func openOrCreate(cfg Config) (*Folder, error) {
 	}
 	if has := len(f.Topology.WithRole(topology.Store)); cfg.Stores != 0 && cfg.Stores != has {
 		f.Close()
-		return nil, fmt.Errorf("%s holds a cluster of %d stores, not %d: leave out --stores, or choose another folder", cfg.Dir, has, cfg.Stores)
+		return nil, fmt.Errorf("%s holds a cluster of %d stores, not %d: leave out --stores, and then run `fanout resize`; or choose another folder", cfg.Dir, has, cfg.Stores)
 	}
 	return f, nil
 }
