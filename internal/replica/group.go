@@ -40,6 +40,8 @@ type Group struct {
 	askedAgain bool
 	// awaitsSuccessor says that retire lacked only a successor's report.
 	awaitsSuccessor bool
+	// A leader begins no move before the tick movesAt, unless awaitedChild has been born.
+	awaitedChild, movesAt int
 
 	rejoin
 	election

@@ -111,6 +111,8 @@ func (g *Group) nextMove(r configuration) (next configuration, due bool) {
 	case len(r.holders) > len(g.wanted):
 		name := g.surplus(r)
 		return r.withoutHolder(name), name != g.core.name // a leader hands over first
+	case slices.ContainsFunc(g.wanted, func(name string) bool { return !r.holds(name) }) && g.splitsFirst(r):
+		return r, false
 	}
 	for _, name := range g.wanted {
 		if rep := g.recentReport(name); !r.holds(name) && rep != nil && !rep.gone {

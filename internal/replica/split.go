@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -104,6 +105,18 @@ func (g *Group) whyNoSplit(r configuration) string {
 		}
 	}
 	return ""
+}
+
+// splitFirstTicks is how long a leader puts off a move for its shard's next split. A move must not wait for ever, since it may be what makes the split possible.
+const splitFirstTicks = int(20 * time.Second / tick)
+
+// splitsFirst reports whether a move should wait. Otherwise it would copy the child's samples too, which would then move again.
+func (g *Group) splitsFirst(r configuration) bool {
+	child, planned := r.births.nextChild(g.core.topology, g.shard)
+	if planned && g.awaitedChild != child {
+		g.awaitedChild, g.movesAt = child, g.core.ticks+splitFirstTicks
+	}
+	return planned && g.core.ticks < g.movesAt
 }
 
 // birthIn returns the birth that an entry of a shard's log brings in, if it is a split.
