@@ -28,6 +28,7 @@ var commands = []struct {
 	{"check", "Compare a server's answers with those of Prometheus's engine.", checkCommand},
 	{"cost", "Measure the CPU time that uncached queries take, beside other systems.", costCommand},
 	{"load", "Measure the latency of dashboards and rules, under writes and a fault.", loadCommand},
+	{"neighbours", "Measure what one tenant's flood of queries or of series does to the other tenants.", neighboursCommand},
 	{"rules", "Write the load's rules as a rule file, for the cluster to evaluate by itself.", rulesCommand},
 	{"faults", "Hurt a new cluster under load, and check what its clients saw against every promise.", faultsCommand},
 	{"witness", "Record the same traffic on a running cluster, while something else hurts it.", witnessCommand},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
+	"github.com/fanoutdb/fanout/internal/lab/neighbours"
 	"github.com/fanoutdb/fanout/internal/lab/seed"
 )
 
@@ -22,6 +23,7 @@ func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	flags := newFleetFlags(cmd, "small")
 	end := momentFlag(cmd, "end", "Where the history ends, if not now.")
 	late := cmd.Flag("late-region", "Leave out one region's last 20 minutes, for a sender that runs that late.").Bool()
+	tenants := cmd.Flag("tenants", "Divide the series among so many tenants, for `fanout up --tenants` and `fanout-lab neighbours`.").Int()
 	topologyFile := cmd.Flag("topology", "Seed part of a cluster on several machines: DIR/NAME for each --store. Give every machine the same --end.").ExistingFile()
 	names := cmd.Flag("store", "A store of that topology. May be repeated. With none, only the dataset is noted, for write, check and load.").Strings()
 
@@ -35,6 +37,9 @@ func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		s := seed.Seeder{Dir: *dir, Fleet: fleet, Through: ledger.At(fleet.Spec().End), Progress: os.Stderr}
+		if *tenants > 0 {
+			s.Owner = neighbours.Divide(fleet, *tenants).Owner
+		}
 		if *late {
 			s.Through = s.Through.Delayed()
 		}

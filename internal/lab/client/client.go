@@ -18,18 +18,21 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // A Client sends requests to its servers in turn. It is safe for concurrent use.
 type Client struct {
-	urls []string
-	next atomic.Uint64
-	http *http.Client
+	urls   []string
+	next   *atomic.Uint64
+	http   *http.Client
+	tenant string
 }
 
 // New returns a client of one or more base URLs, such as http://127.0.0.1:9090.
 func New(urls ...string) *Client {
-	c := &Client{http: &http.Client{Transport: &http.Transport{
+	c := &Client{next: new(atomic.Uint64), http: &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 4096,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true, // Reply.Body inflates on demand
@@ -39,6 +42,9 @@ func New(urls ...string) *Client {
 	}
 	return c
 }
+
+// As returns a client that names a tenant, and shares c's connections.
+func (c *Client) As(tenant string) *Client { return &Client{c.urls, c.next, c.http, tenant} }
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -137,7 +143,9 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 	if err != nil {
 		return nil, err
 	}
-	req.Header = header
+	if req.Header = header; c.tenant != "" {
+		header.Set(tenant.Header, c.tenant)
+	}
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
@@ -46,6 +47,16 @@ type Seeder struct {
 	Fleet    *dataset.Fleet
 	Through  ledger.Frontier
 	Progress io.Writer
+	// Owner, unless it is nil, names the tenant of each series.
+	Owner func(dataset.Series) string
+}
+
+// stored returns the labels that a series has on the stores.
+func (s Seeder) stored(one dataset.Series) labels.Labels {
+	if s.Owner == nil {
+		return one.Labels()
+	}
+	return labels.NewBuilder(one.Labels()).Set(tenant.StoredLabel, s.Owner(one)).Labels()
 }
 
 // Cluster makes a whole cluster for `fanout up`. If it fails, Dir holds none.
@@ -197,11 +208,11 @@ func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Ser
 		if one.Native() {
 			times, histograms := one.Histograms(math.MinInt64, s.Through.Of(one))
 			size.Samples += int64(len(times))
-			err = builder.AddHistograms(one.Labels(), times, histograms)
+			err = builder.AddHistograms(s.stored(one), times, histograms)
 		} else {
 			ts, vs = one.Append(ts[:0], vs[:0], math.MinInt64, s.Through.Of(one))
 			size.Samples += int64(len(ts))
-			err = builder.Add(one.Labels(), ts, vs)
+			err = builder.Add(s.stored(one), ts, vs)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return size, err
