@@ -150,14 +150,6 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	if c.err != nil {
 		return c.err
 	}
-	var stats query.Stats
-	if !c.tenants.IsZero() {
-		end, err := s.Tenants.BeginRead(c.tenants)
-		if err != nil {
-			return err
-		}
-		defer func() { end(stats.CPUSeconds) }()
-	}
 	ctx, cancel := context.WithCancelCause(c.Context())
 	defer cancel(nil)
 	ctx, stop := context.WithTimeout(ctx, timeout)
@@ -166,7 +158,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 
 	began := time.Now()
 	defer s.running.remove(s.running.add(c, text, began, cancel))
-	stats, err := work(ctx)
+	stats, err := s.withinLimits(ctx, c.tenants, work)
 	s.costs.note(s.Now(), c.tenants.String(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
 	switch {
 	case err == nil:

@@ -35,9 +35,12 @@ type meter struct {
 	mu               sync.Mutex
 	usage            Usage
 	samples, queries bucket
+	habit            habit
 }
 
 type meters struct {
+	since time.Time // the node's start
+
 	mu     sync.Mutex
 	byName map[string]*meter
 }
@@ -48,7 +51,7 @@ func (all *meters) of(name string) *meter {
 	m := all.byName[name]
 	if m == nil {
 		all.makeRoom()
-		m = &meter{usage: Usage{Name: strings.Clone(name)}, series: seriesCount{turn: make(chan struct{}, 1)}}
+		m = &meter{usage: Usage{Name: strings.Clone(name)}, habit: habit{at: all.since}, series: seriesCount{turn: make(chan struct{}, 1)}}
 		all.byName[m.usage.Name] = m
 	}
 	m.used = time.Now()

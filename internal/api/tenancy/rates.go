@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/api/tenancy/tenancypb"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -77,48 +76,6 @@ func (d *Directory) RefundSamples(sender tenant.Scope, samples int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.samples.take(rate, -int64(samples))
-}
-
-// BeginRead counts a read against each of its tenants, or fails with failure.Shed. The caller must call end.
-func (d *Directory) BeginRead(tenants tenant.Scope) (end func(cpuSeconds float64), _ error) {
-	var begun []*meter
-	end = func(cpuSeconds float64) {
-		for _, m := range begun {
-			m.mu.Lock()
-			m.usage.Running--
-			m.usage.CPUSeconds += cpuSeconds / float64(len(begun))
-			m.mu.Unlock()
-		}
-	}
-	table := d.Limits()
-	for one := range tenants.Each() {
-		m := d.meters.of(one.String())
-		if err := m.beginRead(table.Of(one.String())); err != nil {
-			end(0)
-			return nil, err
-		}
-		begun = append(begun, m)
-	}
-	return end, nil
-}
-
-func (m *meter) beginRead(limits settings.Limits) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var met settings.Limit
-	switch most := limits[settings.RunningQueries]; {
-	case most > 0 && m.usage.Running >= most:
-		met = settings.RunningQueries
-	case m.queries.wait(limits[settings.QueryRate], time.Now()) > 0:
-		met = settings.QueryRate
-	default:
-		m.queries.take(limits[settings.QueryRate], 1)
-		m.usage.Queries++
-		m.usage.Running++
-		return nil
-	}
-	m.usage.Refusals[met]++
-	return failure.New(failure.Shed, "%s", overLimit(m.usage.Name, met, limits[met], ""))
 }
 
 // shareSpending tells the other query nodes what tenants have spent here. What does not reach one is lost to it.

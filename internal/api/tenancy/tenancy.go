@@ -6,11 +6,12 @@
 //	tenancy.go  the tenants of a request, and their limits
 //	meter.go    what each tenant has used on this node
 //	rates.go    the limits on samples and queries, which nodes share
+//	reads.go    a read's way in
+//	surge.go    holds back a flood of reads, whatever the limits
 //	series.go   the limit on series, by counts from the stores
 package tenancy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,7 @@ type Directory struct {
 	cluster Cluster
 	now     func() time.Time // by which samples are old
 	meters  meters
+	surges  surgeGate
 	limits  atomic.Pointer[decodedLimits]
 
 	stop    context.CancelFunc
@@ -84,7 +86,7 @@ type decodedLimits struct {
 
 // Open returns a Directory, which the caller closes. The caller also registers ServeSpent under MethodSpent.
 func Open(cluster Cluster, now func() time.Time, registerer prometheus.Registerer) *Directory {
-	d := &Directory{cluster: cluster, now: now, meters: meters{byName: map[string]*meter{}}}
+	d := &Directory{cluster: cluster, now: now, meters: meters{since: time.Now(), byName: map[string]*meter{}}}
 	d.limits.Store(&decodedLimits{})
 	registerer.MustRegister(&d.meters)
 	var ctx context.Context
@@ -139,5 +141,5 @@ func (d *Directory) Limits() settings.LimitTable {
 
 // overLimit words a refusal.
 func overLimit(name string, limit settings.Limit, value int64, advice string) string {
-	return fmt.Sprintf("tenant %q is at its limit, --%s=%d: %s, or have an operator raise it with `fanout settings --tenant`", name, limit, value, cmp.Or(advice, "try again"))
+	return fmt.Sprintf("tenant %q is at its limit, --%s=%d: %s, or have an operator raise it with `fanout settings --tenant`", name, limit, value, advice)
 }

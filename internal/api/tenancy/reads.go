@@ -1,0 +1,78 @@
+package tenancy
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+// A Read is one that its tenants' limits have let in.
+type Read struct {
+	gate      *surgeGate
+	meters    []*meter
+	surging   *meter // one of those that is beyond its usual rate, if any
+	isProbe   bool   // none of them has lately been
+	leaveGate func()
+}
+
+// BeginRead counts a read against each of its tenants, or fails with failure.Shed. It may wait. The caller must end the read.
+func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Read, err error) {
+	r, table, heldBack := &Read{gate: &d.surges, isProbe: true}, d.Limits(), d.surges.holdsBack()
+	for one := range tenants.Each() {
+		if err == nil {
+			err = r.add(d.meters.of(one.String()), table.Of(one.String()), heldBack)
+		}
+	}
+	if err == nil && r.surging != nil {
+		r.leaveGate, err = r.gate.enter(ctx, r.surging)
+	}
+	if err != nil {
+		r.End(query.Stats{})
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Read) add(m *meter, limits settings.Limits, heldBack bool) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	refuse := func(met settings.Limit) error {
+		m.usage.Refusals[met]++
+		return failure.New(failure.Shed, "%s", overLimit(m.usage.Name, met, limits[met], "try again"))
+	}
+	if most := limits[settings.RunningQueries]; most > 0 && m.usage.Running >= most {
+		return refuse(settings.RunningQueries)
+	}
+	if m.queries.wait(limits[settings.QueryRate], now) > 0 {
+		return refuse(settings.QueryRate)
+	}
+	m.queries.take(limits[settings.QueryRate], 1)
+	m.usage.Queries++
+	m.usage.Running++
+	if m.habit.note(now, heldBack) {
+		r.surging = m
+	}
+	r.meters, r.isProbe = append(r.meters, m), r.isProbe && now.Sub(m.habit.surgedAt) > calmAfter
+	return nil
+}
+
+// End notes what the read has cost.
+func (r *Read) End(stats query.Stats) {
+	for _, m := range r.meters {
+		m.mu.Lock()
+		m.usage.Running--
+		m.usage.CPUSeconds += stats.CPUSeconds / float64(len(r.meters))
+		m.mu.Unlock()
+	}
+	if r.leaveGate != nil {
+		r.leaveGate()
+	}
+	if r.isProbe && len(r.meters) > 0 {
+		r.gate.probe(r.meters[0], stats)
+	}
+}

@@ -1,0 +1,217 @@
+package tenancy
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+// Package admit keeps the stores full, which costs every read hundreds of milliseconds, whoever's turn it is. So
+// one tenant's surge of reads is held back before that, as far as it slows the other tenants.
+//
+// A read is a surge's if its tenant is beyond twice its usual rate. Those share one window, by turns. The small fragments of
+// all other tenants are the probes: the window closes when one takes much longer than is usual, and otherwise opens. See journal 287.
+const (
+	// A tenant's usual rate is its mean over usualMemory. Beyond twice that it may always have leastRate, and a dashboard at once.
+	usualMemory          = 10 * time.Minute
+	leastRate, dashboard = 2, 24
+
+	probeSamples = 200_000 // the most that a probe's fragment reads
+	// A probe is slow if it takes slowFactor times as long as nine in ten usually do, and slowSlack more.
+	slowFactor, slowSlack = 1.25, time.Millisecond
+	// Nothing is held back before so many probes have shown what is usual, or if no other tenant has had one for probesMissed.
+	leastProbes, probesMissed = 20, 10 * time.Second
+
+	// The window opens by opening for each prompt probe. It doubles every doublingTime once none has been slow for calmAfter.
+	opening, doublingTime, calmAfter = 1.01, 100 * time.Millisecond, 3 * time.Second
+	// A read keeps its place in the window for at most longestTurn, so that a long one holds up no other. One that
+	// has no place within surgePatience is refused, which is then still timely.
+	longestTurn, surgePatience = 250 * time.Millisecond, 1200 * time.Millisecond
+)
+
+// A habit is how often a tenant reads. Its meter's lock guards it.
+type habit struct {
+	reads, seconds float64 // both fade over usualMemory, and leave out the times when surges were held back
+	at             time.Time
+	excess         float64 // reads beyond its allowance, as in a leaky bucket
+	surgedAt       time.Time
+}
+
+// note counts a read, and reports whether it is a surge's.
+func (h *habit) note(now time.Time, heldBack bool) bool {
+	elapsed := min(now.Sub(h.at), usualMemory).Seconds()
+	h.at, h.excess = now, max(h.excess-elapsed*(leastRate+2*h.reads/max(h.seconds, 1)), 0)
+	if !heldBack {
+		fade := math.Exp(-elapsed / usualMemory.Seconds())
+		h.reads, h.seconds = h.reads*fade+1, h.seconds*fade+elapsed
+	}
+	if h.excess >= dashboard {
+		h.surgedAt = now
+		return true
+	}
+	h.excess++
+	return false
+}
+
+// A surgeGate is the window that surges share. It is safe for concurrent use.
+type surgeGate struct {
+	mu      sync.Mutex
+	window  float64 // at least 1 counts
+	running int
+	turns   []*surge // the tenants that wait, the next first
+
+	probes int
+	usual  float64 // seconds that nine probes in ten stay under
+
+	prober *meter // of the last probe
+	// probedAt is the time of that probe, and otherProbedAt that of the last by another tenant.
+	probedAt, otherProbedAt time.Time
+
+	slowAt, doubledAt, refusedAt time.Time
+}
+
+func (g *surgeGate) lastProbeBeside(m *meter) time.Time {
+	if m == g.prober {
+		return g.otherProbedAt
+	}
+	return g.probedAt
+}
+
+// A surge is one tenant's waiting reads, the oldest first. Each has a place once its channel is closed.
+type surge struct {
+	of      *meter
+	waiting []chan struct{}
+}
+
+// isHolding reports whether what reads meet just now says nothing of what is usual. The caller holds mu, as for release.
+func (g *surgeGate) isHolding(now time.Time) bool {
+	return len(g.turns) > 0 || now.Sub(g.refusedAt) < calmAfter
+}
+
+func (g *surgeGate) holdsBack() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.isHolding(time.Now())
+}
+
+// release gives places to those that wait.
+func (g *surgeGate) release(now time.Time) {
+	if len(g.turns) > 0 && g.running >= int(g.window) && now.Sub(g.slowAt) > calmAfter && now.Sub(g.doubledAt) >= doublingTime {
+		g.window, g.doubledAt = max(2*g.window, 2), now
+	}
+	for len(g.turns) > 0 && g.running < max(int(g.window), 1) {
+		next := g.turns[0]
+		close(next.waiting[0])
+		g.running++
+		if g.turns, next.waiting = g.turns[1:], next.waiting[1:]; len(next.waiting) > 0 {
+			g.turns = append(g.turns, next)
+		}
+	}
+}
+
+// enter waits for a place, or fails with failure.Shed. The caller must call leave.
+func (g *surgeGate) enter(ctx context.Context, m *meter) (leave func(), _ error) {
+	placed, own := make(chan struct{}), &surge{of: m}
+	g.mu.Lock()
+	if g.probes < leastProbes || time.Since(g.lastProbeBeside(m)) > probesMissed {
+		g.mu.Unlock()
+		return func() {}, nil
+	}
+	if i := slices.IndexFunc(g.turns, func(s *surge) bool { return s.of == m }); i >= 0 {
+		own = g.turns[i]
+	} else {
+		g.turns = append(g.turns, own)
+	}
+	own.waiting = append(own.waiting, placed)
+	g.release(time.Now())
+	g.mu.Unlock()
+
+	var err error
+	select {
+	case <-placed:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-time.After(surgePatience):
+		err = failure.New(failure.Shed, "tenant %q sends far more queries than usual, and the cluster is too busy for them all: try again, or ask for less at once", m.usage.Name)
+	}
+	if err != nil && g.withdraw(own, placed) {
+		return nil, err
+	}
+	timer := time.AfterFunc(longestTurn, g.leave)
+	return func() {
+		if timer.Stop() {
+			g.leave()
+		}
+	}, nil
+}
+
+// withdraw reports false if the read has just got its place.
+func (g *surgeGate) withdraw(own *surge, placed chan struct{}) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i := slices.Index(own.waiting, placed)
+	if i < 0 {
+		return false
+	}
+	if own.waiting = slices.Delete(own.waiting, i, i+1); len(own.waiting) == 0 {
+		g.turns = slices.DeleteFunc(g.turns, func(s *surge) bool { return s == own })
+	}
+	g.refusedAt = time.Now()
+	return true
+}
+
+func (g *surgeGate) leave() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.turns) == 0 { // A window that is not in use closes, or it would let in the next surge all at once.
+		g.window = min(g.window, max(g.window-0.5, 2*float64(g.running)))
+	}
+	g.running--
+	g.release(time.Now())
+}
+
+// probe takes in the first small fragment, if any, of a read by a tenant that has no surge.
+func (g *surgeGate) probe(by *meter, stats query.Stats) {
+	for _, stage := range stats.Stages {
+		if stage.Fragments > 0 && !stage.TooLarge && stage.Samples <= probeSamples {
+			g.noteProbe(by, stage.Seconds)
+			return
+		}
+	}
+}
+
+func (g *surgeGate) noteProbe(by *meter, seconds float64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if !g.isHolding(now) {
+		g.learn(seconds)
+	} else {
+		g.usual *= 1 + min(now.Sub(g.probedAt), probesMissed).Seconds()/usualMemory.Seconds() // in case the cluster has become slower for good
+		if slow := slowFactor*g.usual + slowSlack.Seconds(); seconds > slow {
+			g.window, g.slowAt = max(g.window*min(slow/seconds, 0.8), 1), now
+		} else if len(g.turns) > 0 {
+			g.window *= opening
+		}
+	}
+	g.prober, g.probedAt, g.otherProbedAt = by, now, g.lastProbeBeside(by)
+	g.release(now)
+}
+
+// learn moves usual towards the ninth decile: up by nine steps or down by one, which shrink as probes add up.
+func (g *surgeGate) learn(seconds float64) {
+	g.probes++
+	switch step := max(0.3/math.Sqrt(float64(g.probes)), 0.005); {
+	case g.probes == 1:
+		g.usual = max(seconds, slowSlack.Seconds())
+	case seconds > g.usual:
+		g.usual = min(g.usual*math.Exp(9*step), seconds)
+	default:
+		g.usual *= math.Exp(-step)
+	}
+}
