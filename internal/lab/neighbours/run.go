@@ -90,12 +90,12 @@ func Run(ctx context.Context, c Config) error {
 
 // measure runs one phase, with a flood of so many requests a second.
 func (r *run) measure(ctx context.Context, name string, rate float64, flood func(context.Context, *client.Client) (*client.Reply, error)) {
-	const floodConnections = 2000
+	const floodConnections, onset = 2000, 2 * time.Second
 	if ctx.Err() != nil || flood != nil && rate == 0 {
 		return
 	}
-	p := &phase{name: name, statuses: map[int]int{}}
-	r.setPhase(p)
+	first, p := new(phase), &phase{name: name, statuses: map[int]int{}}
+	r.setPhase(first)
 	flooding, stop := context.WithCancel(ctx)
 	var floods sync.WaitGroup
 	floods.Go(func() {
@@ -109,13 +109,18 @@ func (r *run) measure(ctx context.Context, name string, rate float64, flood func
 			p.statuses[status]++
 		})
 	})
-	sleepUntil(ctx, time.Now().Add(r.PhaseLength))
+	sleepUntil(ctx, time.Now().Add(onset))
+	r.setPhase(p)
+	sleepUntil(ctx, time.Now().Add(r.PhaseLength-onset))
 	r.setPhase(nil)
+	first.pending.Wait()
 	p.pending.Wait() // under the flood still
 	stop()
 	floods.Wait()
-	fmt.Fprintf(r.Out, "flood %-7s  reads %s  writes %s  flood's statuses %v\n", p.name, summary(p.millis[reads]), summary(p.millis[writes]), p.statuses)
+	fmt.Fprintf(r.Out, "flood %-7s  reads %s  writes %s  flood's statuses %v\n", p.name,
+		summary(slices.Concat(first.millis[reads], p.millis[reads])), summary(slices.Concat(first.millis[writes], p.millis[writes])), p.statuses)
 	if flood != nil {
+		fmt.Fprintf(r.Out, "  after %s     reads %s\n", onset, summary(p.millis[reads]))
 		sleepUntil(ctx, time.Now().Add(r.Recovery))
 	}
 }
