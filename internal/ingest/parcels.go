@@ -71,10 +71,12 @@ func appendBytesField(message []byte, tag uint64, field []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendVarint(message, tag), field)
 }
 
+func ownerOf(order *ha.Order) string { return samples.KeyValue(order.Labels, tenant.StoredLabel) }
+
 // unpack fills an empty request with what is to be stored of an order's parcel.
 func (r *request) unpack(order *ha.Order) error {
 	d, parcel := &decoder{out: r}, order.Parcel
-	d.series.owner = samples.KeyValue(order.Labels, tenant.StoredLabel)
+	d.series.owner = ownerOf(order)
 	r.ruler = true
 	if err := r.fill(func() error { return d.version1(parcel.Samples) }); err != nil {
 		return err
@@ -92,6 +94,11 @@ func (r *Router) storeParcel(order *ha.Order) error {
 	if err := samples.unpack(order); err != nil {
 		return err
 	}
+	owner, err := r.tenants.OwnerOf(ownerOf(order))
+	if err != nil {
+		return err
+	}
+	samples.tenant, samples.needsGrants = owner, r.tenants.LimitsSeries(owner)
 	if err := r.write(samples); err != nil {
 		return err
 	}

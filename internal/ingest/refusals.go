@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -153,6 +154,8 @@ func (p *part) explainLimit(reason write.Reason, key []byte) string {
 		bound, flag = fmt.Sprintf("three quarters of --max-series-per-metric=%d", limits.Metric), "--max-series-per-metric"
 	case scope == write.JobMetricScope:
 		bound = "half of the room that others leave under " + bound
+	case scope == write.ShardScope && samples.KeyValue(key, tenant.StoredLabel) != "":
+		bound = "seven eighths of the room that other tenants leave under " + bound
 	case scope != write.ShardScope:
 		bound = "two thirds of the room that others leave under " + bound
 	}

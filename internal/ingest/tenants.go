@@ -18,6 +18,8 @@ import (
 type Tenants interface {
 	// SenderOf returns the one tenant that a request names.
 	SenderOf(*http.Request) (tenant.Scope, error)
+	// OwnerOf returns the tenant of the series that have some value of tenant.StoredLabel.
+	OwnerOf(stored string) (tenant.Scope, error)
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
 	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
 	RefundSamples(_ tenant.Scope, samples int)
@@ -36,6 +38,7 @@ type Grant struct {
 type noTenants struct{ Tenants }
 
 func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
+func (noTenants) OwnerOf(string) (tenant.Scope, error)                  { return tenant.Scope{}, nil }
 func (noTenants) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
 func (noTenants) RefundSamples(tenant.Scope, int)                       {}
 func (noTenants) LimitsSeries(tenant.Scope) bool                        { return false }

@@ -57,11 +57,13 @@ func TestATenantsSeriesAreLimited(t *testing.T) {
 	a.Write(harness.Sample(now, 1, "more")).OK()
 }
 
-func TestATenantsJobDoesNotCountAgainstAnothers(t *testing.T) {
+func TestATenantWithoutALimitLeavesRoomInTheShards(t *testing.T) {
 	t.Parallel()
 	c, now := small(t, "--tenants", "--max-series", "300"), time.Now()
 	requireRefusal(t, of(c.Client, "a").Write(flood(now, 5000, "shared", "m")...), http.StatusBadRequest, `metric "m" from job "shared"`)
 	of(c.Client, "b").Write(flood(now, 10, "shared", "m")...).OK()
+	requireRefusal(t, of(c.Client, "a").Write(flood(now, 5000, "job_*", "m_*")...), http.StatusBadRequest, "the room that other tenants leave")
+	of(c.Client, "b").Write(flood(now, 10, "new", "m")...).OK()
 }
 
 func TestATenantOverItsRateHoldsUpNobodysSeal(t *testing.T) {

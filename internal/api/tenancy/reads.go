@@ -15,13 +15,12 @@ type Read struct {
 	gate      *surgeGate
 	meters    []*meter
 	surging   *meter // one of those that is beyond its usual rate, if any
-	isProbe   bool   // none of them has lately been
 	leaveGate func()
 }
 
 // BeginRead counts a read against each of its tenants, or fails with failure.Shed. It may wait. The caller must end the read.
 func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Read, err error) {
-	r, table, heldBack := &Read{gate: &d.surges, isProbe: true}, d.Limits(), d.surges.holdsBack()
+	r, table, heldBack := &Read{gate: &d.surges}, d.Limits(), d.surges.holdsBack()
 	for one := range tenants.Each() {
 		if err == nil {
 			err = r.add(d.meters.of(one.String()), table.Of(one.String()), heldBack)
@@ -57,14 +56,16 @@ func (r *Read) add(m *meter, limits settings.Limits, heldBack bool) error {
 	if m.habit.note(now, heldBack) {
 		r.surging = m
 	}
-	r.meters, r.isProbe = append(r.meters, m), r.isProbe && now.Sub(m.habit.surgedAt) > calmAfter
+	r.meters = append(r.meters, m)
 	return nil
 }
 
 // End notes what the read has cost.
 func (r *Read) End(stats query.Stats) {
+	isProbe := len(r.meters) > 0
 	for _, m := range r.meters {
 		m.mu.Lock()
+		isProbe = isProbe && time.Since(m.habit.surgedAt) > calmAfter // The first reads of a surge may be slow by themselves.
 		m.usage.Running--
 		m.usage.CPUSeconds += stats.CPUSeconds / float64(len(r.meters))
 		m.mu.Unlock()
@@ -72,7 +73,7 @@ func (r *Read) End(stats query.Stats) {
 	if r.leaveGate != nil {
 		r.leaveGate()
 	}
-	if r.isProbe && len(r.meters) > 0 {
+	if isProbe {
 		r.gate.probe(r.meters[0], stats)
 	}
 }

@@ -27,7 +27,8 @@ const (
 	// Nothing is held back before so many probes have shown what is usual, or if no other tenant has had one for probesMissed.
 	leastProbes, probesMissed = 20, 10 * time.Second
 
-	// The window opens by opening for each prompt probe. It doubles every doublingTime once none has been slow for calmAfter.
+	// The window opens by opening for each prompt probe. Until the first is slow, it also doubles every doublingTime.
+	// A surge is over once none of its reads has waited for calmAfter.
 	opening, doublingTime, calmAfter = 1.01, 100 * time.Millisecond, 3 * time.Second
 	// A read keeps its place in the window for at most longestTurn, so that a long one holds up no other. One that
 	// has no place within surgePatience is refused, which is then still timely.
@@ -72,7 +73,8 @@ type surgeGate struct {
 	// probedAt is the time of that probe, and otherProbedAt that of the last by another tenant.
 	probedAt, otherProbedAt time.Time
 
-	slowAt, doubledAt, refusedAt time.Time
+	slowAt              time.Time // when a probe last closed the window; zero if none has during this surge
+	doubledAt, waitedAt time.Time
 }
 
 func (g *surgeGate) lastProbeBeside(m *meter) time.Time {
@@ -90,7 +92,7 @@ type surge struct {
 
 // isHolding reports whether what reads meet just now says nothing of what is usual. The caller holds mu, as for release.
 func (g *surgeGate) isHolding(now time.Time) bool {
-	return len(g.turns) > 0 || now.Sub(g.refusedAt) < calmAfter
+	return len(g.turns) > 0 || !g.slowAt.IsZero() && now.Sub(g.waitedAt) < calmAfter
 }
 
 func (g *surgeGate) holdsBack() bool {
@@ -101,7 +103,10 @@ func (g *surgeGate) holdsBack() bool {
 
 // release gives places to those that wait.
 func (g *surgeGate) release(now time.Time) {
-	if len(g.turns) > 0 && g.running >= int(g.window) && now.Sub(g.slowAt) > calmAfter && now.Sub(g.doubledAt) >= doublingTime {
+	if now.Sub(g.waitedAt) >= calmAfter {
+		g.slowAt = time.Time{}
+	}
+	if len(g.turns) > 0 && g.running+1 >= int(g.window) && g.slowAt.IsZero() && now.Sub(g.doubledAt) >= doublingTime {
 		g.window, g.doubledAt = max(2*g.window, 2), now
 	}
 	for len(g.turns) > 0 && g.running < max(int(g.window), 1) {
@@ -111,6 +116,9 @@ func (g *surgeGate) release(now time.Time) {
 		if g.turns, next.waiting = g.turns[1:], next.waiting[1:]; len(next.waiting) > 0 {
 			g.turns = append(g.turns, next)
 		}
+	}
+	if len(g.turns) > 0 {
+		g.waitedAt = now
 	}
 }
 
@@ -161,7 +169,6 @@ func (g *surgeGate) withdraw(own *surge, placed chan struct{}) bool {
 	if own.waiting = slices.Delete(own.waiting, i, i+1); len(own.waiting) == 0 {
 		g.turns = slices.DeleteFunc(g.turns, func(s *surge) bool { return s == own })
 	}
-	g.refusedAt = time.Now()
 	return true
 }
 
@@ -193,14 +200,20 @@ func (g *surgeGate) noteProbe(by *meter, seconds float64) {
 		g.learn(seconds)
 	} else {
 		g.usual *= 1 + min(now.Sub(g.probedAt), probesMissed).Seconds()/usualMemory.Seconds() // in case the cluster has become slower for good
-		if slow := slowFactor*g.usual + slowSlack.Seconds(); seconds > slow {
-			g.window, g.slowAt = max(g.window*min(slow/seconds, 0.8), 1), now
-		} else if len(g.turns) > 0 {
-			g.window *= opening
-		}
+		g.adjust(seconds, now)
 	}
 	g.prober, g.probedAt, g.otherProbedAt = by, now, g.lastProbeBeside(by)
 	g.release(now)
+}
+
+// adjust closes the window once for each round trip: a probe that left before it last closed says nothing new.
+func (g *surgeGate) adjust(seconds float64, now time.Time) {
+	switch slow := slowFactor*g.usual + slowSlack.Seconds(); {
+	case seconds <= slow && len(g.turns) > 0:
+		g.window *= opening
+	case seconds > slow && now.Sub(g.slowAt).Seconds() >= seconds:
+		g.window, g.slowAt = max(g.window*min(max(slow/seconds, 0.25), 0.8), 1), now
+	}
 }
 
 // learn moves usual towards the ninth decile: up by nine steps or down by one, which shrink as probes add up.

@@ -12,6 +12,7 @@
 package tenancy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,6 +124,12 @@ func (d *Directory) SenderOf(r *http.Request) (tenant.Scope, error) {
 		return tenant.Scope{}, failure.New(failure.BadData, "samples belong to one tenant, but the request names %.200q", scope)
 	}
 	return scope, err
+}
+
+// OwnerOf returns the tenant of the series that have some value of tenant.StoredLabel.
+func (d *Directory) OwnerOf(stored string) (tenant.Scope, error) {
+	s := d.cluster.Settings()
+	return s.Scope(cmp.Or(stored, s.Heir()))
 }
 
 // Limits returns those that an operator has set. The table is read only.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
 )
 
@@ -117,6 +118,20 @@ func (s Scope) Select(shown []*labels.Matcher) []*labels.Matcher {
 		}
 	}
 	return append(stored, storedAs(values))
+}
+
+// CheckCost refuses matchers that would keep Select busy, since nothing can stop it.
+func (s Scope) CheckCost(matchers []*labels.Matcher) error {
+	const mostSteps = 1 << 24
+	matchers = slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name != ShownLabel })
+	names := s.Names()
+	for _, m := range matchers {
+		matcher := pattern.Matcher{Matcher: m}
+		if slices.ContainsFunc(names, func(name string) bool { return !matcher.Within(mostSteps/len(names)/len(matchers), name) }) {
+			return failure.New(failure.Execution, "the regular expression for %s is too complex to match against %d tenants: simplify it, or name fewer", ShownLabel, len(names))
+		}
+	}
+	return nil
 }
 
 // storedAs matches the series that have one of some values of StoredLabel.

@@ -104,7 +104,9 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		}
 	}
 	started := time.Now()
-	f.Tenants = r.Tenants
+	if err := f.Address(r.Tenants); err != nil {
+		return Result{}, err
+	}
 	var e wire.Encoder
 	f.Encode(&e)
 	pin := r.Pin

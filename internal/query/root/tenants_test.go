@@ -48,7 +48,7 @@ func newTenancy(t *testing.T, g generator, seed uint64) *tenancy {
 	}
 	var stored []promql.Sample
 	for _, one := range c.scopes[1:4] {
-		own := g.samples()
+		own := append(g.samples(), promql.Sample{Metric: labels.FromStrings("__name__", "bare"), T: g.origin, F: 5})
 		for _, name := range []string{tenant.ShownLabel, "original_" + tenant.ShownLabel} {
 			own = append(own, promql.Sample{Metric: labels.FromStrings("__name__", "forged", name, "a"), T: g.origin, F: g.Float64()})
 		}
@@ -101,7 +101,7 @@ func TestEachTenantGetsTheAnswersOfItsOwnPrometheus(t *testing.T) {
 		for _, text := range []string{
 			`forged`, `{__tenant_id__="a"}`, `count by (__tenant_id__) ({job=~".+", __tenant_id__!~"b.*"})`, `{original___tenant_id__=~"a|b"}`, `forged{__tenant_id__=""}`,
 			`{__fanout_tenant__="a"}`, `count by (__fanout_tenant__) ({job=~".+", __fanout_tenant__=""})`, `sum by (original___tenant_id__) (forged)`,
-			`sum(forged or vector(1))`, `absent(nothing)`, `forged / ignoring (__tenant_id__) forged{__tenant_id__="a"}`,
+			`sum(bare or vector(1))`, `absent(nothing)`, `forged / ignoring (__tenant_id__) forged{__tenant_id__="a"}`,
 		} {
 			queries = append(queries, suite.Query{Text: text, Start: g.origin, End: g.origin + dataSpan, Step: 60_000})
 		}

@@ -159,6 +159,10 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 			return write.LimitReason(p, scope)
 		}
 	}
+	// However many jobs and metrics a tenant makes up, it leaves the others an eighth of the room.
+	if own := min(t.tenants.count(o.tenant), total); o.tenant != 0 && own/7 >= limits.allow(write.ShardScope, total) {
+		return write.LimitReason(p, write.ShardScope)
+	}
 	return write.Accepted
 }
 

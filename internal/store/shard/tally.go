@@ -17,18 +17,20 @@ import (
 type jobMetric struct {
 	job, metric string
 	hashes      [write.ShardScope]uint64
+	tenant      uint64 // a hash, or 0 for none
 }
 
 func newOwner(job, metric string) jobMetric {
 	j, m := xxhash.Sum64String(job), xxhash.Sum64String(metric)
-	return jobMetric{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}}
+	return jobMetric{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}, 0}
 }
 
 // of returns o as a job and a metric of one tenant, which no other tenant's of the same names count against.
 func (o jobMetric) of(owner string) jobMetric {
 	if owner != "" {
+		o.tenant = xxhash.Sum64String(owner) | 1<<63
 		for scope := range o.hashes {
-			o.hashes[scope] += xxhash.Sum64String(owner)
+			o.hashes[scope] = combine(o.tenant, o.hashes[scope])
 		}
 	}
 	return o
@@ -45,10 +47,11 @@ func jobMetricsIn(names *samples.Names) func(samples.ID) jobMetric {
 	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)).of(owner(id)) }
 }
 
-// A tally counts series by job, by metric and by both, in at most 960 KiB however many
+// A tally counts series by job, by metric, by both and by tenant, in at most 1,152 KiB however many
 // names there are. Its counts do not depend on the order in which series are added.
 type tally struct {
 	sketches [write.ShardScope]sketch
+	tenants  sketch
 	grouped  [2]sketch               // see byGroup
 	largest  [write.ShardScope]Usage // for people; no decision reads it
 
@@ -76,6 +79,9 @@ func (t *tally) byGroup(scope write.Scope) *sketch { return &t.grouped[scope-wri
 
 // add counts so many more series of a job and a metric, or fewer if that is negative.
 func (t *tally) add(o jobMetric, series int32) {
+	if o.tenant != 0 {
+		t.tenants.add(o.tenant, series)
+	}
 	job, metric := o.hashes[write.JobScope], o.hashes[write.MetricScope]
 	t.byGroup(write.JobScope).add(combine(metric%groups, job), series)
 	t.byGroup(write.MetricScope).add(combine(job%groups, metric), series)

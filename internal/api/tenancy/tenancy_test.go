@@ -1,0 +1,196 @@
+package tenancy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/query"
+)
+
+const ms = time.Millisecond
+
+// A world is some query nodes, before stores that run so many reads at once, in the order in which they come.
+type world struct {
+	t        *testing.T
+	settings settings.Settings
+	nodes    []*Directory
+	cores    chan struct{}
+	series   atomic.Int64
+	counts   atomic.Int64
+}
+
+type view struct {
+	*world
+	self, nodeCount int
+}
+
+func (w *world) Settings() settings.Settings { return w.settings }
+
+func (w *world) CountSeries(context.Context, query.Options, int64) (int64, error) {
+	w.counts.Add(1)
+	return w.series.Load(), nil
+}
+
+func (v view) OtherQueryNodes() (names []string) {
+	for i := range v.nodeCount {
+		if i != v.self {
+			names = append(names, fmt.Sprint(i))
+		}
+	}
+	return names
+}
+
+func (w *world) CallQueryNode(ctx context.Context, node, _ string, request []byte) ([]byte, error) {
+	return w.nodes[node[0]-'0'].ServeSpent(ctx, request)
+}
+
+func inWorld(t *testing.T, nodes, cores int, limits map[settings.Limit]int64, test func(*testing.T, *world)) {
+	bubble.Test(t, func(t *testing.T) {
+		w := &world{t: t, cores: make(chan struct{}, cores), settings: settings.Defaults()}
+		w.settings.Version, w.settings.TenantLimits = 1, w.settings.TenantLimits.With(settings.LimitsChange{Values: limits})
+		for i := range nodes {
+			d := Open(view{w, i, nodes}, time.Now, prometheus.NewRegistry())
+			defer d.Close()
+			w.nodes = append(w.nodes, d)
+		}
+		test(t, w)
+	})
+}
+
+func named(name string) tenant.Scope {
+	scope, _ := tenant.Parse(name, "")
+	return scope
+}
+
+// reads sends a tenant's reads for a while, and returns how long each took that was not refused, sorted.
+func (w *world) reads(name string, every, cost, length time.Duration) (took []time.Duration, refused int) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for range length / every {
+		all.Go(func() {
+			arrived := time.Now()
+			read, err := w.nodes[0].BeginRead(w.t.Context(), named(name))
+			if sent := time.Now(); err == nil {
+				w.cores <- struct{}{}
+				time.Sleep(cost)
+				<-w.cores
+				var stats query.Stats
+				stats.Stages = slices.Grow(stats.Stages, 1)[:1]
+				stats.Stages[0].Fragments, stats.Stages[0].Seconds = 1, time.Since(sent).Seconds()
+				read.End(stats)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				took = append(took, time.Since(arrived))
+				return
+			}
+			refused++
+			assert.Equal(w.t, failure.Shed, failure.KindOf(err))
+			assert.Less(w.t, time.Since(arrived), 2*time.Second)
+		})
+		time.Sleep(every)
+	}
+	all.Wait()
+	slices.Sort(took)
+	return took, refused
+}
+
+// beside runs a surge while another tenant reads steadily, as it has for a while. It returns that one's p99 meanwhile.
+func (w *world) beside(every time.Duration, surge func()) time.Duration {
+	w.reads("steady", every, 5*ms, 30*time.Second)
+	var surging sync.WaitGroup
+	defer surging.Wait()
+	surging.Go(surge)
+	took, refused := w.reads("steady", every, 5*ms, time.Minute)
+	require.Zero(w.t, refused)
+	return took[len(took)*99/100-1]
+}
+
+func TestASurgeIsHeldBackAsFarAsItSlowsOthers(t *testing.T) {
+	for _, every := range []time.Duration{10 * ms, 200 * ms} {
+		inWorld(t, 1, 16, nil, func(t *testing.T, w *world) {
+			p99 := w.beside(every, func() {
+				took, refused := w.reads("flood", ms, 40*ms, time.Minute)
+				assert.Positive(t, refused)
+				assert.Greater(t, len(took), 60*400/3, "it gets much of what the stores can do")
+			})
+			require.Less(t, p99, 45*ms, "no read waits for more than one of the flood's")
+		})
+	}
+}
+
+func TestASurgeThatSlowsNobodyIsNotRefused(t *testing.T) {
+	inWorld(t, 1, 1000, nil, func(t *testing.T, w *world) {
+		w.beside(10*ms, func() {
+			_, refused := w.reads("surge", ms, 200*ms, 10*time.Second)
+			assert.Zero(t, refused, "there is room")
+		})
+	})
+	inWorld(t, 1, 1, nil, func(t *testing.T, w *world) {
+		w.reads("alone", 100*ms, ms, time.Minute)
+		_, refused := w.reads("alone", ms, 5*ms, time.Second)
+		require.Zero(t, refused, "there is no other tenant")
+	})
+}
+
+func TestATenantsUsualReadsPassWhenTheClusterSlowsDown(t *testing.T) {
+	inWorld(t, 1, 1000, nil, func(t *testing.T, w *world) {
+		var both sync.WaitGroup
+		defer both.Wait()
+		for name, every := range map[string]time.Duration{"large": 5 * ms, "small": 100 * ms} {
+			both.Go(func() {
+				w.reads(name, every, 5*ms, time.Minute)
+				took, refused := w.reads(name, every, 500*ms, 20*time.Second)
+				assert.Zero(t, refused)
+				assert.Equal(t, 500*ms, slices.Max(took))
+			})
+		}
+	})
+}
+
+func TestATenantGetsItsRateHoweverItIsSpread(t *testing.T) {
+	for _, used := range []int{1, 4} {
+		inWorld(t, 4, 1, map[settings.Limit]int64{settings.SampleRate: 1000}, func(t *testing.T, w *world) {
+			taken := 0
+			for i := range 10_000 {
+				if _, err := w.nodes[i%used].AdmitSamples(named("a"), 100); err == nil {
+					taken += 100
+				}
+				time.Sleep(10 * ms)
+			}
+			require.InEpsilon(t, 1000*(100+burst.Seconds()), taken, 0.02)
+		})
+	}
+}
+
+func TestQueryNodesTogetherPassALimitOnSeriesByLittle(t *testing.T) {
+	const limit = 100_000
+	for nodes, most := range map[int]int64{1: limit, 4: limit + limit/countShare} {
+		inWorld(t, nodes, 1, map[settings.Limit]int64{settings.ActiveSeries: limit}, func(t *testing.T, w *world) {
+			for i := range 10_000 {
+				grant, err := w.nodes[i%nodes].GrantSeries(t.Context(), named("a"), 100, time.Now().UnixMilli())
+				require.NoError(t, err)
+				w.series.Add(int64(grant.Series))
+				grant.Settle()
+				time.Sleep(ms)
+			}
+			require.GreaterOrEqual(t, w.series.Load(), int64(limit))
+			require.LessOrEqual(t, w.series.Load(), most)
+			require.Less(t, w.counts.Load(), int64(60*nodes))
+		})
+	}
+}
