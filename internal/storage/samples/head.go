@@ -93,6 +93,7 @@ func newHead(next ID) *head {
 // in order.
 func (h *head) successor(next ID, segments []*index.Segment) *head {
 	s := newHead(next)
+	s.recent.After(h.recent)
 	if h.slotsFilled() {
 		s.fill = cutFill
 	}

@@ -251,6 +251,21 @@ func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (i
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
+// SkipUnmatched returns an id from which Select finds the same series as from the given one. It is Generation's Next if none
+// of the few newest series can match, as is usual. It reads neither a file nor a key.
+func (v *View) SkipUnmatched(ms []*labels.Matcher, from ID) ID {
+	var wanted index.Signature
+	for _, m := range ms {
+		if v.tenants.StoredName(m.Name) == m.Name {
+			wanted.Require(m)
+		}
+	}
+	for _, r := range v.recent {
+		from = r.Skip(wanted, from, v.next)
+	}
+	return from
+}
+
 // SelectWithin is Select and then Within, but costs only by the series that the window has.
 func (v *View) SelectWithin(ms []*labels.Matcher, mint, maxt int64, account *budget.Account) ([]ID, error) {
 	return v.Search([][]*labels.Matcher{ms}, mint, maxt, account).Candidates(context.Background())

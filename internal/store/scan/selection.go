@@ -118,6 +118,9 @@ func (c *Selections) find(v *samples.View, r *reading, numbers *arena[int32], ac
 	}
 	var added []samples.ID
 	next, keeps := f.end(), true
+	if f.record != nil && f.flood == 0 && next < v.Generation().Next {
+		next = v.SkipUnmatched(r.matchers, next)
+	}
 	if f.record == nil || next < v.Generation().Next {
 		scope := account.Scope()
 		defer scope.Close()

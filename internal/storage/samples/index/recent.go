@@ -1,6 +1,7 @@
 package index
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/prometheus/common/model"
@@ -11,18 +12,50 @@ import (
 )
 
 // Recent holds new series until they are written to a segment. It has no
-// postings, and a selection reads every key, so its owner keeps it short.
+// postings, and a selection looks at every series, so its owner keeps it short.
 // It is safe for concurrent use.
 type Recent struct {
-	base ID
+	base   ID
+	signed ID // at most base: see After
 
-	mu   sync.RWMutex
-	keys []string // of base, base+1, ...
-	ids  map[Digest]ID
+	mu         sync.RWMutex
+	keys       []string    // of base, base+1, ...
+	signatures []Signature // of signed, signed+1, ...
+	ids        map[Digest]ID
 }
 
 // NewRecent returns an empty part whose first series will be next.
-func NewRecent(next ID) *Recent { return &Recent{base: next, ids: map[Digest]ID{}} }
+func NewRecent(next ID) *Recent { return &Recent{base: next, signed: next, ids: map[Digest]ID{}} }
+
+// inheritedSignatures is a quarter of an hour's new series, in a large shard that replaces half of its series each day.
+const inheritedSignatures = 2048
+
+// After gives an empty part that nobody reads yet the last signatures of the part before it. So a selection that
+// is renewed every minute need not search the segment that those series are written to.
+func (r *Recent) After(before *Recent) {
+	all := before.signedSoFar()
+	if before.signed+ID(len(all)) == r.base {
+		r.signatures = slices.Clone(all[max(len(all)-inheritedSignatures, 0):])
+		r.signed = r.base - ID(len(r.signatures))
+	}
+}
+
+func (r *Recent) signedSoFar() []Signature {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.signatures
+}
+
+// Skip passes over the series from one id up to another that are known to lack some wanted label. It returns the id at which it stops.
+func (r *Recent) Skip(wanted Signature, from, to ID) ID {
+	if from >= r.signed {
+		all := r.signedSoFar()
+		for to = min(to, r.signed+ID(len(all))); from < to && !all[from-r.signed].covers(wanted); {
+			from++
+		}
+	}
+	return from
+}
 
 // Add copies a valid key that has some digest, and gives it the next id.
 func (r *Recent) Add(key []byte, digest Digest) ID {
@@ -30,6 +63,7 @@ func (r *Recent) Add(key []byte, digest Digest) ID {
 	defer r.mu.Unlock()
 	id := r.base + ID(len(r.keys))
 	r.keys, r.ids[digest] = append(r.keys, string(key)), id
+	r.signatures = append(r.signatures, signatureOf(key))
 	return id
 }
 
@@ -41,9 +75,9 @@ func (r *Recent) snapshot() []string {
 
 func (r *Recent) Len() int { return len(r.snapshot()) }
 
-// RecentBytes bounds the memory of a series in a Recent: its key, its place in
+// RecentBytes bounds the memory of a series in a Recent: its key, its signature, its place in
 // the map, and its share of what sorted returns.
-func RecentBytes(key []byte) int { return 96 + 3*len(key) }
+func RecentBytes(key []byte) int { return 112 + 3*len(key) }
 
 // batchBytes is the keys that one Builder takes. Its map can be twenty times their size.
 const batchBytes = 256 << 10
@@ -73,14 +107,17 @@ func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budge
 	var space [8]pattern.Matcher
 	keys, matchers, scope := r.snapshot(), space[:0], account.Scope()
 	defer scope.Close()
+	var wanted Signature
 	for _, m := range ms {
+		wanted.Require(m)
 		matchers = append(matchers, pattern.Matcher{Matcher: m})
 		if last := len(matchers) - 1; m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual { // which begins a key, and rules out most
 			matchers[0], matchers[last] = matchers[last], matchers[0]
 		}
 	}
+	signatures := r.signedSoFar() // after keys, so that it has all of theirs
 	for id := max(in.From, r.base); id < min(in.To, r.base+ID(len(keys))); id++ {
-		matches := true
+		matches := signatures[id-r.signed].covers(wanted)
 		for i := 0; i < len(matchers) && matches; i++ {
 			if matches, err = matchers[i].Match(scope, keyValue(keys[id-r.base], matchers[i].Name)); err != nil {
 				return nil, err
