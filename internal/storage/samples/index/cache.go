@@ -25,9 +25,21 @@ type Cache struct {
 
 // A CacheKey names a table.
 type CacheKey struct {
-	Column   bool   // or else a Set
+	kind     tableKind
 	Source   uint64 // what it is derived from; unique in the process
 	From, To int64  // which part of that
+}
+
+type tableKind uint64
+
+const (
+	setTable tableKind = iota
+	codesTable
+	dictionaryTable
+)
+
+func (s *Segment) cacheKey(kind tableKind, c column) CacheKey {
+	return CacheKey{kind, s.Serial(), int64(c.lo), int64(c.hi)}
 }
 
 type cacheEntry struct {

@@ -20,6 +20,9 @@ func (c column) codeBits() int { return bits.Len32(c.hi - c.lo) }
 func (c column) pair(code uint32) uint32 { return c.lo + code - 1 }
 
 func (s *Segment) column(name string) column {
+	if s.names != nil {
+		return s.names[name].column
+	}
 	if n, ok := s.nameNumber(name); ok {
 		return s.nthColumn(n)
 	}
@@ -31,8 +34,8 @@ func (s *Segment) nthColumn(n int) column { return column{s.byName.At(n), s.byNa
 // nameNumber returns the place of a name in byName.
 func (s *Segment) nameNumber(name string) (n int, ok bool) {
 	if s.names != nil {
-		n, ok = s.names[name]
-		return n, ok
+		known, ok := s.names[name]
+		return known.number, ok
 	}
 	n = sort.Search(s.nameRanges.Len(), func(n int) bool { return s.pairName(s.byName.At(n)) >= name })
 	return n, n < s.nameRanges.Len() && s.pairName(s.byName.At(n)) == name
@@ -62,6 +65,16 @@ func (p *packedCodes) at(row uint32) uint32 {
 	return uint32(binary.LittleEndian.Uint64(p.bytes[bit/8:]) >> (bit % 8) & (1<<(p.width%64) - 1))
 }
 
+// keep keeps, in place, the rows that have one code. No branch waits for a code, so the misses of the processor's cache overlap.
+func (p *packedCodes) keep(rows []uint32, code uint32) []uint32 {
+	kept := uint64(0)
+	for _, row := range rows {
+		rows[kept] = row
+		kept += (uint64(p.at(row)^code) - 1) >> 63
+	}
+	return rows[:kept]
+}
+
 const (
 	rowTime     = 100 * time.Nanosecond // to read a code from the file
 	postingTime = 2 * time.Nanosecond   // to pack one
@@ -85,7 +98,7 @@ func (r *codeReader) at(row uint32) uint32 {
 func (s *Segment) codes(c column, rows int) codeReader {
 	size := s.Len()*c.codeBits()/8 + 8
 	need := Need{
-		Key:     CacheKey{Column: true, Source: s.Serial(), From: int64(c.lo), To: int64(c.hi)},
+		Key:     s.cacheKey(codesTable, c),
 		Bytes:   int64(size),
 		Making:  time.Duration(s.Len()) * postingTime,
 		Without: time.Duration(rows) * rowTime,
@@ -114,12 +127,13 @@ func (s *Segment) pack(c column, size int) *packedCodes {
 
 func (s *Segment) label(name string) func(ID) string {
 	c := s.column(name)
+	if c.values() == 0 {
+		return func(ID) string { return "" }
+	}
+	codes := s.codes(c, 1)
 	return func(id ID) string {
-		if c.values() == 0 {
-			return ""
-		}
 		if row, ok := s.row(id); ok {
-			if code := s.code(c, row); code != 0 {
+			if code := codes.at(row); code != 0 {
 				return s.pairValue(c.pair(code))
 			}
 		}

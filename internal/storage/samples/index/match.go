@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -187,16 +186,11 @@ func (s *Segment) literals(pairs []uint32, m *pattern.Matcher, c column) (_ []ui
 	}
 	start := len(pairs)
 	for _, value := range values {
-		if pair := s.seek(c, value); pair < c.hi && s.pairValue(pair) == value {
+		if pair, ok := s.pairOf(c, value); ok {
 			pairs = append(pairs, pair)
 		}
 	}
 	return pairs[:start+len(slices.Compact(pairs[start:]))], true
-}
-
-// seek returns the first pair of a column whose value is at least value.
-func (s *Segment) seek(c column, value string) uint32 {
-	return c.lo + uint32(sort.Search(int(c.hi-c.lo), func(i int) bool { return s.pairValue(c.lo+uint32(i)) >= value }))
 }
 
 func (s *Segment) matching(m *pattern.Matcher, c column, account *budget.Account) (pairs []uint32, err error) {
@@ -274,12 +268,20 @@ func (s *Segment) appendWanted(rows []uint32, p postings, lo, hi uint32, wanted 
 	return rows
 }
 
-// filter keeps, in place, the rows that satisfy t. It judges a value once, and not for each row that has it.
+// filter keeps, in place, the rows that satisfy t.
 func (s *Segment) filter(rows []uint32, t *term, account *budget.Account) ([]uint32, error) {
 	codes := s.codes(t.column, len(rows))
-	if codes.packed == nil && t.kind == listed && len(t.pairs) == 1 {
+	switch {
+	case t.kind != listed || len(t.pairs) != 1:
+		return s.judge(rows, t, codes, account)
+	case codes.packed == nil:
 		return intersect(rows, s.postingsOf(t.pairs[0])), nil
 	}
+	return codes.packed.keep(rows, t.pairs[0]-t.lo+1), account.Err()
+}
+
+// judge is filter for any term. It judges a value once, and not for each row that has it.
+func (s *Segment) judge(rows []uint32, t *term, codes codeReader, account *budget.Account) ([]uint32, error) {
 	var verdicts [1024]struct{ after, kept uint32 } // of the code before after: 1 or 0
 	kept := uint32(0)
 	for _, row := range rows {

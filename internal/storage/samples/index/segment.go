@@ -26,7 +26,12 @@ type SegmentFile struct {
 	*mapped.File
 	unverified tables
 	span       idRange
-	names      map[string]int // their places in byName; nil if they are too many to keep
+	names      map[string]knownName // nil if they are too many to keep
+}
+
+type knownName struct {
+	number int // its place in byName
+	column
 }
 
 // A Segment is a SegmentFile as one read sees it. Its methods panic on damage: see mapped.Catch.
@@ -143,17 +148,17 @@ func OpenSegment(path string) (_ *SegmentFile, err error) {
 	return file, nil
 }
 
-func (f *SegmentFile) readNames() map[string]int {
+func (f *SegmentFile) readNames() map[string]knownName {
 	const mostBytes, entryBytes = 32 << 10, 48
 	var lease mapped.Lease
 	defer lease.Close()
-	s, names, bytes := f.Read(&lease), map[string]int{}, 0
+	s, names, bytes := f.Read(&lease), map[string]knownName{}, 0
 	for n := range s.nameRanges.Len() {
 		name := s.pairName(s.byName.At(n))
 		if bytes += entryBytes + len(name); bytes > mostBytes {
 			return nil
 		}
-		names[strings.Clone(name)] = n
+		names[strings.Clone(name)] = knownName{n, s.nthColumn(n)}
 	}
 	return names
 }

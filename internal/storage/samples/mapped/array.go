@@ -27,13 +27,7 @@ func init() { LimitCopies(32 << 20) }
 // LimitCopies sets the memory for the copies that Arrays share, and drops those that there are. It returns the limit before.
 func LimitCopies(bytes int64) int64 {
 	const setBytes = unsafe.Sizeof(copySet{}) + uintptr(len(copySet{}))*(sectorSize+sectorSize/8) // as the allocator rounds a copy
-	if old := copies.Swap(new(make([]copySet, max(bytes/int64(setBytes), 1)))); old != nil {
-		for i := range *old { // which running reads go on using
-			for way := range (*old)[i] {
-				(*old)[i][way].Store(nil)
-			}
-		}
-	}
+	copies.Store(new(make([]copySet, max(bytes/int64(setBytes), 1))))
 	return copyBytes.Swap(bytes)
 }
 
@@ -45,16 +39,14 @@ type Array[T any] struct {
 }
 
 type section struct {
-	use    *Use
-	copies []copySet
-	serial uint64 // of the file, shifted as in a key
-	start  uint   // in the body
+	use   *Use
+	start uint // in the body
 }
 
 // ArrayOf returns a section of u's file.
 func ArrayOf[T any](u *Use, i int) Array[T] {
 	b := u.file.sections[i]
-	return Array[T]{section{u, *copies.Load(), u.file.serial << 32, u.file.offset(b)}, len(Cast[T](b))}
+	return Array[T]{section{u, u.file.offset(b)}, len(Cast[T](b))}
 }
 
 func (a *Array[T]) Len() int { return a.len }
@@ -118,8 +110,8 @@ func (s *section) gather(dst []byte, at uint) {
 }
 
 func (s *section) sector(i uint) *[sectorSize]byte {
-	key := s.serial | uint64(i)
-	set := &s.copies[key*0x9e3779b97f4a7c15>>32*uint64(len(s.copies))>>32]
+	key, sets := s.use.file.serial<<32|uint64(i), *copies.Load()
+	set := &sets[key*0x9e3779b97f4a7c15>>32*uint64(len(sets))>>32]
 	for way := range set {
 		if c := set[way].Load(); c != nil && c.key == key {
 			return &c.bytes
