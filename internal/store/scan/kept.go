@@ -23,7 +23,7 @@ func identify(b []byte) identity {
 // in returns the key of what id stands for in one view's shard and epoch.
 func (id identity) in(v *samples.View) identity { return identity{id[0], id[1] + v.Generation().Epoch} }
 
-// A record is a selection or a pairing in one allocation without pointers. A store keeps tens of
+// A record is a selection, a pairing or a look in one allocation without pointers. A store keeps tens of
 // thousands, and uses most about once a minute. So they must cost the collector nothing, and a
 // look-up few misses in the processor's cache.
 //
@@ -62,8 +62,13 @@ func cutList[T any](rest *record) []T {
 	return mapped.Cast[T](list)
 }
 
-// Selections remembers which series each selector finds, and which of them are one unit. It holds
-// nothing of their samples, so even a query that may use no cache uses it. It is safe for
+// recordOf returns a record that is not lists, but one value without pointers.
+func recordOf[T any](value T) record { return mapped.Cast[uint32]([]T{value}) }
+
+func valueOf[T any](r record) *T { return &mapped.Cast[T](r)[0] }
+
+// Selections remembers which series each selector finds, which of them are one unit, and about how many samples they have. It holds
+// no sample, so even a query that may use no cache uses it. It is safe for
 // concurrent use, and may serve any number of shards.
 type Selections struct {
 	mu           sync.RWMutex

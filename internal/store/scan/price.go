@@ -9,7 +9,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // What it takes for each series that the index may match. Package operator prices the rest.
@@ -137,28 +136,4 @@ func (s *Scan) groups() float64 {
 		return 0
 	}
 	return float64(s.mostClasses)
-}
-
-// load returns what a leaf reads. Series go to shards by their hashes, so the shard with the most is a
-// fair sample of all. The others are looked at only if there may be much to read.
-func (s *Scan) load(l leaf) (load operator.Load) {
-	mint, maxt := l.Window(l.grid, s.fragment.Lookback)
-	ids := func(part int) []samples.ID { return s.parts[part].all.Selected[l.reading].IDs }
-	largest := 0
-	for i := range s.parts {
-		if load.Series += float64(len(ids(i))); len(ids(i)) > len(ids(largest)) {
-			largest = i
-		}
-	}
-	if load.Classes = load.Series; s.projects {
-		load.Classes = float64(len(s.readings[l.reading].classes))
-	}
-	if load.Series > 0 && samples.QuickLooks(load.Series, mint, maxt) <= len(s.parts) {
-		load.Add(s.parts[largest].view.QuickVolume(ids(largest), mint, maxt), load.Series/float64(len(ids(largest))))
-		return load
-	}
-	for i := range s.parts {
-		load.Add(s.parts[i].view.QuickVolume(ids(i), mint, maxt), 1)
-	}
-	return load
 }
