@@ -11,6 +11,7 @@
 //	answer.go     the entry point
 //	scan.go       prepare, morsels, finish
 //	price.go      what a scan will cost, and how many workers it is worth
+//	volume.go     about how many samples it will read
 //	program.go    cuts the units of a program into batches for package operator
 //	selection.go  the series that each selector matches
 //	pairing.go    which of those are one unit

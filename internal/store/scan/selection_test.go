@@ -2,6 +2,7 @@ package scan
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -71,6 +72,28 @@ func TestSelectionsOutlastExpiry(t *testing.T) {
 	require.Len(t, s.find(hours*hour).ids, hours/2*each, "once many series are forgotten, the selection is made anew")
 }
 
+func TestAKeptSelectionGetsEveryNewSeriesHoweverSeldomItIsUsed(t *testing.T) {
+	s, r := newSelectionShard(t), rand.New(rand.NewPCG(1, 2))
+	own, others := 0, 0
+	for range 200 {
+		switch r.IntN(6) {
+		case 0:
+			s.flush()
+		case 1, 2:
+			s.write(own, own+1, hour)
+			own++
+		case 3, 4:
+			for range 1 << r.IntN(13) {
+				others++
+				_, err := s.db.Create(samples.AppendKey(nil, labels.FromStrings("__name__", "other", "i", fmt.Sprint(others))))
+				require.NoError(t, err)
+			}
+		default:
+			require.Len(t, s.find(hour).ids, own)
+		}
+	}
+}
+
 func TestAFloodThatHasEndedIsNotSelected(t *testing.T) {
 	s := newSelectionShard(t)
 	s.write(0, floodSeries, 0)
@@ -137,7 +160,11 @@ func TestAScansShardsShareTheirFewClasses(t *testing.T) {
 
 // prepared returns the scan of an instant query at the end of the first hour.
 func prepared(t *testing.T, text string, shards []Shard) *Scan {
-	p, err := plan.New(text, hour, hour, 0, plan.Options{})
+	return preparedAt(t, text, hour, shards)
+}
+
+func preparedAt(t *testing.T, text string, at int64, shards []Shard) *Scan {
+	p, err := plan.New(text, at, at, 0, plan.Options{})
 	require.NoError(t, err)
 	s := newScan(t.Context(), plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil), shards, nil)
 	t.Cleanup(s.close)
