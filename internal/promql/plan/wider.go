@@ -32,7 +32,7 @@ const mostChoices = 4
 // All of them lack the matchers that only exclude something, since those rarely exclude much.
 func (p *Plan) Widenings(scan *Node) []Widening {
 	matchers := scan.Selector.LabelMatchers
-	if len(scan.Inputs) > 0 || !scan.Divisible || scan.Once || scan.Tiered || len(matchers) > 64 || !slices.ContainsFunc(matchers, NamesMetric) {
+	if !scan.widens() {
 		return nil
 	}
 	narrowest := Widening{Series: xxhash.Sum64String(p.Tenants.Key()), plan: p, scan: scan}
@@ -57,6 +57,11 @@ func (p *Plan) Widenings(scan *Node) []Widening {
 		}
 	}
 	return all
+}
+
+func (n *Node) widens() bool {
+	matchers := n.Selector.LabelMatchers
+	return len(n.Inputs) == 0 && n.Divisible && !n.Once && !n.Tiered && len(matchers) <= 64 && slices.ContainsFunc(matchers, NamesMetric)
 }
 
 // NamesMetric reports whether a matcher selects just one metric.

@@ -25,7 +25,7 @@ func TestSkippingShardsChangesNoByte(t *testing.T) {
 		g := newGenerator(seed + 1)
 		c := querytest.New(t, 16, seed)
 		c.Skipper = root.NewSkipper(1)
-		skipped += askAsACrowd(t, g, c, func(s promql.Sample) bool { return s.Metric.Get("job") == "y" })
+		skipped += askAsACrowd(t, g, c, g.views, func(s promql.Sample) bool { return s.Metric.Get("job") == "y" })
 	}
 	t.Log(skipped)
 	require.Greater(t, skipped, 30*int(some), "too few shards are skipped")

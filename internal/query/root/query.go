@@ -16,7 +16,8 @@
 //	late.go     reads only the series of a late sender again
 //	fuse.go     computes the aggregations of many rules as one
 //	share.go    evaluates a subtree here, over rows that many queries share
-//	sharer.go   decides which rows are worth that
+//	subtotals.go does so over the groups of a finer aggregation
+//	sharer.go   decides which of either are worth that
 //	census.go   finds the shards that a fragment need not ask
 //	lookup.go   series, label names, label values and raw samples
 //	estimate.go what a query would cost, for explain

@@ -23,12 +23,12 @@ import (
 // Shared rows are only a short cut. If they are too many, have anything but floats, or raise an error or an annotation,
 // the query sends its own fragment, so it never gets what comes from a series that it has not selected.
 
-// errUnshared says that the rows of a wider Scan cannot be shared.
+// errUnshared says that subtotals, or the rows of a wider Scan, cannot be shared.
 var errUnshared = errors.New("the rows cannot be shared")
 
 // fromSharedRows returns the value of n, which would be pushed down, if all its Scans have shared rows. Otherwise it returns nil.
 func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	if r.from.Sharer == nil || r.from.Cache == nil || !r.plan.Grid.Aligned() || !g.Aligned() || n.Once || !n.Divisible || r.readsPart() || r.unshared.Load() {
+	if !r.shares(n) || !r.plan.Grid.Aligned() || !g.Aligned() {
 		return nil, nil
 	}
 	open := r.openFrom(g.Step)
@@ -38,7 +38,7 @@ func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (
 		choices[part] = r.chooseRows(n, part, open)
 		complete = complete && choices[part] != nil
 	}
-	if !complete || r.from.Sharer.lacksCores() {
+	if !complete {
 		return nil, nil
 	}
 	t, err := r.joinSteps(g, parts, func(part steps.Grid) (*steps.Table, error) {
@@ -46,6 +46,16 @@ func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (
 		local.here = choices[part]
 		return local.applyHere(ctx, n, part)
 	})
+	return r.sharedOrApart(t, err)
+}
+
+// shares reports whether n may be evaluated here, from what other fragments have read.
+func (r *root) shares(n *plan.Node) bool {
+	return r.from.Sharer != nil && r.from.Cache != nil && !n.Once && n.Divisible && !r.readsPart() && !r.unshared.Load()
+}
+
+// sharedOrApart returns neither a table nor an error, if the query must send its own fragment after all.
+func (r *root) sharedOrApart(t *steps.Table, err error) (*steps.Table, error) {
 	_, large := errors.AsType[tooLarge](err)
 	if kind := failure.KindOf(err); large || errors.Is(err, errUnshared) || kind == failure.Execution || kind == failure.Busy {
 		r.unshared.Store(true) // or each operator above would try both ways again

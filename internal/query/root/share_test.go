@@ -59,7 +59,7 @@ func TestACrowdGetsTheBytesThatEachWouldAlone(t *testing.T) {
 		c, metrics := querytest.New(t, 1+g.IntN(6), seed), prometheus.NewRegistry()
 		c.Sharer = root.NewSharer(float64(seed%3), 1<<30, metrics)
 		t.Log("seed", seed)
-		askAsACrowd(t, g, c, func(promql.Sample) bool { return false })
+		askAsACrowd(t, g, c, g.views, func(promql.Sample) bool { return false })
 		shared += sharedFragments(t, metrics)
 	}
 	t.Log(shared)
@@ -67,13 +67,13 @@ func TestACrowdGetsTheBytesThatEachWouldAlone(t *testing.T) {
 }
 
 // askAsACrowd checks one world, closes its cluster, and returns how many shards its fragments have skipped.
-func askAsACrowd(t *testing.T, g generator, c *querytest.Cluster, alsoLate func(promql.Sample) bool) (skipped int) {
+func askAsACrowd(t *testing.T, g generator, c *querytest.Cluster, draw func() []suite.Query, alsoLate func(promql.Sample) bool) (skipped int) {
 	samples := g.samples()
 	j := newJudge(t, samples)
 	j.exact, c.Delayed, c.Seal = g.whole, true, g.origin+g.Int64N(dataSpan)
 	var queries []suite.Query
 	for len(queries) < queriesPerWorld {
-		queries = append(queries, g.views()...)
+		queries = append(queries, draw()...)
 	}
 	gap := g.origin + g.Int64N(dataSpan)
 	late := func(s promql.Sample) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 )
@@ -24,8 +25,10 @@ const (
 	widerDemand = 3
 	// A row's labels cost as much to fetch as rowPoints of its points.
 	rowPoints = 100
-	// Each query goes through all of the shared rows. Beyond rowsPerShard, that costs this node more than a fragment does.
+	// Each query goes through all of the shared rows. Beyond rowsPerShard, that costs more than a fragment does the cluster.
 	rowsPerShard, mostRows = 128, 8192
+	// A call to a store costs this node as much as rowsPerCall do.
+	rowsPerCall = 48
 	// A shard declines before it selects anything, if its index has over mostCandidates series to go through.
 	mostCandidates = 8192
 	// sharedPrice is the most that the rows may cost each shard, in seconds.
@@ -39,8 +42,8 @@ const (
 // A Sharer decides which rows the queries of one node share (share.go). It goes by rent or buy: rows are fetched
 // once the fragments that they would have saved lately have cost as much as they will. It is safe for concurrent use.
 type Sharer struct {
-	// ShortOfCores, unless it is nil, reports whether the node's work is waiting for cores. Nothing is shared then, since
-	// only fragments wait their turn and can be refused.
+	// ShortOfCores, unless it is nil, reports whether the node's work is waiting for cores. Only fragments wait their
+	// turn and can be refused. So nothing is shared then that would cost this node more than a fragment.
 	ShortOfCores func() bool
 
 	leastDemand float64
@@ -81,12 +84,18 @@ func NewSharer(leastDemand float64, mostBytes int64, registerer prometheus.Regis
 		leastDemand: leastDemand, mostBytes: mostBytes, demands: lru.New[uint64, *demand](widenedKept), sizes: lru.New[uint64, seriesCount](widenedKept),
 		outcomes: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_shared_rows_fragments_total",
-			Help: "Fragments for which rows that queries share were tried, by whether those served, or the fragment was sent after all.",
+			Help: "Fragments for which shared rows or subtotals were tried, by whether those served, or the fragment was sent after all.",
 		}, []string{"outcome"}),
 	}
 }
 
-func (s *Sharer) lacksCores() bool { return s.ShortOfCores != nil && s.ShortOfCores() }
+// affordedRows returns how many rows a query may go through just now, in place of a fragment.
+func (s *Sharer) affordedRows(shards int) int64 {
+	if s.ShortOfCores != nil && s.ShortOfCores() {
+		return min(int64(rowsPerCall*(shards/topology.Replicas)), mostRows)
+	}
+	return min(int64(rowsPerShard*shards), mostRows)
+}
 
 // A choice is a widening whose rows are worth fetching, if they are no more than mostSeries.
 type choice struct {
@@ -113,13 +122,14 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	// With churn, a longer range has more series.
 	days := uint64(bits.Len64(uint64((g.End() - g.Start) / (24 * time.Hour).Milliseconds())))
 	bytes := min(s.mostBytes, limits.TaskBytes)
-	fits := min(int64(rowsPerShard*shards), mostRows, limits.Series, bytes/int64(8*(g.Len+rowPoints)))
+	fits := min(s.affordedRows(shards), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := monotonic.Now()
 	for _, w := range widenings {
-		d := s.count(w.Rows+entry, query, now)
+		d := s.demand(w.Rows + entry)
+		d.count(query, now)
 		if d.fragments.sum < s.leastDemand || best != nil && d.fragments.sum <= widerDemand*best.demand.fragments.sum {
 			continue
 		}
@@ -137,18 +147,43 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	return best
 }
 
-func (s *Sharer) count(key, query uint64, now time.Time) *demand {
+// wants counts a fragment that some subtotals would serve, and reports whether enough others have lately been such.
+func (s *Sharer) wants(p *plan.Plan, sub *plan.Subtotals, g steps.Grid) bool {
+	d, query := s.demandFor(sub, g), xxhash.Sum64String(p.Text)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := monotonic.Now()
+	d.count(query, now)
+	return d.fragments.sum >= s.leastDemand && !now.Before(d.barredUntil)
+}
+
+// demandFor tells short grids from long ones, on which the same groups may be too many.
+func (s *Sharer) demandFor(sub *plan.Subtotals, g steps.Grid) *demand {
+	return s.demand(xxhash.Sum64String(sub.Finer.Key.Text) + uint64(g.Step) + uint64(min(g.Len/querySteps, 1))<<62)
+}
+
+func (s *Sharer) isBarred(sub *plan.Subtotals, g steps.Grid) bool {
+	d := s.demandFor(sub, g)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return monotonic.Now().Before(d.barredUntil)
+}
+
+func (s *Sharer) demand(key uint64) *demand {
 	d, ok := s.demands.Get(key)
 	if !ok {
 		d = new(demand)
 		s.demands.Put(key, d, 1)
 	}
+	return d
+}
+
+func (d *demand) count(query uint64, now time.Time) {
 	var fragments float64
 	if query != d.lastQuery {
 		fragments, d.lastQuery = 1, query
 	}
 	d.fragments.add(fragments, now, demandMemory)
-	return d
 }
 
 // stands reports whether nothing that the stores have said speaks against the choice.
@@ -182,8 +217,10 @@ func (c *choice) found(series int64) {
 }
 
 // bar keeps the rows from being chosen for a while.
-func (c *choice) bar() {
-	c.sharer.mu.Lock()
-	defer c.sharer.mu.Unlock()
-	c.demand.barredUntil = monotonic.Now().Add(barTime)
+func (c *choice) bar() { c.sharer.bar(c.demand, barTime) }
+
+func (s *Sharer) bar(d *demand, length time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d.barredUntil = monotonic.Now().Add(length)
 }
