@@ -104,8 +104,9 @@ type Fragment struct {
 	// SizeOnly has every store answer with its size. Such a fragment needs no Inputs.
 	SizeOnly bool
 
-	// Skip has shards that are known to have none of its series. It is not sent.
-	Skip topology.ShardSet
+	// These are not sent.
+	Skip     topology.ShardSet // shards that are known to have none of its series
+	ForCrowd bool              // it stands for the fragments of many queries
 
 	selectors [][]*labels.Matcher // of each Scan, if it was decoded
 }

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 
@@ -195,6 +196,9 @@ func (p *Plan) Subject() string {
 		if n.Kind == Scan && (widest.Kind != Scan || len(n.Selector.LabelMatchers) < len(widest.Selector.LabelMatchers)) {
 			widest = n
 		}
+	}
+	if widest.Kind == Scan && widest.widens() { // Those that exclude different values can share the rows of all.
+		widest = withMatchers(widest, slices.DeleteFunc(slices.Clone(widest.Selector.LabelMatchers), func(m *labels.Matcher) bool { return !picksValues(m) }))
 	}
 	return widest.name() + p.Tenants.Key()
 }

@@ -52,7 +52,7 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 	switch {
 	case r.Request.Rule, f.Root != nil && f.Grid.Step == 0, f.Output >= plan.SendSeries:
 		classes = []scatter.Class{scatter.Rule, scatter.LargeRule}
-	case 2*f.Grid.Len <= r.Steps: // the cache has the other steps
+	case 2*f.Grid.Len <= r.Steps, f.ForCrowd: // The cache has the other steps, or will save many fragments by these.
 		classes = []scatter.Class{scatter.Refresh}
 	}
 	for _, c := range classes {

@@ -104,7 +104,7 @@ func (r *root) sharedRows(ctx context.Context, n *plan.Node, g steps.Grid, c *ch
 		reader.Range = min(reader.Range, r.plan.Grid.End()-r.openFrom(g.Step))
 	}
 	value, _, err := r.from.Cache.Reuse(ctx, reader, key, g, func(ctx context.Context, g steps.Grid) (cache.Value, error) {
-		return r.readWider(ctx, wider, g, c)
+		return r.readWider(ctx, wider, g, c, reader.Role)
 	})
 	if err != nil {
 		return nil, err
@@ -117,12 +117,16 @@ func (r *root) sharedRows(ctx context.Context, n *plan.Node, g steps.Grid, c *ch
 }
 
 // readWider asks the stores for the rows of a wider Scan. They are not charged to the query that happens to come first.
-func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c *choice) (cache.Value, error) {
+func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c *choice, role plan.Role) (cache.Value, error) {
 	if !c.try() {
 		return cache.Value{}, errUnshared
 	}
 	f := plan.NewFragment(wider.Program(r.Lookback), g, nil)
-	f.Cap = c.cap
+	f.Cap, f.ForCrowd = c.cap, c.forCrowd
+	read := cache.NewDependencies()
+	if role == plan.Alone && r.from.skips() {
+		f.Skip = r.from.emptyShards(ctx, wider.Selects(g, r.Lookback), read)
+	}
 	result, err := r.from.Stores.Scatter(ctx, f)
 	if failure.KindOf(err) == failure.Execution {
 		c.bar()
@@ -143,7 +147,8 @@ func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c 
 		c.bar()
 		err = errUnshared
 	}
-	return cache.Value{Table: t, Version: result.Version}, err
+	read.Add(result.Version)
+	return cache.Value{Table: t, Version: read.Version()}, err
 }
 
 // filter returns the rows that satisfy all matchers. They share t's memory.

@@ -21,6 +21,8 @@ import (
 const (
 	// A fragment counts towards the demand for some rows by a weight that fades over demandMemory.
 	demandMemory = 10 * time.Second
+	// Rows that cost no more than one fragment are fetched as soon as a second wants them, as a dashboard's next panel does.
+	twoFragments = 1.9
 	// Wider rows cost each query more, so they are chosen only if they are in widerDemand times the demand.
 	widerDemand = 3
 	// A row's labels cost as much to fetch as rowPoints of its points.
@@ -78,7 +80,7 @@ type seriesCount struct {
 	until  time.Time
 }
 
-// NewSharer returns a Sharer that shares no rows for fewer recent fragments than leastDemand, nor any table over mostBytes.
+// NewSharer returns a Sharer that takes leastDemand recent fragments for a crowd, and shares no rows of over mostBytes.
 func NewSharer(leastDemand float64, mostBytes int64, registerer prometheus.Registerer) *Sharer {
 	return &Sharer{
 		leastDemand: leastDemand, mostBytes: mostBytes, demands: lru.New[uint64, *demand](widenedKept), sizes: lru.New[uint64, seriesCount](widenedKept),
@@ -101,6 +103,7 @@ func (s *Sharer) affordedRows(shards int) int64 {
 type choice struct {
 	plan.Widening
 	sealed     bool // see openFrom
+	forCrowd   bool // as in plan.Fragment
 	sharer     *Sharer
 	demand     *demand
 	sizeKey    uint64
@@ -121,7 +124,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	widenings, query := p.Widenings(scan), xxhash.Sum64String(p.Text)
 	// With churn, a longer range has more series.
 	days := uint64(bits.Len64(uint64((g.End() - g.Start) / (24 * time.Hour).Milliseconds())))
-	bytes := min(s.mostBytes, limits.TaskBytes)
+	bytes := min(s.mostBytes, stores.bytes())
 	fits := min(s.affordedRows(shards), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
 
 	s.mu.Lock()
@@ -130,11 +133,15 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	for _, w := range widenings {
 		d := s.demand(w.Rows + entry)
 		d.count(query, now)
-		if d.fragments.sum < s.leastDemand || best != nil && d.fragments.sum <= widerDemand*best.demand.fragments.sum {
+		if d.fragments.sum < min(s.leastDemand, twoFragments) || best != nil && d.fragments.sum <= widerDemand*best.demand.fragments.sum {
 			continue
 		}
-		paidFor := int64(d.fragments.sum * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
-		c := choice{Widening: w, sealed: sealed, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
+		fragments, forCrowd := 1.0, d.fragments.sum >= s.leastDemand
+		if forCrowd {
+			fragments = d.fragments.sum
+		}
+		paidFor := int64(fragments * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
+		c := choice{Widening: w, sealed: sealed, forCrowd: forCrowd, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
 		if c.mostSeries > 0 && c.standsAt(now) {
 			best = &c
 		}

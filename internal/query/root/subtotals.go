@@ -30,7 +30,8 @@ func (r *root) fromSubtotals(ctx context.Context, n *plan.Node, g steps.Grid) (*
 	if !r.shares(n) || g.Len == 0 || len(n.TimeRanges(g)) > 1 {
 		return nil, nil
 	}
-	s, forCrowd, bytes := (*plan.Subtotals)(nil), false, r.stores.firstBytes()
+	var s *plan.Subtotals
+	var forCrowd bool
 	if g.Len <= querySteps {
 		s = r.plan.SubtotalsOfQuery(n)
 	}
@@ -42,22 +43,18 @@ func (r *root) fromSubtotals(ctx context.Context, n *plan.Node, g steps.Grid) (*
 	if s == nil || r.from.Sharer.isBarred(s, g) {
 		return nil, nil
 	}
-	if !forCrowd {
-		bytes = min(bytes, queryGroups*int64(groupBytes+cellBytes*g.Len)/topology.Replicas)
-	}
-	t, err := r.total(ctx, s, g, bytes)
-	return r.sharedOrApart(t, err)
+	return r.sharedOrApart(r.total(ctx, s, g, forCrowd))
 }
 
-// total aggregates the groups of s that its query selects. They may take so many bytes on each shard.
-func (r *root) total(ctx context.Context, s *plan.Subtotals, g steps.Grid, bytes int64) (*steps.Table, error) {
+// total aggregates the groups of s that its query selects.
+func (r *root) total(ctx context.Context, s *plan.Subtotals, g steps.Grid, forCrowd bool) (*steps.Table, error) {
 	reader := r.from.Reader
 	reader.Refreshing, reader.Role = true, r.plan.RoleOf(s.Total)
 	value, _, err := r.from.Cache.Reuse(ctx, reader, *s.Finer.Key, g, func(ctx context.Context, missing steps.Grid) (cache.Value, error) {
 		if r.from.Sharer.isBarred(s, g) { // while this reader waited for another
 			return cache.Value{}, errUnshared
 		}
-		value, err := r.readSubtotals(ctx, s.Finer, missing, bytes)
+		value, err := r.readSubtotals(ctx, s.Finer, missing, forCrowd)
 		if err == errUnshared || failure.KindOf(err) == failure.Execution {
 			r.from.Sharer.bar(r.from.Sharer.demandFor(s, g), subtotalsBarTime)
 		}
@@ -75,10 +72,13 @@ func (r *root) total(ctx context.Context, s *plan.Subtotals, g steps.Grid, bytes
 }
 
 // readSubtotals holds them to half of a query's budgets, since they may stand for two fragments, and are not charged.
-func (r *root) readSubtotals(ctx context.Context, finer *plan.Node, g steps.Grid, bytes int64) (cache.Value, error) {
+func (r *root) readSubtotals(ctx context.Context, finer *plan.Node, g steps.Grid, forCrowd bool) (cache.Value, error) {
 	f, limits := plan.NewFragment(finer.Program(r.Lookback), g, nil), r.stores.limits
-	f.Cap = plan.Cap{Series: r.stores.perShard(limits.Series / 2), CPU: limits.CPU.Seconds() / float64(2*r.stores.Shards()), Bytes: bytes}
+	f.Cap = plan.Cap{Series: r.stores.perShard(limits.Series / 2), CPU: limits.CPU.Seconds() / float64(2*r.stores.Shards()), Bytes: r.stores.firstBytes()}
 	f.Cap.Candidates = r.stores.perShard(limits.Series)
+	if f.ForCrowd = forCrowd; !forCrowd {
+		f.Cap.Bytes = min(f.Cap.Bytes, queryGroups*int64(groupBytes+cellBytes*g.Len)/topology.Replicas)
+	}
 	result, err := r.from.Stores.Scatter(ctx, f)
 	if err != nil {
 		return cache.Value{}, err
