@@ -64,8 +64,31 @@ func Range(start, end, step int64) Grid {
 	return Grid{Start: start, Step: step, Len: int((end-start)/step) + 1}
 }
 
-// Aligned reports whether g is a range on multiples of its step, as a dashboard's is. Only such steps are often asked for again.
-func (g Grid) Aligned() bool { return g.Step > 0 && g.Start%g.Step == 0 }
+// Aligned reports whether g is a range on multiples of its step, by the clock of some time zone, as a dashboard's is. Only such
+// steps are often asked for again.
+func (g Grid) Aligned() bool {
+	const minute = 60_000
+	if g.Step%minute != 0 || g.Step <= 0 {
+		return g.Step > 0 && g.Phase() == 0
+	}
+	unit := g.Step
+	for zones := int64(15 * minute); zones != 0; { // Euclid
+		unit, zones = zones, unit%zones
+	}
+	return g.Start%unit == 0
+}
+
+// Phase returns how long after a multiple of their step g's times are.
+func (g Grid) Phase() int64 {
+	if g.Step == 0 {
+		return 0
+	}
+	phase := g.Start % g.Step
+	if phase < 0 {
+		phase += g.Step
+	}
+	return phase
+}
 
 // At returns the time of step i.
 func (g Grid) At(i int) int64 { return g.Start + int64(i)*g.Step }

@@ -117,26 +117,30 @@ type Cache struct {
 	generation uint64 // the latest feed.View.Generation; no entry is of an earlier one
 	size       int64
 	entries    map[entryKey]*entry
-	stepsOf    map[string][]int64 // for each expression, the steps of its aligned entries
+	alignedOf  map[string][]entryKey // by expression
 	flights    map[entryKey][]*flight
 	changed    map[entryKey]bool // the aligned entries whose files may have to be written or deleted
 }
 
-// An entryKey holds one entry. Grids that are not on multiples of their step rarely
+// An entryKey holds one entry. Grids that are not aligned rarely
 // come twice, so they share a key, and push out nothing but each other.
 type entryKey struct {
 	text    string
 	step    int64
+	phase   int64 // of an aligned grid
 	aligned bool
 }
 
 func entryKeyOf(text string, g steps.Grid) entryKey {
-	return entryKey{text, g.Step, g.Aligned()}
+	if !g.Aligned() {
+		return entryKey{text: text, step: g.Step}
+	}
+	return entryKey{text, g.Step, g.Phase(), true}
 }
 
 // New returns a cache that holds up to limit bytes, and gives up a computation after timeout.
 func New(limit int64, timeout time.Duration, registerer prometheus.Registerer) *Cache {
-	c := &Cache{limit: limit, timeout: timeout, entries: map[entryKey]*entry{}, stepsOf: map[string][]int64{}, flights: map[entryKey][]*flight{}, changed: map[entryKey]bool{}}
+	c := &Cache{limit: limit, timeout: timeout, entries: map[entryKey]*entry{}, alignedOf: map[string][]entryKey{}, flights: map[entryKey][]*flight{}, changed: map[entryKey]bool{}}
 	c.asked = lru.New[string, sighting](askedBytes)
 	metrics := promauto.With(registerer)
 	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -218,8 +222,8 @@ func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {
 	c.enter(r.View.Generation)
 	n.seen = c.entries[n.entryKey()]
 	t, has := n.seen, n.seen.count(g)
-	for _, step := range c.stepsOf[key.Text] {
-		other := c.entries[entryKey{key.Text, step, true}]
+	for _, aligned := range c.alignedOf[key.Text] {
+		other := c.entries[aligned]
 		if more := other.count(g) - has; more > 0 && (has == 0 || more > g.Len/8) {
 			t, has = other, has+more
 		}

@@ -158,7 +158,7 @@ func TestAShortRangeKeepsWhatLiesBeyondALateWrite(t *testing.T) {
 			require.Equal(t, 1, w.computes(t, steps.Range(now-100, now, 10)))
 		}
 		require.Equal(t, 22, w.computes(t, steps.Range(200, 1200, 10)), "the steps that read the late writes")
-		require.Len(t, w.entries[entryKey{"outer", 10, true}].servable(w.reader(), count, steps.Range(200, 1200, 10)), 1)
+		require.Len(t, w.entries[entryKey{"outer", 10, 0, true}].servable(w.reader(), count, steps.Range(200, 1200, 10)), 1)
 	})
 }
 
@@ -481,7 +481,7 @@ func TestACostlyEntryKeepsItsStepsThroughAPan(t *testing.T) {
 			live = live.Slice(1, live.Len+1)
 			require.Equal(t, 1, w.computes(t, live))
 		}
-		require.Less(t, w.entries[entryKey{"outer", 10, true}].table.Grid.Len, 300, "sliding drops the past, and does not grow the entry")
+		require.Less(t, w.entries[entryKey{"outer", 10, 0, true}].table.Grid.Len, 300, "sliding drops the past, and does not grow the entry")
 		w.computes(t, steps.Range(-31_000, -30_000, 10))
 		require.Equal(t, 101, w.computes(t, live), "that range was too far away")
 	})

@@ -219,7 +219,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 	}
 	content := binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
 
-	name := fmt.Sprintf("%016x-%016x-%d", math.MaxInt64-t.cost.Nanoseconds(), xxhash.Sum64String(key.text), key.step)
+	name := fmt.Sprintf("%016x-%016x-%d-%d", math.MaxInt64-t.cost.Nanoseconds(), xxhash.Sum64String(key.text), key.step, key.phase)
 	f.forget(key)
 	f.files[key] = file{name, time.Now()}
 	err := cmp.Or(os.MkdirAll(f.dir, 0o750), os.WriteFile(filepath.Join(f.dir, name), content, 0o640))

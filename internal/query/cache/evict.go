@@ -60,7 +60,7 @@ func (c *Cache) swap(s entryKey, old, t *entry) bool {
 	c.entries[s] = t
 	c.size += t.size
 	if s.aligned {
-		c.stepsOf[s.text] = append(c.stepsOf[s.text], s.step)
+		c.alignedOf[s.text] = append(c.alignedOf[s.text], s)
 	}
 	if s.aligned && !t.passing {
 		c.changed[s] = true
@@ -88,9 +88,9 @@ func (c *Cache) remove(s entryKey) {
 	if delete(c.changed, s); t.onDisk {
 		c.changed[s] = true
 	}
-	rest := slices.DeleteFunc(c.stepsOf[s.text], func(step int64) bool { return step == s.step })
-	if c.stepsOf[s.text] = rest; len(rest) == 0 {
-		delete(c.stepsOf, s.text)
+	rest := slices.DeleteFunc(c.alignedOf[s.text], func(other entryKey) bool { return other == s })
+	if c.alignedOf[s.text] = rest; len(rest) == 0 {
+		delete(c.alignedOf, s.text)
 	}
 }
 

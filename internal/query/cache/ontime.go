@@ -33,7 +33,7 @@ func (o OnTime) Matcher(is labels.MatchType) *labels.Matcher {
 }
 
 func onTimeKey(key plan.Key, g steps.Grid) entryKey {
-	return entryKey{text: "#on time " + key.Text, step: g.Step}
+	return entryKey{text: "#on time " + key.Text, step: g.Step, phase: g.Phase()}
 }
 
 // FindOnTime returns an OnTime that has the steps of g. If none is kept, it proposes one where the aggregation

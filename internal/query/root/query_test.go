@@ -192,3 +192,18 @@ func TestAGuessAtAMatchMovesNoRowsOrIsGivenUpAtOnce(t *testing.T) {
 		require.Equal(t, outputs, sent, query)
 	}
 }
+
+func TestEachTimeZoneKeepsItsOwnSteps(t *testing.T) {
+	const minute = 60_000
+	c := threeJobs(t)
+	c.Sharer = nil
+	for _, sent := range []int{1, 0} {
+		for _, zone := range []int64{0, 60, 330, 345} {
+			q := suite.Query{Text: `sum(last_over_time(load{job="small"}[2h]))`, Start: -zone * minute, End: 600 * minute, Step: 120 * minute}
+			answer, err := c.Ask(q)
+			require.NoError(t, err)
+			require.Equal(t, []promql.FPoint{{T: (360 - zone) % 120 * minute, F: 8}}, answer.Value.(promql.Matrix)[0].Floats)
+			require.Len(t, c.Sent, sent)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 		return nil
 	}
 	shards, limits := stores.Shards(), stores.limits
-	entry := uint64(g.Step)
+	entry := entryOf(g)
 	if sealed {
 		entry = -entry
 	}
@@ -154,6 +154,14 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	return best
 }
 
+// entryOf tells apart the grids that have entries of their own in the cache.
+func entryOf(g steps.Grid) uint64 {
+	if !g.Aligned() {
+		return 0
+	}
+	return uint64(g.Step) + uint64(g.Phase())<<32
+}
+
 // wants counts a fragment that some subtotals would serve, and reports whether enough others have lately been such.
 func (s *Sharer) wants(p *plan.Plan, sub *plan.Subtotals, g steps.Grid) bool {
 	d, query := s.demandFor(sub, g), xxhash.Sum64String(p.Text)
@@ -166,7 +174,7 @@ func (s *Sharer) wants(p *plan.Plan, sub *plan.Subtotals, g steps.Grid) bool {
 
 // demandFor tells short grids from long ones, on which the same groups may be too many.
 func (s *Sharer) demandFor(sub *plan.Subtotals, g steps.Grid) *demand {
-	return s.demand(xxhash.Sum64String(sub.Finer.Key.Text) + uint64(g.Step) + uint64(min(g.Len/querySteps, 1))<<62)
+	return s.demand(xxhash.Sum64String(sub.Finer.Key.Text) + entryOf(g) + uint64(min(g.Len/querySteps, 1))<<62)
 }
 
 func (s *Sharer) isBarred(sub *plan.Subtotals, g steps.Grid) bool {
