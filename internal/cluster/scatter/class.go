@@ -25,6 +25,11 @@ func (c Class) String() string {
 	return [Classes]string{"rule", "large-rule", "refresh", "light", "heavy", "heavier", "heaviest"}[c]
 }
 
+// Share returns the class's part of a store's cores while all have work.
+func (c Class) Share() float64 {
+	return [Classes]float64{Rule: 32, LargeRule: 1, Refresh: 16, Light: 4, Heavy: 1, Heavier: 1, Heaviest: 1}[c]
+}
+
 // lightTime is the longest that a Light read may keep a whole store busy. The heavy classes take multiples of it.
 const lightTime = 5 * time.Millisecond
 

@@ -23,14 +23,13 @@ func (q *Queue) review() {
 	now := time.Now()
 	q.reviewing = false
 	urgentWorkQueues := q.lanes[scatter.Rule].stands(now) || q.lanes[scatter.Refresh].stands(now)
-	cold := q.crowd() > 1 // one slow panel draws a crowd too
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		l.yielding = urgentWorkQueues && l.isNewWork()
 		l.sortOut(now)
 		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
 		if len(l.waiting) > 0 {
-			q.reviewLane(l, now, cold && l.isNewWork())
+			q.reviewLane(l, now)
 		} else {
 			clear(l.clients.served)
 			clear(l.tenants.served)
@@ -42,13 +41,17 @@ func (q *Queue) review() {
 	}
 }
 
-func (q *Queue) reviewLane(l *lane, now time.Time, cold bool) {
+func (q *Queue) reviewLane(l *lane, now time.Time) {
 	l.busy.Add(reviewEvery.Seconds())
 	l.order(l.rate(now))
 	heldUp, since := l.heldUp(now)
 	q.noteFull(since, now)
 	if !l.stands(now) {
 		return
+	}
+	var cold backlog
+	if l.isNewWork() {
+		cold = q.backlog(now)
 	}
 	pressed := float64(heldUp) >= max(l.rate(now)*pressedWait.Seconds(), pressedGroups) // so freshness gives way first
 	if len(l.waiting) > largestPile || !q.isWaking(now) {

@@ -79,12 +79,13 @@ func (c *Cache) Crowd() int {
 }
 
 // Each panel that the cache has adds one to its warmth, and each that it lacks altogether takes off missCost. So
-// it gets warm once it has over nine in ten. It never cools again.
+// it gets warm once it has over nine in ten, and no crowd is waiting. It never cools again.
 const warm, missCost = 100, 9
 
 func (c *Cache) noteWarmth(n need) {
 	switch warmth := c.warmth.Load(); {
 	case warmth >= warm || !n.isPanel() || n.reader.Refreshing:
+	case n.old != nil && warmth == warm-1 && c.crowd.Load() > 1: // Panels come by the dashboard, so a run of hits can be chance.
 	case n.old != nil:
 		c.warmth.Add(1)
 	default:

@@ -8,12 +8,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// shares has each class's part of the cores while all have work (stride scheduling).
-var shares = [scatter.Classes]float64{
-	scatter.Rule: 32, scatter.LargeRule: 1, scatter.Refresh: 16, scatter.Light: 4,
-	scatter.Heavy: 1, scatter.Heavier: 1, scatter.Heaviest: 1,
-}
-
 // isBulk reports whether a class never takes a store's last worker.
 func isBulk(c scatter.Class) bool { return c >= scatter.Heavy }
 
@@ -97,5 +91,5 @@ func (q *Queue[S]) next() *pass[S] {
 // charge counts a slice against its class.
 func (q *Queue[S]) charge(c scatter.Class, took time.Duration) {
 	q.virtualTime = max(q.virtualTime, q.classes[c].virtualTime)
-	q.classes[c].virtualTime += took.Seconds() / shares[c]
+	q.classes[c].virtualTime += took.Seconds() / c.Share()
 }

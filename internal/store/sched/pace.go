@@ -41,7 +41,7 @@ func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
 	if of < scatter.Light || w.config.Cores > 1 || time.Since(time.Unix(0, w.lastUrgent.Load())) >= urgentMemory {
 		return
 	}
-	if rest := time.Duration(min(restGain*delay*delay/shares[of], longestRest) * float64(worked)); rest >= sliceTime/2 {
+	if rest := time.Duration(min(restGain*delay*delay/of.Share(), longestRest) * float64(worked)); rest >= sliceTime/2 {
 		c.resting = true
 		time.AfterFunc(rest, func() {
 			w.mu.Lock()

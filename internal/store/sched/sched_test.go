@@ -309,7 +309,7 @@ func TestLightAndHeavyWorkRestApartAndByTheirShares(t *testing.T) {
 		s.config.Cores = 1
 		s.config.Delay = func() float64 { return 1 }
 		for class, times := range map[scatter.Class]float64{
-			scatter.Rule: 1, scatter.Refresh: 1, scatter.Light: 1 + restGain/shares[scatter.Light], scatter.Heavy: 1 + restGain,
+			scatter.Rule: 1, scatter.Refresh: 1, scatter.Light: 1 + restGain/scatter.Light.Share(), scatter.Heavy: 1 + restGain,
 		} {
 			s.succeeded(s.send(&read{class: scatter.Rule, cost: ms}))
 			began := time.Now()
