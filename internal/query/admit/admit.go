@@ -189,14 +189,16 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	}, nil
 }
 
-// Spread says how many zones the next of the heaviest reads may go to. Those can take minutes, and a window
-// opens only when one ends. So if theirs is not in use, it gets a place for each zone.
+// Spread says how many zones the next heavy read may go to. A window opens only when a read ends, which would leave
+// the other zones idle until then. So each heavy class's window that is not in use gets a place for each zone.
 func (q *Queue) Spread(zones int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := &q.lanes[scatter.Heaviest]
-	if l.idle = float64(zones); l.running == 0 && len(l.waiting) == 0 {
-		l.size = max(l.size, l.idle)
+	for class := scatter.Heavy; class < scatter.Classes; class++ {
+		l := &q.lanes[class]
+		if l.idle = float64(zones); l.running == 0 && len(l.waiting) == 0 {
+			l.size = max(l.size, l.idle)
+		}
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 	size, wasHeavy := r.sizes.Get(shape)
 	for tries := 0; ; {
 		class := r.classOf(f, size)
-		if class == scatter.Heaviest {
+		if class >= scatter.Heavy {
 			r.config.Queue.Spread(fitZones(r.config.View()))
 		}
 		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, class, rows)
