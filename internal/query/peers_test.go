@@ -58,7 +58,7 @@ func askPanels(ctx context.Context, n *Node) (longest time.Duration, _ error) {
 	end := time.Now().Truncate(time.Second).UnixMilli()
 	for i := range 16 {
 		began := time.Now()
-		if _, err := n.Query(ctx, Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil); err != nil {
+		if _, err := n.Query(ctx, Request{Text: fmt.Sprintf(`m{n=~".+|x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil); err != nil {
 			return 0, err
 		}
 		longest = max(longest, time.Since(began))
@@ -191,7 +191,7 @@ func TestANodeWhoseLinksAreNoBetterDoesNotRepeatAnOwnersWork(t *testing.T) {
 				for i := range 16 {
 					throttle.Set(true)
 					relief := time.AfterFunc(2*time.Second, func() { throttle.Set(false) })
-					result, err := nodes[0].Query(t.Context(), Request{Text: fmt.Sprintf(`m{n!="x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil)
+					result, err := nodes[0].Query(t.Context(), Request{Text: fmt.Sprintf(`m{n=~".+|x%d"}`, i), Start: end - 100_000, End: end, Step: 1000}, nil)
 					require.NoError(t, err)
 					if slices.ContainsFunc(result.Stats.Stages, func(s dispatch.Stage) bool { return s.Node == "query-1" }) {
 						require.False(t, relief.Stop(), "the links were not slow")

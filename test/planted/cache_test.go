@@ -19,7 +19,7 @@ var slowly = []edit{
 }
 
 // apart is no flaw either. It has a late sender's series read apart from the others, though they are few.
-var apart = edit{"query/cache/ontime.go", "leastSeries = 250", "leastSeries = 0"}
+var apart = edit{"query/cache/ontime.go", "FewSeries = 250", "FewSeries = 0"}
 
 // ahead, likewise, has the next step of any popular panel computed early.
 var ahead = edit{"query/cache/version.go", "stepAhead = 5 * time.Minute", "stepAhead = time.Second"}

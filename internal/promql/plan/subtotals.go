@@ -10,90 +10,110 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// Subtotals are an aggregation with fewer matchers than another, and with their labels in its grouping. The other's value is
-// that of the groups which satisfy those matchers: sum(x{code="500"}) is one row of sum by (code) (x), and sum(x) is their sum.
+// Subtotals are an aggregation with fewer matchers than some others, and with those matchers' labels in its grouping. The
+// others follow from its groups: sum(x{code="500"}) is one row of sum by (code) (x), and sum(x) is the sum of all.
 type Subtotals struct {
-	Finer   *Node             // for the shards; it has a Key
-	Dropped []*labels.Matcher // which its groups must satisfy
-	Total   *Node             // aggregates those groups
+	Finer  *Node // for the shards; it has a Key
+	Totals []Total
+}
+
+// A Total says how one aggregation follows from Subtotals.
+type Total struct {
+	Of       *Node
+	Matchers []*labels.Matcher // that its groups satisfy
+	Operator *Node             // aggregates those groups
+}
+
+// Subtotals returns one aggregation that stands for all that n reads, or nil. n must be an aggregation of a Scan, or the operator
+// at which several meet, like the sides of an error ratio, one of which selects all series of the others.
+//
+// With anyExcluded, the subtotals serve whichever values n's matchers exclude, and are nil unless some do.
+func (p *Plan) Subtotals(n *Node, anyExcluded bool) *Subtotals {
+	all := p.alikeAggregations(n)
+	if len(all) == 0 || len(all) == 1 && !anyExcluded {
+		return nil
+	}
+	matchersOf := func(m *Node) []*labels.Matcher { return m.Operand().Selector.LabelMatchers }
+	widest := slices.MinFunc(all, func(a, b *Node) int { return len(matchersOf(a)) - len(matchersOf(b)) })
+	w := Widening{plan: p, scan: widest.Operand()}
+	for i, m := range matchersOf(widest) {
+		if anyExcluded && (m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp) && m.Value != "" {
+			w.dropped |= 1 << i
+		} else if slices.ContainsFunc(all, func(other *Node) bool { return !hasMatcher(matchersOf(other), m) }) {
+			return nil
+		}
+	}
+	if anyExcluded && w.dropped == 0 {
+		return nil
+	}
+	wider, _ := w.Scan()
+	s, finer := &Subtotals{Finer: new(*widest)}, *widest.Expr.(*parser.AggregateExpr)
+	finer.Grouping = slices.Clone(finer.Grouping)
+	for _, one := range all {
+		total := Total{Of: one, Operator: one.ofSubtotals()}
+		for _, m := range matchersOf(one) {
+			if hasMatcher(wider.Selector.LabelMatchers, m) {
+				continue
+			}
+			if strings.HasPrefix(m.Name, model.ReservedLabelPrefix) || !model.LegacyValidation.IsValidLabelName(m.Name) {
+				return nil
+			}
+			total.Matchers, finer.Grouping = append(total.Matchers, m), append(finer.Grouping, m.Name)
+		}
+		s.Totals = append(s.Totals, total)
+	}
+	slices.Sort(finer.Grouping)
+	finer.Grouping = slices.Compact(finer.Grouping)
+	source, key := finer, *wider.Key
+	source.Expr, key.Text = wider.source, fmt.Sprintf("#%s by %q %s", finer.Op, finer.Grouping, key.Text)
+	s.Finer.Expr, s.Finer.source, s.Finer.Inputs, s.Finer.Key = &finer, &source, []*Node{wider}, &key
+	return s
+}
+
+// alikeAggregations returns the aggregations by which n reads, if they differ only in their matchers, and have n's steps.
+func (p *Plan) alikeAggregations(n *Node) (all []*Node) {
+	const mostNodes = 32
+	meets := len(n.Inputs) == 2 && n.Inputs[0].reads && n.Inputs[1].reads
+	if p.Node(n.ID) != n || n.ID-n.First > mostNodes || !meets && !n.hasSubtotals() {
+		return nil
+	}
+	scans := 0
+	for _, m := range p.nodes[n.First : n.ID+1] {
+		switch {
+		case m.Once || !m.Divisible || m.Kind == Raw || m.Subquery() != nil:
+			return nil
+		case m.Kind == Scan:
+			scans++
+		case m.hasSubtotals():
+			all = append(all, m)
+		}
+	}
+	if len(all) != scans {
+		return nil
+	}
+	form := func(m *Node) string { return fmt.Sprint(m.Expr, withMatchers(m.Operand(), nil).Expr, p.settings(m)) }
+	for i := 1; i < len(all); i++ {
+		if form(all[i]) != form(all[0]) {
+			return nil
+		}
+	}
+	return all
 }
 
 // hasSubtotals reports whether n is an aggregation of one Scan, whose groups can be aggregated again.
 func (n *Node) hasSubtotals() bool {
 	e, ok := n.Expr.(*parser.AggregateExpr)
-	if !ok || !n.Merges() || e.Without || n.Tiered || n.Once || !n.Divisible {
-		return false
-	}
 	again := []parser.ItemType{parser.SUM, parser.COUNT, parser.MIN, parser.MAX, parser.GROUP}
-	return slices.Contains(again, e.Op) && n.Operand().Kind == Scan && n.Operand().widens()
+	return ok && n.Merges() && !e.Without && slices.Contains(again, e.Op) && n.Operand().Kind == Scan && n.Operand().widens()
 }
 
-// SubtotalsOfQuery returns subtotals that serve n and another aggregation of the same query, as for the two sides of an error ratio.
-func (p *Plan) SubtotalsOfQuery(n *Node) *Subtotals {
-	const mostNodes = 64 // Each is compared with each.
-	if len(p.nodes) > mostNodes || p.Node(n.ID) != n || !n.hasSubtotals() {
-		return nil
+// ofSubtotals returns the operator that makes an aggregation's value from subtotals.
+func (n *Node) ofSubtotals() *Node {
+	e := *n.Expr.(*parser.AggregateExpr)
+	if e.Op != parser.COUNT {
+		return n
 	}
-	rowsOf := func(m *Node) string { return withMatchers(m.Operand(), nil).Expr.String() + p.settings(m) }
-	all := slices.Clip(n.Operand().Selector.LabelMatchers)
-	common := slices.Clone(all)
-	for _, m := range p.nodes {
-		if m != n && m.hasSubtotals() && m.Expr.String() == n.Expr.String() && rowsOf(m) == rowsOf(n) {
-			theirs := m.Operand().Selector.LabelMatchers
-			all = append(all, theirs...)
-			common = slices.DeleteFunc(common, func(x *labels.Matcher) bool { return !hasMatcher(theirs, x) })
-		}
-	}
-	// One of them must read all of the series anyway.
-	readsAll := func(m *Node) bool {
-		return m.Kind == Scan && !slices.ContainsFunc(m.Selector.LabelMatchers, func(x *labels.Matcher) bool { return !hasMatcher(common, x) })
-	}
-	if !slices.ContainsFunc(p.nodes, readsAll) {
-		return nil
-	}
-	return p.subtotals(n, slices.DeleteFunc(slices.Clone(all), func(x *labels.Matcher) bool { return hasMatcher(common, x) }))
-}
-
-// SubtotalsOfExcluded returns subtotals that serve n whichever values its matchers exclude, or nil if it has none that do.
-func (p *Plan) SubtotalsOfExcluded(n *Node) *Subtotals {
-	if p.Node(n.ID) != n || !n.hasSubtotals() {
-		return nil
-	}
-	return p.subtotals(n, slices.DeleteFunc(slices.Clone(n.Operand().Selector.LabelMatchers), func(m *labels.Matcher) bool {
-		return m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp || m.Value == ""
-	}))
-}
-
-// subtotals returns those of n without some matchers, which it need not have.
-func (p *Plan) subtotals(n *Node, without []*labels.Matcher) *Subtotals {
-	if len(without) == 0 {
-		return nil
-	}
-	finer, total := *n.Expr.(*parser.AggregateExpr), *n.Expr.(*parser.AggregateExpr)
-	finer.Grouping = slices.Clone(finer.Grouping)
-	for _, m := range without {
-		if strings.HasPrefix(m.Name, model.ReservedLabelPrefix) || m.Name == "" {
-			return nil
-		}
-		finer.Grouping = append(finer.Grouping, m.Name)
-	}
-	slices.Sort(finer.Grouping)
-	finer.Grouping = slices.Compact(finer.Grouping)
-	if total.Op == parser.COUNT {
-		total.Op = parser.SUM
-	}
-	w := Widening{plan: p, scan: n.Operand()}
-	for i, m := range w.scan.Selector.LabelMatchers {
-		if hasMatcher(without, m) {
-			w.dropped |= 1 << i
-		}
-	}
-	wider, dropped := w.Scan()
-	source, key := finer, *wider.Key
-	source.Expr, key.Text = wider.source, fmt.Sprintf("#%s by %q %s", finer.Op, finer.Grouping, key.Text)
-
-	s := &Subtotals{Finer: new(*n), Dropped: dropped, Total: new(*n)}
-	s.Finer.Expr, s.Finer.source, s.Finer.Inputs, s.Finer.Key = &finer, &source, []*Node{wider}, &key
-	s.Total.Expr = &total
-	return s
+	sum := *n
+	e.Op, sum.Expr = parser.SUM, &e
+	return &sum
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// With fewer series on each shard than leastSeries, a read's cost is mostly fixed.
-	leastSeries = 250
+	// With fewer series on each shard than FewSeries, a read's cost is mostly fixed.
+	FewSeries = 250
 	// An OnTime is made for up to mostSteps, and has up to stepsAhead more, which its late sender has yet to reach.
 	mostSteps, stepsAhead = 100, 24
 )
@@ -53,7 +53,7 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 			return o, true
 		}
 	}
-	many := func(s extent) bool { return s.series >= leastSeries*int64(len(r.View.Shards)) }
+	many := func(s extent) bool { return s.series >= FewSeries*int64(len(r.View.Shards)) }
 	if !g.Aligned() || g.Len > mostSteps || whole == nil || !slices.ContainsFunc(whole.extents, many) {
 		return OnTime{}, false
 	}

@@ -43,6 +43,8 @@ type root struct {
 	only *labels.Matcher
 	// here has the operators that run on this node though they are placed on the shards, with the rows that each Scan shares.
 	here map[*plan.Node]*choice
+	// given has the values of the aggregations that have come from subtotals.
+	given map[*plan.Node]*steps.Table
 
 	// isPiece says that it evaluates one of several ranges of time, and leaves it to its caller which error comes first.
 	isPiece bool
@@ -135,13 +137,19 @@ func (r *root) compute(ctx context.Context, n *plan.Node, g steps.Grid) (_ *step
 }
 
 func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	if (n.Place != plan.Root || n.Merges()) && r.pushes(n) {
+	if t := r.given[n]; t != nil {
+		return t, nil
+	}
+	pushes := (n.Place != plan.Root || n.Merges()) && r.pushes(n)
+	if pushes {
 		if t, err := r.fromSharedRows(ctx, n, g); t != nil || err != nil {
 			return t, err
 		}
-		if t, err := r.fromSubtotals(ctx, n, g); t != nil || err != nil {
-			return t, err
-		}
+	}
+	if t, err := r.fromSubtotals(ctx, n, g); t != nil || err != nil {
+		return t, err
+	}
+	if pushes {
 		// If the pushdown is unsafe on this data, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
 		if t, err := r.push(ctx, n, g); !errors.Is(err, evidence.ErrUnsafe) {

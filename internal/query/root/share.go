@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // In an incident, many people look at the same few series through different filters and groupings. No two queries are alike,
@@ -123,11 +124,7 @@ func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c 
 	}
 	f := plan.NewFragment(wider.Program(r.Lookback), g, nil)
 	f.Cap, f.ForCrowd = c.cap, c.forCrowd
-	read := cache.NewDependencies()
-	if role == plan.Alone && r.from.skips() {
-		f.Skip = r.from.emptyShards(ctx, wider.Selects(g, r.Lookback), read)
-	}
-	result, err := r.from.Stores.Scatter(ctx, f)
+	result, err := r.scatterShared(ctx, f, role)
 	if failure.KindOf(err) == failure.Execution {
 		c.bar()
 	}
@@ -147,8 +144,19 @@ func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c 
 		c.bar()
 		err = errUnshared
 	}
+	return cache.Value{Table: t, Version: result.Version}, err
+}
+
+// scatterShared sends a fragment that stands in for those of a node which has some role.
+func (r *root) scatterShared(ctx context.Context, f *plan.Fragment, role plan.Role) (dispatch.Result, error) {
+	read := cache.NewDependencies()
+	if role == plan.Alone && r.from.skips() {
+		f.Skip = r.from.emptyShards(ctx, f.Root.Selects(f.Grid, r.Lookback), read)
+	}
+	result, err := r.from.Stores.Scatter(ctx, f)
 	read.Add(result.Version)
-	return cache.Value{Table: t, Version: read.Version()}, err
+	result.Version = read.Version()
+	return result, err
 }
 
 // filter returns the rows that satisfy all matchers. They share t's memory.

@@ -55,6 +55,17 @@ func (s *stages) firstBytes() int64 {
 	return max(s.perShard(s.bytes()), min(s.limits.TaskBytes/leastShare, s.perShard(s.account.Spare()/3)))
 }
 
+func (s *stages) firstCap() plan.Cap {
+	return plan.Cap{Series: s.perShard(s.limits.Series), CPU: s.limits.CPU.Seconds() / float64(s.Shards()), Bytes: s.firstBytes()}
+}
+
+// spend counts a fragment that has fitted its first cap against the budgets.
+func (s *stages) spend(result dispatch.Result) error {
+	work := result.Price.Work()
+	work.Transfer = result.Moved // a small stage has no estimate
+	return s.account.Spend(work)
+}
+
 // tooLarge says that a node's value does not fit in one place. The nearest operator
 // above it that can runs it as tasks (shuffle.go).
 type tooLarge struct{ node *plan.Node }
@@ -64,15 +75,13 @@ func (tooLarge) Error() string { return "a stage is too large for one task" }
 // run runs f on every shard, or fails with tooLarge. hasRoom says that the caller has
 // waited for memory already. If it waited again, it could be waiting for itself.
 func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispatch.Result, error) {
-	f.Cap = plan.Cap{Series: s.perShard(s.limits.Series), CPU: s.limits.CPU.Seconds() / float64(s.Shards()), Bytes: s.firstBytes()}
+	f.Cap = s.firstCap()
 	result, err := s.Scatter(ctx, f)
 	if err != nil {
 		return result, err
 	}
 	if result.Count == nil {
-		work := result.Price.Work()
-		work.Transfer = result.Moved // a small stage has no estimate
-		if err = s.account.Spend(work); err != nil {
+		if err = s.spend(result); err != nil {
 			result.Release()
 			return dispatch.Result{}, err
 		}

@@ -12,9 +12,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
-// Where series are too many to share their rows (share.go), aggregations can still share plan.Subtotals. The two sides
-// of a ratio then take one fragment, and so do a crowd's panels that each exclude other values. Sums stay exact, so the bits are the
-// same. Like shared rows, subtotals are only a short cut: if they have an error or an annotation, the query sends its own fragment.
+// Aggregations can share plan.Subtotals, however many their series are. The two sides of a ratio then take one fragment, and so do
+// a crowd's panels that each exclude other values. Sums stay exact, so the bits are the same. Each step of the subtotals comes from
+// one state of each shard, so a ratio may have it stale, which its two sides may not.
+//
+// Like shared rows (share.go), they are only a short cut: if they have an error or an annotation, the query sends its own fragments.
 
 const (
 	// The subtotals of one query may have queryGroups on each store, at up to querySteps. Beyond, they cost more than a second fragment.
@@ -25,61 +27,62 @@ const (
 	subtotalsBarTime = 15 * time.Minute
 )
 
-// fromSubtotals returns the value of n, which would be pushed down, if it has subtotals that are worth sharing. Otherwise it returns nil.
+// fromSubtotals returns n's value, if it has subtotals that are worth reading. Otherwise it returns nil.
 func (r *root) fromSubtotals(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
-	if !r.shares(n) || g.Len == 0 || len(n.TimeRanges(g)) > 1 {
+	if !r.shares(n) || r.fuses(g) || g.Len == 0 || len(n.TimeRanges(g)) > 1 {
 		return nil, nil
 	}
-	var s *plan.Subtotals
-	var forCrowd bool
-	if g.Len <= querySteps {
-		s = r.plan.SubtotalsOfQuery(n)
-	}
+	sharer := r.from.Sharer
 	if r.plan.Grid.Aligned() && g.Aligned() {
-		if wider := r.plan.SubtotalsOfExcluded(n); wider != nil && r.from.Sharer.wants(r.plan, wider, g) && r.from.Sharer.affordedRows(r.stores.Shards()) >= queryGroups {
-			s, forCrowd = wider, true
+		if s := r.plan.Subtotals(n, true); s != nil && sharer.wants(r.plan, s, g) && sharer.affordedRows(r.stores.Shards()) >= queryGroups {
+			reader := r.from.Reader
+			reader.Refreshing, reader.Role = true, r.plan.RoleOf(n)
+			value, _, err := r.from.Cache.Reuse(ctx, reader, *s.Finer.Key, g, func(ctx context.Context, missing steps.Grid) (cache.Value, error) {
+				return r.readSubtotals(ctx, n, s, missing, true)
+			})
+			return r.sharedOrApart(r.total(ctx, n, s, value, err))
 		}
 	}
-	if s == nil || r.from.Sharer.isBarred(s, g) {
-		return nil, nil
+	if s := r.plan.Subtotals(n, false); s != nil && g.Len <= querySteps && !sharer.isBarred(s, g) {
+		value, err := r.readSubtotals(ctx, n, s, g, false)
+		return r.sharedOrApart(r.total(ctx, n, s, value, err))
 	}
-	return r.sharedOrApart(r.total(ctx, s, g, forCrowd))
+	return nil, nil
 }
 
-// total aggregates the groups of s that its query selects.
-func (r *root) total(ctx context.Context, s *plan.Subtotals, g steps.Grid, forCrowd bool) (*steps.Table, error) {
-	reader := r.from.Reader
-	reader.Refreshing, reader.Role = true, r.plan.RoleOf(s.Total)
-	value, _, err := r.from.Cache.Reuse(ctx, reader, *s.Finer.Key, g, func(ctx context.Context, missing steps.Grid) (cache.Value, error) {
-		if r.from.Sharer.isBarred(s, g) { // while this reader waited for another
-			return cache.Value{}, errUnshared
-		}
-		value, err := r.readSubtotals(ctx, s.Finer, missing, forCrowd)
-		if err == errUnshared || failure.KindOf(err) == failure.Execution {
-			r.from.Sharer.bar(r.from.Sharer.demandFor(s, g), subtotalsBarTime)
-		}
-		return value, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	groups, err := filter(r.Account.Until(ctx), value.Table, s.Dropped)
+// total evaluates n over the value of its subtotals, unless those have failed.
+func (r *root) total(ctx context.Context, n *plan.Node, s *plan.Subtotals, value cache.Value, err error) (*steps.Table, error) {
 	if err != nil {
 		return nil, err
 	}
 	r.read.Add(value.Version)
-	return r.Apply(ctx, s.Total, g, operator.Operands{Inputs: []operator.Input{{Table: groups}}})
+	local := *r
+	local.from.Cache, local.given = nil, map[*plan.Node]*steps.Table{} // A side from the cache might be of another state.
+	for _, total := range s.Totals {
+		groups, err := filter(r.Account.Until(ctx), value.Table, total.Matchers)
+		if err == nil {
+			local.given[total.Of], err = r.Apply(ctx, total.Operator, value.Grid, operator.Operands{Inputs: []operator.Input{{Table: groups}}})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return local.compute(ctx, n, value.Grid)
 }
 
-// readSubtotals holds them to half of a query's budgets, since they may stand for two fragments, and are not charged.
-func (r *root) readSubtotals(ctx context.Context, finer *plan.Node, g steps.Grid, forCrowd bool) (cache.Value, error) {
-	f, limits := plan.NewFragment(finer.Program(r.Lookback), g, nil), r.stores.limits
-	f.Cap = plan.Cap{Series: r.stores.perShard(limits.Series / 2), CPU: limits.CPU.Seconds() / float64(2*r.stores.Shards()), Bytes: r.stores.firstBytes()}
-	f.Cap.Candidates = r.stores.perShard(limits.Series)
-	if f.ForCrowd = forCrowd; !forCrowd {
-		f.Cap.Bytes = min(f.Cap.Bytes, queryGroups*int64(groupBytes+cellBytes*g.Len)/topology.Replicas)
+// readSubtotals asks the stores for n's subtotals.
+func (r *root) readSubtotals(ctx context.Context, n *plan.Node, s *plan.Subtotals, g steps.Grid, forCrowd bool) (_ cache.Value, err error) {
+	if r.from.Sharer.isBarred(s, g) { // while this reader waited for another
+		return cache.Value{}, errUnshared
 	}
-	result, err := r.from.Stores.Scatter(ctx, f)
+	defer func() {
+		if err == errUnshared || failure.KindOf(err) == failure.Execution {
+			r.from.Sharer.bar(r.from.Sharer.demandFor(s, g), subtotalsBarTime)
+		}
+	}()
+	f := plan.NewFragment(s.Finer.Program(r.Lookback), g, nil)
+	f.Cap, f.ForCrowd = r.subtotalsCap(len(s.Totals), g, forCrowd), forCrowd
+	result, err := r.scatterShared(ctx, f, r.plan.RoleOf(n))
 	if err != nil {
 		return cache.Value{}, err
 	}
@@ -87,9 +90,28 @@ func (r *root) readSubtotals(ctx context.Context, finer *plan.Node, g steps.Grid
 		return cache.Value{}, errUnshared
 	}
 	defer result.Release()
+	if !forCrowd {
+		if err := r.stores.spend(result); err != nil {
+			return cache.Value{}, err
+		}
+	}
 	t, err := result.Until(ctx).Terms()
 	if err == nil && (t == nil || len(t.Annotations) > 0 || len(result.Evidence) > 0 || len(t.Rows) > mostRows) {
 		err = errUnshared
 	}
 	return cache.Value{Table: t, Version: result.Version}, err
+}
+
+// subtotalsCap lifts no budget of the fragments that they stand for.
+func (r *root) subtotalsCap(fragments int, g steps.Grid, forCrowd bool) plan.Cap {
+	c := r.stores.firstCap()
+	c.Candidates, c.Series, c.CPU = c.Series, max(c.Series/int64(fragments), 1), c.CPU/float64(fragments)
+	if forCrowd {
+		return c
+	}
+	c.Bytes = min(c.Bytes, queryGroups*int64(groupBytes+cellBytes*g.Len)/topology.Replicas)
+	if g.Aligned() { // Larger sides gain more by their own entries in the cache, which are spared most of a late sender's cost.
+		c.Series = min(c.Series, cache.FewSeries)
+	}
+	return c
 }
