@@ -39,7 +39,7 @@ Add a line here for each new entry; a test checks that.
 | [174](174-try-to-break-ha-rulings.md) | Let a target's up say which samples are its scrapes |
 | [181](181-tell-ha-senders-apart-by-their-series.md) | Let an HA sender join a target only on evidence, and give each series to one target until then |
 | [263](263-set-a-new-senders-own-series-aside.md) | Set a new HA sender's own series aside until it shows what it is |
-| [264](264-end-four-long-takeovers.md) | End four rare takeovers that outlasted the promise |
+| [264](264-end-the-long-takeovers.md) | End the rare takeovers that outlasted the promise |
 | [265](265-take-no-pause-for-evidence-of-a-pair.md) | Take no pause for evidence of an HA pair |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
 | [128](128-sweep-with-fresh-seeds.md) | Sweep with fresh seeds: the runs of the fault checker from before the fixes |

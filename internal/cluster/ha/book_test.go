@@ -176,8 +176,8 @@ func TestThePromiseHoldsThoughRequestsAreResentOrReversed(t *testing.T) {
 	})
 }
 
-// hardSeeds have each had a takeover that was too long.
-var hardSeeds = []uint64{1799, 2603, 3436, 9821, 11291, 12486, 16404, 21198, 36665}
+// hardSeeds have each had a takeover that was too long, or a verdict that changed.
+var hardSeeds = []uint64{1799, 2603, 3436, 9821, 10975, 11291, 12486, 16404, 17234, 21198, 25239, 36568, 36665, 39529, 41537, 43560, 49780}
 
 func requirePromises(t *testing.T, draw func(*rand.Rand) ([]int64, []delivery)) {
 	seeds := slices.DeleteFunc(slices.Clone(hardSeeds), func(seed uint64) bool { return seed < *stories })

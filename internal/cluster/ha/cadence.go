@@ -135,10 +135,10 @@ func (m *Member) witness(hash uint64, t, patience int64) (step int64) {
 	return 0
 }
 
-// hasMade reports whether a member's latest steps include one that ended at some time. A resend must not confirm it.
+// hasMade reports whether a member's latest steps include one that began where this one does, and was no longer. A resend must not confirm a step.
 func (m *Member) hasMade(step, end int64) bool {
 	for i, other := range m.StepEnds {
-		if other == end && m.Steps[i] == step {
+		if other-m.Steps[i] == end-step && other <= end {
 			return true
 		}
 	}

@@ -110,7 +110,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	h.review(tg)
 	tg.Live, tg.Failed = newest(tg.Live, mostTurns), newest(tg.Failed, fewTurns)
 	if !h.roomy() {
-		tg.Live = newest(tg.Live, fewTurns)
+		tg.Live, m.Barred = newest(tg.Live, fewTurns), newest(m.Barred, fewTurns)
 	}
 	return ruling
 }
@@ -257,7 +257,7 @@ func (h *hearing) decide(s scrape) Verdict {
 	// These waits count on the sender's next scrapes being kept. If it delivers newest first, those have been dropped already.
 	waited := s.backwards && covers(s.member.Barred, s.t+s.interval, s.interval/2)
 	switch {
-	case after == nil && (s.givesWay(before) || s.blocksReturn(before, run)), (tooSoon || waits) && !waited, needless, h.nearUpgrade(s, after):
+	case after == nil && s.givesWay(before), s.blocksReturn(before, run), (tooSoon || waits) && !waited, needless, h.nearUpgrade(s, after):
 		s.bar(before, after)
 		return Verdict_DROP
 	case (senior || deposes) && h.mustWait(s.t):
@@ -287,7 +287,7 @@ func (s scrape) bar(before, after *Turn) {
 	if after.GetSender() == s.member.Sender {
 		margin = min(margin, after.From-s.t)
 	}
-	s.member.Barred = cover(s.member.Barred, s.t, s.t, margin)
+	s.member.Barred = newest(cover(s.member.Barred, s.t, s.t, margin), mostTurns)
 }
 
 // isAlone reports whether a scrape's sender has had the target for a while, and no other sender has.
@@ -314,7 +314,12 @@ func (s scrape) blocksReturn(before *Turn, run *Run) bool {
 		return false
 	}
 	back := before.Last + 2*s.interval + giveWayFor
-	return back < s.t && s.t <= back+gap && before.Through+gap < run.From && run.From <= s.t
+	if s.t <= back || s.t > back+gap || run.From <= before.Through+gap || run.From > s.t {
+		return false
+	}
+	return slices.ContainsFunc(s.target.Members, func(m *Member) bool {
+		return m != s.member && m.Sender != before.Heir && m.Alive.Through >= before.Last
+	})
 }
 
 // followsTooSoon reports whether another sender's next scrape is not yet overdue. That sender's turn does

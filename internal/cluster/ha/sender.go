@@ -44,7 +44,7 @@ func (b *Book) addSender(id uint64, stamp int64) *Sender {
 
 // hear notes that a scrape at t, which stands for its target for reach, has arrived at a stamp.
 func (s *Sender) hear(t, reach, stamp int64) {
-	s.Presence = cover(s.Presence, t, t+reach, gap)
+	s.Presence = newest(cover(s.Presence, t, t+reach, gap), mostSpans)
 	if t = min(t, stamp); t <= s.Newest { // One target with a fast clock must not make its sender seem ahead.
 		return
 	}
@@ -169,7 +169,7 @@ func cover(spans []*Span, from, through, margin int64) []*Span {
 			return spans
 		}
 	}
-	return newest(append(spans, &Span{From: from, Through: through}), mostSpans)
+	return append(spans, &Span{From: from, Through: through})
 }
 
 // A Veteran is a sender that the elections of cluster version 1 knew.

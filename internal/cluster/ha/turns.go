@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// A target remembers mostTurns live turns, or fewTurns while memory is short. Before those, any sender's scrapes are kept.
+// A target remembers mostTurns live turns, and as many barred spans of each member, or fewTurns while memory is short. Before those, any sender's scrapes are kept.
 const mostTurns, fewTurns = 256, 8
 
 // turnAfter returns the index of the first of some turns that starts after t.
