@@ -42,6 +42,7 @@ var Subtle = []Fault{
 	{Name: "ha-churn", Help: "HA pairs scrape histograms of pods that come and go, while a sender leaves and returns", once: true, run: (*trial).haChurn},
 	{Name: "subtle-medley", Help: "several of these and of the plain faults, briefly and in any order", needs: traces, ShiftsClocks: true, once: true, run: (*trial).subtleMedley},
 	{Name: "histories", Help: "days of awkward scrapes arrive with holes and late, and are asked for across restarts", once: true, run: (*trial).histories},
+	{Name: "real-backlog", Help: "a leader's zone misses 90 s of 375,000 series a shard, and wakes while they are written at full speed", once: true, memory: 1536 << 20, run: (*trial).realBacklog},
 }
 
 func (t *trial) subtleMedley(hold time.Duration) error {
