@@ -74,7 +74,7 @@ type Config[S Scan] struct {
 	Cores int
 	// Run runs units [from, to) of scans that have the same Pass.
 	Run func(from, to int, scans ...S)
-	// Delay, unless it is nil, is called by a worker to learn how long its thread has
+	// Delay, unless it is nil, is called after a read to learn how long its thread has
 	// waited for a core, for each second that it has run. See KernelDelay.
 	Delay func() float64
 	// ProcessorTime, unless it is nil, returns what the process has used so far.
@@ -93,6 +93,7 @@ type Queue[S Scan] struct {
 
 	lastUrgent atomic.Int64 // when a read last came that others should give way to, in Unix nanoseconds
 	places     atomic.Int32 // see crowd.go; 0 unless the machine is crowded
+	unsampled  atomic.Int64 // nanoseconds of reads that ran where they arrived, since one of those last called Delay
 
 	priced, spent, shared prometheus.Counter
 
@@ -104,7 +105,8 @@ type Queue[S Scan] struct {
 	workers        []*worker[S]
 	idle, bulkBusy int // of those workers
 	load           load
-	placesTaken    int          // by those workers
+	placesTaken    int
+	rulesPlaced    int          // of those places
 	stretch        float64      // the time that a slice takes for each second on a core
 	overruns       []*worker[S] // those that were replaced, in that order, and have not ended
 	watching       bool         // replaceOverruns is due
@@ -177,10 +179,11 @@ func (q *Queue[S]) Do(ctx context.Context, ticket scatter.Ticket, prepare func()
 // DoOrStop is Do for a read whose slices end early once stop is called. The queue calls it if it must have a worker back.
 func (q *Queue[S]) DoOrStop(ctx context.Context, stop context.CancelCauseFunc, ticket scatter.Ticket, prepare func() (Work[S], error)) (Outcome, error) {
 	t := &task[S]{Work: Work[S]{Cost: tinyCost, Units: 1}, ticket: ticket, stop: stop, prepare: prepare}
+	q.load.priced.Add(int64(visitCost))
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
 	}
-	if !isBulk(ticket.Class) && !q.needsPlace(ticket.Class) && q.tryInline(t) {
+	if !isBulk(ticket.Class) && q.tryInPlace(t) {
 		return t.Outcome, t.err
 	}
 	t.done = make(chan struct{})
@@ -286,8 +289,8 @@ type worker[S Scan] struct {
 	unyielded time.Duration // since it last gave way to other goroutines
 	since     time.Time     // when its slice began
 	bulk      bool          // it counts in bulkBusy
-	placed    bool          // and in placesTaken
-	tasks     []*task[S]    // of that slice, while it runs
+	place     place
+	tasks     []*task[S] // of that slice, while it runs
 	replaced  bool
 	evicted   bool
 }
@@ -337,7 +340,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	if w.bulk {
 		w.bulkBusy++
 	}
-	w.takePlace(p.class)
+	w.place = w.takePlace(p.class)
 	s := w.cut(p)
 	w.tasks = s.tasks
 	if w.next() != nil {
@@ -360,7 +363,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 		w.release(t, err)
 	}
 	w.leaveBulk()
-	w.leavePlace()
+	w.leavePlace(&w.place)
 	w.pace(p.class, took)
 }
 
