@@ -72,6 +72,7 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 				return nil
 			}
 			l.router.metrics.labelResends.Inc()
+			l.inRound = false
 			l.shortenBatch(batchLength(l.batch))
 		}
 	})
@@ -136,11 +137,18 @@ func (l link) checkEra(ctx context.Context, leader string, era, entries uint64) 
 func (l *shardQueue) encode(parts []*part) []byte {
 	size := 0
 	for _, p := range parts {
-		size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
+		if p.unknown > 0 {
+			size += p.bytes
+		} else {
+			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
+		}
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again, Range: parts[0].hashes}, size)
-	for _, p := range parts {
-		p.appendTo(batch)
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again, InRound: l.inRound, Range: parts[0].hashes}, size)
+	for some := range slices.Chunk(parts, prefetchedParts) {
+		prefetch(some)
+		for _, p := range some {
+			p.appendTo(batch)
+		}
 	}
 	return batch.B
 }

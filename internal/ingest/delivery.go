@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -43,9 +44,9 @@ func (r *request) delivery() Delivery {
 			continue
 		}
 		series := &r.series[s.series]
-		hash := xxhash.Sum64(r.at(series.key))
-		if series.sender != 0 { // The members of an HA group have the same series.
-			hash ^= uint64(r.senders[series.sender-1].id)
+		hash := binary.LittleEndian.Uint64(series.digest[:])
+		if series.sender != 0 { // The members of an HA group have the same series, and a standby's get no digest.
+			hash = xxhash.Sum64(r.at(series.key)) ^ uint64(r.senders[series.sender-1].id)
 		}
 		d.Queue = min(d.Queue, hash)
 	}

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"iter"
+	"runtime"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -55,6 +56,29 @@ func (p *part) samples() iter.Seq2[int, *sample] {
 			i = p.request.samples[i].next
 		}
 	}
+}
+
+const prefetchedParts = 16
+
+// prefetch brings the first samples of some parts into the processor's cache. With hundreds of shards, a part's samples lie far apart, and were
+// written a round ago. To follow one list is to wait for memory at each step, so this follows all side by side.
+func prefetch(parts []*part) {
+	const mostSteps = 32 // the samples of a longer part lie close together
+	var at [prefetchedParts]int32
+	for i, p := range parts {
+		at[i] = p.first
+	}
+	var sum int32
+	for step := range mostSteps {
+		for i, p := range parts {
+			if step < p.records {
+				s := &p.request.samples[at[i]]
+				series := &p.request.series[s.series]
+				at[i], sum = s.next, sum+series.sender+int32(series.kind)
+			}
+		}
+	}
+	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
 
 // appendTo appends the part's records to a batch.

@@ -30,12 +30,14 @@ type shardQueue struct {
 	queue   []*part
 	bytes   int // in queue and batch
 	running bool
+	hurried chan struct{} // while the queue holds only patient requests, any other closes it
 
 	// Only the running goroutine uses these.
 	leader   string  // empty if unknown
 	stamp    int64   // of the last receipt
 	batch    []*part // taken from the queue
 	again    bool    // the last receipt asked for the batch again
+	inRound  bool    // the batch leaves at its leader's turn
 	failures int     // of batches, in a row
 	problem  error   // why the last batch failed, if it did
 }
@@ -47,6 +49,10 @@ func (l *shardQueue) submit(p *part) {
 	after := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].request.tag > p.request.tag })
 	l.queue = slices.Insert(l.queue, after, p)
 	l.bytes += p.bytes
+	if l.hurried != nil && !p.request.patient {
+		close(l.hurried)
+		l.hurried = nil
+	}
 	if !l.running {
 		l.running = true
 		go l.run()
@@ -54,12 +60,14 @@ func (l *shardQueue) submit(p *part) {
 }
 
 func (l *shardQueue) run() {
-	for l.awaitTurn() {
+	for took := time.Duration(0); l.awaitTurn(took); {
 		deadline := l.fillBatch()
 		if len(l.batch) == 0 {
 			continue
 		}
+		began := time.Now()
 		receipt, err := l.send(deadline)
+		took = time.Since(began)
 		if l.problem = err; err != nil {
 			l.router.metrics.retries.Inc()
 			l.failures++
@@ -78,17 +86,34 @@ func (l *shardQueue) run() {
 	}
 }
 
-// awaitTurn returns false, and ends the run, if the queue is empty. A queue that
-// fills a batch has nothing to gain by waiting, and one whose batch has failed has waited already.
-func (l *shardQueue) awaitTurn() bool {
+// awaitTurn returns false, and ends the run, if the queue is empty. A queue that fills a batch has nothing to gain
+// by waiting. One whose last batch has failed, or took a whole round, has waited already.
+func (l *shardQueue) awaitTurn(lastTook time.Duration) bool {
 	l.mu.Lock()
-	running, full := len(l.queue)+len(l.batch) > 0, l.bytes >= maxBatchBytes/2 || len(l.queue) > 0 && l.queue[0].unknown > 0
-	l.running = running
-	l.mu.Unlock()
-	if running && !full && !l.router.crowded() && l.failures != 1 {
-		sleep(l.router.ctx, l.router.pacer.wait(l.leader, l.router.flows.waiting()))
+	l.running, l.inRound, l.hurried = len(l.queue)+len(l.batch) > 0, false, nil
+	full := l.bytes >= maxBatchBytes/2 || len(l.queue) > 0 && l.queue[0].unknown > 0
+	if !l.again && !slices.ContainsFunc(l.queue, func(p *part) bool { return !p.request.patient }) {
+		l.hurried = make(chan struct{})
 	}
-	return running
+	running, hurried := l.running, l.hurried
+	l.mu.Unlock()
+	if !running || full || l.router.crowded() || l.failures == 1 || lastTook >= longRound {
+		return running
+	}
+	now := time.Now()
+	turn := untilTurn(l.leader, now, longRound)
+	wait := l.router.pacer.wait(l.leader, l.router.flows.waiting())
+	if hurried != nil {
+		select {
+		case <-time.After(turn):
+			wait = turn
+		case <-hurried:
+		case <-l.router.ctx.Done():
+		}
+	}
+	sleep(l.router.ctx, wait-time.Since(now))
+	l.inRound = wait > 0 && (wait-turn).Abs() < time.Millisecond
+	return true
 }
 
 // fillBatch fails the parts whose time is up, and hands back those that were cut for another range than the shard now has. It

@@ -44,6 +44,7 @@ type request struct {
 	overLimit      string // why some of those got none
 	flow           flowKey
 	tag, weight    int64 // see flows
+	patient        bool  // it may wait for a round; see steadiness
 	backfill       bool
 	ruler          bool // it is the cluster's own, so a conflict is no refusal
 

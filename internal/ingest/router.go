@@ -102,6 +102,7 @@ type Router struct {
 
 	writeQueues, backfillQueues perShard[shardQueue]
 	pacer                       *pacer
+	steadiness                  steadiness
 	flows                       flows
 	complain                    rate.Sometimes
 	waiting                     atomic.Int64 // bytes held by the requests that wait for shards
@@ -188,6 +189,7 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	r.waiting.Add(samples.reserved)
 	defer r.waiting.Add(-samples.reserved)
 	samples.deadline = time.Now().Add(timeout)
+	samples.patient = !samples.ruler && !samples.backfill && len(samples.samples) >= bulkSamples && r.steadiness.note(time.Now())
 	r.flows.join(samples)
 	settle := func() {}
 	defer func() { settle() }()

@@ -58,6 +58,8 @@ type host interface {
 	open(shard int) (Machine, error)
 	// post is the way in from other goroutines. It returns what f passes to done.
 	post(ctx context.Context, f func(done func(error))) error
+	// postInRound is post, but f waits a moment, and then runs with all that have been posted so meanwhile.
+	postInRound(ctx context.Context, f func(done func(error))) error
 	// run calls job on another goroutine, and then what job returns.
 	run(job func() func())
 	// fetchExcerpt asks a peer's giveExcerpt for what follows an index.

@@ -260,10 +260,29 @@ func (g *Group) queue(messages []*raftpb.Message, early bool) {
 			if m.GetType() == raftpb.MsgHeartbeatResp {
 				p.outbox = slices.DeleteFunc(p.outbox, func(o message) bool { return o.shard == g.shard && o.GetType() == raftpb.MsgHeartbeatResp })
 			}
-			p.outbox = append(p.outbox, message{g.shard, m})
+			if !p.extendAppend(g.shard, m) {
+				p.outbox = append(p.outbox, message{g.shard, m})
+			}
 			p.pressing = g.isNews(m) || p.pressing
 		}
 	}
+}
+
+// extendAppend adds a MsgApp to the shard's last message in the outbox, if it continues that one, and reports whether it did.
+// Raft makes a message for each proposal. Each would get its own answer, and each answer would move the commit index, which makes two more.
+func (p *peer) extendAppend(shard int, m *raftpb.Message) bool {
+	for _, last := range slices.Backward(p.outbox) {
+		if last.shard != shard {
+			continue
+		}
+		bothAppend := m.GetType() == raftpb.MsgApp && last.GetType() == raftpb.MsgApp && m.GetTerm() == last.GetTerm()
+		if !bothAppend || len(last.Entries) == 0 || m.GetIndex() != last.GetIndex()+uint64(len(last.Entries)) {
+			return false
+		}
+		last.Entries, last.Commit = slices.Concat(last.Entries, m.Entries), m.Commit
+		return true
+	}
+	return false
 }
 
 // isNews is false for an acknowledgement that repeats the last one, as the reply to a new commit index

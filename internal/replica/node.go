@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,9 @@ type Node struct {
 	downloads *transfer.Downloads
 	pacer     *transfer.Pacer
 
+	round      chan func() // see postInRound
+	roundBegun atomic.Bool
+
 	inbox   chan func()
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -81,7 +85,7 @@ func Found(dir, name string, shards [][]string) error {
 
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize)}
+	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize), round: make(chan func(), inboxSize)}
 	n.core = &core{name: cfg.Name, host: n, bystanders: bystanders, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
 	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
@@ -271,10 +275,34 @@ func (n *Node) setAside(shard int, fill func(wal.Disk, string) error) (string, e
 }
 
 func (n *Node) post(ctx context.Context, f func(done func(error))) error {
+	return n.postTo(ctx, n.inbox, f, func() {})
+}
+
+// roundWait is how long the first batch of a round waits for the rest. They leave the query nodes at the same time, as far as their clocks agree.
+// The event loop goes on meanwhile, so no read index waits (journal 306).
+const roundWait = 10 * time.Millisecond
+
+func (n *Node) postInRound(ctx context.Context, f func(done func(error))) error {
+	return n.postTo(ctx, n.round, f, func() {
+		if !n.roundBegun.Swap(true) {
+			time.AfterFunc(roundWait, func() { n.enqueue(n.endRound) })
+		}
+	})
+}
+
+func (n *Node) endRound() {
+	n.roundBegun.Store(false)
+	for range len(n.round) {
+		(<-n.round)()
+	}
+}
+
+func (n *Node) postTo(ctx context.Context, inbox chan<- func(), f func(done func(error)), posted func()) error {
 	answer := make(chan error, 1)
-	for inbox := n.inbox; ; inbox = nil {
+	for ; ; inbox = nil {
 		select {
 		case inbox <- func() { f(func(err error) { answer <- err }) }:
+			posted()
 		case err := <-answer:
 			return err
 		case <-ctx.Done():

@@ -50,13 +50,22 @@ type waiter struct {
 // Propose returns once a quorum has synced data and this replica has applied
 // it. After an error other than a *NotLeaderError, it may yet be committed.
 func (g *Group) Propose(ctx context.Context, data []byte) (index uint64, result any, err error) {
+	return g.proposeBy(ctx, g.core.host.post, data)
+}
+
+// ProposeInRound is Propose for a caller that expects others within moments, to any of the node's groups. They share their messages and syncs.
+func (g *Group) ProposeInRound(ctx context.Context, data []byte) (index uint64, result any, err error) {
+	return g.proposeBy(ctx, g.core.host.postInRound, data)
+}
+
+func (g *Group) proposeBy(ctx context.Context, post func(context.Context, func(done func(error))) error, data []byte) (index uint64, result any, err error) {
 	if len(data) > MaxEntryBytes {
 		return 0, nil, failure.New(failure.BadData, "a write of %d bytes to shard %d is over the limit of %d: send smaller batches", len(data), g.shard, MaxEntryBytes)
 	}
 	// These are read only after done, since the core may answer a caller that has left.
 	var answeredIndex uint64
 	var answeredResult any
-	err = g.core.host.post(ctx, func(done func(error)) {
+	err = post(ctx, func(done func(error)) {
 		g.propose(data, func(index uint64, result any, err error) {
 			answeredIndex, answeredResult = index, result
 			done(err)

@@ -516,6 +516,10 @@ func (h *searchHost) fetchExcerpt(shard int, from string, after uint64, done fun
 	h.emit(storeNamed(from), h.asking[shard], false, nil)
 }
 
+func (h *searchHost) postInRound(ctx context.Context, f func(func(error))) error {
+	return h.post(ctx, f)
+}
+
 func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
 
 func (h *searchHost) now() int64                       { return epoch + h.skew.Milliseconds() }

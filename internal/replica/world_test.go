@@ -338,6 +338,8 @@ func (p *process) discard(int)           {}
 func (p *process) copyOf(int) (transfer.Copy, bool) { return transfer.Copy{}, false }
 func (p *process) diskSpace() (free, total int64)   { return p.store.diskBytes, p.store.diskBytes }
 
+func (p *process) postInRound(ctx context.Context, f func(func(error))) error { return p.post(ctx, f) }
+
 func (p *process) post(context.Context, func(func(error))) error {
 	panic("the simulation has no other goroutines")
 }

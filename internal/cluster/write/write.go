@@ -37,6 +37,8 @@ type Origin struct {
 	// Again says that this is a resend, of records that were all in the batch whose receipt had the
 	// stamp After. A sample that was too new then is now refused, so there is no third try.
 	Again bool
+	// InRound says that the batch has left at its leader's turn, so other query nodes' batches are about to arrive too. It is no part of the log entry.
+	InRound bool
 	// Range has the hashes of all the batch's series. A shard that lacks any of it stores nothing: see Receipt.Moved.
 	// The zero value stands for the range of a shard that has had no part in a split.
 	Range topology.Range
@@ -46,6 +48,7 @@ const (
 	backfillFlag = 1 << iota
 	againFlag
 	rangeFlag
+	inRoundFlag
 )
 
 func (o Origin) Encode(e *wire.Encoder) {
@@ -59,6 +62,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 	if !o.Range.IsZero() {
 		flags |= rangeFlag
 	}
+	if o.InRound {
+		flags |= inRoundFlag
+	}
 	e.Byte(flags)
 	e.Varint(o.After)
 	if flags&rangeFlag != 0 {
@@ -69,7 +75,7 @@ func (o Origin) Encode(e *wire.Encoder) {
 // DecodeOrigin reads what Encode wrote.
 func DecodeOrigin(d *wire.Decoder) Origin {
 	flags := d.Byte()
-	o := Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, After: d.Varint()}
+	o := Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, InRound: flags&inRoundFlag != 0, After: d.Varint()}
 	if flags&rangeFlag != 0 {
 		o.Range = topology.DecodeRange(d)
 	}

@@ -45,7 +45,10 @@ func (m *Machine) commandFor(hashes topology.Range, k entryKind, body proto.Mess
 
 // propose commits an entry, and returns what came of it on this replica.
 func (r *Replica) propose(ctx context.Context, entry []byte) (outcome, error) {
-	_, result, err := r.group.Propose(ctx, entry)
+	return outcomeOf(r.group.Propose(ctx, entry))
+}
+
+func outcomeOf(_ uint64, result any, err error) (outcome, error) {
 	if err != nil {
 		return outcome{}, err
 	}

@@ -137,7 +137,11 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if len(unknown) > 0 {
 		return write.Receipt{Unknown: unknown}, nil
 	}
-	result, err := r.propose(ctx, entry)
+	propose := r.group.Propose
+	if origin.InRound {
+		propose = r.group.ProposeInRound
+	}
+	result, err := outcomeOf(propose(ctx, entry))
 	return result.receipt, err
 }
 
