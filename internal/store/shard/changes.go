@@ -45,6 +45,7 @@ type changeLog struct {
 	late    [][]samples.ID // beside the first of pending: the series of each change that is late
 	places  map[int64]int  // in pending, by cell
 	latest  int            // the place of the last sample's change, which is mostly the next one's too
+	bearers bearers
 
 	mu        sync.RWMutex
 	kept      []Change // by Stamp; one for each cell
@@ -53,17 +54,25 @@ type changeLog struct {
 
 // note records a sample added by the entry being applied.
 func (l *changeLog) note(t int64, backfill bool) {
-	if l.latest < len(l.pending) { // The samples of a scrape have one time.
-		if c := &l.pending[l.latest]; c.MinT <= t && t <= c.MaxT && c.Lateness == 0 && c.Backfill == backfill {
-			return
-		}
+	if !l.latestCovers(t, 0, backfill) {
+		l.add(Change{MinT: t, MaxT: t, Backfill: backfill})
 	}
-	l.add(Change{MinT: t, MaxT: t, Backfill: backfill})
+}
+
+// latestCovers is mostly true, since the samples of a scrape have one time.
+func (l *changeLog) latestCovers(t int64, lateness uint8, backfill bool) bool {
+	if l.latest >= len(l.pending) {
+		return false
+	}
+	c := &l.pending[l.latest]
+	return c.MinT <= t && t <= c.MaxT && c.Lateness == lateness && c.Backfill == backfill
 }
 
 // noteLate is note for a remote write that is not on time.
 func (l *changeLog) noteLate(t int64, lateness uint8, series samples.ID) {
-	l.add(Change{MinT: t, MaxT: t, Lateness: lateness})
+	if !l.latestCovers(t, lateness, false) {
+		l.add(Change{MinT: t, MaxT: t, Lateness: lateness})
+	}
 	for len(l.late) <= l.latest {
 		l.late = append(l.late, nil)
 	}
@@ -72,19 +81,45 @@ func (l *changeLog) noteLate(t int64, lateness uint8, series samples.ID) {
 
 // nameLate sets the labels that the series of each late change share. Until then it has none, and so stands for any series.
 func (l *changeLog) nameLate(sharedBy func([]samples.ID) labels.Labels) {
-	var shared labels.Labels
+	var lastRead []samples.ID
+	var lastShared labels.Labels
+	read := func(ids []samples.ID) labels.Labels {
+		if !slices.Equal(ids, lastRead) { // A sender that catches up has the same series in many cells.
+			lastRead, lastShared = ids, sharedBy(ids)
+		}
+		return lastShared
+	}
 	for i, ids := range l.late {
 		if len(ids) == 0 {
 			continue
 		}
-		if i == 0 || !slices.Equal(ids, l.late[i-1]) { // A sender that catches up has the same series in many cells.
-			shared = sharedBy(ids)
+		// Only the labels that the cell's earlier series share too will be kept. As a rule, these series are known to have those.
+		shared, begun := l.sharedSoFar(l.pending[i].cell())
+		if !begun {
+			shared = read(ids)
+		} else if others := l.bearers.others(shared, ids); len(others) > 0 {
+			if common := feed.Common(shared, read(others)); labels.Equal(common, shared) {
+				l.bearers.add(shared, others)
+			} else {
+				shared = common
+			}
 		}
 		if shared.ByteSize() > maxSharedBytes {
 			shared = labels.EmptyLabels()
 		}
 		l.pending[i].Shared = shared
 	}
+}
+
+// sharedSoFar returns the labels of a cell's change, if that is one of the latest.
+func (l *changeLog) sharedSoFar(cell int64) (_ labels.Labels, found bool) {
+	const latest = 32
+	for _, c := range slices.Backward(l.kept[max(len(l.kept)-latest, 0):]) {
+		if c.cell() == cell {
+			return c.Shared, true
+		}
+	}
+	return labels.EmptyLabels(), false
 }
 
 // add merges a change with the pending one of its cell.
@@ -156,6 +191,7 @@ func (l *changeLog) reset(changes []Change, forgotten int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pending, l.late, l.places, l.kept, l.forgotten = nil, nil, nil, changes, forgotten
+	l.bearers = bearers{}
 }
 
 // proto is for the applying goroutine, which needs no lock to read.
