@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -128,7 +129,7 @@ func (w *RecordWriter) Write(r *Record) {
 
 // RecordsAtOnce is how many records a reader returns together, so that their caller can
 // prefetch for them. It is few enough that what is fetched stays in the nearest caches.
-const RecordsAtOnce = 64
+const RecordsAtOnce = 256
 
 // A RecordReader reads what a RecordWriter wrote.
 type RecordReader struct {
@@ -159,7 +160,7 @@ func (r *RecordReader) Release() { recordReaders.Put(r) }
 // returns none at the end, or after an error.
 func (r *RecordReader) Next() []Record {
 	n := 0
-	for n < len(r.records) && len(r.in.B) > 0 && r.read(&r.records[n]) {
+	for n < len(r.records) && len(r.in.B) > 0 && (r.readUsual(&r.records[n]) || r.read(&r.records[n])) {
 		n++
 	}
 	return r.records[:n]
@@ -174,6 +175,52 @@ func (r *RecordReader) Digest(records []Record) {
 		}
 	}
 	r.digester.Flush()
+}
+
+// readUsual is a quicker read for nearly all records: a float at the time of the record before, with a nearby id or a digest.
+// It reads nothing of any other, nor of the last few.
+func (r *RecordReader) readUsual(record *Record) bool {
+	const digestBytes = len(samples.Digest{})
+	b := r.in.B
+	if len(b) < 2+digestBytes+8 {
+		return false
+	}
+	var id uint64
+	var digest *samples.Digest
+	tag, at := uint64(b[0]), 1
+	value := tag & (1<<valueBits - 1)
+	switch {
+	case value == senderTag && tag != senderTag && tag < 0x80:
+		var step int64
+		step, value = parseShortTag(tag)
+		id = r.lastID + uint64(step)
+	case tag>>valueBits == seriesDigest && value <= valueInteger && b[1+digestBytes] == 0:
+		digest, at = (*samples.Digest)(b[1:]), 2+digestBytes
+	default:
+		return false
+	}
+	word, size := binary.LittleEndian.Uint64(b[at:]), 8
+	f := math.Float64frombits(word)
+	if value == valueInteger {
+		if size = bits.TrailingZeros64(^word&0x8080808080808080)/8 + 1; size > 8 {
+			return false
+		}
+		f = float64(int64(joinSevens(word & (1<<(8*size-1) - 1))))
+	}
+	if digest == nil {
+		r.lastID = id
+	}
+	record.Labels, record.Digest, record.ID, record.Group, record.Sender = nil, digest, id, r.group, r.sender
+	record.T, record.F, record.Histogram = r.lastT, f, nil
+	r.in.B = b[at+size:]
+	return true
+}
+
+// joinSevens returns the value of a varint's bytes. A loop over them would be mispredicted, since their number varies from one series to the next.
+func joinSevens(x uint64) uint64 {
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x000000000fffffff | x&0x0fffffff00000000>>4
 }
 
 func (r *RecordReader) read(record *Record) bool {

@@ -234,9 +234,9 @@ func (v *View) Lookup(d *Digest) (ID, bool) {
 	return index.Lookup(v.segments, v.recent, d, v.spans.alive)
 }
 
-// Prefetch changes nothing, but makes the coming Lookups of a few dozen series cheaper.
+// Prefetch changes nothing, but makes the coming Lookups of a few hundred series cheaper.
 func (v *View) Prefetch(digests []*Digest) {
-	rest := append(make([]*Digest, 0, 64), digests...)
+	rest := append(make([]*Digest, 0, 256), digests...)
 	for _, s := range v.segments {
 		rest = s.Prefetch(rest)
 	}

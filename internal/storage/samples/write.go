@@ -77,6 +77,7 @@ type writer struct {
 	forgot    bool  // Forget has been called since the last cut
 	cramped   bool  // HeadBytes has been too few for the series, and the log says so
 	reader    Reader
+	lines []uintptr // see Prefetch
 }
 
 // A value is a float, or a histogram if that is not nil.
@@ -142,20 +143,6 @@ func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outc
 	return db.append(id, t, histogramValue(h))
 }
 
-// Prefetch changes nothing, but makes the coming Appends to these series
-// cheaper. An Append mostly waits for memory, and its atomic stores keep the
-// processor from starting on the next; here those waits overlap.
-func (db *DB) Prefetch(ids []ID) {
-	w := &db.writer
-	w.spans.prefetch(ids)
-	for _, id := range ids {
-		w.head.slot(id).prefetch()
-		if series := w.undo.series.page(id); series != nil {
-			series.of[id%pageIDs].Load()
-		}
-	}
-}
-
 // RecentTimes returns the times of a series' last n floats up to t, in order, as far as they arrived since the last cut.
 func (db *DB) RecentTimes(id ID, t int64, n int) []int64 {
 	h := db.writer.head
@@ -187,10 +174,12 @@ func (db *DB) CheckHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outco
 }
 
 func (db *DB) append(id ID, t int64, v value) (Outcome, error) {
-	if outcome, err := db.check(id, t, v); outcome != Stored || err != nil {
-		return outcome, err
+	first, last, alive := db.writer.spans.get(id)
+	if isNewest := alive && t > last && t >= db.writer.floor; !isNewest {
+		if outcome, err := db.check(id, t, v); outcome != Stored || err != nil {
+			return outcome, err
+		}
 	}
-	first, last, _ := db.writer.spans.get(id)
 	db.writer.undo.note(id, t, first, last)
 	if err := db.writer.head.add(id, t, v, db.makeRoom); err != nil {
 		return Unknown, err

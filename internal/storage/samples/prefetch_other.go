@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package samples
+
+func prefetchLines([]uintptr) {}
