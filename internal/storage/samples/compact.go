@@ -30,18 +30,27 @@ func (db *DB) maintain(ctx context.Context) {
 				tabulated = contents
 			}
 		case <-db.wake:
-			if db.inBurst.Load() { // More files are about to come, and one merge can take them all.
-				select {
-				case <-ctx.Done():
-					return
-				case <-time.After(burstWait):
-				}
+			if db.awaitEndOfBurst(ctx); ctx.Err() != nil {
+				return
 			}
 			db.scrub(part)
 			part = (part + 1) % scrubParts
 			if err := db.compact(ctx); err != nil && ctx.Err() == nil {
 				db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
 			}
+		}
+	}
+}
+
+// awaitEndOfBurst waits while more files are about to come, so that one merge can take them all. Reads meet those files meanwhile, so it does not wait long.
+func (db *DB) awaitEndOfBurst(ctx context.Context) {
+	const mostWaits = 3
+	for waits, flushes := 0, int64(-1); waits < mostWaits && db.inBurst.Load() && db.flushes.Load() != flushes; waits++ {
+		flushes = db.flushes.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(burstWait):
 		}
 	}
 }
@@ -127,7 +136,7 @@ func (db *DB) mergeSegments(inputs []*index.SegmentFile, live *spans) error {
 	}
 	files := new(draft)
 	defer files.close()
-	merged, err := db.writeSegment(inputs, nil, live, files)
+	merged, err := db.writeSegment(inputs, nil, live, &db.mergePacer, files)
 	if err != nil {
 		return err
 	}

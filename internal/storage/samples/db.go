@@ -9,7 +9,7 @@
 // A DB has no log of its own. Its caller keeps one, and replays it from the
 // Checkpoint that Open finds. A view can be pinned at a recent entry of that log (undo.go).
 //
-// One goroutine at a time, the writer, calls BeginEntry, Create, Append, Check, Prefetch, RecentTimes,
+// One goroutine at a time, the writer, calls BeginEntry, LookupFrom, Create, Append, Check, Prefetch, RecentTimes,
 // Expire, Forget, Deleted, Reopen, Due, Cut, Clear, Inherit, Reload and Restore. Everything else is safe from any
 // goroutine, and readers never wait for the disk's writes.
 //

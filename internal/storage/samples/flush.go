@@ -108,7 +108,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	defer files.close()
 	heads := v.heads[:slices.Index(v.heads, c.head)+1]
 
-	segments, err := db.writeSegment(nil, v.recent[:len(heads)], c.spans, files)
+	segments, err := db.writeSegment(nil, v.recent[:len(heads)], c.spans, &db.flushPacer, files)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (db *DB) claimShort(blocks []*block, h *head) []*block {
 const segmentSeriesBytes = 192
 
 // writeSegment returns one segment of the series of some parts that are alive, or none if none is.
-func (db *DB) writeSegment(segments []*index.SegmentFile, recent []*index.Recent, live *spans, files *draft) ([]*index.SegmentFile, error) {
+func (db *DB) writeSegment(segments []*index.SegmentFile, recent []*index.Recent, live *spans, pace *pacer, files *draft) ([]*index.SegmentFile, error) {
 	var bytes int64 // of the new segment, as a rule
 	for _, s := range segments {
 		bytes += s.Size()
@@ -176,7 +176,12 @@ func (db *DB) writeSegment(segments []*index.SegmentFile, recent []*index.Recent
 	room := db.reserveScratch(bytes + bytes/8)
 	defer db.options.Memory.Release(room)
 	path := files.newPath(db.dir, indexSuffix)
-	if written, err := index.Merge(path, segments, recent, int(room), live.alive); err != nil || !written {
+	step := pace.begin()
+	keep := func(id ID) bool {
+		step()
+		return live.alive(id)
+	}
+	if written, err := index.Merge(path, segments, recent, int(room), keep); err != nil || !written {
 		return nil, err
 	}
 	s, err := files.openSegment(path)

@@ -9,6 +9,8 @@ import (
 const (
 	// Paced work takes a quarter of one core, in turns that are short beside a request.
 	workTurn, restTurn = 2 * time.Millisecond, 6 * time.Millisecond
+	// Up to so many jobs share that quarter, so a store's shards do not add up when they flush at once. More jobs take more, or a large store would fall behind.
+	mostSharing = 3
 	// Cuts that come sooner after each other show a backlog, or a want of memory. Their work is not paced.
 	calmHeadAge = 30 * time.Second
 )
@@ -17,19 +19,29 @@ const (
 // and the disk. The zero value, and nil, do not.
 type pacer struct{ on atomic.Bool }
 
-// over yields some series, and rests now and then for as long as the pacer is on.
-func (p *pacer) over(ids iter.Seq[ID]) iter.Seq[ID] {
-	if p == nil {
-		return ids
+// resting counts the paced jobs of the process that are between two turns.
+var resting atomic.Int32
+
+// begin returns what a job calls for each series. That rests now and then, for as long as the pacer is on.
+func (p *pacer) begin() (step func()) {
+	const betweenLooks = 16 // series, for each look at the clock
+	count, began := 0, time.Now()
+	return func() {
+		if count++; count%betweenLooks == 0 && p != nil && p.on.Load() && time.Since(began) >= workTurn {
+			jobs := time.Duration(min(resting.Add(1), mostSharing))
+			time.Sleep(jobs*(workTurn+restTurn) - workTurn)
+			resting.Add(-1)
+			began = time.Now()
+		}
 	}
+}
+
+// over yields some series at the pacer's pace.
+func (p *pacer) over(ids iter.Seq[ID]) iter.Seq[ID] {
 	return func(yield func(ID) bool) {
-		const betweenLooks = 16 // series, for each look at the clock
-		count, began := 0, time.Now()
+		step := p.begin()
 		for id := range ids {
-			if count++; count%betweenLooks == 0 && p.on.Load() && time.Since(began) >= workTurn {
-				time.Sleep(restTurn)
-				began = time.Now()
-			}
+			step()
 			if !yield(id) {
 				return
 			}

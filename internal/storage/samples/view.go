@@ -120,12 +120,18 @@ type View struct {
 
 // View returns a view, which the caller closes.
 func (db *DB) View() *View {
+	l, next := db.acquire()
+	return &View{sharedLayout: l, db: db, next: next, floor: l.floor}
+}
+
+// acquire returns the current layout, which the caller releases, and an id beyond all its series.
+func (db *DB) acquire() (*sharedLayout, ID) {
 	for {
 		l := db.layout.Load()
 		next := ID(l.spans.next.Load())
 		// While l is current, every id before next is in it.
 		if n := l.refs.Load(); n > 0 && db.layout.Load() == l && l.refs.CompareAndSwap(n, n+1) {
-			return &View{sharedLayout: l, db: db, next: next, floor: l.floor}
+			return l, next
 		}
 	}
 }
@@ -233,6 +239,9 @@ func (v *View) Generation() Generation { return Generation{v.epoch + v.tenantsHa
 func (v *View) Lookup(d *Digest) (ID, bool) {
 	return index.Lookup(v.segments, v.recent, d, v.spans.alive)
 }
+
+// Find is a quicker Lookup, which may miss a series if a file is damaged.
+func (v *View) Find(d *Digest) (ID, bool) { return index.Find(v.segments, v.recent, d, v.spans.alive) }
 
 // Prefetch changes nothing, but makes the coming Lookups of a few hundred series cheaper.
 func (v *View) Prefetch(digests []*Digest) {

@@ -77,7 +77,7 @@ type writer struct {
 	forgot    bool  // Forget has been called since the last cut
 	cramped   bool  // HeadBytes has been too few for the series, and the log says so
 	reader    Reader
-	lines []uintptr // see Prefetch
+	lines     []uintptr // see Prefetch
 }
 
 // A value is a float, or a histogram if that is not nil.
@@ -101,6 +101,17 @@ func (db *DB) Lookup(d *Digest) (id ID, known bool, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
 	id, known = v.Lookup(d)
 	return id, known, nil
+}
+
+// LookupFrom is the writer's Lookup, for a series that is known to have no id below some other.
+func (db *DB) LookupFrom(d *Digest, from ID) (id ID, known bool) {
+	l, _ := db.acquire()
+	defer l.release()
+	segments := l.segments
+	for len(segments) > 0 && segments[0].Last() < from {
+		segments = segments[1:]
+	}
+	return index.Lookup(segments, l.recent, d, l.spans.alive)
 }
 
 // Create returns the id of the series with that key, making it if need be. Like

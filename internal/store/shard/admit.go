@@ -180,9 +180,7 @@ func (a *entryWriter) resolve() bool {
 	if a.key == nil {
 		return true
 	}
-	view := a.db.View()
-	defer view.Close()
-	id, known := view.Lookup(&a.digest)
+	id, known := a.db.LookupFrom(&a.digest, a.ids.next) // The leader would have put any earlier id in place of the labels.
 	if known {
 		a.key, a.id = nil, id
 	}

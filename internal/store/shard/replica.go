@@ -128,7 +128,7 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	prepared := r.group.Preparing()
 	entry, unknown, err := r.machine.prepare(batch, origin)
 	prepared()
-	if isCorrupt(err) {
+	if isCorrupt(err) || err == errReplaced {
 		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d: %w", r.ID, err)
 	}
 	if err != nil {
@@ -151,6 +151,8 @@ func (r *Replica) ProposeSettings(ctx context.Context, s settings.Settings) (set
 	return result.inForce, err
 }
 
+var errReplaced = errors.New("the replica's samples were replaced during the write")
+
 // prepare turns a batch into a log entry, in which a series that the shard
 // already has is an id of a few bytes. It lets nothing through that Apply would
 // fail on, since every replica would then be stuck on the same entry.
@@ -161,6 +163,9 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	view := m.db.View()
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	if view.Generation().Next < h.ids.next { // or the entry would pass off old series as new
+		return nil, nil, errReplaced
+	}
 	var out write.RecordWriter
 	out.B = make([]byte, 0, 64+len(batch)/3)
 	h.encode(&out.Encoder)
@@ -175,7 +180,11 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 				return nil, nil, err
 			}
 			if r.Digest != nil {
-				if id, known := view.Lookup(r.Digest); known && id < h.ids.next { // or the entry would not vouch for it
+				id, known := view.Find(r.Digest) // A wrong miss only has the labels sent.
+				if !known && r.Labels != nil {
+					id, known = view.Lookup(r.Digest)
+				}
+				if known && id < h.ids.next { // or the entry would not vouch for it
 					r.Labels, r.ID = nil, uint64(id)+1
 				} else if r.Labels == nil {
 					unknown = append(unknown, number)

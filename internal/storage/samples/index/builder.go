@@ -24,10 +24,19 @@ func (b *Builder) add(id ID, key string) {
 	if b.numbers == nil {
 		b.numbers, b.rows.starts = map[string]uint32{}, []uint32{0}
 	}
-	for key != "" {
-		_, _, rest := cutPair(key)
-		b.rows.items = append(b.rows.items, b.number(key[:len(key)-len(rest)]))
-		key = rest
+	var before []uint32 // The series before is mostly of the same target, and has many of the same pairs.
+	if len(b.ids) > 0 {
+		before = b.rows.at(uint32(len(b.ids) - 1))
+	}
+	for i := 0; key != ""; i++ {
+		var n uint32
+		if i < len(before) && strings.HasPrefix(key, b.pairs[before[i]]) {
+			n = before[i]
+		} else {
+			_, _, rest := cutPair(key)
+			n = b.number(key[:len(key)-len(rest)])
+		}
+		b.rows.items, key = append(b.rows.items, n), key[len(b.pairs[n]):]
 	}
 	b.rows.starts, b.ids = append(b.rows.starts, uint32(len(b.rows.items))), append(b.ids, id)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 
@@ -185,8 +186,13 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 			t.rows.add(pairs)
 			t.ids = append(t.ids, id)
 
-			key, batch = t.appendRow(key[:0], uint32(len(t.ids)-1)), append(batch, mergedRow{from: s.tables, row: row, id: id})
-			digester.Add(key, &batch[len(batch)-1].digest)
+			batch = append(batch, mergedRow{from: s.tables, row: row, id: id})
+			if digest := &batch[len(batch)-1].digest; s.known != nil {
+				*digest = s.known[row]
+			} else {
+				key = t.appendRow(key[:0], uint32(len(t.ids)-1))
+				digester.Add(key, digest)
+			}
 			if len(batch) == cap(batch) {
 				digester.Flush()
 				if !t.addDigests(batch) {
@@ -210,6 +216,11 @@ type mergedRow struct {
 
 // addDigests fills in digests and byKey for the next rows, and reports whether their inputs prove them.
 func (t *tables) addDigests(rows []mergedRow) bool {
+	var sum uint64
+	for i := range rows { // so that these cache misses overlap
+		sum += t.byKey[t.home(rows[i].digest.hash())]
+	}
+	runtime.KeepAlive(sum)
 	for _, r := range rows {
 		if !r.from.proves(r.row, r.id, r.digest) {
 			return false

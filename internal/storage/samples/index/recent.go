@@ -21,11 +21,11 @@ type Recent struct {
 	mu         sync.RWMutex
 	keys       []string    // of base, base+1, ...
 	signatures []Signature // of signed, signed+1, ...
-	ids        map[Digest]ID
+	digests    digestTable // beside keys
 }
 
 // NewRecent returns an empty part whose first series will be next.
-func NewRecent(next ID) *Recent { return &Recent{base: next, signed: next, ids: map[Digest]ID{}} }
+func NewRecent(next ID) *Recent { return &Recent{base: next, signed: next} }
 
 // inheritedSignatures is a quarter of an hour's new series, in a large shard that replaces half of its series each day.
 const inheritedSignatures = 2048
@@ -62,7 +62,8 @@ func (r *Recent) Add(key []byte, digest Digest) ID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id := r.base + ID(len(r.keys))
-	r.keys, r.ids[digest] = append(r.keys, string(key)), id
+	r.keys = append(r.keys, string(key))
+	r.digests.add(digest)
 	r.signatures = append(r.signatures, signatureOf(key))
 	return id
 }
@@ -76,7 +77,7 @@ func (r *Recent) snapshot() []string {
 func (r *Recent) Len() int { return len(r.snapshot()) }
 
 // RecentBytes bounds the memory of a series in a Recent: its key, its signature, its place in
-// the map, and its share of what sorted returns.
+// the table, and its share of what sorted returns.
 func RecentBytes(key []byte) int { return 112 + 3*len(key) }
 
 // batchBytes is the keys that one Builder takes. Its map can be twenty times their size.
@@ -84,11 +85,15 @@ const batchBytes = 256 << 10
 
 func (r *Recent) sorted() (batches []*tables) {
 	var b Builder
-	keys, bytes := r.snapshot(), 0
+	r.mu.RLock()
+	keys, digests, bytes := r.keys, r.digests.list, 0
+	r.mu.RUnlock()
 	for i, key := range keys {
 		b.add(r.base+ID(i), key)
 		if bytes += len(key); bytes >= batchBytes || i+1 == len(keys) {
-			batches, bytes = append(batches, b.finish()), 0
+			t := b.finish()
+			t.known = digests[i+1-len(t.ids) : i+1]
+			batches, bytes = append(batches, t), 0
 		}
 	}
 	return batches
@@ -99,8 +104,8 @@ func (r *Recent) first() ID { return r.base }
 func (r *Recent) lookup(d *Digest) (ID, bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	id, ok := r.ids[*d]
-	return id, ok
+	place, ok := r.digests.find(d)
+	return r.base + ID(place), ok
 }
 
 func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budget.Account) (_ []ID, err error) {

@@ -54,6 +54,7 @@ type tables struct {
 	byKey      []uint64      // open addressing; the low half of a digest's hash above its row + 1
 	nameRanges []idRange     // beside byName
 	digests    []Digest      // by row; see bind
+	known      []Digest      // by row, if the tables are on the heap and their digests need not be worked out
 	salt       uint32        // of the file
 }
 
