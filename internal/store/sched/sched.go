@@ -340,6 +340,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	if w.bulk {
 		w.bulkBusy++
 	}
+	free := p.class == scatter.Rule && w.rulesPlaced == 0 && w.places.Load() > 0 // the rules' own place is on top of their share
 	w.place = w.takePlace(p.class)
 	s := w.cut(p)
 	w.tasks = s.tasks
@@ -358,7 +359,9 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	w.tasks = nil
 	w.spent.Add(took.Seconds())
 	w.unyielded += took
-	w.charge(p.class, took)
+	if !free {
+		w.charge(p.class, took)
+	}
 	for _, t := range s.tasks {
 		w.release(t, err)
 	}
