@@ -42,7 +42,7 @@ func (s *steadiness) note(now time.Time) (patient bool) {
 	s.requests++
 	if watched := now.Sub(s.since); watched >= watchFor {
 		if s.requests > leastRequests*int(watched/watchFor) {
-			s.credit, s.until = watched/time.Duration(s.requests)*10/9, now.Add(longRound)
+			s.credit, s.until = watched/time.Duration(s.requests)*10/9, now.Add(longRound*3/4)
 		}
 		s.requests = 0
 	}

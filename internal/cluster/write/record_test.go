@@ -2,6 +2,7 @@ package write
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -45,4 +46,36 @@ func TestRecordsKeepEveryBit(t *testing.T) {
 		require.Equal(t, want, got)
 	}
 	require.NoError(t, r.Err())
+}
+
+func TestTheQuickReadAgreesWithThePlainOne(t *testing.T) {
+	random, quick := rand.New(rand.NewPCG(1, 2)), 0
+	for round := range 400 {
+		var w RecordWriter
+		for i := range 50 {
+			r := Record{T: int64(i / 9), F: float64(random.Uint64() >> random.IntN(64)), ID: uint64(100 + random.IntN(12)), Sender: Sender(i / 20)}
+			if random.IntN(2) == 0 {
+				r.ID, r.Digest = 0, &samples.Digest{byte(i)}
+			}
+			w.Write(&r)
+		}
+		for range round % 4 { // and so must they on bytes that no writer made
+			w.B[random.IntN(len(w.B))] = byte(random.Uint32())
+		}
+		fast, plain := NewRecordReader(w.B), NewRecordReader(w.B)
+		for more := true; more; {
+			var got, want Record
+			more = len(plain.in.B) > 0 && plain.read(&want)
+			if fast.readUsual(&got) {
+				quick++
+				require.True(t, more)
+			} else if len(fast.in.B) > 0 {
+				fast.read(&got)
+			}
+			require.Equal(t, math.Float64bits(want.F), math.Float64bits(got.F))
+			got.F, want.F = 0, 0
+			require.Equal(t, want, got)
+		}
+	}
+	require.Greater(t, quick, 5000)
 }

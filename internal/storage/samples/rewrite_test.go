@@ -72,6 +72,24 @@ func TestPacedWorkTakesAQuarterOfACoreUntilItIsHurried(t *testing.T) {
 	})
 }
 
+func TestPacedJobsShareTheirQuarterOfACore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var jobs sync.WaitGroup
+		for range mostSharing {
+			jobs.Go(func() {
+				var p pacer
+				p.on.Store(true)
+				for range p.over(slices.Values(make([]ID, 800))) {
+					time.Sleep(125 * time.Microsecond)
+				}
+			})
+		}
+		jobs.Wait()
+		require.InEpsilon(t, mostSharing*400*time.Millisecond, time.Since(began), 0.25)
+	})
+}
+
 func TestACutWaitsAMomentForABurstOfNewSeries(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		h := newHead(0)

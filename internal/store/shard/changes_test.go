@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -143,4 +144,41 @@ func TestCachesHearOfTheLateSamplesOfAnEntryThatFailedHalfway(t *testing.T) {
 	for _, r := range records {
 		requireWritten(t, l.Machine, l.now, r.T)
 	}
+}
+
+func TestLateSeriesAreReadOnlyUntilTheyAreKnownToShareTheLabels(t *testing.T) {
+	const ofRegion, ofTarget = 200, 10
+	common := func(ids []samples.ID) (shared labels.Labels) {
+		for i, id := range ids {
+			own := labels.FromStrings("env", "prod", "region", strconv.Itoa(int(id/ofRegion)), "target", strconv.Itoa(int(id/ofTarget)))
+			if i == 0 {
+				shared = own
+			}
+			shared = feed.Common(shared, own)
+		}
+		return shared
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	var log changeLog
+	written, read := 0, 0
+	for cell := range int64(40) {
+		var all []samples.ID
+		for entry := range 30 {
+			ids := []samples.ID{samples.ID(random.IntN(ofRegion)), samples.ID(random.IntN(ofRegion))}
+			if cell%10 == 9 && entry == 20 {
+				ids = append(ids, ofRegion)
+			}
+			for _, id := range ids {
+				log.noteLate(epoch+cell*writeCellMillis, 5, id)
+			}
+			log.nameLate(func(ids []samples.ID) labels.Labels {
+				read += len(ids)
+				return common(ids)
+			})
+			log.commit(epoch)
+			all, written = append(all, ids...), written+len(ids)
+			require.Equal(t, common(all).String(), log.kept[len(log.kept)-1].Shared.String())
+		}
+	}
+	require.Less(t, read, written/5)
 }

@@ -440,3 +440,18 @@ func requireWritten(t *testing.T, m *Machine, since, at int64) {
 	changes := m.changes.since(since)
 	require.True(t, slices.ContainsFunc(changes, func(w Change) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, changes)
 }
+
+// Apply searches only the series that are newer than what the entry's author knew.
+func TestASeriesThatIsNewInTwoEntriesIsCreatedOnceThoughAFlushComesBetween(t *testing.T) {
+	l := newLeader(t, testLimits)
+	flush := func() {
+		require.NoError(t, l.Checkpoint())
+		l.awaitFlush()
+	}
+	l.write(float("old", l.now-2, 1))
+	first, second := l.entry(false, float("new", l.now-1, 1)), l.entry(false, float("old", l.now, 2), float("new", l.now, 2))
+	l.commit(first)
+	flush()
+	require.Equal(t, 2, l.commit(second).stored)
+	require.EqualValues(t, 2, l.db.Count(samples.StoredSeries))
+}
