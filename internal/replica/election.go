@@ -38,6 +38,7 @@ type election struct {
 	heavyLeads        int // how often it has taken the lead since it last led without being held up
 	handOverAt        int // the value of led from which to try a handover
 	avoidLeadTill     int // the core's tick until which others make better leaders
+	limpedTill        int // the same, because this store was held up; see giveWayIfLimping
 	restsTill         int // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
 	syncedAtTick      uint64         // the furthest that any store had, at a leader's last tick

@@ -75,10 +75,14 @@ func (g *Group) giveWayIfLimping() {
 	if g.leadsThisTerm() && g.led >= int(freeFor/tick) && h.lookedAt-h.lostAt >= freeFor {
 		g.heavyLeads = 0
 	}
+	// Once the lead has proved to be the cause, the store stops avoiding it. Its ticks are slow, so it would hand over to a peer whose time had run out sooner.
+	if h.crawls() && !g.crawls() && !h.limps() {
+		g.limpedTill = 0
+	}
 	if !h.limps() && !g.crawls() || !slices.ContainsFunc(g.log.configuration().voters, g.wouldNotLimp) {
 		return
 	}
-	g.avoidLeadTill = g.core.ticks + avoidLeadTicks
+	g.limpedTill = g.core.ticks + avoidLeadTicks
 	if g.leads() {
 		g.logger.Info("stepping down, since this store keeps being held up")
 		g.restsTill = g.core.ticks + restTicks

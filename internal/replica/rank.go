@@ -28,7 +28,7 @@ func (g *Group) rank() rank {
 	c := g.core
 	able := g.raft != nil && g.sound() && !c.leaving && !c.unreached() && g.clock.set() && g.cutFrom(steadyFor) == ""
 	calm := c.holdUps.calmFor(steadyFor) && c.ticks >= g.lag.busyTill && g.machineErr == nil && !g.hasGrayFailure()
-	avoids := c.ticks < g.avoidLeadTill
+	avoids := c.ticks < max(g.avoidLeadTill, g.limpedTill)
 	switch {
 	case !able || avoids && !calm:
 		return rankUnfit
