@@ -46,14 +46,14 @@ func checkEntries(previous position, entries []*raftpb.Entry, term uint64) error
 			return fmt.Errorf("entry %d of term %d is out of order", e.GetIndex(), e.GetTerm())
 		}
 		previous = position{e.GetTerm(), e.GetIndex()}
-		switch e.GetType() {
-		case raftpb.EntryNormal:
+		switch {
+		case e.GetType() == raftpb.EntryNormal:
 			if p, ok := proposalIn(e); !ok && len(e.Data) > 0 {
 				return fmt.Errorf("entry %d is cut short", e.GetIndex())
 			} else if p.appliedByAll >= e.GetIndex() {
 				return fmt.Errorf("entry %d says that entry %d was applied before it", e.GetIndex(), p.appliedByAll)
 			}
-		case raftpb.EntryConfChange:
+		case isChange(e):
 			if _, err := parseConfiguration(e); err != nil {
 				return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
 			}

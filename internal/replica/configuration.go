@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -24,7 +25,7 @@ type configuration struct {
 	incoming string
 	// outgoing is the store that lost its vote by this change, if one did. A replica that has not
 	// heard of this configuration's commit can still be elected with that store's vote. That danger
-	// ends once any later configuration is committed.
+	// ends once any later configuration is committed. If it is still among the voters, the configuration is joint.
 	outgoing string
 	removals []removal
 	// identity names the history (history.go). It is a random number that a recovery draws, or else the first leader
@@ -46,6 +47,38 @@ func idOf(name string) uint64 { return xxhash.Sum64String(name)>>1 | 1 }
 func (r configuration) votes(name string) bool { return slices.Contains(r.voters, name) }
 func (r configuration) holds(name string) bool { return slices.Contains(r.holders, name) }
 func (r configuration) has(name string) bool   { return r.holds(name) || r.incoming == name }
+
+// isJoint reports whether the newest of four voters is taking the place of the outgoing one. A quorum is then a majority
+// both without the one and without the other. Those two are in one zone, whose loss would leave no three of the four.
+func (r configuration) isJoint() bool { return r.votes(r.outgoing) }
+
+// mayBeJoint reports whether a move has just given the group its fourth voter, who is not the outgoing one.
+func (r configuration) mayBeJoint() bool {
+	return len(r.voters) == topology.Replicas+1 && len(r.members()) == len(r.voters) && r.outgoing != r.holders[topology.Replicas]
+}
+
+// sides returns the voters of a joint configuration as they were, and as they will be.
+func (r configuration) sides() (before, after []string) {
+	return without(r.voters, r.holders[len(r.holders)-1]), without(r.voters, r.outgoing)
+}
+
+// hasQuorum reports whether enough voters meet a condition.
+func (r configuration) hasQuorum(counts func(name string) bool) bool {
+	majorityOf := func(voters []string) bool {
+		with := 0
+		for _, name := range voters {
+			if counts(name) {
+				with++
+			}
+		}
+		return with > len(voters)/2
+	}
+	if !r.isJoint() {
+		return majorityOf(r.voters)
+	}
+	before, after := r.sides()
+	return majorityOf(before) && majorityOf(after)
+}
 
 // needs reports whether a store is a member, or its vote may still count.
 func (r configuration) needs(name string) bool { return r.has(name) || r.outgoing == name }
@@ -70,6 +103,10 @@ func with(names []string, name string) []string {
 
 func without(names []string, name string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(n string) bool { return n == name })
+}
+
+func sameStores(a, b []string) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(name string) bool { return !slices.Contains(b, name) })
 }
 
 func (r configuration) withVoter(name string) configuration {
@@ -116,13 +153,31 @@ func (r configuration) confState() *raftpb.ConfState {
 			cs.Learners = append(cs.Learners, idOf(name))
 		}
 	}
+	if r.isJoint() {
+		before, _ := r.sides()
+		cs.Voters = slices.DeleteFunc(cs.Voters, func(id uint64) bool { return id == idOf(r.outgoing) })
+		for _, name := range before {
+			cs.VotersOutgoing = append(cs.VotersOutgoing, idOf(name))
+		}
+	}
 	return cs
 }
 
 // changeTo returns the step that takes Raft from r to next, if one step does.
 // Where no store's role differs, the step names no store, and Raft passes over it.
-func (r configuration) changeTo(next configuration) (change *raftpb.ConfChange, ok bool) {
-	change = &raftpb.ConfChange{}
+func (r configuration) changeTo(next configuration) (_ raftpb.ConfChangeI, ok bool) {
+	switch {
+	case r.isJoint():
+		_, after := r.sides()
+		return &raftpb.ConfChangeV2{}, !next.isJoint() && sameStores(next.voters, after) && len(next.members()) == len(after)
+	case next.isJoint():
+		before, _ := next.sides()
+		return &raftpb.ConfChangeV2{Transition: new(raftpb.ConfChangeTransitionJointExplicit), Changes: []*raftpb.ConfChangeSingle{
+			{Type: new(raftpb.ConfChangeAddNode), NodeId: new(idOf(r.incoming))},
+			{Type: new(raftpb.ConfChangeRemoveNode), NodeId: new(idOf(next.outgoing))},
+		}}, sameStores(r.voters, before) && sameStores(r.members(), next.members()) && r.incoming != ""
+	}
+	change := &raftpb.ConfChange{}
 	for _, name := range slices.Concat(r.members(), next.members()) {
 		if role := next.role(name); role != r.role(name) {
 			if change.NodeId != nil && change.GetNodeId() != idOf(name) {
@@ -149,19 +204,30 @@ func (r configuration) entry(term, index uint64) *raftpb.Entry {
 
 // configurationIn returns the configuration that an entry brings in. An entry is checked before it is saved.
 func configurationIn(e *raftpb.Entry) (configuration, bool) {
-	if e.GetType() != raftpb.EntryConfChange {
+	if !isChange(e) {
 		return configuration{}, false
 	}
 	r, err := parseConfiguration(e)
 	return r, err == nil
 }
 
+// isChange leaves out the empty entry by which Raft would end a joint configuration unasked. It is never told to.
+func isChange(e *raftpb.Entry) bool {
+	return e.GetType() == raftpb.EntryConfChange || e.GetType() == raftpb.EntryConfChangeV2 && len(e.Data) > 0
+}
+
 func parseConfiguration(e *raftpb.Entry) (configuration, error) {
-	var change raftpb.ConfChange
-	if err := proto.Unmarshal(e.Data, &change); err != nil {
+	var change interface {
+		proto.Message
+		GetContext() []byte
+	} = &raftpb.ConfChange{}
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+	}
+	if err := proto.Unmarshal(e.Data, change); err != nil {
 		return configuration{}, err
 	}
-	d := wire.NewDecoder(change.Context)
+	d := wire.NewDecoder(change.GetContext())
 	r := decodeConfiguration(d)
 	if r.index == 0 {
 		d.Fail(errors.New("a change of membership holds no configuration"))
@@ -221,7 +287,7 @@ func decodeConfiguration(d *wire.Decoder) configuration {
 		r.removals = append(r.removals, removal{d.String(), d.Uvarint()})
 	}
 	r.version, r.identity, r.ancestors, r.founders, r.fork = int(d.Varint()), d.Uint64(), decodeIdentities(d), decodeIdentities(d), decodeFork(d)
-	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) {
+	if len(r.holders) != holders || len(r.voters) < 2 || r.holds(r.incoming) || r.isJoint() && !r.mayBeJoint() {
 		d.Fail(fmt.Errorf("%w: a configuration has the holders %q and the voters %q", wire.ErrMalformed, r.holders, r.voters))
 	}
 	return r

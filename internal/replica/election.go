@@ -214,13 +214,9 @@ func (g *Group) isRejoining(name string) bool {
 
 // lostQuorum reports whether a leader has waited long enough for a quorum.
 func (g *Group) lostQuorum() bool {
-	voters, with := g.log.configuration().voters, 0
-	for _, name := range voters {
-		if name == g.core.name || g.led-g.answeredAt[idOf(name)] < g.core.patienceWith(name) {
-			with++
-		}
-	}
-	return with < quorumOf(len(voters))
+	return !g.log.configuration().hasQuorum(func(name string) bool {
+		return name == g.core.name || g.led-g.answeredAt[idOf(name)] < g.core.patienceWith(name)
+	})
 }
 
 // patienceWith returns the ticks for which a leader waits for a follower. One

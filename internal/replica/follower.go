@@ -33,7 +33,7 @@ func (g *Group) noteRestart(p *peer) {
 
 // endTermIfAlone does not wait for a confirmation that too few are left to give.
 func (g *Group) endTermIfAlone() {
-	if voters := len(g.log.configuration().voters); g.leadsThisTerm() && voters-g.unconfirmedVoters() < quorumOf(voters) {
+	if g.leadsThisTerm() && !g.log.configuration().hasQuorum(g.isConfirmed) {
 		g.logger.Info("stepping down, since its followers have restarted")
 		g.stopRaft()
 	}
@@ -55,9 +55,13 @@ func (g *Group) confirmFollower(read raft.ReadState) {
 	}
 }
 
+func (g *Group) isConfirmed(name string) bool {
+	return name == g.core.name || g.counts(g.core.peer(name))
+}
+
 func (g *Group) unconfirmedVoters() (n int) {
 	for _, name := range g.log.configuration().voters {
-		if name != g.core.name && !g.counts(g.core.peer(name)) {
+		if !g.isConfirmed(name) {
 			n++
 		}
 	}

@@ -37,7 +37,7 @@ func preferredLeadersOf(shards [][]string) [][]string {
 // handOver passes the lead to a better store, if there is one.
 func (g *Group) handOver() {
 	r := g.log.configuration()
-	own, surplus := g.rank(), len(r.holders) > len(g.wanted) && g.surplus(r) == g.core.name
+	own, surplus := g.rank(), g.surplus(r) == g.core.name
 	urgent := !own.fit() || surplus
 	if g.led == g.handOverAt-steadyTicks {
 		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover

@@ -176,13 +176,10 @@ func (rs reports) isFollowed(leader *report) bool {
 	if !leader.leading {
 		return false
 	}
-	voters, with := leader.configuration.voters, 0
-	for _, name := range voters {
-		if r := rs.recent(name); r != nil && r.phase == joined && r.term == leader.term {
-			with++
-		}
-	}
-	return with >= quorumOf(len(voters))
+	return leader.configuration.hasQuorum(func(name string) bool {
+		r := rs.recent(name)
+		return r != nil && r.phase == joined && r.term == leader.term
+	})
 }
 
 // When none of its replicas runs, a shard skips leastSkip terms, and up to termSpread more.

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A repair is how a replica that has not joined copies the end of a better log,
@@ -118,12 +120,13 @@ func (g *Group) heldByQuorum() uint64 {
 // noteFoundByQuorum keeps what reports say of that, since the store drops them whenever another of its shards gives way.
 func (g *Group) noteFoundByQuorum() {
 	own := g.log.configurationAt(g.log.last().index)
-	if !own.votes(g.core.name) || quorumOf(len(own.voters)) > 2 {
+	if !own.votes(g.core.name) || len(own.voters) > topology.Replicas && !own.isJoint() {
 		g.foundByQuorum = 0
 		return
 	}
 	for _, name := range own.voters {
-		if r := g.reportOf(name); r != nil && r.found.term == g.found.term {
+		isOfPair := func(voter string) bool { return voter == name || voter == g.core.name }
+		if r := g.reportOf(name); r != nil && r.found.term == g.found.term && own.hasQuorum(isOfPair) {
 			g.foundByQuorum = max(g.foundByQuorum, min(r.found.index, g.found.index))
 		}
 	}

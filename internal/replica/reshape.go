@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -28,7 +29,11 @@ func (g *Group) reshape() {
 		return
 	}
 	next.version = max(next.version, g.listedAt())
-	if g.raft.ProposeConfChange(next.proposal()) == nil { // Raft drops it during a handover
+	var change raftpb.ConfChangeI = next.proposal()
+	if g.log.configuration().isJoint() { // Raft takes no other form for the end of that.
+		change = &raftpb.ConfChangeV2{Context: next.proposal().Context}
+	}
+	if g.raft.ProposeConfChange(change) == nil { // Raft drops it during a handover
 		g.logger.Info("changing the configuration", "holders", next.holders, "voters", next.voters, "incoming", next.incoming, "removing", next.removals)
 	}
 }
@@ -50,6 +55,10 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 	if r.identity == 0 {
 		r.identity, r.founders = g.core.rand.Uint64()|1, g.founders(r)
 		return r, true
+	}
+	if r.isJoint() { // Raft allows no other change.
+		next, due = g.withoutSurplus(r)
+		return next, due && g.couldCommit(next)
 	}
 	unsettled := r.outgoing != ""
 	r.outgoing = ""
@@ -107,29 +116,61 @@ func (g *Group) nextMove(r configuration) (next configuration, due bool) {
 		return r, true
 	case r.incoming != "":
 		rep := g.recentReport(r.incoming)
-		return r.withVoter(r.incoming), rep != nil && rep.caughtUp && rep.configuration.index == r.index && g.keepsUp(r.incoming)
+		if next = r.withVoter(r.incoming); next.mayBeJoint() {
+			next.outgoing = g.surplus(next)
+		}
+		return next, rep != nil && rep.caughtUp && rep.configuration.index == r.index && g.keepsUp(r.incoming)
 	case len(r.holders) > len(g.wanted):
-		name := g.surplus(r)
-		return r.withoutHolder(name), name != g.core.name // a leader hands over first
+		return g.withoutSurplus(r)
 	case slices.ContainsFunc(g.wanted, func(name string) bool { return !r.holds(name) }) && g.splitsFirst(r):
 		return r, false
 	}
 	for _, name := range g.wanted {
-		if rep := g.recentReport(name); !r.holds(name) && rep != nil && !rep.gone {
+		if rep := g.recentReport(name); !r.holds(name) && rep != nil && !rep.gone && (r.incoming == "" || g.isSilent(g.replacedBy(name, r))) {
 			r.incoming = name
-			return r, true
 		}
 	}
-	return r, false
+	return r, r.incoming != ""
 }
 
-// surplus picks the holder to drop from a configuration that has one too many. That is a silent holder
-// if there is one, and otherwise the holder in the same zone as the newest.
+func (g *Group) isSilent(name string) bool {
+	return name != "" && name != g.core.name && g.recentReport(name) == nil
+}
+
+// replacedBy returns the holder that is in the zone of a wanted store, or "" if the topology shows none.
+func (g *Group) replacedBy(wanted string, r configuration) string {
+	successor, _ := g.core.topology.Node(wanted)
+	for _, name := range without(r.holders, wanted) {
+		if n, _ := g.core.topology.Node(name); n.Zone == successor.Zone && n.Zone != "" && !slices.Contains(g.wanted, name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// withoutSurplus drops a holder, if there is one too many. A leader hands over first.
+func (g *Group) withoutSurplus(r configuration) (next configuration, due bool) {
+	name := g.surplus(r)
+	if name == "" || name == g.core.name {
+		return r, false
+	}
+	return r.withoutHolder(name), true
+}
+
+// surplus picks the holder to drop from a configuration, if it has one too many. That is the one in the zone
+// of the newest, so that no zone is left with two of three. Failing that, a silent holder goes first.
 func (g *Group) surplus(r configuration) string {
+	if len(r.holders) <= len(g.wanted) {
+		return ""
+	}
+	if r.isJoint() {
+		return r.outgoing
+	}
+	if name := g.replacedBy(r.holders[len(r.holders)-1], r); name != "" {
+		return name
+	}
 	unwanted := func(name string) bool { return !slices.Contains(g.wanted, name) }
-	if i := slices.IndexFunc(r.holders, func(name string) bool {
-		return unwanted(name) && name != g.core.name && g.recentReport(name) == nil
-	}); i >= 0 {
+	if i := slices.IndexFunc(r.holders, func(name string) bool { return unwanted(name) && g.isSilent(name) }); i >= 0 {
 		return r.holders[i]
 	}
 	if i := slices.Index(g.wanted, r.holders[len(r.holders)-1]); i >= 0 && unwanted(r.holders[i]) {
@@ -140,16 +181,11 @@ func (g *Group) surplus(r configuration) string {
 
 // couldCommit reports whether a configuration has two voters or more, and a quorum of them keeps up.
 func (g *Group) couldCommit(r configuration) bool {
-	fit := 0
-	for _, name := range r.voters {
-		if rep := g.recentReport(name); name == g.core.name || rep != nil && rep.phase == joined && g.keepsUp(name) {
-			fit++
-		}
-	}
-	return len(r.voters) >= 2 && fit >= quorumOf(len(r.voters))
+	return len(r.voters) >= 2 && r.hasQuorum(func(name string) bool {
+		rep := g.recentReport(name)
+		return name == g.core.name || rep != nil && rep.phase == joined && g.keepsUp(name)
+	})
 }
-
-func quorumOf(voters int) int { return voters/2 + 1 }
 
 // keepsUp reports whether a member has all that was committed one heartbeat ago.
 func (g *Group) keepsUp(name string) bool { return g.hasSynced(name, g.commitAtHeartbeat) }

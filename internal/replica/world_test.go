@@ -113,9 +113,9 @@ func newWorld(t *testing.T, seed uint64, spares ...string) *world {
 // latest returns the topology, whose version rises with each edit of shards or removed.
 func (w *world) latest() *topology.Topology {
 	t := &topology.Topology{Version: w.issued.Version, Shards: w.shards, Splits: w.splits, Past: w.issued.Past}
-	for _, s := range w.stores {
+	for i, s := range w.stores {
 		if !slices.Contains(w.removed, s.name) {
-			t.Nodes = append(t.Nodes, topology.Node{Name: s.name, Role: topology.Store})
+			t.Nodes = append(t.Nodes, topology.Node{Name: s.name, Role: topology.Store, Zone: w.stores[i%3].name})
 		}
 	}
 	if !reflect.DeepEqual(t, w.issued) {
