@@ -56,17 +56,18 @@ func (f *storeFlags) add(cmd flagger) {
 
 // queryFlags are the settings of a query node that `fanout up` takes too.
 type queryFlags struct {
-	timeout, slow time.Duration
-	plan          plan.Options
-	features      []string
-	spoolLimit    size
-	limits        budget.Limits
-	clientHeader  string
-	ha            ingest.HALabels
-	cancel        bool
-	access        accessFlags
-	otlp          otlpFlags
-	rules         rules.Options
+	timeout, slow    time.Duration
+	plan             plan.Options
+	features         []string
+	spoolLimit       size
+	limits           budget.Limits
+	clientHeader     string
+	ha               ingest.HALabels
+	cancel, rulesAPI bool
+	externalLabels   []string // as typed
+	access           accessFlags
+	otlp             otlpFlags
+	rules            rules.Options
 
 	replicaLabels, clusterLabels string // as typed; check pairs them into ha
 
@@ -99,10 +100,15 @@ func (f *queryFlags) addLimits(cmd flagger) {
 
 func (f *queryFlags) addRules(cmd flagger) {
 	o := &f.rules
+	o.ExternalLabels = map[string]string{}
 	cmd.Flag("rule-files", "Prometheus's rule files. They are followed as they change. May be repeated.").PlaceHolder("GLOB").SetValue(list(&o.Files, single(typed.Glob)))
 	cmd.Flag("rule-interval", "How often a group is evaluated, unless it says.").Default("1m").SetValue(duration{&o.Interval, time.Second})
 	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says. At most the late window less 20s is used.").Default("30s").SetValue(duration{&o.QueryOffset, 0})
 	cmd.Flag("alertmanager-url", "Where alerts go. Name each Alertmanager of a cluster, with commas or by repeating the flag.").PlaceHolder("URL").SetValue(list(&o.Alertmanagers, typed.APIURLs))
+	cmd.Flag("external-label", "Labels for the alerts that lack them, on their way to Alertmanager. May be repeated.").PlaceHolder("NAME=VALUE,...").SetValue(list(&f.externalLabels, single(func(text string) (string, error) {
+		return text, typed.Labels(text, o.ExternalLabels)
+	})))
+	cmd.Flag("enable-rules-api", "Let clients load and delete rule groups, as in Mimir.").BoolVar(&f.rulesAPI)
 	cmd.Flag("web.external-url", "The query page as people reach it, for the links in alerts.").PlaceHolder("URL").SetValue(optional(&o.ExternalURL, typed.PublicURL))
 }
 

@@ -123,7 +123,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
-		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableSettings: f.changeSettings, Flags: flags,
+		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
 	web.Register(mux)

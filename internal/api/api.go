@@ -52,8 +52,8 @@ type Config struct {
 	Timeout    time.Duration
 	SlowQuery  time.Duration // reads that take longer are logged; 0: none are
 
-	EnableBackfill, EnableCancel, EnableSettings bool
-	Flags                                        map[string]string // shown at /api/v1/status/flags
+	EnableBackfill, EnableCancel, EnableSettings, EnableRulesAPI bool
+	Flags                                                        map[string]string // shown at /api/v1/status/flags
 
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -132,6 +132,7 @@ func (s *server) routes() {
 	s.route("rules", s.serve(s.rules), get)
 	s.route("alerts", s.serve(s.alerts), get)
 	s.route("alertmanagers", s.serve(s.alertmanagers), get)
+	s.ruleGroupRoutes()
 
 	s.handle(Anybody, reading, "/api/v1/status/buildinfo", s.serve(s.buildInfo), get)
 	s.handle(Anybody, reading, "/api/v1/status/runtimeinfo", s.serve(s.runtimeInfo), get)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -28,6 +29,10 @@ var statuses = map[failure.Kind]struct {
 }
 
 func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err error) {
+	if missing, ok := errors.AsType[notFound](err); ok {
+		http.Error(w, missing.Error(), http.StatusNotFound)
+		return
+	}
 	kind := failure.KindOf(err)
 	switch kind {
 	case failure.Busy, failure.Shed:

@@ -50,6 +50,7 @@ type spool struct {
 	memory  *bytes.Buffer // nil once there is a file
 	file    *os.File      // already unlinked
 	onDisk  int64         // counted in node.diskUsed
+	status  int           // of the response, or 0 for 200
 }
 
 func (s *spooler) open(ctx context.Context, class budget.Class) *spool {
@@ -148,6 +149,9 @@ func (s *spool) send(w http.ResponseWriter) {
 		size = int64(s.memory.Len())
 	}
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	if s.status != 0 {
+		w.WriteHeader(s.status)
+	}
 	for sent := int64(0); sent < size; sent += sendBytes {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
 		var err error

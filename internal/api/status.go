@@ -29,6 +29,8 @@ type Build struct {
 	BuildUser     string `json:"buildUser"`
 	BuildDate     string `json:"buildDate"`
 	GoVersion     string `json:"goVersion"`
+	// Features tells Grafana, in Mimir's words, that it may edit rules.
+	Features map[string]string `json:"features,omitempty"`
 }
 
 // ThisBuild describes the running program.
@@ -55,7 +57,13 @@ func ThisBuild() Build {
 	return b
 }
 
-func (s *server) buildInfo(c *call) error { return c.replyWith(ThisBuild()) }
+func (s *server) buildInfo(c *call) error {
+	build := ThisBuild()
+	if s.EnableRulesAPI {
+		build.Features = map[string]string{"ruler_config_api": "true"}
+	}
+	return c.replyWith(build)
+}
 
 func (s *server) runtimeInfo(c *call) error {
 	return c.replyWith(map[string]any{

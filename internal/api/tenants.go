@@ -26,7 +26,7 @@ type Audience string
 const (
 	// Tenants must be named, and the route has only their data.
 	Tenants Audience = "tenants"
-	// OneTenant is Tenants, for a route that changes a tenant's data.
+	// OneTenant is Tenants, for a route that takes only one.
 	OneTenant Audience = "one tenant"
 	// Anybody may ask, with or without a tenant. One that names a tenant learns nothing of the others.
 	Anybody Audience = "anybody"

@@ -18,6 +18,7 @@ type SettingsChange struct {
 	Values      settings.Values
 	ConfirmGaps bool // those that the shards report
 	Tenant      string
+	StoreRules  bool
 	Limits      settings.LimitsChange
 }
 
@@ -35,6 +36,7 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
 		s.TenantLimits = s.TenantLimits.With(change.Limits)
+		s.StoresRules = s.StoresRules || change.StoreRules
 		return s.With(change.Values)
 	})
 }

@@ -25,7 +25,7 @@ type expander struct {
 func (e *evaluation) expander(r *rule) *expander {
 	g := e.group
 	return &expander{rule: r, Expander: templates.Expander{
-		Rule: r.Name(), ExternalURL: g.ruler.config.ExternalURL, Pool: g.ruler.config.Pool, Logger: g.logger, OutOfReach: outOfReach,
+		Rule: r.Name(), ExternalURL: g.ruler.config.ExternalURL, ExternalLabels: g.ruler.config.ExternalLabels, Pool: g.ruler.config.Pool, Logger: g.logger, OutOfReach: outOfReach,
 		Query: func(ctx context.Context, text string, at time.Time) (promql.Vector, *budget.Account, error) {
 			return e.query(ctx, text, at, 0)
 		},

@@ -14,6 +14,7 @@
 //
 // Packages rulefile, templates and notify read the files, expand templates and reach Alertmanager.
 //
+//	stored.go    the groups that are loaded by the API
 //	members.go   which node evaluates each group, and how far it has got
 //	backlog.go   how far rules may go, during and after an outage
 //	senders.go   which senders are catching up
@@ -72,6 +73,8 @@ type Options struct {
 	QueryOffset   time.Duration // likewise
 	Alertmanagers []string      // URLs
 	ExternalURL   *url.URL      // where an alert's link leads
+	// ExternalLabels go on each alert that lacks them, on its way to Alertmanager.
+	ExternalLabels map[string]string
 }
 
 // Config is what Start needs.
@@ -120,7 +123,8 @@ type Ruler struct {
 	seenAt, wokeAt      atomic.Pointer[time.Time]    // see awake
 	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
 	files               *rulefile.Loader             // only reload uses it
-	startedAt           time.Time                    // only run uses it; zero once the node has been ready
+	stored              storedGroups
+	startedAt           time.Time // only run uses it; zero once the node has been ready
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -183,7 +187,7 @@ func Start(config Config) (*Ruler, error) {
 }
 
 func newNotifier(config Config) (notify.Notifier, error) {
-	return notify.New(notify.Config{URLs: config.Alertmanagers, QueueBytes: config.Pool.Size() / keptShare, Logger: config.Logger, Registerer: config.Registerer})
+	return notify.New(notify.Config{URLs: config.Alertmanagers, ExternalLabels: config.ExternalLabels, QueueBytes: config.Pool.Size() / keptShare, Logger: config.Logger, Registerer: config.Registerer})
 }
 
 func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, error) {
@@ -197,7 +201,7 @@ func start(config Config, c cluster) *Ruler {
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
-		copies: openCopies(&config), startedAt: time.Now(),
+		copies: openCopies(&config), stored: storedGroups{updating: make(semaphore, 1)}, startedAt: time.Now(),
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}
@@ -209,6 +213,7 @@ func start(config Config, c cluster) *Ruler {
 	r.wokeAt.Store(new(time.Time))
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.follow(ctx) })
+	r.running.Go(func() { r.followStored(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
 	r.running.Go(func() { r.copies.save(ctx) })
 	return r
@@ -263,6 +268,7 @@ func (r *Ruler) follow(ctx context.Context) {
 }
 
 func (r *Ruler) reload() {
+	r.giveStored()
 	if set := r.files.LoadIfChanged(); set != nil {
 		r.metrics.filesRefused.Set(float64(len(set.Refused)))
 		if r.lacksAlertmanager(set) {

@@ -137,9 +137,9 @@ func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (
 	}
 	// While a group moves, two nodes have it. The later evaluation counts.
 	slices.SortFunc(groups, func(a, b GroupStatus) int {
-		return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Name, b.Name), b.LastEvaluation.Compare(a.LastEvaluation))
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.File, b.File), cmp.Compare(a.Name, b.Name), b.LastEvaluation.Compare(a.LastEvaluation))
 	})
-	return slices.CompactFunc(groups, func(a, b GroupStatus) bool { return a.File == b.File && a.Name == b.Name }), warnings, nil
+	return slices.CompactFunc(groups, func(a, b GroupStatus) bool { return a.Tenant == b.Tenant && a.File == b.File && a.Name == b.Name }), warnings, nil
 }
 
 func (r *Ruler) askForReport(ctx context.Context, node string, f Filter, account *budget.Account) (reply report, err error) {
@@ -196,7 +196,7 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 			continue
 		}
 		status := GroupStatus{
-			Name: s.spec.Name, File: s.spec.File, Interval: s.interval.Seconds(), Limit: s.spec.Limit,
+			Name: s.spec.Name, File: s.spec.File, Tenant: s.spec.Tenant, Interval: s.interval.Seconds(), Limit: s.spec.Limit,
 			EvaluationTime: s.took.Seconds(), LastEvaluation: s.began, Node: r.config.Name, Phase: string(s.phase), CPUSeconds: s.cpuSeconds,
 		}
 		for _, rule := range s.rules {

@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -130,6 +131,8 @@ func Open(config Config) (*Node, error) {
 	n.serveReads()
 	n.serveBackups()
 	n.keepSettings()
+	n.config.Server.Handle(rulestore.Method, n.handleRuleGroups)
+	n.config.Server.Share(rulestore.Method)
 	n.startSplitter()
 	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
 	if config.Registerer != nil {

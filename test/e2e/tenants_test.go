@@ -58,6 +58,7 @@ var (
 	showsOwn = []string{
 		"query", "query_range", "series", "labels", "label/{name}/values", "metadata", "/federate", "read",
 		"rules", "alerts", "status/tsdb", "status/costs", "status/ha", "status/tenants", "settings",
+		"/config/v1/rules", "/config/v1/rules/{namespace}", "/config/v1/rules/{namespace}/{group}",
 	}
 	// showsNone has those that have no tenant's names. Explain and queries have tests of their own below.
 	showsNone = []string{
@@ -71,7 +72,7 @@ var (
 // askRoute asks a route for all that it has. Every tenant asks the same, so that any cache is tempted.
 func askRoute(t *testing.T, c harness.Client, method, path string, at time.Time) harness.Response {
 	const everything = `{__name__=~".+"}`
-	path = strings.NewReplacer("{name}", "__name__", "{id}", "1", "{call}", "open").Replace(path)
+	path = strings.NewReplacer("{name}", "__name__", "{id}", "1", "{call}", "open", "{namespace}", "same", "{group}", "same").Replace(path)
 	params := []string{"query", everything, "time", harness.Seconds(at), "start", harness.Seconds(at.Add(-2 * time.Minute)), "end", harness.Seconds(at), "step", "1", "stats", "all"}
 	if !strings.HasSuffix(path, "/rules") {
 		params = append(params, "match[]", everything, "limit", "1000")
@@ -118,9 +119,12 @@ groups:
 		notified.Store(r.Header.Get("X-Scope-OrgID"), string(body))
 	}))
 	t.Cleanup(alertmanager.Close)
-	c := harness.Up(t, "--stores", "3", "--tenants", "--alertmanager-url", alertmanager.URL,
+	c := harness.Up(t, "--stores", "3", "--tenants", "--enable-rules-api", "--alertmanager-url", alertmanager.URL,
 		"--rule-files", filepath.Join(rulesDir, "ruby/*.yml"), "--rule-files", filepath.Join(rulesDir, "jade/*.yml"))
 
+	for tenant, mark := range map[string]string{"ruby": "ruby", "jade": "jade", "stranger": "none", "anonymous": "none"} {
+		postGroup(of(c.Client, tenant), "same", "{name: same, rules: [{record: r, expr: absent_"+mark+"}]}").OK()
+	}
 	sources := map[string]harness.Client{}
 	for tenant, value := range values {
 		changeSettings(t, c.Client, "--tenant", tenant, "--max-series", "1000")
@@ -200,6 +204,9 @@ groups:
 				}
 				require.NotRegexp(t, "ruby|jade|common", ask(of(via, "stranger")).OK().Body, what)
 				require.NotRegexp(t, "ruby|jade|common", ask(of(via, "anonymous")).OK().Body, what)
+				if route.Audience == api.OneTenant {
+					continue
+				}
 				if both := ask(of(via, "jade|ruby")).OK().Body; slices.Contains(showsOwn, name) {
 					require.Contains(t, both, "ruby", what)
 					require.Contains(t, both, "jade", what)

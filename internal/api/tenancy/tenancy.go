@@ -121,7 +121,7 @@ func (d *Directory) ScopeOf(header http.Header) (tenant.Scope, error) {
 func (d *Directory) SenderOf(r *http.Request) (tenant.Scope, error) {
 	scope, err := d.ScopeOf(r.Header)
 	if scope.Several() {
-		return tenant.Scope{}, failure.New(failure.BadData, "samples belong to one tenant, but the request names %.200q", scope)
+		return tenant.Scope{}, failure.New(failure.BadData, "samples and rule groups belong to one tenant, but the request names %.200q", scope)
 	}
 	return scope, err
 }

@@ -21,6 +21,7 @@ func (s Settings) Proto() *settingspb.Settings {
 		SeriesIdleAfterNanos: int64(s.SeriesIdleAfter),
 		ClusterVersion:       uint32(s.ClusterVersion),
 		Tenant:               []byte(s.Tenant),
+		StoresRules:          s.StoresRules,
 		TenantLimits:         []byte(s.TenantLimits),
 	}
 }
@@ -39,6 +40,7 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		SeriesIdleAfter:    time.Duration(p.GetSeriesIdleAfterNanos()),
 		ClusterVersion:     version.Cluster(p.GetClusterVersion()),
 		Tenant:             string(p.GetTenant()),
+		StoresRules:        p.GetStoresRules(),
 		TenantLimits:       EncodedLimits(p.GetTenantLimits()),
 	}
 	if s == (Settings{}) {

@@ -24,6 +24,7 @@ const (
 	SampleRate
 	QueryRate
 	RunningQueries
+	RuleGroups
 	LimitCount // one more than the last
 )
 
@@ -32,6 +33,7 @@ var limitTexts = [LimitCount]struct{ name, help string }{
 	SampleRate:     {"max-samples-per-second", "The most samples that a tenant writes in a second, through all query nodes."},
 	QueryRate:      {"max-queries-per-second", "The most reads that a tenant begins in a second, on all query nodes."},
 	RunningQueries: {"max-running-queries", "The most reads that a tenant has running on one query node."},
+	RuleGroups:     {"max-rule-groups", "The most rule groups that a tenant has loaded by the API."},
 }
 
 // String returns the name of the limit's flag, and of its HTTP parameter.
@@ -52,7 +54,7 @@ const (
 	longestLimits = 512 << 10
 )
 
-var allInherited = Limits{inherited, inherited, inherited, inherited}
+var allInherited = Limits{inherited, inherited, inherited, inherited, inherited}
 
 // A LimitsChange sets some limits of one tenant, or of AllTenants.
 type LimitsChange struct {

@@ -47,6 +47,9 @@ type Settings struct {
 	Tenant       string
 	TenantLimits EncodedLimits
 
+	// StoresRules says that a rule group has been loaded by the API. Until then, query nodes do not ask for any.
+	StoresRules bool
+
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.
 	ConfirmedThrough int64

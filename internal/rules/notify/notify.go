@@ -68,6 +68,7 @@ func (a *sentAlert) MarshalJSON() ([]byte, error) {
 type outbox struct {
 	url                   *url.URL // without its user
 	client                *http.Client
+	external              map[string]string // labels; the same in all outboxes
 	logger                *slog.Logger
 	most                  int64 // bytes, beyond which the oldest are dropped
 	sent, errors, dropped prometheus.Counter
@@ -89,10 +90,11 @@ type Notifier []*outbox
 
 // Config is what New needs.
 type Config struct {
-	URLs       []string
-	QueueBytes int64 // for each Alertmanager
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	URLs           []string
+	ExternalLabels map[string]string
+	QueueBytes     int64 // for each Alertmanager
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // New returns a notifier for some Alertmanagers, which it does not contact yet.
@@ -121,7 +123,7 @@ func New(c Config) (all Notifier, _ error) {
 		target := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: path.Join("/", u.Path, "api/v2/alerts")}
 		name := target.String()
 		all = append(all, &outbox{
-			url: target, client: client, logger: c.Logger.With("alertmanager", name), most: c.QueueBytes, last: map[uint64]*notice{},
+			url: target, client: client, external: c.ExternalLabels, logger: c.Logger.With("alertmanager", name), most: c.QueueBytes, last: map[uint64]*notice{},
 			sent: sent.WithLabelValues(name), errors: errors.WithLabelValues(name), dropped: dropped.WithLabelValues(name), length: length.WithLabelValues(name),
 		})
 	}
@@ -132,17 +134,29 @@ func New(c Config) (all Notifier, _ error) {
 //
 // A tenant, unless it is "", is named in a header as Mimir's Alertmanager wants. It is also in a label, or any other would merge two tenants' alerts.
 func (all Notifier) Send(owner string, alerts []*prom.Alert, link string, validity time.Duration) {
+	if len(all) == 0 {
+		return
+	}
 	notices, expires := make([]notice, len(alerts)), time.Now().Add(validity)
 	for i, a := range alerts {
-		own := a.Labels
-		if owner != "" {
-			own = labels.NewBuilder(own).Set("original_"+tenant.ShownLabel, own.Get(tenant.ShownLabel)).Set(tenant.ShownLabel, owner).Labels()
-		}
+		own := all[0].labelsOf(a, owner)
 		notices[i] = notice{&sentAlert{own, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, owner, !a.ResolvedAt.IsZero()}, own.Hash(), expires}
 	}
 	for _, o := range all {
 		o.add(notices)
 	}
+}
+
+// labelsOf returns an alert's labels as Alertmanager gets them.
+func (o *outbox) labelsOf(a *prom.Alert, owner string) labels.Labels {
+	b := labels.NewBuilder(a.Labels)
+	for name, value := range o.external {
+		b.Set(name, cmp.Or(a.Labels.Get(name), value))
+	}
+	if owner != "" {
+		b.Set("original_"+tenant.ShownLabel, b.Get(tenant.ShownLabel)).Set(tenant.ShownLabel, owner)
+	}
+	return b.Labels()
 }
 
 // Flush waits until the queues are empty and the last requests answered, but only for so long.

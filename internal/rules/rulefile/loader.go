@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -40,7 +41,8 @@ type Loader struct {
 	Config
 	kept   *budget.Account // of the pool's lasting one
 	byPath map[string]file
-	last   *Set // nil before the first load
+	stored map[string]Stored // by their paths
+	last   *Set              // nil before the first load
 }
 
 // NewLoader returns a loader that has yet to read any file.
@@ -63,13 +65,16 @@ const mostClaims = 60
 
 // paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
 func (f *Loader) paths() []string {
-	var paths []string
+	paths := slices.Collect(maps.Keys(f.stored))
 	for _, pattern := range f.Patterns {
 		matches, _ := filepath.Glob(pattern) // Options.Check has tried it.
 		paths = append(paths, matches...)
 	}
 	// Glob takes a folder that it cannot read for an empty one, so a file stays until it is known to be gone.
 	for path := range f.byPath {
+		if strings.HasPrefix(path, storedMark) {
+			continue
+		}
 		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 			paths = append(paths, path)
 		}
@@ -77,7 +82,9 @@ func (f *Loader) paths() []string {
 	sizes := map[string]int64{}
 	for _, path := range paths {
 		sizes[path] = 0
-		if info, err := os.Stat(path); err == nil {
+		if s, ok := f.stored[path]; ok { // The operator's files get their room first.
+			sizes[path] = math.MaxInt64/2 + int64(len(s.Text))
+		} else if info, err := os.Stat(path); err == nil {
 			sizes[path] = info.Size()
 		}
 	}
@@ -133,22 +140,30 @@ func (f *Loader) LoadIfChanged() *Set {
 func (f *Loader) read(path string, others int64) file {
 	l := f.newLoading(f.part(loadedPart) - others)
 	defer l.close()
-	text, err := l.readText(path)
-	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text), err)
+	var text []byte
+	var err error
+	stored, isStored := f.stored[path]
+	if !isStored {
+		text, err = l.readText(path)
+	}
+	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text)+stored.Hash, err)
 	mayFit := old.waits || errors.Is(old.problem, errNoRoom) && l.room > old.room
 	if content == old.content && !mayFit {
 		return old
 	}
 	var groups []*Group
-	if err == nil {
-		groups, err = f.parse(l, path, text)
+	from, misplaced := f.originOf(path)
+	if isStored {
+		from, text, misplaced = stored.origin(), stored.asFile(), nil
+	}
+	if err = cmp.Or(err, misplaced); err == nil {
+		groups, err = f.parse(l, from, text)
 	}
 	if err == nil {
 		err = errors.Join(l.hold(0), f.keep(others+l.kept))
 	}
 	if err != nil {
-		owner, _ := f.tenantOf(path) // If it has none, that is the problem.
-		err = &Refusal{owner, fmt.Errorf("%s: %w", path, err)}
+		err = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, err)}
 		if content != old.content || err.Error() != old.problem.Error() {
 			f.Logger.Error("a rule file is refused", "groupsKept", len(old.groups), "err", err)
 		}
@@ -165,20 +180,27 @@ type Refusal struct {
 
 func (r *Refusal) Unwrap() error { return r.error }
 
-// tenantOf returns the tenant of a file, or "" in a cluster without tenants.
-func (f *Loader) tenantOf(path string) (string, error) {
+// An origin is where some groups come from.
+type origin struct {
+	path        string
+	file, title string // as its groups, and as its errors, name it
+	tenant      string // empty in a cluster without tenants
+}
+
+// originOf returns that of a file, and an error too if the file lacks a tenant.
+func (f *Loader) originOf(path string) (origin, error) {
+	from := origin{path: path, file: path, title: path}
 	if !f.HasTenants {
-		return "", nil
+		return from, nil
 	}
 	path, err := filepath.Abs(path)
 	if err != nil {
-		return "", err
+		return from, err
 	}
-	name, err := tenant.ParseName(filepath.Base(filepath.Dir(path)))
-	if err != nil {
-		return "", fmt.Errorf("its folder must be named after its tenant, but %w", err)
+	if from.tenant, err = tenant.ParseName(filepath.Base(filepath.Dir(path))); err != nil {
+		return from, fmt.Errorf("its folder must be named after its tenant, but %w", err)
 	}
-	return name, nil
+	return from, nil
 }
 
 // keepUnchanged replaces each group by the one of an earlier load, if that has the same text.
@@ -195,17 +217,16 @@ func keepUnchanged(groups, earlier []*Group) []*Group {
 	return groups
 }
 
-func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, err error) {
+func (f *Loader) parse(l *loading, from origin, text []byte) (groups []*Group, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("it has met a bug: %.1000v", cause)
 		}
 	}()
-	owner, err := f.tenantOf(path)
-	if err := cmp.Or(err, l.measure(text)); err != nil {
+	if err := l.measure(text); err != nil {
 		return nil, err
 	}
-	parsed, problems := rulefmt.Parse(text, false, model.UTF8Validation, l, f.Logger)
+	parsed, problems := f.parseDialects(l, from.tenant, text)
 	if l.refusal != nil {
 		return nil, l.refusal
 	}
@@ -214,7 +235,7 @@ func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, e
 		return nil, fmt.Errorf("%.4000s", errors.Join(problems[:min(len(problems), mostProblems)]...).Error())
 	}
 	for _, text := range parsed.Groups {
-		g, err := f.newGroup(l, owner, path, text)
+		g, err := f.newGroup(l, from, text)
 		if err != nil {
 			return nil, err
 		}
@@ -223,15 +244,15 @@ func (f *Loader) parse(l *loading, path string, text []byte) (groups []*Group, e
 	return groups, nil
 }
 
-func (f *Loader) newGroup(l *loading, owner, path string, text rulefmt.RuleGroup) (*Group, error) {
+func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Group, error) {
 	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
 		return nil, err
 	}
 	g := &Group{
-		ID: xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name),
+		ID: xxhash.Sum64String(strings.TrimPrefix(from.path, f.Root) + "\x00" + text.Name),
 		// The labels of a metric must be UTF-8, and these names need not be.
-		File: strings.ToValidUTF8(path, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
-		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: owner, text: text,
+		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
+		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, text: text,
 	}
 	for _, ruleText := range text.Rules {
 		r := newRule(g, ruleText, l.parsed[ruleText.Expr])

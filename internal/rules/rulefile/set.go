@@ -113,19 +113,21 @@ type Set struct {
 	Bytes   int64    // about what the rules take on a node that evaluates them all
 	Refused []error  // a *Refusal for each file that is not loaded as it is on disk
 
-	identities map[string][]uint64   // the definitions that each has
-	arrivals   map[Edition]time.Time // of the alerting rules
-	writers    Writers
-	vertices   map[uint64]*vertex // by group
-	recording  map[uint64]*vertex // the same, for what recording rules alone read
-	circles    map[int][]*Group   // by component of the latter, in the order of their ids
+	bytesByPath map[string]int64
+	identities  map[string][]uint64   // the definitions that each has
+	arrivals    map[Edition]time.Time // of the alerting rules
+	writers     Writers
+	vertices    map[uint64]*vertex // by group
+	recording   map[uint64]*vertex // the same, for what recording rules alone read
+	circles     map[int][]*Group   // by component of the latter, in the order of their ids
 }
 
 // newSet returns the groups of some files. last is the set before it, or nil.
 func newSet(byPath map[string]file, last *Set) *Set {
-	set := &Set{Groups: map[uint64]*Group{}, identities: map[string][]uint64{}, arrivals: map[Edition]time.Time{}}
+	set := &Set{Groups: map[uint64]*Group{}, bytesByPath: map[string]int64{}, identities: map[string][]uint64{}, arrivals: map[Edition]time.Time{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
+		set.bytesByPath[path] = byPath[path].bytes
 	}
 	if last != nil {
 		set.keepArrivals(last.arrivals)

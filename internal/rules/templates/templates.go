@@ -158,10 +158,11 @@ func (t *Template) compile() {
 
 // An Expander expands the templates of one rule, for one evaluation. Fill in the exported fields, and close it afterwards.
 type Expander struct {
-	Rule        string
-	ExternalURL *url.URL
-	Pool        *budget.Pool
-	Logger      *slog.Logger
+	Rule           string
+	ExternalLabels map[string]string
+	ExternalURL    *url.URL
+	Pool           *budget.Pool
+	Logger         *slog.Logger
 	// Query returns a result, and the account that holds it.
 	Query func(ctx context.Context, text string, at time.Time) (promql.Vector, *budget.Account, error)
 	// OutOfReach reports whether an error of Query is the cluster's, and not the template's.
@@ -239,7 +240,7 @@ func (x *Expander) Expand(ctx context.Context, t Template, sample promql.Sample,
 	}
 	err := check(0)
 	if err == nil {
-		data := promtemplate.AlertTemplateData(sample.Metric.Map(), map[string]string{}, x.ExternalURL.String(), sample)
+		data := promtemplate.AlertTemplateData(sample.Metric.Map(), x.ExternalLabels, x.ExternalURL.String(), sample)
 		library := promtemplate.NewTemplateExpander(ctx, t.text, "__alert_"+x.Rule, data, model.Time(at.UnixMilli()), query, x.ExternalURL, nil)
 		library.Funcs(map[string]any{
 			meter: func(site int, v reflect.Value) (reflect.Value, error) {

@@ -6,6 +6,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
@@ -50,6 +51,7 @@ type outcome struct {
 	scrapes, takeovers int // of HA groups
 	rulings            *ha.Reply
 	inForce            settings.Settings
+	edited             *rulestore.Reply
 }
 
 func (a *entryWriter) run(encoded []byte) error {

@@ -18,6 +18,7 @@ const (
 	kindRulings entryKind = 2 // an ha.Request. See rulings.go
 
 	kindSplitComing entryKind = 3 // a shardpb.SplitComing. See split.go
+	kindRuleGroup   entryKind = 8 // a rulestore.Edit. See rulegroups.go
 )
 
 // commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
@@ -27,6 +28,7 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 	kindRulings: (*entryWriter).applyRulings,
 
 	kindSplitComing: (*entryWriter).expectSplit,
+	kindRuleGroup:   (*entryWriter).editRuleGroup,
 }
 
 // command returns an entry whose body is a protobuf message.

@@ -27,6 +27,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -155,6 +156,8 @@ type Machine struct {
 	shownVersion  atomic.Uint32                     // follows reached
 	upgradedAt    atomic.Uint64                     // a checkpoint at or after this index has the shard's version
 	shownHash     atomic.Pointer[applyHash]         // the newest of hashes
+
+	ruleGroups atomic.Pointer[rulestore.State] // nil but in the deciding shard
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 

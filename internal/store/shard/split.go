@@ -108,6 +108,7 @@ func (m *Machine) Bear(s replica.Split, heir replica.Machine) error {
 		state := m.state()
 		state.Shard, state.Births, state.Lapsed = uint32(s.Child), owned.proto(), m.limitedAt
 		state.Rulings = state.Rulings.Within(owned.Range)
+		state.RuleGroups = nil
 		first := samples.Checkpoint{Applied: s.Index, Meta: m.encode(state)}
 		if err := child.replace(func() error { return child.db.Inherit(m.db, upper.Set, first) }); err != nil {
 			return err

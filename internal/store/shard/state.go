@@ -47,6 +47,7 @@ func (m *Machine) state() *shardpb.State {
 		Expiry:      m.expiry.proto(),
 		Changes:     m.changes.proto(),
 		Rulings:     m.book.State(),
+		RuleGroups:  m.ruleGroups.Load(),
 		ElectionsV1: elected.B,
 		Lineage:     m.lineage.proto(),
 		Births:      m.owned.proto(),
@@ -110,6 +111,7 @@ func (m *Machine) resetState() {
 	m.setHash(applyHash{})
 	m.changes.reset(nil, 0)
 	m.book.Load(nil)
+	m.ruleGroups.Store(nil)
 	m.elections = elections.New()
 	view := m.db.View()
 	defer view.Close()
@@ -134,6 +136,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.expiry = expiryOf(s.Expiry)
 	m.changes.set(s.Changes)
 	m.book.Load(s.Rulings)
+	m.ruleGroups.Store(s.RuleGroups)
 	d := wire.NewDecoder(s.ElectionsV1)
 	m.elections = elections.Decode(d)
 	var settingsErr, lineageErr error

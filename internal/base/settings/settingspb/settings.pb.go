@@ -35,6 +35,7 @@ type Settings struct {
 	ClusterVersion       uint32                 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Tenant               []byte                 `protobuf:"bytes,10,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantLimits         []byte                 `protobuf:"bytes,11,opt,name=tenant_limits,json=tenantLimits,proto3" json:"tenant_limits,omitempty"` // a LimitTable, or in a poll or its report a zero byte and a hash of one
+	StoresRules          bool                   `protobuf:"varint,14,opt,name=stores_rules,json=storesRules,proto3" json:"stores_rules,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -146,6 +147,13 @@ func (x *Settings) GetTenantLimits() []byte {
 	return nil
 }
 
+func (x *Settings) GetStoresRules() bool {
+	if x != nil {
+		return x.StoresRules
+	}
+	return false
+}
+
 type LimitTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenants       []*TenantLimits        `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"` // by name
@@ -246,7 +254,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xc2\x03\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xe5\x03\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -260,7 +268,8 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12\x16\n" +
 	"\x06tenant\x18\n" +
 	" \x01(\fR\x06tenant\x12#\n" +
-	"\rtenant_limits\x18\v \x01(\fR\ftenantLimits\"E\n" +
+	"\rtenant_limits\x18\v \x01(\fR\ftenantLimits\x12!\n" +
+	"\fstores_rules\x18\x0e \x01(\bR\vstoresRules\"E\n" +
 	"\n" +
 	"LimitTable\x127\n" +
 	"\atenants\x18\x01 \x03(\v2\x1d.fanout.settings.TenantLimitsR\atenants\":\n" +

@@ -9,6 +9,7 @@ package shardpb
 import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	ha "github.com/fanoutdb/fanout/internal/cluster/ha"
+	rulestore "github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -45,6 +46,7 @@ type State struct {
 	Changes       *ChangeLog             `protobuf:"bytes,14,opt,name=changes,proto3" json:"changes,omitempty"`
 	ElectionsV1   []byte                 `protobuf:"bytes,15,opt,name=elections_v1,json=electionsV1,proto3" json:"elections_v1,omitempty"`
 	Rulings       *ha.State              `protobuf:"bytes,20,opt,name=rulings,proto3" json:"rulings,omitempty"`
+	RuleGroups    *rulestore.State       `protobuf:"bytes,70,opt,name=rule_groups,json=ruleGroups,proto3" json:"rule_groups,omitempty"` // only in the shard that decides the settings
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"` // the cluster version that the shard has reached
@@ -205,6 +207,13 @@ func (x *State) GetElectionsV1() []byte {
 func (x *State) GetRulings() *ha.State {
 	if x != nil {
 		return x.Rulings
+	}
+	return nil
+}
+
+func (x *State) GetRuleGroups() *rulestore.State {
+	if x != nil {
+		return x.RuleGroups
 	}
 	return nil
 }
@@ -1109,7 +1118,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xc6\x06\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x80\a\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1130,7 +1139,9 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06expiry\x18\r \x01(\v2\x14.fanout.shard.ExpiryR\x06expiry\x121\n" +
 	"\achanges\x18\x0e \x01(\v2\x17.fanout.shard.ChangeLogR\achanges\x12!\n" +
 	"\felections_v1\x18\x0f \x01(\fR\velectionsV1\x12*\n" +
-	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x12/\n" +
+	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x128\n" +
+	"\vrule_groups\x18F \x01(\v2\x17.fanout.rulestore.StateR\n" +
+	"ruleGroups\x12/\n" +
 	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
@@ -1236,9 +1247,10 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Lineage)(nil),             // 13: fanout.shard.Lineage
 	(*settingspb.Settings)(nil), // 14: fanout.settings.Settings
 	(*ha.State)(nil),            // 15: fanout.ha.State
-	(*ApplyHash)(nil),           // 16: fanout.shard.ApplyHash
-	(*Range)(nil),               // 17: fanout.shard.Range
-	(*Numbering)(nil),           // 18: fanout.shard.Numbering
+	(*rulestore.State)(nil),     // 16: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 17: fanout.shard.ApplyHash
+	(*Range)(nil),               // 18: fanout.shard.Range
+	(*Numbering)(nil),           // 19: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	2,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -1250,21 +1262,22 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	8,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
 	10, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
 	15, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	13, // 9: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	16, // 10: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	1,  // 11: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	17, // 12: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	6,  // 13: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	9,  // 14: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	11, // 15: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	12, // 16: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	18, // 17: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	18, // 18: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	13, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	17, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	1,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	18, // 13: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	6,  // 14: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	9,  // 15: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	11, // 16: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	12, // 17: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	19, // 18: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	19, // 19: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }

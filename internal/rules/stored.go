@@ -1,0 +1,120 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
+	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+)
+
+// mostStoredBytes bounds the text of all groups that are loaded by the API, since each checkpoint of one shard has it all.
+const mostStoredBytes = 24 << 20
+
+// storedGroups is this node's copy of the groups that were loaded by the API. While the stores cannot be asked, it stays as it is.
+type storedGroups struct {
+	state    atomic.Pointer[rulestore.State]
+	updating semaphore // so that no answer replaces a later one
+	checking sync.Mutex
+
+	// Only reload uses these. They are what it last gave the loader.
+	given     *rulestore.State
+	givenHeir string
+}
+
+// followStored keeps the copy up to date.
+func (r *Ruler) followStored(ctx context.Context) {
+	for failed := false; sleep(ctx, helloPeriod/2); {
+		_, err := r.updateStored(ctx)
+		if err != nil && !failed && ctx.Err() == nil {
+			r.config.Logger.Warn("cannot read the rule groups that were loaded by the API, and goes on with any that it had", "err", err)
+		}
+		failed = err != nil
+	}
+}
+
+// updateStored returns a state that has every edit so far. A cluster that has never had one is not asked.
+func (r *Ruler) updateStored(ctx context.Context) (state *rulestore.State, err error) {
+	if !r.cluster.Settings().StoresRules && r.stored.state.Load().GetHash() == 0 {
+		return nil, nil
+	}
+	err = r.stored.updating.do(ctx, func() error {
+		state, err = r.stored.state.Load().Update(func(request *rulestore.Request) (*rulestore.Reply, error) {
+			return r.config.Ingest.CallRuleStore(ctx, request)
+		})
+		r.stored.state.Store(state)
+		return err
+	})
+	return state, err
+}
+
+// giveStored tells the loader of any change. A node without --tenants has only the groups of the series that it sees.
+func (r *Ruler) giveStored() {
+	state := r.stored.state.Load()
+	if state == nil {
+		return
+	}
+	var heir string
+	if r.config.HasTenants {
+		heir = r.cluster.Settings().Heir()
+	}
+	if state == r.stored.given && heir == r.stored.givenHeir {
+		return
+	}
+	var groups []rulefile.Stored
+	for _, g := range state.Groups {
+		if g.Owner == "" || r.config.HasTenants {
+			groups = append(groups, rulefile.Stored{Tenant: cmp.Or(g.Owner, heir), Namespace: g.Namespace, Name: g.Name, Text: g.Text, Hash: g.Hash})
+		}
+	}
+	r.files.SetStored(groups)
+	r.stored.given, r.stored.givenHeir = state, heir
+}
+
+// StoredGroups returns those of one tenant, by namespace and name, with every edit that has been acknowledged.
+func (r *Ruler) StoredGroups(ctx context.Context, owner tenant.Scope) ([]*rulestore.Group, error) {
+	if r.cluster.Settings().Version == 0 {
+		return nil, failure.New(failure.Unavailable, "%s has not heard from the stores yet: try again", r.config.Name)
+	}
+	state, err := r.updateStored(ctx)
+	return slices.DeleteFunc(slices.Clone(state.GetGroups()), func(g *rulestore.Group) bool { return g.Owner != owner.Stored() }), err
+}
+
+// StoreGroup adds or replaces a group, whose text is a list of just that group in YAML. The tenant may then have mostGroups, unless that is 0.
+func (r *Ruler) StoreGroup(ctx context.Context, owner tenant.Scope, namespace, name string, text []byte, mostGroups int64) error {
+	r.stored.checking.Lock()
+	err := r.files.Check(rulefile.Stored{Tenant: owner.String(), Namespace: namespace, Name: name, Text: text}, r.ruleSet())
+	r.stored.checking.Unlock()
+	if err != nil {
+		return failure.New(failure.BadData, "the group %q is refused: %w", name, err)
+	}
+	if !r.cluster.Settings().StoresRules {
+		if _, err := r.config.Ingest.ChangeSettings(ctx, r.config.Query.Watcher, ingest.SettingsChange{StoreRules: true}); err != nil {
+			return err
+		}
+	}
+	edit := &rulestore.Edit{Group: rulestore.NewGroup(owner.Stored(), namespace, name, text), MostGroups: mostGroups, MostBytes: mostStoredBytes}
+	reply, err := r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: edit})
+	switch {
+	case reply.GetOverGroups():
+		return failure.New(failure.BadData, "tenant %q is at its limit, --%s=%d: delete a group, or have an operator raise it with `fanout settings --tenant`", owner, settings.RuleGroups, mostGroups)
+	case reply.GetOverBytes():
+		return failure.New(failure.BadData, "the groups that are loaded by the API may take %s in all: delete some, or move them into files", humanize.IBytes(mostStoredBytes))
+	}
+	return err
+}
+
+// DeleteStored deletes a group or, if its name is empty, a whole namespace.
+func (r *Ruler) DeleteStored(ctx context.Context, owner tenant.Scope, namespace, name string) error {
+	_, err := r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: &rulestore.Edit{Group: rulestore.NewGroup(owner.Stored(), namespace, name, nil)}})
+	return err
+}
