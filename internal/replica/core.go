@@ -55,6 +55,8 @@ type host interface {
 	muteFor(peer string) time.Duration
 	// hangUp frees the link to a store until it is next used.
 	hangUp(to string)
+	// rest puts off the next ping of a link.
+	rest(to string)
 	open(shard int) (Machine, error)
 	// post is the way in from other goroutines. It returns what f passes to done.
 	post(ctx context.Context, f func(done func(error))) error
@@ -95,6 +97,7 @@ type core struct {
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
 	holdUps     holdUps
+	naps        napper
 	publishedAt atomic.Int64 // the uptime at which the groups last published their status
 	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
 	reached   atomic.Bool

@@ -69,7 +69,7 @@ func (g *Group) heardLeader(age int) {
 func (g *Group) tickElection() {
 	if g.leadsThisTerm() {
 		g.tickLeader()
-	} else if g.raft != nil && !g.leads() {
+	} else if g.raft != nil && !g.leads() && !g.core.naps.napping.Load() { // A silent leader ends the nap.
 		g.tickFollower()
 	}
 }

@@ -115,7 +115,8 @@ type envelope struct {
 	// incarnation is the sender's, and echo is the receiver's, as the sender last heard it. If echo is
 	// current, the envelope was written after the receiver drew that number.
 	incarnation, echo uint64
-	hears             bool // the sender has lately heard from the receiver
+	hears             bool          // the sender has lately heard from the receiver
+	idleFor           time.Duration // see nap.go
 	clocks            clockReading
 	witness           *replicapb.Witness
 	reports           map[int]*report // all of them by shard, or none
@@ -131,6 +132,7 @@ func (v *envelope) encode() []byte {
 	e.Uint64(v.incarnation)
 	e.Uint64(v.echo)
 	e.Bool(v.hears)
+	e.Varint(int64(v.idleFor))
 	v.clocks.encode(&e)
 	e.Message(v.witness)
 	e.Count(len(v.reports))
@@ -149,7 +151,7 @@ func (v *envelope) encode() []byte {
 
 func decodeEnvelope(b []byte) (*envelope, error) {
 	d := wire.NewDecoder(b)
-	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), clocks: decodeClockReading(d), witness: &replicapb.Witness{}}
+	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), idleFor: time.Duration(d.Varint()), clocks: decodeClockReading(d), witness: &replicapb.Witness{}}
 	d.Message(v.witness)
 	if n := d.Count(); n > 0 {
 		v.reports = map[int]*report{}
@@ -181,6 +183,7 @@ type peer struct {
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
 	recorded    uint64          // its core's, when it wrote those
 	heardAt     time.Duration
+	excusedTill time.Duration // it may be napping until then
 	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
 	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
@@ -250,7 +253,9 @@ func (c *core) peerByID(id uint64) *peer {
 	return nil
 }
 
-func (p *peer) isHeard(now time.Duration) bool { return p.reports != nil && now-p.heardAt < silence }
+func (p *peer) isHeard(now time.Duration) bool {
+	return p.reports != nil && (now-p.heardAt < silence || now < p.excusedTill)
+}
 
 func (c *core) hears(p *peer) bool { return p.isHeard(c.host.uptime()) }
 
@@ -297,6 +302,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
+	c.hearIdleness(v.idleFor, now)
 	if v.echo != c.incarnation {
 		p.owed = true
 		return nil
@@ -371,7 +377,7 @@ func (c *core) send() {
 		if !p.pressing && !p.owed && age <= beat+tick {
 			continue
 		}
-		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
+		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), idleFor: c.idleFor(now), clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
 		if p.owed || age >= beat-tick {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}

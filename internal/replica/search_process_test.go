@@ -522,9 +522,11 @@ func (h *searchHost) postInRound(ctx context.Context, f func(func(error))) error
 
 func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
 
-func (h *searchHost) now() int64                       { return epoch + h.skew.Milliseconds() }
-func (h *searchHost) uptime() time.Duration            { return 0 }
-func (h *searchHost) saveMarks(marks []byte)           { h.savedMarks = marks }
+func (h *searchHost) now() int64             { return epoch + h.skew.Milliseconds() }
+func (h *searchHost) uptime() time.Duration  { return 0 }
+func (h *searchHost) saveMarks(marks []byte) { h.savedMarks = marks }
+func (*searchHost) rest(string)              {}
+
 func (h *searchHost) hangUp(string)                    {}
 func (h *searchHost) muteFor(string) time.Duration     { return 0 }
 func (h *searchHost) broke(string) bool                { return false }

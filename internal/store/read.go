@@ -36,6 +36,7 @@ func (n *Node) serveReads() {
 	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.feed.SetAside = func() []string { return copiesSetAside(n.config.Dir) }
+	n.feed.Naps = func() bool { return n.raft.Naps() }
 	n.feed.KeepPins = func(age time.Duration) {
 		for _, r := range n.Shards() {
 			r.Samples().KeepPins(age)
@@ -173,7 +174,7 @@ func (n *Node) progress(s shard.Status) feed.Progress {
 type feedSource struct{ node *Node }
 
 func (f feedSource) HearWrites(w feed.Writes) {
-	f.node.raft.Reached() // every poll comes by here
+	f.node.raft.Reached(w.Idle) // every poll comes by here
 	for _, r := range f.node.Shards() {
 		r.HearWrites(w)
 		r.AdvanceClock()

@@ -17,6 +17,9 @@ import (
 // trusts that replica's last report.
 const _ = uint64(replica.Lease - feed.Lease)
 
+// And this unless query nodes know how long stores nap.
+const _ = uint64(replica.NapTime-feed.NapTime) + uint64(feed.NapTime-replica.NapTime)
+
 // serveWrites answers the calls of the packages write and ha.
 func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodCommit, n.handleWrite)

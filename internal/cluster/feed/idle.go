@@ -19,6 +19,8 @@ import (
 // forwarded report is no lease for a read. The first read voids them all, and waits for the stores' own.
 //
 // Only good news is forwarded. A store that has any trouble, or that this node cannot reach, is polled as ever.
+//
+// Once all query nodes are idle, stores nap, and are polled only once in each NapTime. No read goes by the longer lease that this needs.
 const (
 	// ForwardMethod is the call by which an idle query node asks another for its reports.
 	ForwardMethod = "forward-reports"
@@ -28,6 +30,11 @@ const (
 	alwaysPolled = 12
 	// pingTime spaces an idle node's pings of the other stores. It is less than a link's own keep-alive, so that all nodes' pings fall together.
 	pingTime = 6 * pollTime
+
+	// NapTime spaces the entries of stores that nap. They are polled napPollPhase after its multiples, when the entries have been made.
+	NapTime, napPollPhase = 5 * pollTime, 2 * pollTime
+	// napLease leaves time for a poll after a forwarded report has failed to come.
+	napLease = 2*NapTime + pollTime
 )
 
 // OwnView is View for a read: all of its leases are this node's own.
@@ -41,12 +48,12 @@ func (w *Watcher) OwnView() *View {
 // wake ends idleness, or puts it off. The caller holds mu.
 func (w *Watcher) wake() {
 	w.usedAt = monotonic.Now()
-	if !w.takesForwarded {
+	if !w.takesForwarded && !w.stretched {
 		return
 	}
-	w.takesForwarded, w.view = false, nil
+	w.takesForwarded, w.stretched, w.view = false, false, nil
 	for _, s := range w.stores {
-		s.leased = s.ownLease
+		s.leased, s.naps = s.ownLease, false
 		s.pollSoon()
 	}
 }
@@ -70,18 +77,29 @@ func (w *Watcher) pace(inUse time.Duration) time.Duration {
 func (w *Watcher) spares(s *store) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.takesForwarded && s.problem == nil && monotonic.Since(s.forwardedAt) < pollTime && -monotonic.Since(s.leased) > pollTime*3/2
+	beat := pollTime
+	if s.naps {
+		beat = NapTime
+	}
+	return w.takesForwarded && s.problem == nil && monotonic.Since(s.forwardedAt) < beat && -monotonic.Since(s.leased) > beat+pollTime/2
+}
+
+func (w *Watcher) letsNap(s *store) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return s.naps
 }
 
 // followForwarders asks for reports half a beat after the polls. It asks the query nodes that come before this
 // one in the topology, in order, so the first that runs does the polling.
 func (w *Watcher) followForwarders() {
+	taken := map[string]uint64{} // by query node: see feedpb.Forwarded
 	for sleep(w.ctx, untilNext(pollTime, monotonic.Now())+pollTime/2) {
 		w.mu.Lock()
 		idle, names, since := w.isIdle(), w.forwarders, w.heard
 		w.mu.Unlock()
 		for i := 0; idle && i < len(names); i++ {
-			if peer := w.peers.Get(names[i]); answers(peer) && w.askForwarder(peer, since) {
+			if peer := w.peers.Get(names[i]); answers(peer) && w.askForwarder(peer, since, taken) {
 				break
 			}
 		}
@@ -91,11 +109,11 @@ func (w *Watcher) followForwarders() {
 func answers(p *transport.Peer) bool { return p.Health() < transport.Silent && p.Linked() }
 
 // askForwarder reports whether the peer had any reports.
-func (w *Watcher) askForwarder(peer *transport.Peer, since int64) bool {
+func (w *Watcher) askForwarder(peer *transport.Peer, since int64, taken map[string]uint64) bool {
 	ctx, cancel := context.WithTimeout(w.ctx, pollTime)
 	defer cancel()
 	asked := monotonic.Now()
-	reply, err := peer.Call(ctx, ForwardMethod, wire.Marshal(&feedpb.ForwardRequest{Since: since}))
+	reply, err := peer.Call(ctx, ForwardMethod, wire.Marshal(&feedpb.ForwardRequest{Since: since, Taken: taken[peer.Name()]}))
 	var m feedpb.Forwarded
 	if err != nil || wire.Unmarshal(reply, &m) != nil {
 		return false
@@ -115,7 +133,8 @@ func (w *Watcher) askForwarder(peer *transport.Peer, since int64) bool {
 		}
 		w.takeForwarded(f.Store, r, asked.Add(-time.Duration(f.SentAgo)), answered.Add(-time.Duration(f.HeardAgo)))
 	}
-	return len(m.Reports) > 0
+	taken[peer.Name()] = m.Taken
+	return len(m.Reports) > 0 || m.Withheld
 }
 
 // takeForwarded takes in a report that was written between two times.
@@ -148,23 +167,27 @@ func (w *Watcher) ServeForward(_ context.Context, request []byte) ([]byte, error
 	if err := wire.Unmarshal(request, &asked); err != nil {
 		return nil, err
 	}
-	return wire.Marshal(w.forwardable(asked.Since)), nil
+	return wire.Marshal(w.forwardable(&asked)), nil
 }
 
-func (w *Watcher) forwardable(since int64) *feedpb.Forwarded {
+func (w *Watcher) forwardable(asked *feedpb.ForwardRequest) *feedpb.Forwarded {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	m, now := &feedpb.Forwarded{Changes: w.changes.list().Since(since).proto()}, monotonic.Now()
+	m, now := &feedpb.Forwarded{Changes: w.changes.list().Since(asked.Since).proto(), Taken: w.taken}, monotonic.Now()
 	troubled := func(r Replica) bool { return !r.Serving || r.Problem != "" || r.Stuck }
 	for _, s := range w.stores[min(alwaysPolled, len(w.stores)):] {
-		if !s.leased.Equal(s.ownLease) || !now.Before(s.leased) || slices.ContainsFunc(s.replicas, troubled) {
+		if s.ownLease.IsZero() || !now.Before(s.leased) || slices.ContainsFunc(s.replicas, troubled) {
+			continue
+		}
+		if s.naps && s.taken <= asked.Taken && asked.Taken <= w.taken {
+			m.Withheld = true
 			continue
 		}
 		if s.forwardable == nil {
 			s.forwardable = s.last.withoutNews().encode()
 		}
 		m.Reports = append(m.Reports, &feedpb.ForwardedReport{
-			Store: s.node.Name, Report: s.forwardable, SentAgo: int64(now.Sub(s.leased) + Lease), HeardAgo: int64(now.Sub(s.heardAt)),
+			Store: s.node.Name, Report: s.forwardable, SentAgo: int64(now.Sub(s.ownLease) + Lease), HeardAgo: int64(now.Sub(s.heardAt)),
 		})
 	}
 	return m

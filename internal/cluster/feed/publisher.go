@@ -31,7 +31,9 @@ type Publisher struct {
 	SetAside func() []string
 	// KeepPins is told at each poll the age of the oldest pin that any query node reads at. Set it before the first poll.
 	KeepPins func(age time.Duration)
-	Gossip   Gossip
+	// Naps reports whether the store has news only once in each NapTime. Set it before the first poll.
+	Naps   func() bool
+	Gossip Gossip
 
 	source Source
 	now    func() time.Time
@@ -55,7 +57,7 @@ type leaseholder struct {
 // NewPublisher reports on source. The caller registers Serve under Method.
 func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
-		source: source, now: now, SetAside: func() []string { return nil }, KeepPins: func(time.Duration) {},
+		source: source, now: now, SetAside: func() []string { return nil }, KeepPins: func(time.Duration) {}, Naps: func() bool { return false },
 		epoch: rand.Uint64(), polled: make(chan struct{}),
 		// The store does not know who held a lease before it started, so it assumes that some query
 		// node did.
@@ -77,7 +79,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	r := report{epoch: p.epoch, pollers: map[string]int64{}}
+	r := report{epoch: p.epoch, naps: poll.Idle && p.Naps(), pollers: map[string]int64{}}
 	var pinAge time.Duration
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {

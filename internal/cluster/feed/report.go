@@ -32,6 +32,11 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	}
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
+	if s.naps = r.naps && w.spareable[s.node.Name] != nil && w.isIdle(); s.naps {
+		s.leased, w.stretched = sent.Add(napLease), true
+	}
+	w.taken++
+	s.taken = w.taken
 	s.wall = wall.Round(0)
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	s.pollers, w.turnedAway = r.pollers, max(w.turnedAway, r.turnedAway)

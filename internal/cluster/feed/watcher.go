@@ -74,6 +74,8 @@ type Watcher struct {
 	// See idle.go.
 	usedAt         time.Time         // of the last read or write
 	takesForwarded bool              // it has been offered a report since
+	stretched      bool              // some store has had a napLease since
+	taken          uint64            // reports
 	forwarders     []string          // the query nodes before this one
 	spareable      map[string]*store // by name: those that are not alwaysPolled
 }
@@ -97,11 +99,13 @@ type store struct {
 	tardyUntil time.Time // see pollAll
 
 	// See idle.go.
-	ownLease    time.Time // leased, unless replicas came in a forwarded report
+	ownLease    time.Time // leased, as far as reads may go by it
 	seenUntil   time.Time // leased, but a read does not void it
 	writtenBy   time.Time // its last report was written no later
 	forwardedAt time.Time
+	naps        bool // and so has a napLease
 	last        report
+	taken       uint64 // Watcher.taken, at that report
 	forwardable []byte // made of last, or nil
 
 	pollers map[string]int64 // as in its report
