@@ -67,7 +67,10 @@ func (w *Watcher) isIdle() bool {
 func (w *Watcher) pace(inUse time.Duration) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.isIdle() {
+	switch {
+	case w.stretched:
+		return 2 * pollTime
+	case w.isIdle():
 		return pollTime
 	}
 	return inUse

@@ -52,6 +52,11 @@ type leaseholder struct {
 	writable, turnedAway int64  // of that poll's Writes
 	pinAge               time.Duration
 	until                time.Time
+	naps                 bool // it has been told that the store does, and so polls seldom
+}
+
+func (l leaseholder) stillPolls() bool {
+	return time.Now().Before(l.until) || l.naps && time.Since(l.until) < napLease-Lease
 }
 
 // NewPublisher reports on source. The caller registers Serve under Method.
@@ -74,15 +79,16 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.HearWrites(poll.Writes)
 	p.source.HearClocks(from, poll.clocks)
 	p.source.LearnSettings(poll.settings)
+	naps := poll.Idle && p.Naps()
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease), naps}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	r := report{epoch: p.epoch, naps: poll.Idle && p.Naps(), pollers: map[string]int64{}}
+	r := report{epoch: p.epoch, naps: naps, pollers: map[string]int64{}}
 	var pinAge time.Duration
 	for name, l := range p.leaseholders {
-		if name != "" && time.Now().Before(l.until) {
+		if name != "" && l.stillPolls() {
 			r.pollers[name] = l.writable
 			pinAge = max(pinAge, l.pinAge)
 			r.turnedAway = max(r.turnedAway, l.turnedAway) // the asker may reach leaders that this one does not

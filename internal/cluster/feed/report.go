@@ -32,7 +32,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	}
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
-	if s.naps = r.naps && w.spareable[s.node.Name] != nil && w.isIdle(); s.naps {
+	if s.naps = r.naps && w.isIdle(); s.naps {
 		s.leased, w.stretched = sent.Add(napLease), true
 	}
 	w.taken++

@@ -126,7 +126,11 @@ func (w *Watcher) View() *View {
 }
 
 func (w *Watcher) currentView() *View {
-	if now := monotonic.Now(); w.view == nil || now.Sub(w.view.built) > viewLife || jumped(w.view.wall, w.Wall(), now.Sub(w.view.built)) {
+	life := viewLife
+	if w.stretched { // No read gets this one.
+		life = pollTime
+	}
+	if now := monotonic.Now(); w.view == nil || now.Sub(w.view.built) > life || jumped(w.view.wall, w.Wall(), now.Sub(w.view.built)) {
 		w.view = w.build(now)
 	}
 	return w.view
