@@ -115,6 +115,7 @@ type core struct {
 	recorded   uint64 // see topology.Recorded
 	bystanders int    // in each panel; see witness.go
 	unborn     []int  // the shards that it wants here, and that await their birth
+	unlisted   bool   // it lacks this store. Each round asks, and would have to go through all nodes
 	unplaced   bool   // a shard that it wants here could not be opened
 
 	marks replicapb.Marks
@@ -270,6 +271,7 @@ func (c *core) missesAny() bool {
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
 	c.topology, c.listing, c.recorded, c.unborn = t, listingOf(t), t.Recorded(), nil
+	c.unlisted = !c.lists(c.name)
 	preferredLeaders := preferredLeadersOf(t.Shards)
 	for shard, stores := range t.Shards {
 		lacking := c.group(shard) == nil && slices.Contains(stores, c.name)

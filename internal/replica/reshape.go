@@ -45,7 +45,7 @@ func (g *Group) mayReconfigure() bool {
 
 // listedAt returns the version of the topology, or 0 if that has removed this store.
 func (g *Group) listedAt() int {
-	if !g.core.lists(g.core.name) {
+	if g.core.unlisted {
 		return 0
 	}
 	return g.core.topology.Version
