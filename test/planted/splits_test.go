@@ -45,13 +45,18 @@ func TestFlawedDivisionsOfSamplesAreCaught(t *testing.T) {
 }
 
 func requireCaughtAtSplits(t *testing.T, by string, flaws map[string]edit) {
+	requireCaught(t, by, "Split|Children|Halves|Purge", flaws)
+}
+
+// requireCaught plants each flaw, and runs some tests of a package under internal/.
+func requireCaught(t *testing.T, by, tests string, flaws map[string]edit) {
 	for name, flaw := range flaws {
 		t.Run(name, func(t *testing.T) {
 			planted := overlayOf(t, []edit{flaw})
 			if !*plant {
 				return
 			}
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", "Split|Children|Halves|Purge", "../../internal/"+by).CombinedOutput()
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", tests, "../../internal/"+by).CombinedOutput()
 			require.Regexp(t, failed, string(output))
 			t.Log(failed.FindAllString(string(output), -1))
 		})
