@@ -56,7 +56,8 @@ func (g *Group) isAtRest() bool {
 	s, r := g.status.Load(), g.log.configuration()
 	placed := len(r.voters) == len(g.wanted) && len(r.holders) == len(g.wanted) && r.incoming == "" && len(r.removals) == 0 &&
 		!slices.ContainsFunc(g.wanted, func(name string) bool { return !r.votes(name) })
-	return placed && s.Serving && s.Problem == "" && s.LeaderName != "" && g.announced.hearsAll && g.announced.rank.fit() && len(g.waiters) == 0
+	led := slices.Index(g.preferredLeaders, s.LeaderName) == 0 // or else a handover is due
+	return placed && led && s.Serving && s.Problem == "" && g.announced.hearsAll && g.announced.rank.fit() && len(g.waiters) == 0
 }
 
 // nap is called after a flush. It returns how long the loop may sleep without ticks, or 0 if it must tick.
