@@ -43,3 +43,4 @@ We expected the polls to be most of a store's cost. With one poller left, the fe
 
 Ten of those wakes are ticks, and two have an entry that is synced on three disks. A store whose groups are all well could run five ticks at each beat, and the leader could pass on its safe time without an entry.
 The first needs the detectors of stalls to tell a nap from a hold-up. The second changes what seals and pins rest on. Neither helps a shard that takes writes, and we built neither.
+[276](276-let-idle-stores-nap.md) has what we did next.

@@ -71,6 +71,7 @@ Add a line here for each new entry; a test checks that.
 | [202](202-what-remains-of-splits.md) | What remains of splits, and of a topology that spreads itself |
 | [275](275-read-across-a-split-at-the-old-pin.md) | Read across a split at the old pin, and route by what replicas report |
 | [203](203-idle-query-nodes-share-one-poll.md) | Let idle query nodes share one node's polls |
+| [276](276-let-idle-stores-nap.md) | Let stores nap while no query node is in use |
 | [204](204-skip-terms-after-a-full-restart.md) | Skip at least 16 terms after a full restart |
 | [112](112-keep-two-histories-apart.md) | Keep two histories apart, unless one has provably ended |
 | [040](040-archive-what-a-replica-lacks.md) | Archive the entries that an absent replica lacks, and let it pull them |
