@@ -8,3 +8,6 @@
 	VMULPD       reciprocal, x, Z3 \
 	VFNMADD231PD divisor, Z3, x    \
 	VFMADD213PD  Z3, reciprocal, x
+
+// DIVIDE_FOUR is that for AVX2. It overwrites Y3.
+#define DIVIDE_FOUR(x, divisor, reciprocal) VMULPD reciprocal, x, Y3; VFNMADD231PD divisor, Y3, x; VFMADD213PD Y3, reciprocal, x

@@ -2,14 +2,18 @@
 
 package kernel
 
-import "github.com/fanoutdb/fanout/internal/storage/chunk"
+import (
+	"golang.org/x/sys/cpu"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+)
 
 // fill is fillPortable, eight or four windows at once where the processor can. It may overwrite some after the one that it stops at.
 func (r *pairedRates) fill(from int, out []float64) int {
 	switch whole := from + (len(out)-from)&^3; {
 	case hasAVX512 && from < len(out):
 		return fillRatesAVX512(r, sideOf(r.first), sideOf(r.last), &out[0], from, len(out))
-	case hasAVX2 && from < whole:
+	case hasAVX2 && cpu.X86.HasFMA && from < whole:
 		if from = fillRatesAVX2(r, sideOf(r.first), sideOf(r.last), &out[0], from, whole); from < whole {
 			return from
 		}

@@ -123,19 +123,46 @@ TEXT ·fillRatesAVX2(SB), NOSPLIT, $0-88
 	LISTS
 	MOVQ         from+64(FP), DX
 	MOVQ         n+72(FP), CX
-	MOVQ         pairedRates_factor(BX), SI
-	VBROADCASTSD pairedRates_factor(BX), Y3
+	VBROADCASTSD pairedRates_factor(BX), Y4
 	VBROADCASTSD pairedRates_reach(BX), Y8
+	CMPQ         pairedRates_factor(BX), $0
+	JEQ          uneven
+
+// SCALE_FOUR stores the changes times the factors (Y4), and leaves the windows that are near zero in Y2.
+#define SCALE_FOUR \
+	VMOVUPD (R8)(DX*8), Y0  \
+	VMOVUPD (R11)(DX*8), Y1 \
+	VSUBPD  Y0, Y1, Y1      \
+	VMULPD  Y8, Y0, Y2      \
+	VCMPPD  LT, Y1, Y2, Y2  \
+	VMULPD  Y4, Y1, Y1      \
+	VMOVUPD Y1, (DI)(DX*8)
+
+#define NEXT_FOUR(loop) \
+	VMOVMSKPD Y2, AX \
+	TESTL     AX, AX \
+	JNZ       stop   \
+	ADDQ      $4, DX \
+	CMPQ      DX, CX \
+	JLT       loop   \
+	MOVL      $1, AX
+
+even:
+	SCALE_FOUR
+	NEXT_FOUR(even)
+	JMP stop
+
+uneven:
 	VBROADCASTSD thousand<>(SB), Y9
+	VBROADCASTSD thousandth<>(SB), Y10
 	VBROADCASTSD pairedRates_seconds(BX), Y11
+	VBROADCASTSD one<>(SB), Y12
+	VDIVPD       Y11, Y12, Y12
 	VCVTSI2SDQ   pairedRates_width(BX), X8, X13
 	VBROADCASTSD X13, Y13
 	VBROADCASTSD nearGaps<>(SB), Y14
-	VXORPD       Y7, Y7, Y7                     // the windows whose gaps do not suffice
 
-loop:
-	TESTQ     SI, SI
-	JNZ       scale
+measure:
 	VPXOR     X4, X4, X4
 	VPSUBD    (R9)(DX*4), X4, X4
 	VCVTDQ2PD X4, Y4              // before
@@ -149,30 +176,16 @@ loop:
 	VMULPD    Y0, Y1, Y1
 	VMULPD    Y14, Y6, Y2
 	VCMPPD    GE, Y2, Y1, Y7
-	VDIVPD    Y9, Y4, Y4
-	VDIVPD    Y9, Y5, Y5
-	VDIVPD    Y9, Y6, Y6
-	VADDPD    Y4, Y6, Y3
-	VADDPD    Y5, Y3, Y3
-	VDIVPD    Y6, Y3, Y3
-	VDIVPD    Y11, Y3, Y3
-
-scale:
-	VMOVUPD   (R8)(DX*8), Y0
-	VMOVUPD   (R11)(DX*8), Y1
-	VSUBPD    Y0, Y1, Y1
-	VMULPD    Y8, Y0, Y2
-	VCMPPD    LT, Y1, Y2, Y2
-	VMULPD    Y3, Y1, Y1
-	VMOVUPD   Y1, (DI)(DX*8)
+	DIVIDE_FOUR(Y4, Y9, Y10)
+	DIVIDE_FOUR(Y5, Y9, Y10)
+	DIVIDE_FOUR(Y6, Y9, Y10)
+	VADDPD    Y4, Y6, Y4
+	VADDPD    Y5, Y4, Y4
+	VDIVPD    Y6, Y4, Y4
+	DIVIDE_FOUR(Y4, Y11, Y12)
+	SCALE_FOUR
 	VORPD     Y7, Y2, Y2
-	VMOVMSKPD Y2, AX
-	TESTL     AX, AX
-	JNZ       stop
-	ADDQ      $4, DX
-	CMPQ      DX, CX
-	JLT       loop
-	MOVL      $1, AX
+	NEXT_FOUR(measure)
 
 stop:
 	BSFL AX, AX

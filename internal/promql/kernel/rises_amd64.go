@@ -14,9 +14,8 @@ func scaleChanges(out []float64, changes []int32, factor float64) {
 	switch n := len(out); {
 	case hasAVX512:
 		scaleChangesAVX512(&out[0], &changes[:n][0], n, factor)
-	case hasAVX2 && n >= 4:
-		scaleChangesAVX2(&out[0], &changes[:n][0], n&^3, factor)
-		scaleChangesPortable(out[n&^3:], changes[n&^3:], factor)
+	case hasAVX2 && n >= 8:
+		scaleChangesAVX2(&out[0], &changes[:n][0], n, factor)
 	default:
 		scaleChangesPortable(out, changes, factor)
 	}
@@ -43,5 +42,7 @@ func timeEachAVX512(x *extrapolation, changes, befores, afters *int32, mostGaps 
 //go:noescape
 func scaleChangesAVX2(out *float64, changes *int32, n int, factor float64)
 
+// timeEachAVX2 takes a multiple of four windows.
+//
 //go:noescape
 func timeEachAVX2(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int, before, after float64) (done int)

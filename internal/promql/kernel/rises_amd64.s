@@ -109,8 +109,6 @@ few:
 	KMOVB AX, K1
 	JMP   step
 
-// The last two take whole vectors of four.
-
 // func scaleChangesAVX2(out *float64, changes *int32, n int, factor float64)
 TEXT ·scaleChangesAVX2(SB), NOSPLIT, $0-32
 	MOVQ         out+0(FP), DI
@@ -119,18 +117,26 @@ TEXT ·scaleChangesAVX2(SB), NOSPLIT, $0-32
 	VBROADCASTSD factor+24(FP), Y1
 	XORQ         DX, DX
 
+#define SCALE_EIGHT(at) \
+	VCVTDQ2PD (SI)(at*4), Y0   \
+	VCVTDQ2PD 16(SI)(at*4), Y2 \
+	VMULPD    Y1, Y0, Y0       \
+	VMULPD    Y1, Y2, Y2       \
+	VMOVUPD   Y0, (DI)(at*8)   \
+	VMOVUPD   Y2, 32(DI)(at*8)
+
+	SUBQ $8, CX
+
 loop:
-	VCVTDQ2PD (SI)(DX*4), Y0
-	VMULPD    Y1, Y0, Y0
-	VMOVUPD   Y0, (DI)(DX*8)
-	ADDQ      $4, DX
-	CMPQ      DX, CX
-	JLT       loop
+	SCALE_EIGHT(DX)
+	ADDQ $8, DX
+	CMPQ DX, CX
+	JLT  loop
+	SCALE_EIGHT(CX)
 	VZEROUPPER
 	RET
 
 #define FOUR_OF(value, reg) MOVQ value, AX; VMOVQ AX, X3; VPBROADCASTQ X3, reg
-#define DIVIDE_FOUR(x, divisor, reciprocal) VMULPD reciprocal, x, Y3; VFNMADD231PD divisor, Y3, x; VFMADD213PD Y3, reciprocal, x
 
 // func timeEachAVX2(x *extrapolation, changes, befores, afters *int32, mostGaps float64, out *float64, from, n int, before, after float64) (done int)
 //

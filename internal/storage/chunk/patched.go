@@ -135,6 +135,18 @@ func (s stride) step(place int) (i int, missed int32) {
 	return i, int32((i*s.every - place) >> 63)
 }
 
+// listHits lists those of len(hits) places that lie some steps after one, and returns how many do. It skips the first few.
+//
+//go:noinline // inlined, its loop spills registers
+func (s stride) listHits(hits []int32, places unsafe.Pointer, skipped, from int) (n int) {
+	for patch := skipped; patch < len(hits); patch++ {
+		_, missed := s.step(int(le.Uint16((*[2]byte)(unsafe.Add(places, 2*patch))[:])) - from)
+		hits[n] = int32(patch)
+		n += int(1 + missed)
+	}
+	return n
+}
+
 // addPatches is the part of addEvery that is about the patches' excesses.
 func (p *patched) addPatches(out []int32, from, every int, sign int32) {
 	s := strideOf(every)
@@ -149,13 +161,9 @@ func (p *patched) addPatches(out []int32, from, every int, sign int32) {
 
 // addAndListPatches is addPatches for out[first:]. It appends to a list where in out it has added one.
 func (p *patched) addAndListPatches(out []int32, first, from, every int, sign int32, list []int32) []int32 {
-	s, start, n := strideOf(every), len(list), len(list)
-	list = slices.Grow(list, p.patchCount())[:n+p.patchCount()]
-	for patch := p.patchesBefore(from); patch < p.patchCount(); patch++ {
-		_, missed := s.step(p.place(patch) - from)
-		list[n] = int32(patch)
-		n += int(1 + missed)
-	}
+	s, start, skipped := strideOf(every), len(list), p.patchesBefore(from)
+	list = slices.Grow(list, p.patchCount())[:start+p.patchCount()]
+	n := start + s.listHits(list[start:], unsafe.Add(unsafe.Pointer(p), p.placesAt), skipped, from)
 	for at := start; at < n; at++ {
 		i, _ := s.step(p.place(int(list[at])) - from)
 		if i += first; i >= len(out) {

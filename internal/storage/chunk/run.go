@@ -29,6 +29,9 @@ type run struct {
 	countedWords, countedLate int // so many words of lateSlots have so many bits set
 }
 
+// slack returns how many bytes may be read past the run.
+func (r *run) slack() int { return cap(r.values.planes) - len(r.values.planes) }
+
 // A hole is a slot's number, doubled, plus one if it has no sample rather than a stale marker.
 type hole uint16
 

@@ -225,16 +225,18 @@ func (p *strip) readLate() {
 // A ramp is the integers start, start+step, and so on.
 type ramp struct{ start, step int32 }
 
-// readLatePortable fills out with a ramp, plus the lateness of each of c's slots in its run.
+// readLatePortable fills a roomy list with a ramp, plus the lateness of each of c's slots in its run.
 func (c *piece) readLatePortable(r ramp, out []int32) {
 	if r == (ramp{}) {
 		clear(out)
 	} else {
-		for i := range out {
-			out[i], r.start = r.start, r.start+r.step
+		for rest := out[:(len(out)+3)&^3]; len(rest) >= 4; rest, r.start = rest[4:], r.start+4*r.step {
+			rest[0], rest[1], rest[2], rest[3] = r.start, r.start+r.step, r.start+2*r.step, r.start+3*r.step
 		}
 	}
 	switch {
+	case c.flags&allLate != 0 && c.slack() >= Slack:
+		c.late.addEvery(out, c.from, 1, 0, 1)
 	case c.flags&allLate != 0:
 		for i := range out {
 			out[i] += int32(c.late.at(c.from + i))

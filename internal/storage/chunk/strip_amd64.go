@@ -29,9 +29,12 @@ func (p *strip) readLateOf(c *piece, r ramp, out []int32) {
 }
 
 func (p *strip) locate(x, step int64, after int, s *Side) {
-	if p.pieces[0].useAVX512() {
+	switch c := &p.pieces[0]; {
+	case c.useAVX512():
 		locateStripAVX512(p, x, step, stripLanes*step/p.interval, after, &s.Slots[0], &s.Ages[0], len(s.Ages))
-	} else {
+	case c.useAVX2():
+		locateStripAVX2(p, x, step, lanes*step/p.interval, after, &s.Slots[0], &s.Ages[0], len(s.Ages))
+	default:
 		p.locatePortable(x, step, after, s)
 	}
 }
@@ -104,6 +107,9 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 	if wide && k.every > 0 && k.every%4 == 0 && frames > 2 {
 		return k.pickQuads(c, first, last, aligned)
 	}
+	if !wide && k.every > 0 && k.every%8 == 0 && c.values.signed == 0 {
+		return k.pickEighths(c, frame, frames, offsets)
+	}
 	if wide && !readOffsetsAVX512(&c.run, frame, offsets, frames) || !wide && !readOffsetsAVX2(&c.run, frame, offsets, frames) {
 		return false
 	}
@@ -114,10 +120,34 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 		case wide:
 			k.pickSide(c, w, aligned, shift, 0)
 		default:
-			pickOffsetsAVX2(&c.run, offsets, shift, &w.slots[w.from], &w.vs[w.from], w.to-w.from)
+			k.pickSideAVX2(c, w, offsets, shift, 0)
 		}
 	}
 	return true
+}
+
+// pickEighths is pickQuads for AVX2, and for one slot of each eight.
+func (k *picker) pickEighths(c *piece, frame, frames int, offsets *int32) bool {
+	for j := range k.count {
+		w := &k.sides[j]
+		if w.from == w.to {
+			continue
+		}
+		if !readEighthsAVX2(&c.run, frame, offsets, frames, (w.shift-c.shift)&7) {
+			return false
+		}
+		k.pickSideAVX2(c, w, offsets, (w.shift-c.shift)>>3-frame*frameLen/8, 3)
+	}
+	return true
+}
+
+// pickSideAVX2 is pickSide.
+func (k *picker) pickSideAVX2(c *piece, w *wanted, offsets *int32, shift, thinning int) {
+	if every := k.every >> thinning; (every == 1 || every == 2) && c.divisor == 1 {
+		pickDenseAVX2(&c.run, (*int32)(unsafe.Add(unsafe.Pointer(offsets), 4*(w.from*every+shift))), every, &w.vs[w.from], w.to-w.from)
+	} else {
+		pickOffsetsAVX2(&c.run, offsets, shift, &w.slots[w.from], &w.vs[w.from], w.to-w.from, thinning)
+	}
 }
 
 // pickQuads is pickOffsets where each side wants at most one slot of each four, and always the same. It decodes only those.
@@ -170,7 +200,17 @@ func readOffsetsAVX2(r *run, frame int, out *int32, frames int) (ok bool)
 func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n, thinning int)
 
 //go:noescape
-func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n int)
+func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n, thinning int)
+
+// pickDenseAVX2 takes only whole numbers.
+//
+//go:noescape
+func pickDenseAVX2(r *run, offsets *int32, every int, vs *float64, n int)
+
+// readEighthsAVX2 is readOffsetsAVX2 for the items 8i+phase alone, of a column that is not signed.
+//
+//go:noescape
+func readEighthsAVX2(r *run, frame int, out *int32, frames, phase int) (ok bool)
 
 //go:noescape
 func widenAVX512(slots *int32, shift int, out *int64, n int)
@@ -189,3 +229,8 @@ func expandAVX512(bits *byte, skip int, items *int32, start, step int32, out *in
 //
 //go:noescape
 func locateStripAVX512(p *strip, x, step, whole int64, after int, slots, ages *int32, n int)
+
+// locateStripAVX2 takes those in eight.
+//
+//go:noescape
+func locateStripAVX2(p *strip, x, step, whole int64, after int, slots, ages *int32, n int)

@@ -29,15 +29,19 @@ GLOBL spread<>(SB), RODATA|NOPTR, $32
 #define WITH_BYTE(group) VMOVDQA (32*group)(DI), Y1; VPSLLD $8, Y1, Y1; VPMOVZXBD (8*group)(SP), Y0; VPOR Y1, Y0, Y0
 #define ADD_BYTE(group) WITH_BYTE(group); VMOVDQA Y0, (32*group)(DI)
 
-// ADD_UP stores the eight items whose differences are in Y0.
-#define ADD_UP(group) \
+// RUNNING_TOTAL leaves that of Y0 in Y1.
+#define RUNNING_TOTAL \
 	VPSLLDQ    $4, Y0, Y1        \
 	VPADDD     Y0, Y1, Y1        \
 	VPSLLDQ    $8, Y1, Y2        \
 	VPADDD     Y2, Y1, Y1        \
 	VPSHUFD    $0xff, Y1, Y2     \
 	VPERM2I128 $0x08, Y2, Y2, Y2 \
-	VPADDD     Y2, Y1, Y1        \
+	VPADDD     Y2, Y1, Y1
+
+// ADD_UP stores the eight items whose differences are in Y0.
+#define ADD_UP(group) \
+	RUNNING_TOTAL                \
 	VPSUBD     Y0, Y1, Y0        \
 	VPADDD     NEXT, Y0, Y0      \
 	VMOVDQA    Y0, (32*group)(DI) \
@@ -129,16 +133,18 @@ middle:
 	EACH_GROUP(ADD_BYTE)
 	JMP bytes
 
-// func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n int)
-TEXT ·pickOffsetsAVX2(SB), NOSPLIT, $0-48
+// func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n, thinning int)
+TEXT ·pickOffsetsAVX2(SB), NOSPLIT, $0-56
 	MOVQ r+0(FP), BX
 	MOVQ offsets+8(FP), SI
 	MOVQ shift+16(FP), AX
 	MOVQ slots+24(FP), R8
 	MOVQ vs+32(FP), DI
 	MOVQ n+40(FP), CX
+	MOVQ thinning+48(FP), R9
 	LEAQ (SI)(AX*4), SI
 
+	VMOVQ        R9, X7
 	VPBROADCASTD -4(R8)(CX*4), Y8                      // the last slot
 	VCVTSI2SDQ   (run_values+column_base)(BX), X8, X9
 	VBROADCASTSD X9, Y9
@@ -149,14 +155,15 @@ TEXT ·pickOffsetsAVX2(SB), NOSPLIT, $0-48
 loop:
 	// Eight slots that are among sixteen are shuffled out of those. The list's last vector may end with anything.
 	VPMINUD      (R8), Y8, Y0
-	MOVL         (R8), AX
-	MOVL         28(R8), DX
+	VPSRLD       X7, Y0, Y0
+	SHRXL        R9, (R8), AX
+	SHRXL        R9, 28(R8), DX
 	SUBL         AX, DX
 	CMPL         DX, $16
 	JCC          far
 	CMPQ         CX, $8
 	JLT          far
-	VPBROADCASTD (R8), Y1
+	VPBROADCASTD X0, Y1
 	VPSUBD       Y1, Y0, Y0
 	VPERMD       (SI)(AX*4), Y0, Y2
 	VPERMD       32(SI)(AX*4), Y0, Y1
@@ -189,3 +196,189 @@ far:
 	VPXOR      Y2, Y2, Y2
 	VPGATHERDD Y1, (SI)(Y0*4), Y2
 	JMP        picked
+
+DATA eight<>+0(SB)/8, $0x0706050403020100
+GLOBL eight<>(SB), RODATA|NOPTR, $8
+
+#define SPREAD Y6
+#define LAST_SLOT Y7
+#define SLOT Y8
+#define INTO Y9 // how far each edge is into its slot
+#define INTERVAL Y10
+#define WHOLE Y11 // slots in eight steps, and one more
+#define MORE Y12 // the rest of those steps, less an interval
+#define AFTER Y13
+#define AFTER_MILLIS Y14
+
+// LATENESS leaves that of the slots in Y0 in Y2.
+#define LATENESS VPCMPEQD Y3, Y3, Y3; VPXOR Y2, Y2, Y2; VPGATHERDD Y3, (SI)(Y0*4), Y2
+
+// func locateStripAVX2(p *strip, x, step, whole int64, after int, slots, ages *int32, n int)
+TEXT ·locateStripAVX2(SB), NOSPLIT, $0-64
+	MOVQ p+0(FP), BX
+	MOVQ slots+40(FP), R8
+	MOVQ ages+48(FP), DI
+	MOVQ n+56(FP), CX
+	MOVQ strip_late(BX), SI
+	MOVQ strip_spread(BX), R10
+	LEAQ x+8(FP), DX
+
+	VPBROADCASTD strip_spread(BX), SPREAD
+	VPBROADCASTD strip_n(BX), LAST_SLOT
+	VPBROADCASTD strip_interval(BX), INTERVAL
+	VPBROADCASTD 8(DX), Y0
+	VPBROADCASTD 16(DX), WHOLE
+	VPBROADCASTD 24(DX), AFTER
+	VPMULLD      INTERVAL, AFTER, AFTER_MILLIS
+	VPCMPEQD     Y1, Y1, Y1
+	VPSUBD       Y1, WHOLE, WHOLE
+	VPSLLD       $3, Y0, MORE
+	VPMULLD      INTERVAL, WHOLE, Y1
+	VPSUBD       Y1, MORE, MORE
+	VPMOVZXBD    eight<>(SB), INTO
+	VPMULLD      Y0, INTO, INTO
+	VPBROADCASTD (DX), Y0
+	VPADDD       Y0, INTO, INTO
+
+	// The first eight edges are divided as floats: see locateStripAVX512.
+	VCVTDQ2PD    X10, Y2
+	VEXTRACTI128 $1, INTO, X1
+	VCVTDQ2PD    X9, Y0
+	VCVTDQ2PD    X1, Y1
+	VDIVPD       Y2, Y0, Y0
+	VDIVPD       Y2, Y1, Y1
+	VCVTTPD2DQY  Y0, X0
+	VCVTTPD2DQY  Y1, X1
+	VINSERTI128  $1, X1, Y0, SLOT
+	VPMULLD      INTERVAL, SLOT, Y0
+	VPSUBD       Y0, INTO, INTO
+
+loop:
+	VPMINSD  LAST_SLOT, SLOT, Y0    // taken
+	VPSUBD   AFTER_MILLIS, INTO, Y1 // age
+	VPCMPGTD INTO, SPREAD, Y2
+	VPTEST   Y2, Y2
+	JNZ      near
+
+settled:
+	VPADDD AFTER, Y0, Y0
+	TESTQ  R10, R10
+	JZ     store
+	LATENESS
+	VPSUBD Y2, Y1, Y1
+
+store:
+	VMOVDQU Y0, (R8)
+	VMOVDQU Y1, (DI)
+	VPADDD  MORE, INTO, INTO
+	VPSRAD  $31, INTO, Y0    // -1 if the remainders do not add up to a slot
+	VPADDD  WHOLE, SLOT, SLOT
+	VPADDD  Y0, SLOT, SLOT
+	VPAND   INTERVAL, Y0, Y0
+	VPADDD  Y0, INTO, INTO
+	ADDQ    $32, R8
+	ADDQ    $32, DI
+	SUBQ    $8, CX
+	JGT     loop
+	VZEROUPPER
+	RET
+
+near:
+	// Some edge may be before the scrape of its slot.
+	LATENESS
+	VPCMPGTD INTO, Y2, Y2
+	VPADDD   Y2, Y0, Y0
+	VPAND    INTERVAL, Y2, Y2
+	VPADDD   Y2, Y1, Y1
+	JMP      settled
+
+// func pickDenseAVX2(r *run, offsets *int32, every int, vs *float64, n int)
+TEXT ·pickDenseAVX2(SB), NOSPLIT, $0-40
+	MOVQ         r+0(FP), BX
+	MOVQ         offsets+8(FP), SI
+	MOVQ         vs+24(FP), DI
+	MOVQ         n+32(FP), CX
+	VPXOR        X9, X9, X9
+	VCVTSI2SDQ   (run_values+column_base)(BX), X9, X9
+	VBROADCASTSD X9, Y9
+	XORQ         AX, AX
+	CMPQ         every+16(FP), $1
+	JNE          second
+
+#define STORE_EIGHT(loop) VADDPD Y9, Y0, Y0; VADDPD Y9, Y1, Y1; VMOVUPD Y0, (DI)(AX*8); VMOVUPD Y1, 32(DI)(AX*8); ADDQ $8, AX; CMPQ AX, CX; JLT loop
+
+all:
+	VCVTDQ2PD (SI)(AX*4), Y0
+	VCVTDQ2PD 16(SI)(AX*4), Y1
+	STORE_EIGHT(all)
+	VZEROUPPER
+	RET
+
+second:
+	VMOVDQU   (SI)(AX*8), X0
+	VMOVDQU   32(SI)(AX*8), X1
+	VSHUFPS   $0x88, 16(SI)(AX*8), X0, X0
+	VSHUFPS   $0x88, 48(SI)(AX*8), X1, X1
+	VCVTDQ2PD X0, Y0
+	VCVTDQ2PD X1, Y1
+	STORE_EIGHT(second)
+	VZEROUPPER
+	RET
+
+DATA ones<>+0(SB)/8, $0x0302020102010100 // in each number below 16
+DATA ones<>+8(SB)/8, $0x0403030203020201
+GLOBL ones<>(SB), RODATA|NOPTR, $16
+
+// func readEighthsAVX2(r *run, frame int, out *int32, frames, phase int) (ok bool)
+//
+// Shifted left by 8-phase, each byte of a plane has the differences from one wanted item to the next.
+TEXT ·readEighthsAVX2(SB), NOSPLIT, $0-41
+	MOVQ    r+0(FP), BX
+	MOVQ    frame+8(FP), R8
+	MOVQ    out+16(FP), DI
+	MOVQ    frames+24(FP), CX
+	MOVQ    $8, AX
+	SUBQ    phase+32(FP), AX
+	VMOVQ   AX, X8
+	VMOVDQU ones<>(SB), X9
+	CONSTANT($0x0f0f0f0f0f0f0f0f, X10, Y10)
+
+frame:
+	FRAME
+	VMOVD        R11, X12
+	VPBROADCASTD X12, NEXT
+	TESTQ        R10, R10
+	JZ           store
+	CMPQ         R10, $const_maxOffsetPlanes
+	JGT          done
+	VPXOR        Y0, Y0, Y0
+
+plane:
+	VMOVQ     -8(SI)(R10*8), X1
+	VPSLLQ    X8, X1, X1
+	VPSRLQ    $4, X1, X2
+	VPAND     X10, X1, X1
+	VPAND     X10, X2, X2
+	VPSHUFB   X1, X9, X1
+	VPSHUFB   X2, X9, X2
+	VPADDB    X2, X1, X1
+	VPMOVZXBD X1, Y1
+	VPADDD    Y0, Y0, Y0
+	VPADDD    Y1, Y0, Y0
+	DECQ      R10
+	JNZ       plane
+	RUNNING_TOTAL
+	VPADDD    Y1, NEXT, NEXT
+
+store:
+	VMOVDQU NEXT, (DI)
+	INCQ    R8
+	ADDQ    $32, DI
+	DECQ    CX
+	JNZ     frame
+
+done:
+	TESTQ CX, CX
+	SETEQ ok+40(FP)
+	VZEROUPPER
+	RET

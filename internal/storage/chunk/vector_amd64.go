@@ -14,7 +14,6 @@ import (
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI &&
 	cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VPOPCNTDQ && cpu.X86.HasAVX512GFNI && cpu.X86.HasAVX512VNNI && cpu.X86.HasBMI2
 
-func (r *run) slack() int      { return cap(r.values.planes) - len(r.values.planes) }
 func (r *run) useAVX512() bool { return hasAVX512 && r.slack() >= Slack }
 func (r *run) useAVX2() bool   { return cpu.X86.HasAVX2 && r.slack() >= Slack/2 }
 
