@@ -131,12 +131,16 @@ func (p *strip) lay(ts []int64, vs []float64) bool {
 		earliest, latest = min(earliest, first, last), max(latest, max(first, last)+c.maxLate)
 	}
 	p.loose = resize(p.loose, len(ts))
+	loose, vs := p.loose[:len(ts)], vs[:len(ts)]
 	for i, t := range ts {
-		if slot = slotAfter(slot, t-previous, interval); slot < 0 {
+		if i > 0 && t-previous == interval {
+			slot++
+		} else if slot = slotAfter(slot, t-previous, interval); slot >= 0 {
+			earliest, latest = min(earliest, t-p.due(slot)), max(latest, t-p.due(slot))
+		} else {
 			return false
 		}
-		p.loose[i], previous = looseSample{slot, t, vs[i]}, t
-		earliest, latest = min(earliest, t-p.due(slot)), max(latest, t-p.due(slot))
+		loose[i], previous = looseSample{slot, t, vs[i]}, t
 	}
 	p.n, p.origin, p.spread = slot, p.origin+earliest, latest-earliest
 	return p.spread < interval && p.n <= maxStripSlots

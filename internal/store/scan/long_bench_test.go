@@ -156,6 +156,8 @@ func BenchmarkPanels(b *testing.B) {
 	run("aged", dataset.Spec{Aged: true}, []int64{benchEnd},
 		panel{"month", flagship, 30 * day, 10 * minute, 0},
 		panel{"month_1h", `sum by (region) (rate(http_requests_total[1h15s]))`, 30 * day, hour, 0},
+		panel{"window_1d", `sum by (region) (rate(http_requests_total[1d]))`, 29 * day, 30 * minute, 0},
+		panel{"window_28d", `sum(increase(http_requests_total{status="500"}[28d]))`, 29 * day, 30 * minute, 0},
 		panel{"instant_30d", `sum by (region) (increase(http_requests_total[30d]))`, 0, 0, 277_123},
 		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
 		panel{"hour", `sum by (region) (rate(http_requests_total[1m]))`, hour, minute / 4, 0},
