@@ -58,7 +58,6 @@ func (at *Windows) param(p, step int) float64 { return at.Params[p][min(step, le
 type Scratch struct {
 	seeker   chunk.Seeker
 	rises    chunk.Rises
-	ends     chunk.Ends
 	pairs    chunk.Pairs
 	unpaired Windows
 	batch    batch
@@ -68,7 +67,7 @@ type Scratch struct {
 
 // Size returns roughly the bytes that w holds. It grows with the steps and the widest window.
 func (w *Scratch) Size() int64 {
-	return w.batch.size() + w.seeker.Size() + w.rises.Size() + int64(w.ends.Size()) + w.pairs.Size() + int64(16*(cap(w.levels)+cap(w.folds)))
+	return w.batch.size() + w.seeker.Size() + w.rises.Size() + w.pairs.Size() + int64(16*(cap(w.levels)+cap(w.folds)))
 }
 
 var funcs = map[string]Func{

@@ -10,10 +10,6 @@ import (
 
 // extrapolated is the Func of rate, increase and delta.
 func extrapolated(kind int64) Func {
-	need, across := chunk.NeedNothing, extrapolatedAcross(kind)
-	if kind&counter != 0 {
-		need = chunk.NeedRising
-	}
 	return func(w *Scratch, s *chunk.Series, at *Windows, out []float64) {
 		if len(s.Tables) == 0 || !w.rises.Find(s, at.Grid, at.Width, kind&counter != 0) {
 			w.seekRates(kind, s, at.Grid, at.Width, out)
@@ -26,12 +22,8 @@ func extrapolated(kind int64) Func {
 		if from > 0 {
 			w.seekRates(kind, s, at.Grid.Slice(0, from), at.Width, out[:from])
 		}
-		switch rest := at.Grid.Slice(to, at.Len); {
-		case rest.Len == 0:
-		case w.ends.FindAfterTables(s, rest, at.Width, need):
-			across(&w.ends, out[to:])
-		default:
-			w.seekRates(kind, s, rest, at.Width, out[to:])
+		if to < at.Len {
+			w.seekRates(kind, s, at.Grid.Slice(to, at.Len), at.Width, out[to:])
 		}
 	}
 }

@@ -161,28 +161,23 @@ const EndsReach = WholeCells + 1
 
 // AddTable adds to series i a table's samples from a boundary on, which must all be Common. The table has Slack, and the latest is not needed.
 func (e *Ends) AddTable(i int, data []byte, from int64) {
-	e.addTable(i, Range{0, len(e.windows)}, data, from, 1)
-}
-
-// addTable adds to some windows all of a table's samples that are later than a lead before a boundary.
-func (e *Ends) addTable(i int, windows Range, data []byte, from, lead int64) {
 	var t table
 	first, last := t.open(data, 0)
-	if last.t <= from-lead {
+	if last.t < from {
 		return
 	}
-	if first.t <= from-lead {
+	if first.t < from {
 		boundary := t.boundary(from)
-		first = t.firstAround(boundary, lead, t.integerBy(boundary))
+		first = t.firstAround(boundary, 1, t.integerBy(boundary))
 		first.rank += t.rankBy(boundary)
 	}
 	drops := t.drops()
 	for len(drops) > 0 && (e.need != NeedRising || t.minT+int64(drops[0].t) <= first.t) {
 		drops = drops[1:]
 	}
-	for step := windows.From; step < windows.To; step++ {
+	for step, w := range e.windows {
 		at := i*len(e.windows) + step
-		inOrder := e.Last.Rank[at] < 0 || e.Last.T[at] < first.t-e.windows[step].maxt // as Resets must be
+		inOrder := e.Last.Rank[at] < 0 || e.Last.T[at] < first.t-w.maxt // as Resets must be
 		e.Add(i, step, int(last.rank-first.rank+1), first.t, last.t, first.v, last.v, inOrder || len(drops) == 0)
 		for _, d := range drops {
 			if !e.noteReset(at, d.from, math.Inf(-1)) {
@@ -190,32 +185,6 @@ func (e *Ends) addTable(i int, windows Range, data []byte, from, lead int64) {
 			}
 		}
 	}
-}
-
-// FindAfterTables makes e a batch of one series, whose tables reach as far as its windows need. It reports whether it could: the
-// windows must be few, and end after the tables, as the last ones of a long range do. A Seeker takes several times as long for those.
-func (e *Ends) FindAfterTables(s *Series, g steps.Grid, width int64, need Need) bool {
-	const few = 16
-	if g.Len > few || g.Start < s.Tables[len(s.Tables)-1].MaxT {
-		return false
-	}
-	e.Reset(1, g, width, s.Floor, need)
-	tables := s.Tables
-	addTablesBefore := func(t int64) {
-		for ; len(tables) > 0 && tables[0].MinT < t; tables = tables[1:] {
-			for step := 0; step < g.Len && g.At(step)-width < tables[0].MaxT; step++ {
-				e.addTable(0, Range{step, step + 1}, tables[0].Data, g.At(step)-width/CellMillis*CellMillis, width%CellMillis)
-			}
-		}
-	}
-	for i := range s.Chunks {
-		addTablesBefore(s.Chunks[i].MinT)
-		e.AddChunk(0, s.Chunks[i].Data)
-	}
-	addTablesBefore(math.MaxInt64)
-	e.ts, e.vs = appendLive(e.ts[:0], e.vs[:0], s.T, s.V)
-	e.addLive(0, e.ts, e.vs)
-	return !e.Skipped[0]
 }
 
 // crowds reports whether the windows' edges are so many, beside the scrapes of a length of time, that
@@ -354,11 +323,6 @@ func (e *Ends) AddSamples(i int, ts []int64, vs []float64) {
 	if e.need != NeedLatest && untilStale(vs) < len(vs) {
 		ts, vs = appendLive(ts[:0], vs[:0], ts, vs)
 	}
-	e.addLive(i, ts, vs)
-}
-
-// addLive is AddSamples for those that count.
-func (e *Ends) addLive(i int, ts []int64, vs []float64) {
 	from, to, rose, before := 0, 0, 0, math.Inf(-1) // the samples from number rose up to number to never drop
 	for step, w := range e.windows {
 		for ; to < len(ts) && ts[to] <= w.maxt; to++ {
