@@ -3,6 +3,7 @@ package operator
 import (
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/promql/partial"
@@ -12,8 +13,9 @@ import (
 // aggregation of one selector. With few steps, giving each row its labels would cost more than reading it.
 type direct struct {
 	*Pipeline
-	leaf   *selector
-	groups []partial.Handle // by class; or unknown, or annotated
+	leaf     *selector
+	groups   []partial.Handle // by class; or unknown, or annotated
+	expected int              // how many groups there will be, or 0 if that is not known
 }
 
 const (
@@ -37,6 +39,7 @@ func (d *direct) eval(b *Batch) ([]row, error) {
 	s, selected := d.leaf, &b.Selected[d.leaf.index]
 	rows, err := s.rowsOf(b)
 	if more := len(selected.Labels) - len(d.groups); err == nil && more > 0 {
+		d.expected = expectedGroups(selected.Labels)
 		if err = d.keep(8 * more); err == nil {
 			d.groups = append(d.groups, slices.Repeat([]partial.Handle{unknown}, more)...)
 		}
@@ -76,5 +79,15 @@ func (d *direct) groupOf(series labels.Labels) (partial.Handle, error) {
 	if d.leaf.names != nil {
 		series = withoutName(series)
 	}
-	return d.handles.compute(series)
+	return d.out.FirstOf(d.expected, d.Pipeline.groupOf(series))
+}
+
+// expectedGroups counts a few classes of one metric, each of which is a group. Of many, several shards may have the same.
+func expectedGroups(classes []labels.Labels) int {
+	const few = 32
+	name := classes[0].Get(model.MetricNameLabel)
+	if len(classes) > few || slices.ContainsFunc(classes, func(l labels.Labels) bool { return l.Get(model.MetricNameLabel) != name }) {
+		return 0
+	}
+	return len(classes)
 }

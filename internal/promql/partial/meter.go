@@ -9,6 +9,7 @@ import (
 // A meter counts one partial's memory. It reserves a little ahead, so that
 // small steps do not each touch the node's pool. Its first refusal sticks.
 type meter struct {
+	expected       int // items that the lists which grow now are likely to reach
 	account        *budget.Account
 	used, reserved int64
 	err            error
@@ -51,6 +52,9 @@ func extend[T any](m *meter, s []T, n int, fill T) []T {
 		room := max(n, cap(s)+cap(s)/2)
 		if cap(s)*int(unsafe.Sizeof(fill)) < 1<<20 { // where slack costs less than copying
 			room = max(n, 2*cap(s))
+		}
+		if n < m.expected {
+			room = m.expected
 		}
 		if !m.take(int64(room-cap(s)) * int64(unsafe.Sizeof(fill))) {
 			return s

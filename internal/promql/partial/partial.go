@@ -139,6 +139,20 @@ func (p *Partial) Group(l labels.Labels) (Handle, error) {
 	return g, nil
 }
 
+// FirstOf is Group for one of about so many. If it is the first, and they are small, their memory is taken at once and never copied.
+func (p *Partial) FirstOf(groups int, l labels.Labels) (Handle, error) {
+	const mostCells = 1 << 15
+	switch p.state.(type) {
+	case *total, *extreme, *counter:
+		if cells := groups * p.spec.Grid.Len; len(p.groups) == 0 && cells <= mostCells {
+			p.meter.expected = cells
+		}
+	}
+	g, err := p.Group(l)
+	p.meter.expected = 0
+	return g, err
+}
+
 // Add adds one series to a group. It keeps none of the row's slices or histograms.
 func (p *Partial) Add(g Handle, row steps.Row) error {
 	if !p.meter.goesOn() {

@@ -108,6 +108,9 @@ func toFloat(x int64, divisor float64) float64 {
 	return float64(x) / divisor
 }
 
+// hasExactInverse reports whether a divisor is a power of two.
+func hasExactInverse(divisor float64) bool { return divisor != 0 && math.Float64bits(divisor)<<12 == 0 }
+
 // slotAt returns the last slot whose time is at most t, or -1.
 func (r *run) slotAt(t int64) int {
 	switch {
@@ -206,7 +209,7 @@ func (r *run) readValuesPortable(from int, out []float64) {
 	switch divisor := r.divisor; {
 	case divisor == 0:
 		r.values.read(from, 0, out)
-	case math.Float64bits(divisor)<<12 == 0: // a power of two, whose inverse is exact
+	case hasExactInverse(divisor):
 		r.values.read(from, 1/divisor, out)
 	default:
 		r.values.read(from, 1, out)

@@ -10,27 +10,48 @@ import (
 
 // Each function here does what its portable twin does, several items at once where the processor can.
 
+// eights returns how many of n items the code for AVX2 takes.
+func eights(n int) int {
+	if !cpu.X86.HasAVX2 {
+		return 0
+	}
+	return n &^ 7
+}
+
 func (p *packed) unpack(from int, base int64, out []int64) {
 	if hasAVX512 {
 		unpackAVX512(p, from, base, 0, &out[0], len(out))
-	} else {
-		p.unpackPortable(from, base, out)
+		return
 	}
+	n := eights(len(out))
+	if n > 0 {
+		unpackAVX2(p, from, base, &out[0], n)
+	}
+	p.unpackPortable(from+n, base, out[n:])
 }
 
 func (p *packed) accumulate(from int, base, sum int64, out []int64) {
 	if hasAVX512 {
 		accumulateAVX512(p, from, base, sum, &out[0], len(out))
-	} else {
-		p.accumulatePortable(from, base, sum, out)
+		return
 	}
+	n := eights(len(out))
+	if n > 0 {
+		accumulateAVX2(p, from, base, sum, &out[0], n)
+		sum = out[n-1]
+	}
+	p.accumulatePortable(from+n, base, sum, out[n:])
 }
 
-func (p *packed) sum(from, to int) int64 {
+func (p *packed) sum(from, to int) (sum int64) {
 	if hasAVX512 {
 		return sumAVX512(p, from, to-from)
 	}
-	return p.sumPortable(from, to)
+	n := eights(to - from)
+	if n > 0 {
+		sum = sumAVX2(p, from, n)
+	}
+	return sum + p.sumPortable(from+n, to)
 }
 
 // Scale sets out[i], from one on, to the last value of window From+i less its first, times a factor. It stops at
@@ -59,11 +80,11 @@ func pickValues(out []float64, from []int64, every int, divisor float64) {
 	}
 }
 
-func (c *crossing) choose(lead int64) {
+func (c *crossing) choose(lead int64, every int) {
 	if hasAVX512 {
 		chooseAVX512(c, lead)
 	} else {
-		c.choosePortable(lead)
+		c.choosePortable(lead, every)
 	}
 }
 
@@ -116,3 +137,12 @@ func strideAVX512(out *int64, n int, from *int64, every int, l *line, divisor fl
 
 //go:noescape
 func chooseAVX512(c *crossing, lead int64)
+
+//go:noescape
+func unpackAVX2(p *packed, from int, base int64, out *int64, n int)
+
+//go:noescape
+func accumulateAVX2(p *packed, from int, base, sum int64, out *int64, n int)
+
+//go:noescape
+func sumAVX2(p *packed, from, n int) int64

@@ -113,3 +113,137 @@ loop:
 	JGT        loop
 	VZEROUPPER
 	RET
+
+// The rest take a positive multiple of eight items of 64 bits. Each two of those lie in 16 bytes.
+
+DATA everyByte<>+0(SB)/8, $0
+DATA everyByte<>+8(SB)/8, $0x0808080808080808
+GLOBL everyByte<>(SB), RODATA|NOPTR, $16
+
+// SHUFFLE_FOUR takes the first bit of each of four items, and leaves their shifts there.
+#define SHUFFLE_FOUR(bits, shuffle) \
+	VPSRLQ      $3, bits, shuffle        \
+	VPUNPCKLQDQ shuffle, shuffle, Y0     \
+	VPSUBQ      Y0, shuffle, shuffle     \
+	VPSHUFB     Y6, shuffle, shuffle     \
+	VPADDB      Y7, shuffle, shuffle     \
+	VPSLLQ      $61, bits, bits          \
+	VPSRLQ      $61, bits, bits
+
+// UNPACKER takes the list in BX, and the first item in SI. It leaves where the first pair is in SI, and how far on the next
+// three are in R8, R9 and R10. DX is the width, and so the bytes of eight items.
+#define UNPACKER \
+	MOVQ           packed_width(BX), DX  \
+	IMULQ          DX, SI                \
+	MOVQ           SI, AX                \
+	ANDQ           $7, AX                \
+	SHRQ           $3, SI                \
+	ADDQ           packed_bytes(BX), SI  \
+	LEAQ           (AX)(DX*2), R8        \
+	LEAQ           (R8)(DX*2), R9        \
+	LEAQ           (R9)(DX*2), R10       \
+	SHRQ           $3, R8                \
+	SHRQ           $3, R9                \
+	SHRQ           $3, R10               \
+	VPBROADCASTQ   packed_width(BX), Y1  \
+	VPCMPEQQ       Y0, Y0, Y0            \
+	VPSLLVQ        Y1, Y0, Y12           \
+	VPXOR          Y0, Y12, Y12          \
+	VMOVQ          AX, X0                \
+	VPBROADCASTQ   X0, Y0                \
+	VPMOVZXBQ      lanes<>(SB), Y8       \
+	VPMULUDQ       Y1, Y8, Y8            \
+	VPADDQ         Y0, Y8, Y8            \
+	VPSLLQ         $2, Y1, Y1            \
+	VPADDQ         Y1, Y8, Y10           \
+	VBROADCASTI128 everyByte<>(SB), Y6   \
+	VPBROADCASTQ   lanes<>(SB), Y7       \
+	SHUFFLE_FOUR(Y8, Y9)                 \
+	SHUFFLE_FOUR(Y10, Y11)
+
+// UNPACK leaves the next eight items in Y0 and Y1.
+#define UNPACK \
+	VMOVDQU     (SI), X0                \
+	VMOVDQU     (SI)(R9*1), X1          \
+	VINSERTI128 $1, (SI)(R8*1), Y0, Y0  \
+	VINSERTI128 $1, (SI)(R10*1), Y1, Y1 \
+	VPSHUFB     Y9, Y0, Y0              \
+	VPSHUFB     Y11, Y1, Y1             \
+	VPSRLVQ     Y8, Y0, Y0              \
+	VPSRLVQ     Y10, Y1, Y1             \
+	VPAND       Y12, Y0, Y0             \
+	VPAND       Y12, Y1, Y1             \
+	ADDQ        DX, SI
+
+#define STORE_EIGHT VMOVDQU Y0, (DI); VMOVDQU Y1, 32(DI); ADDQ $64, DI; SUBQ $8, CX
+
+// func unpackAVX2(p *packed, from int, base int64, out *int64, n int)
+TEXT ·unpackAVX2(SB), NOSPLIT, $0-40
+	MOVQ         p+0(FP), BX
+	MOVQ         from+8(FP), SI
+	MOVQ         out+24(FP), DI
+	MOVQ         n+32(FP), CX
+	UNPACKER
+	VPBROADCASTQ base+16(FP), Y2
+
+loop:
+	UNPACK
+	VPADDQ Y2, Y0, Y0
+	VPADDQ Y2, Y1, Y1
+	STORE_EIGHT
+	JGT    loop
+	VZEROUPPER
+	RET
+
+// ACCUMULATE adds the base (Y2) to four items, and then their running total to that in Y3.
+#define ACCUMULATE(items) \
+	VPADDQ     Y2, items, items  \
+	VPSLLDQ    $8, items, Y4     \
+	VPADDQ     Y4, items, items  \
+	VPSHUFD    $0xee, items, Y4  \
+	VPERM2I128 $0x08, Y4, Y4, Y4 \
+	VPADDQ     Y4, items, items  \
+	VPERMQ     $0xff, items, Y4  \
+	VPADDQ     Y3, items, items  \
+	VPADDQ     Y4, Y3, Y3
+
+// func accumulateAVX2(p *packed, from int, base, sum int64, out *int64, n int)
+TEXT ·accumulateAVX2(SB), NOSPLIT, $0-48
+	MOVQ         p+0(FP), BX
+	MOVQ         from+8(FP), SI
+	MOVQ         out+32(FP), DI
+	MOVQ         n+40(FP), CX
+	UNPACKER
+	VPBROADCASTQ base+16(FP), Y2
+	VPBROADCASTQ sum+24(FP), Y3
+
+loop:
+	UNPACK
+	ACCUMULATE(Y0)
+	ACCUMULATE(Y1)
+	STORE_EIGHT
+	JGT loop
+	VZEROUPPER
+	RET
+
+// func sumAVX2(p *packed, from, n int) int64
+TEXT ·sumAVX2(SB), NOSPLIT, $0-32
+	MOVQ  p+0(FP), BX
+	MOVQ  from+8(FP), SI
+	MOVQ  n+16(FP), CX
+	UNPACKER
+	VPXOR Y2, Y2, Y2
+
+loop:
+	UNPACK
+	VPADDQ       Y1, Y0, Y0
+	VPADDQ       Y0, Y2, Y2
+	SUBQ         $8, CX
+	JGT          loop
+	VEXTRACTI128 $1, Y2, X0
+	VPADDQ       X0, X2, X2
+	VPSRLDQ      $8, X2, X0
+	VPADDQ       X0, X2, X2
+	VMOVQ        X2, ret+24(FP)
+	VZEROUPPER
+	RET

@@ -21,7 +21,7 @@ func pickValues(out []float64, from []int64, every int, divisor float64) {
 	pickValuesPortable(out, from, every, divisor)
 }
 
-func (c *crossing) choose(lead int64) { c.choosePortable(lead) }
+func (c *crossing) choose(lead int64, every int) { c.choosePortable(lead, every) }
 
 func (p *packed) addEvery(out []int32, from, every int, base, sign int32) {
 	p.addEveryPortable(out, from, every, base, sign)

@@ -22,11 +22,16 @@ func (k *Seeker) column(column, from, n int) []int64 {
 	return *list
 }
 
-// integers returns those of the samples behind k.table's boundaries, up to the last edge.
+// integers returns those of the samples behind k.table's boundaries. Only those from the first edge to the last are set.
 func (k *Seeker) integers() []int64 {
 	if t, u := &k.table, &k.unpacked; len(u.integers) == 0 {
 		u.integers = roomy(u.integers, t.boundary(min(t.minT+int64(t.length), k.last.End()))+1)
-		t.columns[rises].accumulate(0, t.first, u.integers)
+		earliest := k.last.Start
+		if k.first.Len > 0 {
+			earliest = k.first.Start
+		}
+		from := min(t.boundary(max(earliest, t.minT)), len(u.integers)-1)
+		t.columns[rises].accumulate(from, t.integerBy(from-1), u.integers[from:])
 	}
 	return k.unpacked.integers
 }
@@ -163,7 +168,7 @@ func (k *Seeker) settleStarts(to int) {
 	ts, vs, ranks := s.T[s.done:to], s.V[s.done:to], s.Rank[s.done:to]
 	n := (len(ts)-1)*every + 1
 	c := crossing{k.column(aheads, from, n), k.column(bridges, from, n), k.ranks(from, n), k.column(behinds, from, n), k.integers()[from:][:n]}
-	c.choose(lead)
+	c.choose(lead, every)
 	pick(ts, c.aheads, every, line{t.time(from), s.Step, 1})
 	pickValues(vs, c.bridges, every, t.divisor)
 	pick(ranks, c.ranks, every, line{sign: 1})
@@ -178,11 +183,12 @@ func (k *Seeker) firstAround(boundary int, lead int64) sample {
 // A crossing has the samples on both sides of some boundaries, in roomy lists of one length.
 type crossing struct{ aheads, bridges, ranks, behinds, integers []int64 }
 
-// choosePortable is firstAround for each boundary. It leaves the samples' times, less the boundary's, in aheads, their integers in bridges, and their ranks.
-func (c *crossing) choosePortable(lead int64) {
+// choosePortable is firstAround for every so many boundaries. It leaves the samples' times, less the boundary's, in aheads, their integers in bridges, and their ranks.
+func (c *crossing) choosePortable(lead int64, every int) {
 	n := len(c.behinds)
 	times, chosen, ranks, integers := c.aheads[:n], c.bridges[:n], c.ranks[:n], c.integers[:n]
-	for i, behind := range c.behinds {
+	for i := 0; i < n; i += every {
+		behind := c.behinds[i]
 		ahead := (lead - 1 - behind) >> 63 // no branch: it would be taken at random where scrapes keep to no grid
 		times[i], chosen[i], ranks[i] = (times[i]+behind)&ahead-behind, integers[i]+chosen[i]&ahead, ranks[i]-ahead
 	}
@@ -199,6 +205,12 @@ func pickPortable(out, from []int64, every int, l line) {
 }
 
 func pickValuesPortable(out []float64, from []int64, every int, divisor float64) {
+	if hasExactInverse(divisor) {
+		for i, scale := 0, 1/divisor; i < len(out); i++ {
+			out[i] = float64(from[i*every]) * scale
+		}
+		return
+	}
 	for i := range out {
 		out[i] = toFloat(from[i*every], divisor)
 	}

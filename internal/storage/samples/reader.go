@@ -266,6 +266,11 @@ func (r *Reader) clear() {
 
 // readBlock takes a series' first entry, or -1.
 func (r *Reader) readBlock(b *cursor, first int) error {
+	if r.wantsRuns && first >= 0 {
+		if err := r.verifyAtOnce(b, first); err != nil {
+			return err
+		}
+	}
 	for at := first; at >= 0; at = b.nextEntry(at) {
 		if at == first+manyEntries {
 			return r.searchBlock(b, at)
@@ -275,6 +280,26 @@ func (r *Reader) readBlock(b *cursor, first int) error {
 		}
 	}
 	return nil
+}
+
+// verifyAtOnce copies a series' first stretch of entries in the window, so that the block's window has those when they are read.
+// Runs of histograms are short. If they were copied one by one, each would repeat a part of the last, and the window would grow many times.
+func (r *Reader) verifyAtOnce(b *cursor, first int) error {
+	from, through := -1, -1
+	for at := first; at >= 0 && at < first+manyEntries; at = b.nextEntry(at) {
+		if mint, maxt := b.entries.At(at).times(b.day); mint <= r.MaxT && r.MinT <= maxt {
+			if through = at; from < 0 {
+				from = at
+			}
+		} else if from >= 0 {
+			break
+		}
+	}
+	if from == through {
+		return nil
+	}
+	_, err := r.verified(b, b.unchecked(from, through))
+	return err
 }
 
 // searchBlock is readBlock for the rest of a series' entries, if it has many. Each sample that is

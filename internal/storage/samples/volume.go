@@ -39,14 +39,15 @@ func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int
 	for i := range looked {
 		id := ids[(2*i+1)*len(ids)/(2*looked)]
 		var one Volume
-		for b := range v.blocksIn(mint, maxt) {
+		first, last, alive := v.spans.get(id)
+		for b := range v.blocksIn(max(mint, first), min(maxt, last)) {
 			own := *b
 			own.estimate(&one, id, mint, maxt, v.cellsOf(b.block) != nil)
 		}
 		for _, h := range v.heads {
 			h.estimate(&one, id, mint, maxt)
 		}
-		if first, last, alive := v.spans.get(id); alive && one.Histograms > 0 {
+		if alive && one.Histograms > 0 {
 			one.Lived = share(mint, maxt, first, last)
 		}
 		all.Add(one, float64(len(ids))/float64(looked))
