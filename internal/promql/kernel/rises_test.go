@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -87,4 +88,26 @@ func FuzzSeams(f *testing.F) {
 			checkSeams(t, &w, seed*0x9e3779b97f4a7c15+i)
 		}
 	})
+}
+
+func TestWindowsThatHaveAllOfASeries(t *testing.T) {
+	var w Scratch
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		ts, vs := chunktest.Counter(rng, now+rng.Int64N(1e6), 1+rng.IntN(8))
+		if n := min(1+rng.IntN(4), len(ts)); seed%4 == 0 {
+			ts, vs = ts[:n], vs[:n]
+		}
+		at := Windows{Grid: steps.Range(now-60*minute, now+day, 5*minute), Width: 12 * 60 * minute}
+		s := tabulate(rng, ts, vs, chunk.WholeCells)
+		if length := ts[len(ts)-1] - ts[0]; seed%2 == 0 { // many edges are within a gap of the samples
+			at = Windows{Grid: steps.Range(ts[0]+length-minute, ts[0]+length+6*minute, 1700), Width: length + chunktest.Pick[int64](rng, minute, 5*minute)}
+			s = chunktest.Series(rng, ts, vs)
+		}
+		for _, name := range []string{"rate", "delta"} {
+			row := make([]float64, at.Len)
+			Lookup(name)(&w, s, &at, row)
+			fixture{}.add("x", ts, vs).requireSame(t, fmt.Sprintf("%s(x[%dms])", name, at.Width), at.Grid, at.Width, row)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package mapped
 
 import (
 	"os"
-	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,14 +12,15 @@ func populate(b []byte) { _ = unix.Madvise(b, unix.MADV_POPULATE_READ) }
 
 func preferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) } // only a hint
 
-// resident reports whether all of b is in the page cache. Asking is far cheaper than to populate what is there.
-func resident(b []byte) bool {
-	var pages [256]byte
-	for part := range slices.Chunk(b, len(pages)*os.Getpagesize()) {
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))
-		if errno != 0 || slices.ContainsFunc(pages[:(len(part)-1)/os.Getpagesize()+1], func(page byte) bool { return page&1 == 0 }) {
-			return false
-		}
+// residentPages returns a bit for each of up to askedPages that is all in the page cache. Asking is far cheaper than to populate what is there.
+func residentPages(b []byte) uint64 {
+	var small [askedPages * pageSize / 4096]byte
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), uintptr(unsafe.Pointer(&small[0]))); errno != 0 {
+		return 0
 	}
-	return true
+	found := uint64(1)<<((len(b)+pageSize-1)/pageSize) - 1
+	for at := 0; at < len(b); at += min(os.Getpagesize(), pageSize) {
+		found &^= uint64(^small[at/os.Getpagesize()]&1) << (at / pageSize)
+	}
+	return found
 }

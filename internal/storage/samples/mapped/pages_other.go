@@ -6,4 +6,4 @@ func populate([]byte) {}
 
 func preferHugePages([]byte) {}
 
-func resident([]byte) bool { return false }
+func residentPages([]byte) uint64 { return 0 }

@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A ReadAhead brings parts of files into memory before they are read, and nothing around them.
+// A ReadAhead brings parts of files into memory before they are read. It brings nothing around
+// them, except ahead of a scan: see pageRange.extend.
 //
 // Page faults would fetch the parts one after another, and a goroutine that waits
 // for a fault keeps its processor from all others. A ReadAhead has the disk work
@@ -46,9 +47,11 @@ func (r *ReadAhead) Wait() {
 	var w wait
 	waits.Store(w.renew(), nil)
 	defer waits.Delete(&w)
-	for i, e := range r.wanted {
+	for i := range r.wanted {
 		w.renew()
-		if r.wanted[i].cold = !resident(e.file.pageBytes(e.from, e.to)); r.wanted[i].cold {
+		if e := &r.wanted[i]; !e.file.findResident(e.from, e.to) {
+			e.cold = true
+			e.extend()
 			e.file.request(e.from, e.to)
 		}
 	}
@@ -63,6 +66,39 @@ func (r *ReadAhead) Wait() {
 	}
 	clear(r.wanted)
 	r.wanted = r.wanted[:0]
+}
+
+// extend adds as many pages as are in memory just before e, up to a limit. A scan asks for a few pages at a time, in order, and each
+// request costs the kernel far more than a page does. So one that has come this far gets more at once.
+func (e *pageRange) extend() {
+	const fewest, most = 4, 16
+	f, behind := e.file, uint(0)
+	for behind < min(most, e.from) && f.ready.has(e.from-1-behind) {
+		behind++
+	}
+	for end := min(e.to+behind, f.pages()); behind >= fewest && e.to < end && !f.ready.has(e.to); {
+		e.to++
+	}
+}
+
+func (f *File) pages() uint { return uint(len(f.body)+pageSize-1) / pageSize }
+
+// askedPages is how many the kernel is asked about at once, which costs little more than one.
+const askedPages = 16
+
+// findResident reports whether some pages are all in the page cache. It notes that of those around them too.
+func (f *File) findResident(from, to uint) bool {
+	for page := from; page < to; page++ {
+		if f.ready.has(page) {
+			continue
+		}
+		first := page / askedPages * askedPages
+		found := residentPages(f.pageBytes(first, first+askedPages))
+		if f.ready[first/64].Or(found << (first % 64)); found>>(page-first)&1 == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // A wait is one reader's, for the disk. It began, or was last answered, so long after began.

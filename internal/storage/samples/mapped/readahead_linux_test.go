@@ -57,3 +57,35 @@ func TestOnlyWhatIsWantedIsRead(t *testing.T) {
 	require.Zero(t, readAhead(0), "pages that are believed to be in memory cost no call")
 	require.InDelta(t, wanted, readAhead(1), leeway)
 }
+
+func TestAScanGetsALittleMoreThanItWants(t *testing.T) {
+	const scanned, most = 100, 16 // pages
+	if os.Getpagesize() > pageSize {
+		t.Skip("the kernel's pages are larger than ours")
+	}
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, Write(path, "test", make([]byte, 400*pageSize)))
+	f, err := Open(path, "test", 1)
+	require.NoError(t, err)
+	defer f.Release()
+	evict(t, f)
+	var r ReadAhead
+	waits := 0
+	read := func(page int) {
+		r.Want(f, f.Section(0)[page*pageSize:][:pageSize])
+		waits += len(r.wanted)
+		r.Wait()
+	}
+
+	for page := 200; page < 400; page += 2 {
+		read(page)
+	}
+	require.Equal(t, 100, waits, "pages that lie apart come one by one")
+	before := inMemory(t, f)
+	waits = 0
+	for page := range scanned {
+		read(page)
+	}
+	require.Less(t, waits, scanned/5)
+	require.InDelta(t, (scanned+most/2)*pageSize, inMemory(t, f)-before, most/2*pageSize)
+}
