@@ -111,3 +111,31 @@ func TestWindowsThatHaveAllOfASeries(t *testing.T) {
 		}
 	}
 }
+
+// One cell has twice the usual scrapes, two of them within a lead of its end. If it is cut, neither table knows that.
+func TestTwoTablesShareACrowdedCell(t *testing.T) {
+	var ts []int64
+	var vs []float64
+	for at := int64(now - 1000); at < now+40*minute; at += 30_000 {
+		if now+15*minute < at && at < now+20*minute {
+			ts, vs = append(ts, at-10_000), append(vs, float64(1000+len(vs)))
+		}
+		ts, vs = append(ts, at), append(vs, float64(1000+len(vs)))
+	}
+	data, checked := fixture{}.add("x", ts, vs), map[int64]int{}
+	for cut := 1; cut < len(ts); cut++ {
+		first, firstReach := tableOf(ts[:cut], vs[:cut])
+		second, secondReach := tableOf(ts[cut:], vs[cut:])
+		for _, lead := range []int64{0, 15_000} {
+			if min(firstReach, secondReach) < chunk.WholeCells+chunk.Reach(lead) {
+				continue
+			}
+			at := Windows{Grid: steps.Range(now, now+45*minute, 5*minute), Width: 5*minute + lead}
+			row := make([]float64, at.Len)
+			Lookup("rate")(new(Scratch), &chunk.Series{Tables: []chunk.Chunk{first, second}}, &at, row)
+			data.requireSame(t, fmt.Sprintf("rate(x[%dms])", at.Width), at.Grid, 1, row)
+			checked[lead]++
+		}
+	}
+	require.Len(t, checked, 2)
+}
