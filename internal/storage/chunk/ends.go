@@ -91,6 +91,16 @@ func (e *Ends) Overlaps(mint, maxt int64) bool {
 // Window returns the first and the last millisecond of a step's window. It is empty if mint > maxt.
 func (e *Ends) Window(step int) (mint, maxt int64) { return e.windows[step].mint, e.windows[step].maxt }
 
+// Precedes reports whether all that has been added to series i is earlier than t.
+func (e *Ends) Precedes(i int, t int64) bool {
+	for step, w := range e.windows {
+		if at := i*len(e.windows) + step; e.Last.Rank[at] >= 0 && w.maxt+e.Last.T[at] >= t {
+			return false
+		}
+	}
+	return true
+}
+
 // Skip marks a series that has something other than floats.
 func (e *Ends) Skip(i int) { e.Skipped[i] = true }
 

@@ -25,6 +25,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	}
 	r.locate(ids, reach, e.Overlaps)
 	r.ahead.Wait()
+	r.prefetchRecords(ids)
 	added := 0
 	addTablesBefore := func(place int) (err error) {
 		for ; added < len(cells) && cells[added].first.place < place && err == nil; added++ {
@@ -49,7 +50,9 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	if err := addTablesBefore(len(r.cursors)); err != nil {
 		return err
 	}
-	r.prefetchRecords(ids)
+	if err := r.addShownEnds(ids, e); err != nil {
+		return err
+	}
 	for i, h := range r.slotHeads {
 		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
 			return err

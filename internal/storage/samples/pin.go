@@ -176,10 +176,14 @@ func (r *Reader) applyPin(id ID) error {
 		r.wantsRuns = true
 		return r.Read(id)
 	}
-	slices.SortFunc(r.hidden, func(a, b timeRange) int { return cmp.Compare(a.from, b.from) })
+	r.sortHidden()
 	r.hideFloats()
 	r.hideHistograms()
 	return nil
+}
+
+func (r *Reader) sortHidden() {
+	slices.SortFunc(r.hidden, func(a, b timeRange) int { return cmp.Compare(a.from, b.from) })
 }
 
 func (r *Reader) hideFloats() {
@@ -221,12 +225,52 @@ func (r *Reader) hideHistograms() {
 	r.runs = slices.DeleteFunc(r.runs, func(run native.Run) bool { return run.Len() == 0 })
 }
 
-// skipHidden leaves to Read those of a batch of series that have got samples since the view's pin.
+// addShownEnds adds what the heads have of those of a located batch that have got samples since the view's pin, less those samples.
+// The later a read runs, the more such series it meets, so they must not cost much more. It takes them out of r.slots, and lists them in r.shown.
+func (r *Reader) addShownEnds(ids []ID, e *chunk.Ends) error {
+	if r.shown = r.shown[:0]; !r.mayHide() {
+		return nil
+	}
+	for i, id := range ids {
+		if err := r.findHidden(id); err != nil {
+			return err
+		}
+		if len(r.hidden) == 0 {
+			continue
+		}
+		r.clear()
+		for j, h := range r.slotHeads {
+			if err := h.read(id, r); err != nil {
+				return err
+			}
+			r.slots[j*len(ids)+i] = nil
+		}
+		if err := r.findHidden(id); err != nil { // More may have come meanwhile.
+			return err
+		}
+		r.sortHidden()
+		if r.shown = append(r.shown, i); len(r.runs) > 0 || !e.Precedes(i, r.hidden[0].from) {
+			e.Skip(i)
+			continue
+		}
+		r.sortFloats()
+		r.hideFloats()
+		e.AddSamples(i, r.T, r.V)
+	}
+	return nil
+}
+
+// skipHidden leaves to Read any others of the batch that have got such samples by now.
 func (r *Reader) skipHidden(ids []ID, e *chunk.Ends) error {
 	if !r.mayHide() {
 		return nil
 	}
+	shown := r.shown
 	for i, id := range ids {
+		if len(shown) > 0 && shown[0] == i {
+			shown = shown[1:]
+			continue
+		}
 		if err := r.findHidden(id); err != nil {
 			return err
 		}

@@ -48,6 +48,7 @@ type Reader struct {
 	touched      bool        // something may have been written into it since the pin
 	checkedEdits uint64      // undoList.edits when that was last checked
 	hidden       []timeRange // see findHidden
+	shown        []int       // see addShownEnds
 
 	// These are scratch space for a batch of series.
 	ahead     mapped.ReadAhead

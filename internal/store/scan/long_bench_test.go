@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,8 @@ import (
 var seeded = flag.String("seeded", "", "a folder in which BenchmarkPanels keeps its shards for the next run")
 
 var evict = flag.Int("evict", 0, "MiB to write before each operation of BenchmarkPanels, so that it finds the processor's caches as a busy store does")
+
+var pinAge = flag.Duration("pin-age", time.Second, "how much of the heads' samples has come after the pins of BenchmarkPanels")
 
 // seededCluster has six shards of the lab's `medium` or `slice`, which are too many for the processor's caches.
 // The seeder writes them up to the first of some times. From there to each next one they get a block, and then a head.
@@ -63,7 +66,14 @@ func seededCluster(b *testing.B, name string, spec dataset.Spec, flushes ...int6
 		}
 	}
 	if last := flushes[len(flushes)-1]; last < benchEnd {
-		appendFloats(b, c, len(t.Shards), fleet, last+1, benchEnd)
+		pin := benchEnd - pinAge.Milliseconds()
+		appendFloats(b, c, len(t.Shards), fleet, last+1, pin)
+		for i := range c.Shards {
+			shard := &c.Shards[i]
+			shard.Pin = shard.Samples.Checkpoint().Applied + 1
+			shard.Samples.BeginEntry(shard.Pin + 1)
+		}
+		appendFloats(b, c, len(t.Shards), fleet, pin+1, benchEnd)
 	}
 	return c
 }
@@ -138,6 +148,7 @@ func BenchmarkPanels(b *testing.B) {
 	run("live", dataset.Spec{}, []int64{benchEnd - 64*minute, benchEnd - 18*minute, benchEnd - 2*minute},
 		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
 		panel{"twin", `sum by (region) (rate(http_requests_total[10m15s]))`, 7 * day, 10 * minute, 0},
+		panel{"now", flagship, 0, 0, 0},
 		panel{"quarter", `sum by (region) (rate(http_requests_total[1m]))`, 15 * minute, minute / 4, 0},
 		panel{"hour", `sum by (region) (rate(http_requests_total[1m]))`, hour, minute / 4, 0},
 		panel{"six_hours", flagship, 6 * hour, minute / 2, 0},
