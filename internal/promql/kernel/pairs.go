@@ -70,20 +70,6 @@ type pairedRates struct {
 	reach float64
 }
 
-// reset leaves the timing of even windows in s.
-func (r *pairedRates) reset(p *chunk.Pairs, x *extrapolation, s *timing) {
-	// No window is extrapolated by over 1.1 gaps at its start, and none has four gaps fewer than another. NaN is below nothing.
-	gaps := int64(p.Last.Slots[0] - p.First.Slots[0])
-	r.first, r.last, r.width, r.seconds, r.factor, r.reach = &p.First, &p.Last, x.width, x.seconds, 0, math.NaN()
-	if x.kind&counter != 0 {
-		r.reach = float64(max(gaps-3, 1)) / 2
-	}
-	if p.Even {
-		x.measure(s, -int64(p.First.Ages[0]), int64(p.Last.Ages[0]), gaps)
-		r.factor = s.factor
-	}
-}
-
 // extrapolatePaired is rate, increase and delta.
 func extrapolatePaired(kind int64) func(*chunk.Pairs, steps.Grid, int64, []float64) {
 	return func(p *chunk.Pairs, g steps.Grid, width int64, out []float64) {
@@ -96,14 +82,19 @@ func extrapolatePaired(kind int64) func(*chunk.Pairs, steps.Grid, int64, []float
 				out[i] = x.stretch(&s, pair.FirstT-(g.At(i)-width), g.At(i)-pair.LastT, pair.Gaps, pair.FirstV, pair.Change)
 			}
 		}
-		if inside := out[p.From:p.To]; p.Flat {
-			clear(inside)
-		} else {
-			var r pairedRates
-			r.reset(p, &x, &s)
-			for i := r.fill(0, inside); i < len(inside); i = r.fill(i+1, inside) {
-				one(p.From + i)
-			}
+		// No window is extrapolated by over 1.1 gaps at its start, and none has four gaps fewer than another. NaN is below nothing.
+		gaps := int64(p.Last.Slots[0] - p.First.Slots[0])
+		r := pairedRates{first: &p.First, last: &p.Last, width: width, seconds: x.seconds, reach: math.NaN()}
+		if kind&counter != 0 {
+			r.reach = float64(max(gaps-3, 1)) / 2
+		}
+		if p.Even {
+			x.measure(&s, -int64(p.First.Ages[0]), int64(p.Last.Ages[0]), gaps)
+			r.factor = s.factor
+		}
+		inside := out[p.From:p.To]
+		for i := r.fill(0, inside); i < len(inside); i = r.fill(i+1, inside) {
+			one(p.From + i)
 		}
 		for _, odd := range p.Odd {
 			for i := odd.From; i < odd.To; i++ {
@@ -149,11 +140,7 @@ func (r *pairedRates) fillPortable(from int, out []float64) int {
 // lastChangePaired is irate and idelta.
 func lastChangePaired(kind int64) func(*chunk.Pairs, steps.Grid, int64, []float64) {
 	return func(p *chunk.Pairs, _ steps.Grid, _ int64, out []float64) {
-		if inside := out[p.From:p.To]; p.Flat {
-			clear(inside)
-		} else {
-			lastChanges(kind, p, inside)
-		}
+		lastChanges(kind, p, out[p.From:p.To])
 		var pair chunk.Pair
 		for _, odd := range p.Odd {
 			for i := odd.From; i < odd.To; i++ {

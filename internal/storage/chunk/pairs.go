@@ -26,8 +26,6 @@ type Pairs struct {
 	First, Last Side
 	// Even says that all those windows have the same Ages and the same distance between their Slots, and only the first has them listed.
 	Even bool
-	// Flat says that the series never changes. Each of those windows then has the samples that were asked for, but they are not listed.
-	Flat bool
 	// Odd has the windows that must be asked for one by one: those outside From and To, and those whose
 	// items mean nothing, because of a hole or a drop. Its ranges may overlap.
 	Odd []Range
@@ -91,9 +89,6 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 	}
 	if !p.findFlaws(choice == WithDrops) || !p.findOdd() {
 		return false
-	}
-	if p.Flat = choice != Newest && width >= 2*p.interval+p.spread && p.isFlat(); p.Flat {
-		return true
 	}
 	multiple := g.Step%p.interval == 0
 	if p.Even = multiple && p.spread == 0; !p.Even {

@@ -197,19 +197,6 @@ func (p *strip) findFlaws(drops bool) bool {
 	return true
 }
 
-// isFlat reports, from the runs' headers, whether all samples have one finite value. Many counters of errors do for hours.
-func (p *strip) isFlat() bool {
-	first := &p.pieces[0]
-	for i := range p.pieces {
-		c := &p.pieces[i]
-		if len(c.values.planes) > 0 || c.values.anchors.width > 0 || c.last != first.last || c.divisor != first.divisor {
-			return false
-		}
-	}
-	v := toFloat(first.last, first.divisor)
-	return first.divisor != 0 && !slices.ContainsFunc(p.loose, func(s looseSample) bool { return math.Float64bits(s.v) != math.Float64bits(v) && !isStale(s.v) })
-}
-
 // skip makes holes of the slots from one up to, but not including, another.
 func (p *strip) skip(from, to int) {
 	for ; from < to; from++ {
