@@ -39,7 +39,7 @@ func relabelled(samples []promql.Sample, edit func(*labels.Builder)) []promql.Sa
 }
 
 func newTenancy(t *testing.T, g generator, seed uint64) *tenancy {
-	c := &tenancy{Cluster: querytest.New(t, 1+g.IntN(5), seed), scopes: []tenant.Scope{{}}, seen: map[tenant.Scope][]promql.Sample{}}
+	c := &tenancy{Cluster: querytest.New(t, 3+g.IntN(5), seed), scopes: []tenant.Scope{{}}, seen: map[tenant.Scope][]promql.Sample{}}
 	c.Limits.Thresholds, c.Sharer = lowThresholds(g.Rand), root.NewSharer(1, 1<<30, nil)
 	for _, names := range []string{heir, "a", "b.c", "bxc|a", "a|b.c|" + heir, "nobody"} {
 		scope, err := tenant.Parse(names, heir)
@@ -101,7 +101,7 @@ func TestEachTenantGetsTheAnswersOfItsOwnPrometheus(t *testing.T) {
 		for _, text := range []string{
 			`forged`, `{__tenant_id__="a"}`, `count by (__tenant_id__) ({job=~".+", __tenant_id__!~"b.*"})`, `{original___tenant_id__=~"a|b"}`, `forged{__tenant_id__=""}`,
 			`{__fanout_tenant__="a"}`, `count by (__fanout_tenant__) ({job=~".+", __fanout_tenant__=""})`, `sum by (original___tenant_id__) (forged)`,
-			`sum(bare or vector(1))`, `absent(nothing)`, `forged / ignoring (__tenant_id__) forged{__tenant_id__="a"}`,
+			`sum(bare or vector(1))`, `count({__name__=~"bare|forged"} or vector(1))`, `absent(nothing)`, `forged / ignoring (__tenant_id__) forged{__tenant_id__="a"}`,
 		} {
 			queries = append(queries, suite.Query{Text: text, Start: g.origin, End: g.origin + dataSpan, Step: 60_000})
 		}

@@ -1,0 +1,54 @@
+package rulestore
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestACopyFollowsAnyEdits(t *testing.T) {
+	random, want := rand.New(rand.NewPCG(1, 2)), map[[3]string]string{}
+	pick := func(from ...string) string { return from[random.IntN(len(from))] }
+	var state, copied *State
+	for range 3000 {
+		owner, namespace, name, text := pick("", "a", "ab"), pick("b", "bb"), pick("", "b", "c", "d", "e"), pick("", "1", "2", "3")
+		if name == "" {
+			text = ""
+		}
+		state, _ = state.Apply(&Edit{Group: NewGroup(owner, namespace, name, []byte(text)), MostBytes: 1000})
+		maps.DeleteFunc(want, func(k [3]string, _ string) bool {
+			return k[0] == owner && k[1] == namespace && (name == "" || k[2] == name)
+		})
+		if text != "" {
+			want[[3]string{owner, namespace, name}] = text
+		}
+		if random.IntN(3) > 0 {
+			continue
+		}
+		var err error
+		copied, err = copied.Update(func(r *Request) (*Reply, error) { return state.Answer(r), nil })
+		require.NoError(t, err)
+		got := map[[3]string]string{}
+		for _, g := range copied.GetGroups() {
+			got[[3]string{g.Owner, g.Namespace, g.Name}] = string(g.Text)
+		}
+		require.Equal(t, want, got)
+	}
+}
+
+func TestALimitRefusesOnlyAnEditThatTakesMoreRoom(t *testing.T) {
+	var full *State
+	for i := range 3 {
+		full, _ = full.Apply(&Edit{Group: NewGroup("a", "n", fmt.Sprint(i), []byte("text")), MostBytes: 1000})
+	}
+	for _, c := range []struct {
+		owner, name, text     string
+		overGroups, overBytes bool
+	}{{"a", "0", "same", false, false}, {"a", "0", "", false, false}, {"a", "0", "longer", false, true}, {"a", "new", "x", true, true}, {"b", "new", "x", false, true}} {
+		next, reply := full.Apply(&Edit{Group: NewGroup(c.owner, "n", c.name, []byte(c.text)), MostGroups: 1, MostBytes: 1})
+		require.Equal(t, []bool{c.overGroups, c.overBytes, c.overBytes}, []bool{reply.OverGroups, reply.OverBytes, next == full}, c)
+	}
+}
