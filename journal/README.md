@@ -232,6 +232,7 @@ Add a line here for each new entry; a test checks that.
 | [192](192-show-no-tenant-series-of-unknown-owner.md) | Show no tenant the series of an unknown owner |
 | [285](285-a-tenant-is-a-hidden-label-and-a-scope.md) | A tenant is a hidden label in storage, and a scope everywhere else |
 | [286](286-let-query-nodes-hold-tenants-to-their-limits.md) | Let query nodes hold tenants to their limits |
+| [287](287-hold-back-a-surge-by-the-other-tenants-latency.md) | Hold back a tenant's surge of reads by the other tenants' latency |
 | [288](288-keep-loaded-rule-groups-in-the-first-shard.md) | Keep loaded rule groups in the first shard |
 | [162](162-notice-otlp-senders-by-their-resource.md) | Two OTLP senders of one series are noticed by their resource |
 | [165](165-follow-people-through-grafana.md) | Follow people through Grafana |

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -41,6 +42,7 @@ func relabelled(samples []promql.Sample, edit func(*labels.Builder)) []promql.Sa
 func newTenancy(t *testing.T, g generator, seed uint64) *tenancy {
 	c := &tenancy{Cluster: querytest.New(t, 3+g.IntN(5), seed), scopes: []tenant.Scope{{}}, seen: map[tenant.Scope][]promql.Sample{}}
 	c.Limits.Thresholds, c.Sharer = lowThresholds(g.Rand), root.NewSharer(1, 1<<30, nil)
+	c.Skipper = root.NewSkipper(1)
 	for _, names := range []string{heir, "a", "b.c", "bxc|a", "a|b.c|" + heir, "nobody"} {
 		scope, err := tenant.Parse(names, heir)
 		require.NoError(t, err)
@@ -114,6 +116,9 @@ func TestEachTenantGetsTheAnswersOfItsOwnPrometheus(t *testing.T) {
 			c.loadLate()
 			for _, q := range queries {
 				for _, c.Options.Tenants = range c.scopes {
+					if len(c.seen[c.Options.Tenants]) == 0 && strings.Contains(q.Text, "absent") && strings.Contains(q.Text, "{") {
+						continue // A Prometheus without any sample does not sort the matchers. See plan.orderAbsentMatchers.
+					}
 					answer, err := c.Ask(q)
 					v, problem := judges[c.Options.Tenants].check(q, answer, err)
 					require.NoError(t, problem, "seed %d, tenants %q: %+v", seed, c.Options.Tenants, q)
