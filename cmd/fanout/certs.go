@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ func certsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Issued %d, and kept %d. Give each node its own file, and no other, as --credentials FILE.\nKeep %s secret and off the nodes: it is needed only to add more.\n",
+		fmt.Printf("Issued %d, and kept %d. Give each node its own file, and no other, as --credentials FILE.\nKeep %s secret and off the nodes: it is needed only to add more, and to sign topologies.\n",
 			len(issued), len(t.Nodes)-len(issued), certs.AuthorityIn(*out))
 		return nil
 	}
@@ -61,7 +62,7 @@ func (f *nodeFlags) identity(cluster string, self topology.Node, address string)
 	case !f.insecure && address != "" && !isLoopback(address):
 		return id, fmt.Errorf("%s is not a loopback address, and without credentials whoever reaches it can read, change and destroy all data. "+
 			"Run `fanout certs --topology %s --out DIR` once for the cluster, and start this node with --credentials %s; or accept the risk with --insecure",
-			address, f.topology, certs.FileIn("DIR", self.Name))
+			address, cmp.Or(f.topology, "FILE"), certs.FileIn("DIR", self.Name))
 	}
 	return id, nil
 }

@@ -24,11 +24,23 @@ import (
 
 // withClient adds the flags that reach a query node, and hands run a client of it.
 func withClient(cmd *kingpin.CmdClause, run func(context.Context, *client.Client) error) func(context.Context) error {
+	return withClientAt(cmd, cmd.Flag("url", "A query node.").Envar("FANOUT_URL").Default("http://127.0.0.1:9090"), run)
+}
+
+// withOptionalClient is withClient for a command that reaches no cluster unless --url is given. The client is then nil.
+func withOptionalClient(cmd *kingpin.CmdClause, help string, run func(context.Context, *client.Client) error) func(context.Context) error {
+	return withClientAt(cmd, cmd.Flag("url", help).PlaceHolder("URL"), run)
+}
+
+func withClientAt(cmd *kingpin.CmdClause, urlFlag *kingpin.FlagClause, run func(context.Context, *client.Client) error) func(context.Context) error {
 	var base *url.URL
 	var file string
-	cmd.Flag("url", "A query node.").Envar("FANOUT_URL").Default("http://127.0.0.1:9090").SetValue(parsed(&base, typed.APIURL))
+	urlFlag.SetValue(parsed(&base, typed.APIURL))
 	cmd.Flag("http.config.file", "Credentials and TLS settings, in promtool's format.").PlaceHolder("FILE").SetValue(optional(&file, typed.Path))
 	return func(ctx context.Context) error {
+		if base == nil {
+			return run(ctx, nil)
+		}
 		sender, err := httpClient(file)
 		if err != nil {
 			return fmt.Errorf("--http.config.file: %w", err)

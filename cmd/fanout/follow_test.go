@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/spread"
 )
 
 func TestATopologyFileThatCouldNotBeReadIsTriedAgain(t *testing.T) {
@@ -17,11 +18,11 @@ func TestATopologyFileThatCouldNotBeReadIsTriedAgain(t *testing.T) {
 	n := &node{nodeFlags: new(nodeFlags), log: slog.New(slog.DiscardHandler)}
 	n.current.Store(new(topology.Topology))
 	n.topology = dir // not even root can read a folder
-	require.Nil(t, n.followTopology(nil, nil))
+	require.Nil(t, n.followTopology(nil))
 
 	n.topology = filepath.Join(dir, "topology.yaml")
 	require.NoError(t, os.WriteFile(n.topology, []byte("nonsense"), 0o644))
-	require.NotNil(t, n.followTopology(nil, nil), "one that is wrong is reported once")
+	require.NotNil(t, n.followTopology(nil), "one that is wrong is reported once")
 }
 
 func TestAStoreKeepsItsTopologyIfTheNextGivesItMoreReplicasThanFit(t *testing.T) {
@@ -37,8 +38,9 @@ func TestAStoreKeepsItsTopologyIfTheNextGivesItMoreReplicasThanFit(t *testing.T)
 	n := &node{nodeFlags: &nodeFlags{memory: leastMemory}}
 	n.name, n.topology = old.Shards[0][0], filepath.Join(t.TempDir(), "topology.yaml")
 	n.current.Store(old)
+	n.keeper = spread.New(spread.Config{Topology: old, Check: n.checkRoomFor, Adopt: n.adoptTopology})
 	require.NoError(t, n.checkRoomFor(old))
 	require.NoError(t, next.Save(n.topology))
-	require.ErrorContains(t, n.reloadTopology(nil), "--memory-limit 75MiB or more")
+	require.ErrorContains(t, n.reloadTopology(), "--memory-limit 75MiB or more")
 	require.Same(t, old, n.current.Load())
 }

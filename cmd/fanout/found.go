@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
-	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
+	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
@@ -39,7 +39,17 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("shards", "The number of shards to begin with. `fanout rebalance` splits them as the cluster grows.").
 		PlaceHolder("STORES").SetValue(count{&shards, 1})
 
-	return func(context.Context) error {
+	return withOptionalClient(cmd, "In place of the other flags: a query node, whose topology is printed.", func(ctx context.Context, c *client.Client) error {
+		if c != nil {
+			if release != "" || len(stores)+len(queries)+storePods+queryPods+shards > 0 {
+				return errors.New("--url prints a running cluster's topology, so it goes with no flag that describes a new one")
+			}
+			t, err := runningTopology(ctx, c)
+			if err == nil {
+				_, err = os.Stdout.Write(t.Text())
+			}
+			return err
+		}
 		if shards > topology.MaxShards {
 			return fmt.Errorf("--shards: a cluster may have at most %d", topology.MaxShards)
 		}
@@ -66,8 +76,9 @@ func topologyCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		t.Record(nil)
-		return yaml.NewEncoder(os.Stdout).Encode(t)
-	}
+		_, err = os.Stdout.Write(t.Text())
+		return err
+	})
 }
 
 func hostTopology(stores, queries []string) (*topology.Topology, error) {
@@ -132,6 +143,7 @@ func checkAddressesDiffer(nodes []topology.Node) error {
 func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var id identityFlags
 	id.add(cmd)
+	cmd.Flag("topology", "The new cluster's topology.").PlaceHolder("FILE").Required().SetValue(parsed(&id.topology, typed.Path))
 	var marker string
 	cmd.Flag("only-if", "For a step that runs before every start: succeed and do nothing, unless this file exists and the folder is empty.").
 		PlaceHolder("FILE").SetValue(parsed(&marker, typed.Path))

@@ -25,12 +25,13 @@ var commands = []struct {
 	define     command
 }{
 	{"up", "Run a whole cluster on this machine.", upCommand},
-	{"topology", "Print the topology of a new cluster on several machines.", topologyCommand},
+	{"topology", "Print the topology of a new cluster on several machines, or that of a running one.", topologyCommand},
 	{"certs", "Make the credentials with which nodes prove to each other who they are.", certsCommand},
 	{"init", "Prepare a store's data folder, once, when its cluster is new.", initCommand},
 	{"store", "Run a store, which holds replicas of shards.", storeCommand},
 	{"query", "Run a query node, which serves the HTTP API.", queryCommand},
 	{"rebalance", "Add or retire stores in a topology, and spread the shards over them, splitting some if need be.", rebalanceCommand},
+	{"spread", "Hand a topology to one node of a running cluster, which gives it to all the others.", spreadCommand},
 	{"resize", "Grow or shrink the cluster that `fanout up` runs, while it serves.", resizeCommand},
 	{"recover", "Make a shard that has stopped go on from the data that its running stores have. It is refused while the shard has a leader, and while any store of the topology does not answer. " + recoverRisk, recoverCommand},
 	{"status", "Show stores, shards and their lag. It fails unless a store can safely be restarted.", statusCommand},

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/internal/cluster/spread"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
@@ -39,7 +41,6 @@ type identityFlags struct {
 
 func (f *identityFlags) add(cmd flagger) {
 	cmd.Flag("name", "This node's name in the topology.").Required().StringVar(&f.name)
-	cmd.Flag("topology", "The cluster's topology. A running node follows it when its version rises.").PlaceHolder("FILE").Required().SetValue(parsed(&f.topology, typed.Path))
 	cmd.Flag("data", "This node's data folder.").PlaceHolder("DIR").Required().SetValue(parsed(&f.data, typed.Path))
 }
 
@@ -48,11 +49,16 @@ func (f *identityFlags) load(role topology.Role) (*topology.Topology, topology.N
 	if err != nil {
 		return nil, topology.Node{}, err
 	}
+	self, err := f.find(role, t)
+	return t, self, err
+}
+
+func (f *identityFlags) find(role topology.Role, t *topology.Topology) (topology.Node, error) {
 	self, ok := t.Node(f.name)
 	if !ok || self.Role != role {
-		return nil, self, fmt.Errorf("%s has no %s node named %q: check --name", f.topology, role, f.name)
+		return self, fmt.Errorf("version %d of the topology has no %s node named %q: check --name", t.Version, role, f.name)
 	}
-	return t, self, nil
+	return self, nil
 }
 
 func (f *identityFlags) lockData() (io.Closer, error) {
@@ -67,6 +73,8 @@ type nodeFlags struct {
 	identityFlags
 	commonFlags
 	credentialFlags
+	join              []string
+	enableTopology    bool // on a query node
 	listen, rpcListen string
 	webConfig         string
 	externalPath      string // of a query node's --web.external-url
@@ -77,6 +85,8 @@ type nodeFlags struct {
 
 func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	f.identityFlags.add(cmd)
+	cmd.Flag("topology", "The cluster's topology. A running node follows it when its version rises, and ignores it once it has been handed a newer one.").PlaceHolder("FILE").SetValue(optional(&f.topology, typed.Path))
+	cmd.Flag("join", "In place of --topology: the RPC address of a running node, which supplies it (port 9195 unless given). May be repeated.").PlaceHolder("HOST[:PORT]").SetValue(list(&f.join, typed.List(rpcAddress)))
 	cmd.Flag("listen", "Where HTTP is served, if not at the topology's address.").PlaceHolder("HOST:PORT").SetValue(optional(&f.listen, typed.ListenAddress))
 	cmd.Flag("rpc-listen", "Where other nodes are served, if not at the topology's address.").PlaceHolder("HOST:PORT").SetValue(optional(&f.rpcListen, typed.ListenAddress))
 	cmd.Flag("memory-limit", "The most memory that this node uses, page cache aside. By default, half of the machine's or cgroup's.").PlaceHolder("SIZE").SetValue(&f.memory)
@@ -95,6 +105,7 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 type node struct {
 	*nodeFlags
 	current     atomic.Pointer[topology.Topology]
+	keeper      *spread.Keeper // makes every change of current
 	log         *slog.Logger
 	registry    *prometheus.Registry
 	pool        *budget.Pool
@@ -124,11 +135,15 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	// Operators send SIGHUP to reload a program. A node follows its topology, web config and
 	// certificates without that, and must not die of it.
 	signal.Ignore(syscall.SIGHUP)
-	t, self, err := f.load(role)
+	log := f.logger().With("node", f.name)
+	t, handed, err := f.firstTopology(ctx, role, log)
 	if err != nil {
 		return err
 	}
-	log := f.logger().With("node", f.name)
+	self, err := f.find(role, t)
+	if err != nil {
+		return err
+	}
 	webGate, err := gate.Open(f.webConfig, log)
 	if err != nil {
 		return fmt.Errorf("--web.config.file: %w", err)
@@ -166,6 +181,11 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	if err := n.limitResources(role); err != nil {
 		return err
 	}
+	n.keeper = spread.New(spread.Config{
+		Name: f.name, Dir: f.data, Credentials: id.Credentials, Topology: t, Handed: handed,
+		Check: n.checkRoomFor, Adopt: n.adoptTopology, Peers: n.peers, Logger: log,
+	})
+	n.keeper.Serve(n.rpc)
 	n.registry = n.newRegistry()
 	n.log.Info("starting", "role", role, "cluster", t.Cluster, "http", web.Addr(), "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
 	if f.insecure {
@@ -255,6 +275,9 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 	}
 	n.service.Store(s)
 	go func() { broken <- n.rpc.Serve(rpc) }()
+	keeping, stopKeeping := context.WithCancel(ctx)
+	var keeper sync.WaitGroup
+	keeper.Go(func() { n.keeper.Run(keeping) })
 
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
@@ -262,13 +285,15 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 	for err == nil && ctx.Err() == nil {
 		select {
 		case <-ticker.C:
-			seen = n.followTopology(s, seen)
+			seen = n.followTopology(seen)
 		case err = <-broken:
 		case <-ctx.Done():
 		}
 	}
 
 	n.log.Info("stopping")
+	stopKeeping()
+	keeper.Wait()
 	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if server.Shutdown(drain) != nil {

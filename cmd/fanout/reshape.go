@@ -12,21 +12,31 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
+	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
 func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
-	path := localPath(cmd.Flag("topology", "The topology to rewrite. Copy it to every machine afterwards.").PlaceHolder("FILE").Required())
+	path := localPath(cmd.Flag("topology", "The topology to rewrite. Without --url, copy it to every machine afterwards.").PlaceHolder("FILE").Required())
 	add := cmd.Flag("add", "A new store: its name, its zone, and its HTTP address (RPC is 100 higher, unless given).").
 		PlaceHolder("NAME,ZONE,HOST[:PORT][,RPC]").Strings()
 	retire := cmd.Flag("retire", "A store to move every shard off. Keep it running, if it can, until it holds none.").PlaceHolder("NAME").Strings()
 	remove := cmd.Flag("remove", "A retired store to strike from the topology, once it holds nothing or has stopped for good. Backfills no longer wait for it.").PlaceHolder("NAME").Strings()
 	split := cmd.Flag("split", "Split shards if new stores would otherwise get unequal shares. A split cannot be taken back.").Default("true").Bool()
+	authority := authorityFlag(cmd)
 
-	return func(context.Context) error {
+	return withOptionalClient(cmd, "A query node. It is handed the new topology, and gives it to all the others.", func(ctx context.Context, c *client.Client) error {
 		old, err := topology.Load(*path)
 		if err != nil {
 			return err
+		}
+		var h *handOver
+		if c != nil {
+			if h, err = beginHandOver(ctx, c, *path, old); err != nil {
+				return err
+			}
+		} else if *authority != "" {
+			return errors.New("--authority signs what is handed to a node, so it needs --url")
 		}
 		edited := *old
 		if edited.Nodes, err = editStores(old, *add, *retire, *remove); err != nil {
@@ -40,13 +50,18 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err != nil {
 			return err
 		}
+		if h != nil { // first, so that after a refusal the same command can be run again
+			if err := h.finish(ctx, next, *authority); err != nil {
+				return err
+			}
+		}
 		if err := next.Save(*path); err != nil {
 			return err
 		}
 		printChanges(old, next)
 		fmt.Printf("%s is now version %d. Run `fanout certs` again for new stores, and start them with empty folders, without init; `fanout status` shows the replicas move.\n", *path, next.Version)
 		return nil
-	}
+	})
 }
 
 // printChanges lists the splits and moves from one topology to the next, and the stores that get nothing.

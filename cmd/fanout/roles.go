@@ -54,6 +54,7 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	f.add(cmd)
 	cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").BoolVar(&f.backfill)
 	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them.").BoolVar(&f.changeSettings)
+	cmd.Flag("enable-topology", "Let clients hand a new topology to a cluster without credentials. With credentials, its signature is what lets them.").BoolVar(&base.enableTopology)
 	return func(ctx context.Context) error {
 		if err := f.check(); err != nil {
 			return err
@@ -122,6 +123,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	mux := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
+		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,

@@ -57,7 +57,7 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		queryMemory = cmp.Or(queryMemory, memory)
 		cfg.Flags = map[topology.Role][]string{
 			topology.Store: slices.Concat([]string{"--memory-limit", memory.String()}, toStores.args(), toAll.args()),
-			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill", "--enable-settings"}, toQueries.args(), toAll.args()),
+			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill", "--enable-settings", "--enable-topology"}, toQueries.args(), toAll.args()),
 		}
 		cfg.Logger = common.logger()
 		cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }

@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
+	"github.com/fanoutdb/fanout/internal/cluster/spread"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -44,6 +45,9 @@ type Config struct {
 	Tenants  *tenancy.Directory // nil without --tenants
 
 	TurnedAway *turnaway.Log
+
+	Keeper         *spread.Keeper
+	EnableTopology bool // lets clients hand over a topology that nothing has signed
 
 	ClientHeader string // names the client, if a request has it
 
@@ -149,6 +153,7 @@ func (s *server) routes() {
 	s.handle(Operators, administering, "/api/v1/upgrade/finish", takingOnly(withoutBody(s.serve(s.finishUpgrade))), post)
 	s.handle(Operators, administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)
 	s.handle(Operators, administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
+	s.topologyRoutes()
 	s.route("queries", s.serve(s.listQueries), get)
 	s.handle(Tenants, administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", takingOnly(withoutBody(s.cancelQuery))), http.MethodDelete)
 

@@ -123,16 +123,31 @@ func Load(path string) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	var t Topology
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err = decoder.Decode(&t); err == nil {
-		err = cmp.Or(t.Validate(), t.readAddresses())
-	}
+	t, err := Parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("topology file %s: %w", path, err)
 	}
-	return &t, nil
+	return t, nil
+}
+
+// Parse is Load for the text of a file.
+func Parse(text []byte) (*Topology, error) {
+	var t Topology
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&t); err != nil {
+		return nil, err
+	}
+	return &t, cmp.Or(t.Validate(), t.readAddresses())
+}
+
+// Text returns the topology as its file has it.
+func (t *Topology) Text() []byte {
+	text, err := yaml.Marshal(t)
+	if err != nil {
+		panic(err) // It has only strings and numbers.
+	}
+	return text
 }
 
 // readAddresses checks the addresses of a file, which people edit. A node may have none yet.
@@ -153,11 +168,7 @@ func (t *Topology) readAddresses() (err error) {
 
 // Save replaces the file at path, whole or not at all.
 func (t *Topology) Save(path string) error {
-	text, err := yaml.Marshal(t)
-	if err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(path, text, 0o644); err != nil {
+	if err := renameio.WriteFile(path, t.Text(), 0o644); err != nil {
 		return err
 	}
 	return fsync.Path(filepath.Dir(path))

@@ -39,18 +39,23 @@ func (e *StatusError) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Mess
 
 // Get decodes the data of /api/v1/path, and returns its warnings and infos.
 func (c *Client) Get(ctx context.Context, path string, params url.Values, data any) (notes []string, err error) {
-	return c.call(ctx, http.MethodGet, path, params, data)
+	return c.call(ctx, http.MethodGet, path, params, nil, data)
 }
 
 // Patch changes /api/v1/path, and decodes its new data.
 func (c *Client) Patch(ctx context.Context, path string, params url.Values, data any) error {
-	_, err := c.call(ctx, http.MethodPatch, path, params, data)
+	_, err := c.call(ctx, http.MethodPatch, path, params, nil, data)
 	return err
 }
 
 // Post acts on /api/v1/path, and decodes the data of the reply.
 func (c *Client) Post(ctx context.Context, path string, data any) error {
-	_, err := c.call(ctx, http.MethodPost, path, nil, data)
+	return c.Send(ctx, path, nil, data)
+}
+
+// Send is Post with a body of compressed protobuf.
+func (c *Client) Send(ctx context.Context, path string, body []byte, data any) error {
+	_, err := c.call(ctx, http.MethodPost, path, nil, body, data)
 	return err
 }
 
@@ -63,8 +68,8 @@ func (c *Client) Fetch(ctx context.Context, path string, params url.Values) ([]b
 	return b, err
 }
 
-func (c *Client) call(ctx context.Context, method, path string, params url.Values, data any) (notes []string, err error) {
-	_, b, err := c.do(ctx, method, path, params, nil)
+func (c *Client) call(ctx context.Context, method, path string, params url.Values, body []byte, data any) (notes []string, err error) {
+	_, b, err := c.do(ctx, method, path, params, body)
 	if err != nil {
 		return nil, err
 	}

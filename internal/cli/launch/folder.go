@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/spread"
 )
 
 const (
@@ -41,7 +42,7 @@ type InitFunc func(dataDir string, t *topology.Topology, name string) error
 func openFolder(dir string) (*Folder, error) {
 	f, err := lockFolder(dir)
 	if err == nil {
-		if f.Topology, err = topology.Load(f.topologyPath()); err != nil {
+		if f.Topology, err = f.loadTopology(); err != nil {
 			f.Close()
 		}
 	}
@@ -52,6 +53,28 @@ func openFolder(dir string) (*Folder, error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// loadTopology reads the folder's topology. If the nodes have been handed a newer one, it first puts that in its place.
+func (f *Folder) loadTopology() (*topology.Topology, error) {
+	file, err := topology.Load(f.topologyPath())
+	if err != nil {
+		return nil, err
+	}
+	newest := file
+	for _, n := range file.WithRole(topology.Query) { // Each hand-over begins at one of them.
+		handed, _ := spread.Saved(f.Data(n.Name)) // The node reports a damaged copy.
+		if handed == nil {
+			continue
+		}
+		if newest, err = topology.Newer(newest, handed.Topology); err != nil {
+			return nil, fmt.Errorf("%s disagrees with %s: %w", f.topologyPath(), spread.SavedIn(f.Data(n.Name)), err)
+		}
+	}
+	if newest == file {
+		return file, nil
+	}
+	return newest, newest.Save(f.topologyPath())
 }
 
 // Create makes a new cluster in dir. The topology is written last, so that a

@@ -26,7 +26,7 @@ func (r *resizer) begin(ctx context.Context, stores int) error {
 	if most := portCount/2 - len(r.cluster.Role(topology.Query)); stores < topology.Replicas || stores > most {
 		return fmt.Errorf("a cluster on this machine can have from %d to %d stores, not %d", topology.Replicas, most, stores)
 	}
-	t, err := topology.Load(r.folder.topologyPath())
+	t, err := r.folder.loadTopology()
 	if err != nil {
 		return err
 	}

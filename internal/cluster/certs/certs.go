@@ -52,12 +52,32 @@ func (f File) Check(self Subject) error {
 	return f.verify(own.Leaf, &self)
 }
 
+// Subject returns whom the credentials name.
+func (f File) Subject() (Subject, error) {
+	own, _, err := f.read()
+	if err != nil {
+		return Subject{}, err
+	}
+	return SubjectOf(own.Leaf), nil
+}
+
 // ServerConfig admits any client that a trusted authority has certified. The
 // server learns which node it is from SubjectOf.
 func (f File) ServerConfig() *tls.Config { return f.config(nil) }
 
 // ClientConfig accepts only the given node as the server.
 func (f File) ClientConfig(server Subject) *tls.Config { return f.config(&server) }
+
+// ClusterConfig accepts any node of a cluster as the server.
+func (f File) ClusterConfig(cluster string) *tls.Config {
+	config := f.config(nil)
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		want := SubjectOf(s.PeerCertificates[0])
+		want.Cluster = cluster
+		return f.verify(s.PeerCertificates[0], &want)
+	}
+	return config
+}
 
 func (f File) config(peer *Subject) *tls.Config {
 	own := func() (*tls.Certificate, error) {
@@ -84,7 +104,11 @@ func (f File) verify(c *x509.Certificate, want *Subject) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.Verify(x509.VerifyOptions{Roots: authorities, KeyUsages: usages}); err != nil {
+	roots := x509.NewCertPool()
+	for _, authority := range authorities {
+		roots.AddCert(authority)
+	}
+	if _, err := c.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: usages}); err != nil {
 		return fmt.Errorf("the certificate of %s is not valid: %w", SubjectOf(c), err)
 	}
 	if got := SubjectOf(c); want != nil && got != *want {
@@ -93,7 +117,7 @@ func (f File) verify(c *x509.Certificate, want *Subject) error {
 	return nil
 }
 
-func (f File) read() (own *tls.Certificate, authorities *x509.CertPool, err error) {
+func (f File) read() (own *tls.Certificate, authorities []*x509.Certificate, err error) {
 	pair, err := readPair(string(f))
 	if err != nil {
 		return nil, nil, err
@@ -101,13 +125,12 @@ func (f File) read() (own *tls.Certificate, authorities *x509.CertPool, err erro
 	if len(pair.Certificate) < 2 {
 		return nil, nil, errors.New("the authority's certificate must follow the node's own")
 	}
-	authorities = x509.NewCertPool()
 	for _, der := range pair.Certificate[1:] {
 		authority, err := x509.ParseCertificate(der)
 		if err != nil {
 			return nil, nil, err
 		}
-		authorities.AddCert(authority)
+		authorities = append(authorities, authority)
 	}
 	pair.Certificate = pair.Certificate[:1]
 	return &pair, authorities, nil

@@ -29,6 +29,9 @@ const (
 
 	// greeting opens both messages, so that another protocol is told apart at once.
 	greeting = "fanout"
+
+	// Anyone stands for the name of a node of which only the address is known. Whichever node of the cluster is there answers to it.
+	Anyone = "the node at that address"
 )
 
 // An Identity is who a node is to its peers.
@@ -72,7 +75,9 @@ func decodeHello(b []byte) (hello, error) {
 
 // introduce is the dialling node's half of the handshake. It returns the connection to go on with.
 func (id Identity) introduce(conn net.Conn, to topology.Node) (net.Conn, error) {
-	if id.Credentials != "" {
+	if id.Credentials != "" && to.Name == Anyone {
+		conn = tls.Client(conn, id.Credentials.ClusterConfig(id.Cluster))
+	} else if id.Credentials != "" {
 		conn = tls.Client(conn, id.Credentials.ClientConfig(certs.Subject{Cluster: id.Cluster, Role: to.Role, Node: to.Name}))
 	}
 	self := certs.Subject{Cluster: id.Cluster, Role: id.Role, Node: id.Node}
@@ -133,9 +138,9 @@ func (id Identity) admit(h hello, certified certs.Subject) (spoken uint64, err e
 		return 0, fmt.Errorf("%s speaks cluster versions %d to %d, not %d to %d: %s", id.Node, oldest, newest, h.oldest, h.newest, VersionAdvice)
 	case h.newest <= newest && h.prerelease != version.Cluster(h.newest).Mark().Prerelease:
 		return 0, fmt.Errorf("%s does not speak pre-release %d of cluster version %d: %s", id.Node, h.prerelease, h.newest, VersionAdvice)
-	case h.from.Cluster != id.Cluster:
+	case h.from.Cluster != id.Cluster && (h.from.Cluster != "" || h.to != Anyone): // Without credentials, a new node has yet to learn the name.
 		return 0, fmt.Errorf("that address belongs to another cluster than %q: check the topology file", h.from.Cluster)
-	case h.to != id.Node:
+	case h.to != id.Node && h.to != Anyone:
 		return 0, fmt.Errorf("that address belongs to %s: check the topology file", id.Node)
 	case h.from != certified:
 		return 0, fmt.Errorf("%s has shown the certificate of %s", h.from, certified)

@@ -43,6 +43,13 @@ func NewPeers(id Identity, t *topology.Topology) *Peers {
 	return p
 }
 
+// Visiting returns a way to some nodes, listed or not, by links of its own. The caller closes it, which ends those links.
+func (p *Peers) Visiting(nodes ...topology.Node) *Peers {
+	visit := NewPeers(p.id, &topology.Topology{Nodes: nodes})
+	visit.Dial, visit.Memory = p.Dial, p.Memory
+	return visit
+}
+
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1} // pings do that
 	return dialer.DialContext(ctx, "tcp", address)

@@ -1,0 +1,46 @@
+package topology
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+)
+
+// Digest is the same for two topologies only if they say the same, however their files are laid out.
+func (t *Topology) Digest() []byte {
+	h := sha256.New()
+	fmt.Fprintf(h, "%x %q", t.checksum(), t.Past.Checksum) // The checksum covers all but the nodes.
+	for _, n := range t.Nodes {
+		fmt.Fprintf(h, "%q %q %q %q %q %t", n.Name, n.Role, n.Zone, n.HTTP, n.RPC, n.Retired)
+	}
+	return h.Sum(nil)
+}
+
+// CheckReplaces fails unless t is the topology in use, or can follow it.
+func (t *Topology) CheckReplaces(inUse *Topology) error {
+	switch {
+	case t.Cluster != inUse.Cluster:
+		return fmt.Errorf("one is of cluster %q and the other of %q, and a cluster's name is fixed", t.Cluster, inUse.Cluster)
+	case t.Version < inUse.Version:
+		return fmt.Errorf("version %d is older than version %d, which is in use", t.Version, inUse.Version)
+	case t.Version == inUse.Version && !bytes.Equal(t.Digest(), inUse.Digest()):
+		return ErrTwoOfVersion(t.Version)
+	}
+	return t.CheckShardsAfter(inUse)
+}
+
+// ErrTwoOfVersion refuses a second topology under one version.
+func ErrTwoOfVersion(version int) error {
+	return fmt.Errorf("two different topologies have version %d: give the right one a higher version", version)
+}
+
+// Newer returns whichever of two topologies can replace the other. a may be nil.
+func Newer(a, b *Topology) (*Topology, error) {
+	if a == nil {
+		return b, nil
+	}
+	if a.Version < b.Version {
+		a, b = b, a
+	}
+	return a, a.CheckReplaces(b)
+}

@@ -1,0 +1,180 @@
+package spread
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/spread/spreadpb"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// A hand-over has two phases. Every node in reach first checks the topology, and promises to consider no other.
+// Only if none refuses do they take it. So of two hand-overs at once at most one succeeds, if any node hears of both.
+
+const (
+	methodPropose = "topology/propose"
+	methodDecide  = "topology/decide"
+
+	// patience is how long a node has to answer a call.
+	patience = 10 * time.Second
+	// promiseLasts frees the nodes if the one that leads a hand-over dies between its phases.
+	promiseLasts = 3 * patience
+)
+
+type proposal struct {
+	*Document // nil if there is none
+	at        time.Time
+}
+
+// An Outcome says how far a hand-over has got.
+type Outcome struct {
+	Version int `json:"version"`
+	Taken   int `json:"taken"` // by so many nodes
+	// Behind has the other nodes. Each fetches the topology once it runs and reaches a peer.
+	Behind []Straggler `json:"behind,omitempty"`
+}
+
+// A Straggler is a node that has not taken a topology.
+type Straggler struct {
+	Name    string `json:"name"`
+	Problem string `json:"problem"`
+	refused bool   // as opposed to silent
+}
+
+// HandOver gives the result of Propose to every node of the topology in use and of the new one. It can be repeated.
+func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) {
+	d, err := k.promise(request)
+	if err != nil {
+		return Outcome{}, failure.New(failure.BadData, "nothing was changed: %w", err)
+	}
+	ctx = context.WithoutCancel(ctx) // or a client that hangs up would leave promises behind
+	others := k.othersWith(d.Nodes)
+	peers := k.config.Peers.Visiting(others...)
+	defer peers.Close()
+
+	willing, behind := callAll(ctx, peers, others, methodPropose, request)
+	refusals := slices.DeleteFunc(slices.Clone(behind), func(s Straggler) bool { return !s.refused })
+	decision := &spreadpb.Decision{Digest: d.Digest(), Take: len(refusals) == 0}
+	if err := k.decide(wire.Marshal(decision)); err != nil {
+		decision.Take = false
+		refusals = append(refusals, Straggler{Name: k.config.Name, Problem: err.Error()})
+	}
+	done, failed := callAll(ctx, peers, willing, methodDecide, wire.Marshal(decision))
+	if !decision.Take {
+		return Outcome{}, failure.New(failure.BadData, "nothing was changed, since %d node(s) refused; %s says: %s", len(refusals), refusals[0].Name, refusals[0].Problem)
+	}
+	return Outcome{Version: d.Version, Taken: len(done) + 1, Behind: append(behind, failed...)}, nil
+}
+
+// othersWith returns the given nodes, and the rest of those in use, without this node.
+func (k *Keeper) othersWith(nodes []topology.Node) (others []topology.Node) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	seen := map[string]bool{k.config.Name: true}
+	for _, n := range slices.Concat(nodes, k.current.Nodes) {
+		if !seen[n.Name] {
+			seen[n.Name] = true
+			others = append(others, n)
+		}
+	}
+	return others
+}
+
+// callAll sends one request to all the nodes at once, and sorts them by their verdicts.
+func callAll(ctx context.Context, peers *transport.Peers, nodes []topology.Node, method string, request []byte) (agreed []topology.Node, others []Straggler) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	results := make([]Straggler, len(nodes))
+	var calls sync.WaitGroup
+	for i, n := range nodes {
+		calls.Go(func() {
+			var v spreadpb.Verdict
+			reply, err := peers.Get(n.Name).Call(ctx, method, request)
+			if err = cmp.Or(err, wire.Unmarshal(reply, &v)); err != nil {
+				results[i] = Straggler{Name: n.Name, Problem: err.Error()}
+			} else {
+				results[i] = Straggler{Name: n.Name, Problem: v.Refusal, refused: v.Refusal != ""}
+			}
+		})
+	}
+	calls.Wait()
+	for i, r := range results {
+		if r.Problem == "" {
+			agreed = append(agreed, nodes[i])
+		} else {
+			others = append(others, r)
+		}
+	}
+	return agreed, others
+}
+
+// withVerdict sends a step's error as a reply, so that the caller can tell a refusal from a call that failed.
+func withVerdict(step func(request []byte) error) transport.Handler {
+	return func(_ context.Context, request []byte) ([]byte, error) {
+		var v spreadpb.Verdict
+		if err := step(request); errors.Is(err, errStopped) {
+			return nil, failure.New(failure.Unavailable, "%w", err)
+		} else if err != nil {
+			v.Refusal = fmt.Sprintf("%.900s", err)
+		}
+		return wire.Marshal(&v), nil
+	}
+}
+
+func (k *Keeper) consider(request []byte) error {
+	_, err := k.promise(request)
+	return err
+}
+
+// promise is a node's part in the first phase.
+func (k *Keeper) promise(request []byte) (*Document, error) {
+	text, err := unpack(request)
+	if err != nil {
+		return nil, err
+	}
+	d, err := open(text, k.config.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err := k.check(d.Topology); err != nil {
+		return nil, err
+	}
+	if p := k.proposed; p.Document != nil && p.Version > k.current.Version && time.Since(p.at) < promiseLasts && !bytes.Equal(p.Digest(), d.Digest()) {
+		return nil, fmt.Errorf("another topology, of version %d, is being handed over: try again in %s", p.Version, promiseLasts)
+	}
+	k.proposed = proposal{d, time.Now()}
+	return d, nil
+}
+
+// decide is its part in the second.
+func (k *Keeper) decide(request []byte) error {
+	var decision spreadpb.Decision
+	if err := wire.Unmarshal(request, &decision); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	d := k.proposed.Document
+	if d == nil || !bytes.Equal(d.Digest(), decision.Digest) {
+		if decision.Take && !bytes.Equal(k.digest, decision.Digest) {
+			return errors.New("it has restarted, or has been handed another topology meanwhile")
+		}
+		return nil
+	}
+	k.proposed = proposal{}
+	if !decision.Take {
+		return nil
+	}
+	return k.take(d)
+}

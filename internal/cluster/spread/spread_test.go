@@ -1,0 +1,323 @@
+package spread
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/certs"
+	"github.com/fanoutdb/fanout/internal/cluster/spread/spreadpb"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+)
+
+// A fleet is Keepers on a network in memory. A node's address is its name.
+type fleet struct {
+	t       *testing.T
+	network transporttest.Network
+	first   *topology.Topology
+	issued  string // the folder of the credentials, if there are any
+	keepers []*Keeper
+}
+
+func inFleet(t *testing.T, stores int, secure bool, test func(*testing.T, *fleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		first, err := topology.New(stores, 2)
+		require.NoError(t, err)
+		for i := range first.Nodes {
+			first.Nodes[i].RPC = first.Nodes[i].Name + ":1"
+		}
+		f := &fleet{t: t, first: first}
+		if secure {
+			f.issued = f.issue(first)
+		}
+		for _, n := range first.Nodes {
+			f.start(n)
+		}
+		test(t, f)
+	})
+}
+
+func (f *fleet) issue(t *topology.Topology) string {
+	dir := f.t.TempDir()
+	_, err := certs.Issue(dir, t)
+	require.NoError(f.t, err)
+	return dir
+}
+
+func (f *fleet) identity(n topology.Node) transport.Identity {
+	id := transport.Identity{Cluster: f.first.Cluster, Node: n.Name, Role: n.Role, Version: new(version.InForce)}
+	if f.issued != "" {
+		id.Credentials = certs.FileIn(f.issued, n.Name)
+	}
+	return id
+}
+
+func (f *fleet) start(n topology.Node) {
+	id, fine := f.identity(n), func(*topology.Topology) error { return nil }
+	peers, server := transport.NewPeers(id, f.first), transport.NewServer(id)
+	peers.Dial = f.network.Dial
+	k := New(Config{Name: n.Name, Dir: f.t.TempDir(), Credentials: id.Credentials, Topology: f.first, Check: fine, Adopt: fine, Peers: peers, Logger: slog.New(slog.DiscardHandler)})
+	k.Serve(server)
+	go server.Serve(f.network.Listen(n.RPC))
+	f.t.Cleanup(server.Close)
+	f.t.Cleanup(peers.Close)
+	f.keepers = append(f.keepers, k)
+}
+
+// next returns a second version, in which the first node has another HTTP port.
+func (f *fleet) next(port int) *topology.Topology {
+	nodes := slices.Clone(f.first.Nodes)
+	nodes[0].HTTP = fmt.Sprint("host:", port)
+	return f.first.WithNodes(nodes)
+}
+
+func (f *fleet) propose(t *topology.Topology) []byte {
+	authority := ""
+	if f.issued != "" {
+		authority = certs.AuthorityIn(f.issued)
+	}
+	request, err := Propose(t, authority)
+	require.NoError(f.t, err)
+	return request
+}
+
+func (f *fleet) join(id transport.Identity, address string) (*Document, error) {
+	peers := transport.NewPeers(id, nil)
+	defer peers.Close()
+	peers.Dial = f.network.Dial
+	return Join(f.t.Context(), peers, id.Credentials, address)
+}
+
+// having counts the nodes that go by t.
+func (f *fleet) having(t *topology.Topology) (n int) {
+	digest := t.Digest()
+	for _, k := range f.keepers {
+		k.mu.Lock()
+		if bytes.Equal(k.digest, digest) {
+			n++
+		}
+		k.mu.Unlock()
+	}
+	return n
+}
+
+func TestOnlyTheAuthorityCanChangeTheTopology(t *testing.T) {
+	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
+		next := f.next(1)
+		signed, err := unpack(f.propose(next))
+		require.NoError(t, err)
+		nodeFile := string(certs.FileIn(f.issued, "store-0"))
+		pair, err := tls.LoadX509KeyPair(nodeFile, nodeFile)
+		require.NoError(t, err)
+		byNode, err := crypto.SignMessage(pair.PrivateKey.(crypto.Signer), rand.Reader, append([]byte(purpose), next.Text()...), crypto.SHA256)
+		require.NoError(t, err)
+		request, err := Propose(next, certs.AuthorityIn(f.issue(f.first)))
+		require.NoError(t, err)
+		byAnother, err := unpack(request)
+		require.NoError(t, err)
+
+		for name, text := range map[string][]byte{
+			"unsigned":             next.Text(),
+			"by a node":            fmt.Appendf(next.Text(), "%s%s\n", signatureLine, base64.StdEncoding.EncodeToString(byNode)),
+			"by another authority": byAnother,
+			"edited":               bytes.Replace(signed, []byte("host:1"), []byte("host:2"), 1),
+			"added to":             append(slices.Clip(signed), "splits: []\n"...),
+		} {
+			_, err := f.keepers[3].HandOver(t.Context(), pack(text))
+			require.ErrorContains(t, err, "sign", name)
+			require.ErrorContains(t, f.keepers[1].consider(pack(text)), "sign", "%s, pushed by a peer", name)
+			require.ErrorContains(t, f.keepers[1].learn(&spreadpb.Answer{Version: 2, Text: text}), "sign", "%s, fetched from a peer", name)
+		}
+		require.Equal(t, 5, f.having(f.first))
+
+		outcome, err := f.keepers[3].HandOver(t.Context(), pack(signed))
+		require.NoError(t, err)
+		require.Equal(t, Outcome{Version: 2, Taken: 5}, outcome)
+		require.ErrorContains(t, f.keepers[1].consider(f.propose(f.first)), "older than version 2", "a signature does not bring an old version back")
+		require.Equal(t, 5, f.having(next))
+	})
+}
+
+func TestOneRefusalChangesNothingAnywhere(t *testing.T) {
+	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
+		f.keepers[1].config.Check = func(next *topology.Topology) error {
+			if next.Nodes[0].HTTP == "host:1" {
+				return errors.New("no room")
+			}
+			return nil
+		}
+		_, err := f.keepers[3].HandOver(t.Context(), f.propose(f.next(1)))
+		require.ErrorContains(t, err, "store-1 says: no room")
+		require.Equal(t, 5, f.having(f.first))
+
+		_, err = f.keepers[4].HandOver(t.Context(), f.propose(f.next(2)))
+		require.NoError(t, err, "the version is free again at once")
+		require.Equal(t, 5, f.having(f.next(2)))
+	})
+}
+
+func TestOfTwoHandOversAtOnceAtMostOneSucceeds(t *testing.T) {
+	for range 20 {
+		inFleet(t, 6, false, func(t *testing.T, f *fleet) {
+			var errs [2]error
+			var both sync.WaitGroup
+			for i := range errs {
+				request := f.propose(f.next(i + 1))
+				both.Go(func() { _, errs[i] = f.keepers[6+i].HandOver(t.Context(), request) })
+			}
+			both.Wait()
+			for i, err := range errs {
+				if err == nil {
+					require.Equal(t, 8, f.having(f.next(i+1)))
+				} else {
+					require.Regexp(t, "is being handed over|two different topologies have version 2", err)
+					require.Zero(t, f.having(f.next(i+1)))
+				}
+			}
+		})
+	}
+}
+
+func TestAPromiseLapses(t *testing.T) {
+	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
+		require.NoError(t, f.keepers[0].consider(f.propose(f.next(1))))
+		_, err := f.keepers[3].HandOver(t.Context(), f.propose(f.next(2)))
+		require.ErrorContains(t, err, "store-0 says: another topology, of version 2, is being handed over")
+		time.Sleep(promiseLasts)
+		_, err = f.keepers[3].HandOver(t.Context(), f.propose(f.next(2)))
+		require.NoError(t, err)
+	})
+}
+
+// The node that leads a hand-over may die when only one other has taken it.
+func TestATopologySpreadsFromASingleNode(t *testing.T) {
+	inFleet(t, 30, false, func(t *testing.T, f *fleet) {
+		for _, k := range f.keepers {
+			go k.Run(t.Context())
+			time.Sleep(askEvery / time.Duration(len(f.keepers)))
+		}
+		time.Sleep(askEvery)
+		require.NoError(t, f.keepers[0].learn(&spreadpb.Answer{Text: f.next(1).Text()}))
+		began := time.Now()
+		for f.having(f.next(1)) < len(f.keepers) {
+			require.Less(t, time.Since(began), 40*askEvery)
+			time.Sleep(time.Second)
+		}
+		t.Log(time.Since(began))
+	})
+}
+
+func TestAFileDoesNotSpreadAndASecondOfOneVersionIsNamed(t *testing.T) {
+	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
+		for _, k := range f.keepers[1:] {
+			require.NoError(t, k.FollowFile(f.next(1)))
+		}
+		answered, problem := f.keepers[0].catchUp(t.Context())
+		require.True(t, answered)
+		require.NoError(t, problem)
+		require.Equal(t, 1, f.having(f.first))
+		_, err := f.join(f.identity(f.first.Nodes[0]), "store-1:1")
+		require.ErrorIs(t, err, errFromFile)
+
+		require.NoError(t, f.keepers[0].FollowFile(f.next(2)))
+		_, problem = f.keepers[0].catchUp(t.Context())
+		require.ErrorContains(t, problem, "two different topologies have version 2")
+		_, err = f.keepers[3].HandOver(t.Context(), f.propose(f.next(1)))
+		require.ErrorContains(t, err, "store-0 says: two different topologies have version 2")
+	})
+}
+
+func TestANodeWhoseDiskRefusesGoesOnAndSavesLater(t *testing.T) {
+	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
+		dir := f.keepers[0].config.Dir
+		require.NoError(t, os.Remove(dir))
+		_, err := f.keepers[3].HandOver(t.Context(), f.propose(f.next(1)))
+		require.NoError(t, err)
+		require.Equal(t, 5, f.having(f.next(1)))
+		_, problem := f.keepers[0].catchUp(t.Context())
+		require.ErrorContains(t, problem, "version 2 cannot be saved")
+
+		require.NoError(t, os.Mkdir(dir, 0o755))
+		_, problem = f.keepers[0].catchUp(t.Context())
+		require.NoError(t, problem)
+		saved, err := Saved(dir)
+		require.NoError(t, err)
+		require.Equal(t, f.next(1).Digest(), saved.Digest())
+	})
+}
+
+func TestSavingNeverTouchesTheLastCopyAndADamagedOneIsNotUsed(t *testing.T) {
+	first, err := topology.New(3, 1)
+	require.NoError(t, err)
+	dir, before := t.TempDir(), t.TempDir()
+	require.NoError(t, (&Document{first, first.Text()}).saveIn(dir))
+	// The link is the file that a crash before the rename would leave.
+	require.NoError(t, os.Link(SavedIn(dir), SavedIn(before)))
+	second := first.WithNodes(first.Nodes)
+	require.NoError(t, (&Document{second, second.Text()}).saveIn(dir))
+	for folder, want := range map[string]*topology.Topology{before: first, dir: second} {
+		saved, err := Saved(folder)
+		require.NoError(t, err)
+		require.Equal(t, want.Digest(), saved.Digest())
+	}
+	files, _ := filepath.Glob(filepath.Join(dir, "*"))
+	require.Equal(t, []string{SavedIn(dir)}, files)
+
+	whole, err := os.ReadFile(SavedIn(dir))
+	require.NoError(t, err)
+	for length := len(whole) - 1; length >= 0; length-- {
+		require.NoError(t, os.Truncate(SavedIn(dir), int64(length)))
+		_, err := Saved(dir)
+		require.ErrorContains(t, err, "fails its checksum")
+	}
+}
+
+func TestJoinTakesAnyNodeOfItsOwnClusterOnly(t *testing.T) {
+	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
+		_, err := f.keepers[3].HandOver(t.Context(), f.propose(f.first))
+		require.NoError(t, err)
+		id := f.identity(f.first.Nodes[0])
+		for _, address := range []string{"store-1:1", "query-1:1"} {
+			d, err := f.join(id, address)
+			require.NoError(t, err)
+			require.Equal(t, f.first.Digest(), d.Digest())
+		}
+		id.Cluster = "another"
+		_, err = f.join(id, "store-1:1")
+		require.ErrorContains(t, err, "not of store-1 (a store node of cluster another)")
+		id.Cluster, id.Credentials = "", ""
+		_, err = f.join(id, "store-1:1")
+		require.Error(t, err)
+	})
+}
+
+func FuzzProposal(f *testing.F) {
+	first, err := topology.New(3, 1)
+	require.NoError(f, err)
+	f.Add(pack(first.Text()))
+	f.Fuzz(func(t *testing.T, request []byte) {
+		text, _ := unpack(request)
+		if d, err := open(text, ""); err == nil {
+			again, err := topology.Parse(d.Text())
+			require.NoError(t, err)
+			require.Equal(t, d.Digest(), again.Digest())
+		}
+	})
+}
