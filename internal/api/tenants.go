@@ -181,6 +181,7 @@ func (t *TenantStatus) add(u tenancy.Usage) {
 	t.Queries += u.Queries
 	t.RunningQueries += u.Running
 	t.CPUSeconds += u.CPUSeconds
+	t.Refusals[tenancy.Surge] += u.SurgeRefusals
 	for limit, n := range u.Refusals {
 		t.Refusals[settings.Limit(limit).String()] += n
 	}

@@ -23,9 +23,13 @@ type Usage struct {
 	Queries    int64
 	CPUSeconds float64 // the stores' price for those
 	Running    int64   // reads
-	// Refusals counts the requests that have met each limit.
-	Refusals [settings.LimitCount]int64
+	// Refusals counts the requests that have met each limit, and SurgeRefusals the reads that were held back for too long.
+	Refusals      [settings.LimitCount]int64
+	SurgeRefusals int64
 }
+
+// Surge stands in the place of a limit's name for SurgeRefusals.
+const Surge = "surge"
 
 // A meter is one tenant on this node.
 type meter struct {
@@ -93,7 +97,7 @@ var (
 	samplesDesc  = prometheus.NewDesc("fanout_tenant_samples_total", "Samples that a tenant has sent within its rate.", byTenant, nil)
 	queriesDesc  = prometheus.NewDesc("fanout_tenant_queries_total", "Reads that a tenant has begun.", byTenant, nil)
 	cpuDesc      = prometheus.NewDesc("fanout_tenant_cpu_seconds_total", "The stores' price for a tenant's reads.", byTenant, nil)
-	refusalsDesc = prometheus.NewDesc("fanout_tenant_refusals_total", "Requests that have met one of their tenant's limits.", []string{"tenant", "limit"}, nil)
+	refusalsDesc = prometheus.NewDesc("fanout_tenant_refusals_total", "Requests that have met one of their tenant's limits, or were part of its surge.", []string{"tenant", "limit"}, nil)
 )
 
 func (all *meters) Describe(descs chan<- *prometheus.Desc) {
@@ -113,6 +117,7 @@ func (all *meters) Collect(metrics chan<- prometheus.Metric) {
 		count(samplesDesc, float64(u.Samples), u.Name)
 		count(queriesDesc, float64(u.Queries), u.Name)
 		count(cpuDesc, u.CPUSeconds, u.Name)
+		count(refusalsDesc, float64(u.SurgeRefusals), u.Name, Surge)
 		for limit, n := range u.Refusals {
 			count(refusalsDesc, float64(n), u.Name, settings.Limit(limit).String())
 		}

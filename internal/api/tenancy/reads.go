@@ -27,7 +27,11 @@ func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Rea
 		}
 	}
 	if err == nil && r.surging != nil {
-		r.leaveGate, err = r.gate.enter(ctx, r.surging)
+		if r.leaveGate, err = r.gate.enter(ctx, r.surging); err != nil && ctx.Err() == nil {
+			r.surging.mu.Lock()
+			r.surging.usage.SurgeRefusals++
+			r.surging.mu.Unlock()
+		}
 	}
 	if err != nil {
 		r.End(query.Stats{})

@@ -126,6 +126,7 @@ func TestASurgeIsHeldBackAsFarAsItSlowsOthers(t *testing.T) {
 			p99 := w.beside(every, func() {
 				took, refused := w.reads("flood", ms, 40*ms, time.Minute)
 				assert.Positive(t, refused)
+				assert.EqualValues(t, refused, w.nodes[0].meters.of("flood").usage.SurgeRefusals)
 				assert.Greater(t, len(took), 60*400/3, "it gets much of what the stores can do")
 			})
 			require.Less(t, p99, 45*ms, "no read waits for more than one of the flood's")

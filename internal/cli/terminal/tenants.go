@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
@@ -24,6 +25,9 @@ func PrintTenants(w io.Writer, tenants []api.TenantStatus) {
 			if n := t.Refusals[limit.String()]; n > 0 {
 				refused = append(refused, fmt.Sprintf("%s by --%s", humanize.Comma(n), limit))
 			}
+		}
+		if n := t.Refusals[tenancy.Surge]; n > 0 {
+			refused = append(refused, humanize.Comma(n)+" in surges of reads")
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%.1fs\t%s\n", oneLine(t.Name), humanize.Comma(t.ActiveSeries), humanize.Comma(t.Samples),
 			humanize.Comma(t.Queries), t.RunningQueries, t.CPUSeconds, strings.Join(refused, ", "))
