@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/api/web"
+	"github.com/fanoutdb/fanout/internal/base/hugepages"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -36,6 +37,9 @@ func storeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
 	collectAbove(min(int64(n.memory)/16, 256<<20))
+	if n.memory >= 512<<20 { // A smaller heap is near its limit, so the runtime would keep breaking huge pages up.
+		go hugepages.Keep()
+	}
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
