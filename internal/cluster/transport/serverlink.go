@@ -21,8 +21,6 @@ const (
 	maxCalls = 8192
 	// replyWait is the longest that a reply waits for the others whose calls came with its own.
 	replyWait = 4 * time.Millisecond
-	// mostResidents bounds the goroutines that stay with a link once they have answered their first calls.
-	mostResidents = 4
 	// deafAfter is how long a server keeps a link on which not even pings arrive.
 	deafAfter = 3 * giveUpAfter
 )
@@ -33,10 +31,8 @@ type serverLink struct {
 	name     string
 	role     topology.Role
 	outbox   *outbox
-	ended    chan struct{} // closed once no more calls can arrive
 	running  sync.WaitGroup
-	resident chan *arrival            // to the goroutines that last as long as the link
-	started  atomic.Int64             // goroutines, of which the first are those
+	resident chan *arrival            // to a goroutine that lasts as long as the link
 	turns    map[string]chan struct{} // by method: see Server.InTurn
 
 	mu      sync.Mutex
@@ -47,7 +43,6 @@ type serverLink struct {
 
 func newServerLink(s *Server, from certs.Subject) *serverLink {
 	g := &serverLink{server: s, name: from.Node, role: from.Role, outbox: newOutbox(), resident: make(chan *arrival), calls: map[uint64]context.CancelFunc{}}
-	g.ended = make(chan struct{})
 	g.turns = map[string]chan struct{}{}
 	for method := range s.inTurn {
 		g.turns[method] = make(chan struct{}, turns)
@@ -64,6 +59,11 @@ func (sl *serverLink) serve(conn net.Conn, abort func()) {
 		abort()
 		sl.cancelAll() // the reader may be waiting for room in the outbox
 	})
+	sl.running.Go(func() {
+		for a := range sl.resident {
+			sl.work(a)
+		}
+	})
 	var extended time.Time
 	heard := func(int) {
 		if time.Since(extended) > time.Second {
@@ -75,7 +75,7 @@ func (sl *serverLink) serve(conn net.Conn, abort func()) {
 	trusted := sl.role == sl.server.id.Role && len(sl.server.receivers) > 0
 	reader := frameReader{conn: conn, pool: sl.server.Memory, trusted: trusted, holdCall: sl.server.callHolder(), heard: heard, handle: sl.handle}
 	_ = reader.run()
-	close(sl.ended)
+	close(sl.resident)
 	cancel()
 	abort()
 	sl.cancelAll()
@@ -136,27 +136,12 @@ func (sl *serverLink) handle(frames []frame) {
 	}
 }
 
-// start prefers one of the link's resident goroutines. A new one would spend as long as a small call takes in growing its stack.
+// start prefers the link's resident goroutine. A new one would spend as long as a small call takes in growing its stack.
 func (sl *serverLink) start(a *arrival) {
 	select {
 	case sl.resident <- a:
 	default:
-		if sl.started.Add(1) <= mostResidents {
-			sl.running.Go(func() { sl.reside(a) })
-		} else {
-			sl.running.Go(func() { sl.work(a) })
-		}
-	}
-}
-
-func (sl *serverLink) reside(first *arrival) {
-	for a := first; ; {
-		sl.work(a)
-		select {
-		case a = <-sl.resident:
-		case <-sl.ended:
-			return
-		}
+		sl.running.Go(func() { sl.work(a) })
 	}
 }
 
@@ -170,7 +155,7 @@ func (sl *serverLink) work(a *arrival) {
 			return
 		}
 		if first && taken < len(a.calls) {
-			sl.start(a)
+			sl.running.Go(func() { sl.work(a) })
 		}
 		c := a.calls[taken-1]
 		a.calls[taken-1] = call{} // a slow call must not keep the bodies of the others
