@@ -7,7 +7,7 @@
 # BUILT_IN     rules a second that the cluster evaluates itself, in place of those that are asked through HTTP
 # SEED_FLAGS   flags for `fanout-lab seed`, such as "--history 8d". Like all flags here, they override the set-up's
 # UP_FLAGS     flags for `fanout up`
-# STORE_CORES  where the stores run (two-cores: 0-1; slice: 0-12)
+# STORE_CORES  where the stores run (two-cores: 0-1; slice: 0-12). Three lists, such as "0-3 4-7 8-11", give each zone its own
 # CORES        where the rest runs (two-cores: 2-7, and at most nine, or stores start more threads; slice: 13-20; one-machine: all)
 # KEEP         a folder to seed once and keep. It can be used again until its last write is 100 minutes old
 # REPORT       where the report is saved, as .txt, .json and .svg (reports/SETUP-TIME)
@@ -62,7 +62,7 @@ dir=${KEEP:-$(mktemp -d "$scratch/fanout-XXXXXX")}
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
 trap 'exit 1' INT TERM HUP
 
-[ -e "$dir/dataset.json" ] || taskset -c "$CORES,$STORE_CORES" "$(dirname "$fanout")/fanout-lab" seed --dir "$dir" --late-region "${seed[@]}"
+[ -e "$dir/dataset.json" ] || taskset -c "$CORES,${STORE_CORES// /,}" "$(dirname "$fanout")/fanout-lab" seed --dir "$dir" --late-region "${seed[@]}"
 rm -rf "$dir"/query-*/ "$dir/cluster.json"
 if [ -n "${BUILT_IN:-}" ]; then
 	"$root/bin/fanout-lab" rules --dir "$dir" --rule-rate "$BUILT_IN" >/dev/null
@@ -73,10 +73,11 @@ until [ -e "$dir/cluster.json" ]; do
 	kill -0 $! 2>/dev/null || { tail "$dir/up.log" >&2; exit 1; }
 	sleep 0.2
 done
-awk '/"role"/ { store = /"store"/ } store && /"pid"/ { print $2 + 0 }' "$dir/cluster.json" | while read -r pid; do
+read -ra zone_cores <<<"$STORE_CORES $STORE_CORES $STORE_CORES"
+awk -F '[": ,]+' '$2 == "role" { store = $3 == "store" } $2 == "zone" { zone = index("abc", $3) - 1 } store && $2 == "pid" { print zone, $3 }' "$dir/cluster.json" | while read -r zone pid; do
 	# Twice, for the threads that began meanwhile.
-	taskset -apc "$STORE_CORES" "$pid" >/dev/null
-	taskset -apc "$STORE_CORES" "$pid" >/dev/null
+	taskset -apc "${zone_cores[zone]}" "$pid" >/dev/null
+	taskset -apc "${zone_cores[zone]}" "$pid" >/dev/null
 done
 
 taskset -c "$CORES" "$root/bin/fanout-lab" load --dir "$dir" "${flags[@]}" &

@@ -63,27 +63,45 @@ const prefetchedParts = 16
 // prefetch brings the first samples of some parts into the processor's cache. With hundreds of shards, a part's samples lie far apart, and were
 // written a round ago. To follow one list is to wait for memory at each step, so this follows all side by side.
 func prefetch(parts []*part) {
-	const mostSteps = 32 // the samples of a longer part lie close together
+	const mostSteps = 512
 	var at [prefetchedParts]int32
+	steps, sum := 0, int32(0)
 	for i, p := range parts {
 		at[i] = p.first
+		if !p.isDense() {
+			steps = max(steps, min(p.records, mostSteps))
+		}
 	}
-	var sum int32
-	for step := range mostSteps {
+	for step := range steps {
 		for i, p := range parts {
 			if step < p.records {
 				s := &p.request.samples[at[i]]
-				series := &p.request.series[s.series]
-				at[i], sum = s.next, sum+series.sender+int32(series.kind)
+				at[i], sum = s.next, sum+p.request.touchSeries(s)
 			}
 		}
 	}
 	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
 
+// touchSeries reads both ends of what a record needs of its series.
+func (r *request) touchSeries(s *sample) int32 {
+	series := &r.series[s.series]
+	return series.sender + int32(series.kind)
+}
+
+// isDense reports whether the part has so many of its request's samples that it is quickest to prefetch them all, in order.
+func (p *part) isDense() bool { return int(p.last-p.first) < 6*p.records }
+
 // appendTo appends the part's records to a batch.
 func (p *part) appendTo(batch *write.RecordWriter) {
 	r, named := p.request, int32(-1)
+	if p.isDense() {
+		var sum int32
+		for i := p.first; i <= p.last; i++ {
+			sum += r.touchSeries(&r.samples[i])
+		}
+		runtime.KeepAlive(sum)
+	}
 	for _, s := range p.samples() {
 		record := write.Record{T: s.t, F: s.f}
 		series := &r.series[s.series]

@@ -244,11 +244,25 @@ func (v *View) Lookup(d *Digest) (ID, bool) {
 func (v *View) Find(d *Digest) (ID, bool) { return index.Find(v.segments, v.recent, d, v.spans.alive) }
 
 // Prefetch changes nothing, but makes the coming Lookups of a few hundred series cheaper.
-func (v *View) Prefetch(digests []*Digest) {
+func (v *View) Prefetch(digests []*Digest) { v.prefetchDigests(digests, 0) }
+
+func (l *layout) prefetchDigests(digests []*Digest, from ID) {
 	rest := append(make([]*Digest, 0, 256), digests...)
-	for _, s := range v.segments {
+	for _, s := range l.segmentsFrom(from) {
 		rest = s.Prefetch(rest)
 	}
+	for _, r := range l.recent {
+		r.Prefetch(rest)
+	}
+}
+
+// segmentsFrom returns those that have series from an id on.
+func (l *layout) segmentsFrom(id ID) []*index.SegmentFile {
+	segments := l.segments
+	for len(segments) > 0 && segments[0].Last() < id {
+		segments = segments[1:]
+	}
+	return segments
 }
 
 // Select returns, in order, the series from the given id on that satisfy every

@@ -107,11 +107,14 @@ func (db *DB) Lookup(d *Digest) (id ID, known bool, err error) {
 func (db *DB) LookupFrom(d *Digest, from ID) (id ID, known bool) {
 	l, _ := db.acquire()
 	defer l.release()
-	segments := l.segments
-	for len(segments) > 0 && segments[0].Last() < from {
-		segments = segments[1:]
-	}
-	return index.Lookup(segments, l.recent, d, l.spans.alive)
+	return index.Lookup(l.segmentsFrom(from), l.recent, d, l.spans.alive)
+}
+
+// PrefetchFrom makes the coming calls of LookupFrom cheaper.
+func (db *DB) PrefetchFrom(digests []*Digest, from ID) {
+	l, _ := db.acquire()
+	defer l.release()
+	l.prefetchDigests(digests, from)
 }
 
 // Create returns the id of the series with that key, making it if need be. Like

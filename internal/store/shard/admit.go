@@ -100,6 +100,9 @@ func (a *entryWriter) prefetch(records []write.Record) {
 		}
 	}
 	a.db.Prefetch(ids)
+	if len(ids) < len(records) {
+		a.db.PrefetchFrom(appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records), a.ids.next)
+	}
 }
 
 func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -173,7 +174,7 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	defer reader.Release()
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		reader.Digest(records)
-		prefetchDigests(view, records)
+		view.Prefetch(appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records))
 		for i := range records {
 			r := &records[i]
 			if err := checkRecord(r, number); err != nil {
@@ -190,6 +191,9 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 					unknown = append(unknown, number)
 				}
 			}
+			if r.Labels != nil && cap(out.B) < len(batch) {
+				out.B = slices.Grow(out.B, len(batch))
+			}
 			r.Digest = nil
 			out.Write(r)
 			number++
@@ -204,14 +208,13 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	return out.B, nil, nil
 }
 
-func prefetchDigests(view *samples.View, records []write.Record) {
-	digests := make([]*samples.Digest, 0, write.RecordsAtOnce)
+func appendDigests(digests []*samples.Digest, records []write.Record) []*samples.Digest {
 	for i := range records {
 		if r := &records[i]; r.Digest != nil {
 			digests = append(digests, r.Digest)
 		}
 	}
-	view.Prefetch(digests)
+	return digests
 }
 
 func checkRecord(r *write.Record, number int) (err error) {

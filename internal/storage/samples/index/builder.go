@@ -78,6 +78,10 @@ func (b *Builder) finish() *tables {
 }
 
 func comparePairs(p, q string) int {
+	// Most pairs that meet in a sort have the same name, and lengths of one byte.
+	if n := 1 + int(p[0]); p[0] < 0x80 && n < len(q) && p[:n] == q[:n] && p[n]|q[n] < 0x80 {
+		return strings.Compare(p[n+1:], q[n+1:])
+	}
 	pName, pValue, _ := cutPair(p)
 	qName, qValue, _ := cutPair(q)
 	return cmp.Or(strings.Compare(pName, qName), strings.Compare(pValue, qValue))

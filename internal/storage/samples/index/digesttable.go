@@ -1,6 +1,9 @@
 package index
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"runtime"
+)
 
 // A digestTable is a list of digests that can be searched. A digest is a hash already, so this is
 // quicker than a map: it hashes nothing, and a miss reads one cache line. The zero value is empty.
@@ -26,6 +29,17 @@ func (t *digestTable) find(d *Digest) (place uint32, found bool) {
 	}
 	slot := *t.slotOf(d)
 	return uint32(slot) - 1, slot != 0
+}
+
+func (t *digestTable) prefetch(digests []*Digest) {
+	if len(t.slots) == 0 {
+		return
+	}
+	var sum uint64
+	for _, d := range digests {
+		sum += t.slots[t.home(uint32(d.hash()))]
+	}
+	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
 
 // slotOf returns the slot of a digest, or else the empty one that it would get.

@@ -101,6 +101,13 @@ func (r *Recent) sorted() (batches []*tables) {
 
 func (r *Recent) first() ID { return r.base }
 
+// Prefetch makes the coming lookups of these digests cheaper.
+func (r *Recent) Prefetch(digests []*Digest) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	r.digests.prefetch(digests)
+}
+
 func (r *Recent) lookup(d *Digest) (ID, bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
