@@ -69,6 +69,7 @@ type Node struct {
 	round      chan func() // see postInRound
 	roundBegun atomic.Bool
 
+	idle    chan func() func() // see run
 	inbox   chan func()
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -86,7 +87,7 @@ func Found(dir, name string, shards [][]string) error {
 
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize), round: make(chan func(), inboxSize)}
+	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize), round: make(chan func(), inboxSize), idle: make(chan func() func())}
 	n.core = &core{name: cfg.Name, host: n, bystanders: bystanders, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
 	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
@@ -281,7 +282,27 @@ func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Los
 func (n *Node) hangUp(to string)                { n.cfg.Peers.Get(to).HangUp() }
 func (n *Node) rest(to string)                  { n.cfg.Peers.Get(to).Rest() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
-func (n *Node) run(job func() func())           { n.running.Go(func() { n.enqueue(job()) }) }
+
+// run prefers a goroutine that has run a job before. A new one would spend as long in growing its stack as a small entry takes.
+func (n *Node) run(job func() func()) {
+	select {
+	case n.idle <- job:
+	default:
+		n.running.Go(func() { n.work(job) })
+	}
+}
+
+// work lasts as long as the node. Each replica runs only a few jobs at a time, which bounds these goroutines.
+func (n *Node) work(job func() func()) {
+	for {
+		n.enqueue(job())
+		select {
+		case job = <-n.idle:
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
 
 func (n *Node) muteFor(peer string) time.Duration {
 	if overdue := n.cfg.Peers.Get(peer).Overdue(); overdue > 0 {
