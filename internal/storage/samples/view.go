@@ -240,20 +240,18 @@ func (v *View) Lookup(d *Digest) (ID, bool) {
 	return index.Lookup(v.segments, v.recent, d, v.spans.alive)
 }
 
-// Find is a quicker Lookup, which may miss a series if a file is damaged.
-func (v *View) Find(d *Digest) (ID, bool) { return index.Find(v.segments, v.recent, d, v.spans.alive) }
+// AppendFound appends, for each digest, 1 + the id of its series, or 0. It is much quicker than Lookup, but may miss a series if a file is damaged.
+func (v *View) AppendFound(dst []uint64, digests []*Digest) []uint64 {
+	finder := index.Finder{Files: v.segments, Recent: v.recent}
+	return finder.AppendFound(dst, digests, v.spans.alive)
+}
 
 // Prefetch changes nothing, but makes the coming Lookups of a few hundred series cheaper.
 func (v *View) Prefetch(digests []*Digest) { v.prefetchDigests(digests, 0) }
 
 func (l *layout) prefetchDigests(digests []*Digest, from ID) {
-	rest := append(make([]*Digest, 0, 256), digests...)
-	for _, s := range l.segmentsFrom(from) {
-		rest = s.Prefetch(rest)
-	}
-	for _, r := range l.recent {
-		r.Prefetch(rest)
-	}
+	finder := index.Finder{Files: l.segmentsFrom(from), Recent: l.recent}
+	finder.Prefetch(digests)
 }
 
 // segmentsFrom returns those that have series from an id on.

@@ -455,3 +455,32 @@ func TestASeriesThatIsNewInTwoEntriesIsCreatedOnceThoughAFlushComesBetween(t *te
 	require.Equal(t, 2, l.commit(second).stored)
 	require.EqualValues(t, 2, l.db.Count(samples.StoredSeries))
 }
+
+func TestAFinderAgreesWithSingleLookUpsInAnyOrder(t *testing.T) {
+	l, random := newLeader(t, testLimits), rand.New(rand.NewPCG(1, 2))
+	var digests []*samples.Digest
+	for i := range 600 {
+		r := float(fmt.Sprint("m", i), l.now, 1)
+		if digests = append(digests, new(samples.DigestOf(r.Labels))); i%50 != 7 {
+			l.write(r)
+		}
+		if i%250 == 249 { // two segments, and some recent series
+			require.NoError(t, l.Checkpoint())
+			l.awaitFlush()
+		}
+	}
+	view := l.db.View()
+	defer view.Close()
+	for _, run := range []int{600, 15, 1} {
+		runs := slices.Collect(slices.Chunk(digests, run))
+		random.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
+		asked := slices.Concat(runs...)
+		want := make([]uint64, len(asked))
+		for i, d := range asked {
+			if id, known := view.Lookup(d); known {
+				want[i] = uint64(id) + 1
+			}
+		}
+		require.Equal(t, want, view.AppendFound(nil, asked))
+	}
+}

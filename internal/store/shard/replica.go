@@ -174,15 +174,17 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	defer reader.Release()
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		reader.Digest(records)
-		view.Prefetch(appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records))
+		digests := appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records)
+		found := view.AppendFound(make([]uint64, 0, write.RecordsAtOnce), digests)
 		for i := range records {
 			r := &records[i]
 			if err := checkRecord(r, number); err != nil {
 				return nil, nil, err
 			}
 			if r.Digest != nil {
-				id, known := view.Find(r.Digest) // A wrong miss only has the labels sent.
-				if !known && r.Labels != nil {
+				id, known := samples.ID(found[0]-1), found[0] != 0
+				found = found[1:]
+				if !known && r.Labels != nil { // Without labels, a wrong miss only has them sent.
 					id, known = view.Lookup(r.Digest)
 				}
 				if known && id < h.ids.next { // or the entry would not vouch for it

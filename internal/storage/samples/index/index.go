@@ -43,26 +43,12 @@ type Index []Part
 // A wrong id, or a wrong miss, would spread to other replicas. So it believes no byte that could change after
 // its check. It panics on damage: see mapped.Catch.
 func Lookup(files []*SegmentFile, recent []*Recent, d *Digest, alive func(ID) bool) (ID, bool) {
-	if id, ok := Find(files, recent, d, alive); ok {
+	finder := Finder{Files: files, Recent: recent}
+	if id, ok := finder.search(d, alive); ok {
 		return id, true
 	}
 	for _, f := range files {
 		if id, ok := f.lookup(d); ok && alive(id) {
-			return id, true
-		}
-	}
-	return 0, false
-}
-
-// Find is Lookup for a caller to whom a wrong miss does no harm. A miss costs a tenth as much.
-func Find(files []*SegmentFile, recent []*Recent, d *Digest, alive func(ID) bool) (ID, bool) {
-	for _, f := range files {
-		if id, ok := f.hit(d); ok && alive(id) {
-			return id, true
-		}
-	}
-	for _, r := range recent {
-		if id, ok := r.lookup(d); ok && alive(id) {
 			return id, true
 		}
 	}

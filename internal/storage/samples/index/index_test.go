@@ -262,7 +262,7 @@ func TestAMergeTakesNoSeriesOfAFileThatOverwritesItsInputForAWhile(t *testing.T)
 func TestALookupFindsNoSeriesOfAFileThatOverwritesItsSegment(t *testing.T) {
 	own, overwrite := overwritable(t)
 	finds := func(value string) bool {
-		_, found := own.hit(new(DigestOf(AppendKey(nil, labels.FromStrings("i", value)))))
+		_, _, found := own.hit(new(DigestOf(AppendKey(nil, labels.FromStrings("i", value)))))
 		return found
 	}
 	require.True(t, finds("a"))

@@ -231,8 +231,18 @@ func (t *tables) bind(d Digest, id ID) Digest {
 	return d
 }
 
+// hitAt is hit for one row, which may be beyond the last.
+func (f *SegmentFile) hitAt(row uint32, d *Digest) (ID, bool) {
+	t := &f.unverified
+	if int(row) >= len(t.ids) {
+		return 0, false
+	}
+	id := t.ids[row]
+	return id, t.digests[row] == t.bind(*d, id)
+}
+
 // hit reads unverified bytes. What it finds proves itself, but damage may make it miss.
-func (f *SegmentFile) hit(d *Digest) (ID, bool) {
+func (f *SegmentFile) hit(d *Digest) (id ID, row uint32, ok bool) {
 	t, hash := &f.unverified, d.hash()
 	for i, left := t.home(hash), len(t.byKey); left > 0; i, left = i+1, left-1 {
 		if i == len(t.byKey) {
@@ -242,13 +252,13 @@ func (f *SegmentFile) hit(d *Digest) (ID, bool) {
 		if e == 0 {
 			break
 		}
-		if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) && int(row) < len(t.ids) {
-			if id := t.ids[row]; t.digests[row] == t.bind(*d, id) {
-				return id, true
+		if row := uint32(e) - 1; uint32(e>>32) == uint32(hash) {
+			if id, ok := f.hitAt(row, d); ok {
+				return id, row, true
 			}
 		}
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 // lookup is hit on verified copies, so that a miss can be believed too.
