@@ -147,11 +147,25 @@ func firstPayload(b []byte) []byte {
 	return b[:len(b)-len(rest)]
 }
 
-func cutEntry(b []byte) (shared uint64, suffix []byte, payload uint64, rest []byte) {
-	shared, rest = number(b)
-	suffix, rest = cut(rest)
-	payload, rest = number(rest)
-	return shared, suffix, payload, rest
+// cutEntry leaves where the payload is as a varint, since a search passes over most entries.
+func cutEntry(b []byte) (shared uint64, suffix, payload, rest []byte) {
+	if len(b) > 2 && b[0]|b[1] < 0x80 && int(b[1]) < len(b)-2 {
+		shared, suffix, payload = uint64(b[0]), b[2:2+b[1]], b[2+b[1]:]
+	} else {
+		shared, rest = number(b)
+		suffix, payload = cut(rest)
+	}
+	for i, c := range payload {
+		if c < 0x80 {
+			return shared, suffix, payload, payload[i+1:]
+		}
+	}
+	return shared, suffix, nil, nil
+}
+
+func placeOf(payload []byte) uint64 {
+	place, _ := number(payload)
+	return place
 }
 
 func (s *BuildSide) row(payload uint64) Row {
@@ -175,8 +189,7 @@ func (s *BuildSide) Match(signature []byte) iter.Seq[Row] {
 
 func (s *BuildSide) match(signature []byte, yield func(Row) bool) {
 	next := sort.Search(len(s.blocks)/4, func(block int) bool {
-		_, rest := number(s.from(block))
-		first, _ := cut(rest)
+		_, first, _, _ := cutEntry(s.from(block))
 		return bytes.Compare(first, signature) > 0
 	})
 	if next == 0 {
@@ -194,7 +207,7 @@ func (s *BuildSide) match(signature []byte, yield func(Row) bool) {
 		}
 		more := sharedPrefix(suffix, signature[matched:])
 		if matched += more; more == len(suffix) && matched == len(signature) {
-			if !yield(s.row(payload)) {
+			if !yield(s.row(placeOf(payload))) {
 				return
 			}
 		} else if more < len(suffix) && (matched == len(signature) || suffix[more] > signature[matched]) {
@@ -209,7 +222,7 @@ func (s *BuildSide) all(yield func([]byte, uint64) bool) {
 	var signature []byte
 	for b := s.entries; len(b) > 0; {
 		shared, suffix, payload, rest := cutEntry(b)
-		if signature, b = append(signature[:shared], suffix...), rest; !yield(signature, payload) {
+		if signature, b = append(signature[:shared], suffix...), rest; !yield(signature, placeOf(payload)) {
 			return
 		}
 	}

@@ -58,9 +58,9 @@ type partner struct {
 	broadcast.Row
 	result labels.Labels
 	class  int32
-	// If the partner's value is 1 at just the steps in [from, to), as an info metric's is, these give
-	// that range. For any other row they are equal.
-	from, to int
+	// If the partner's value is 1 wherever it has one, as an info metric's is, and that is in only a few stretches of steps, ones has those.
+	ones  [4]struct{ from, to int32 }
+	count int
 }
 
 // A claim is a signature and a result that only one pair of rows may have at any step.
@@ -162,14 +162,15 @@ func (m *matcher) newPartner(series labels.Labels, match broadcast.Row) *partner
 	base := m.resultOf(series)
 	m.builder.Reset(base)
 	match.Include(m.VectorMatching, m.builder)
-	p, runs := &partner{Row: match, result: steps.Built(m.builder, base), class: m.classes}, 0
+	p := &partner{Row: match, result: steps.Built(m.builder, base), class: m.classes}
 	m.classes++
 	for run := range match.Runs(m.grid.Len) {
-		if runs++; runs > 1 || run.Float != 1 {
-			p.from, p.to = 0, 0
+		if p.count == len(p.ones) || run.Float != 1 {
+			p.count = 0
 			break
 		}
-		p.from, p.to = run.From, run.To
+		p.ones[p.count].from, p.ones[p.count].to = int32(run.From), int32(run.To)
+		p.count++
 	}
 	return p
 }
@@ -236,9 +237,8 @@ func (m *matcher) lookUp(many []row) error {
 			if r.class == noClass {
 				out.class = noClass
 			}
-			if p.from <= r.from && r.to <= p.to && m.op == parser.MUL && r.Histograms == nil && len(many) == 1 {
-				out.Floats, out.from, out.to = r.Floats, r.from, r.to
-				m.emit(&out)
+			if p.count > 0 && m.op == parser.MUL && r.Histograms == nil && len(many) == 1 {
+				err = m.timesOnes(&out, r, p)
 			} else if err = m.expand(&m.scratch, p.Row); err == nil {
 				err = m.pair(&out, r, &m.scratch, l.signature, len(many) > 1)
 			}
@@ -247,6 +247,33 @@ func (m *matcher) lookUp(many []row) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// timesOnes gives out the values of a row at the steps of a partner's ones, and emits it.
+func (m *matcher) timesOnes(out, r *row, p *partner) (err error) {
+	ones := p.ones[:p.count]
+	for len(ones) > 0 && int(ones[0].to) <= r.from {
+		ones = ones[1:]
+	}
+	switch {
+	case len(ones) == 0 || int(ones[0].from) >= r.to:
+		return nil
+	case int(ones[0].from) <= r.from && r.to <= int(ones[0].to):
+		out.Floats, out.from, out.to = r.Floats, r.from, r.to
+	default:
+		if out.Floats, err = m.buffer(); err != nil {
+			return err
+		}
+		out.from = max(int(ones[0].from), r.from)
+		for out.to = out.from; len(ones) > 0 && int(ones[0].from) < r.to; ones = ones[1:] {
+			from := max(int(ones[0].from), r.from)
+			steps.Clear(out.Floats[out.to:from])
+			out.to = min(int(ones[0].to), r.to)
+			copy(out.Floats[from:out.to], r.Floats[from:])
+		}
+	}
+	m.emit(out)
 	return nil
 }
 
