@@ -380,7 +380,10 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	if !read.Cached {
 		return root.Sources{Stores: read}
 	}
-	return root.Sources{Stores: read, Cache: n.cache, Sharer: n.sharer, Skipper: n.skipper, Reader: cache.Reader{
+	awaitCore := func(ctx context.Context) (func(), error) {
+		return n.queue.AwaitCore(ctx, read.Tenants, read.Request.Client)
+	}
+	return root.Sources{Stores: read, Cache: n.cache, AwaitCore: awaitCore, Sharer: n.sharer, Skipper: n.skipper, Reader: cache.Reader{
 		Tenants: read.Tenants, Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
 		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
 	}}

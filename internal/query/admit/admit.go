@@ -234,7 +234,7 @@ func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client str
 	return err
 }
 
-// AwaitCore waits until a client's reply may be encoded. Replies
+// AwaitCore waits until a client's reply may be encoded, or its shared rows evaluated. Those
 // get half of the cores, so that the node keeps up with writes, rules and the feed. The caller must call done.
 func (q *Queue) AwaitCore(ctx context.Context, tenants tenant.Scope, client string) (done func(), _ error) {
 	const longest = 50 * time.Millisecond // after which a large reply no longer holds up the others

@@ -160,7 +160,11 @@ func (f *folder) save(ctx context.Context) (err error) {
 
 // survey sorts out the entries that have changed since it last ran.
 func (f *folder) survey(generation uint64) (due, evicted []entryKey) {
-	costs := map[entryKey]time.Duration{}
+	type priced struct {
+		key  entryKey
+		cost time.Duration
+	}
+	var unsaved []priced
 	f.mu.Lock()
 	f.enter(generation)
 	for key := range f.changed {
@@ -169,12 +173,15 @@ func (f *folder) survey(generation uint64) (due, evicted []entryKey) {
 		case t == nil:
 			evicted = append(evicted, key)
 		case !saved || t.unsaved*resaveShare >= t.table.Grid.Len || t.unsaved > 0 && time.Since(old.written) > resaveAfter:
-			due, costs[key] = append(due, key), t.cost
+			unsaved = append(unsaved, priced{key, t.cost})
 		}
 	}
 	clear(f.changed)
 	f.mu.Unlock()
-	slices.SortFunc(due, func(a, b entryKey) int { return cmp.Compare(costs[b], costs[a]) })
+	slices.SortFunc(unsaved, func(a, b priced) int { return cmp.Compare(b.cost, a.cost) })
+	for _, p := range unsaved {
+		due = append(due, p.key)
+	}
 	return due, evicted
 }
 

@@ -98,12 +98,12 @@ func (c *Cache) noteWarmth(n need) {
 func (c *Cache) follow(ctx context.Context, f *flight) error {
 	const bytesEach, leastRoom = 64 << 10, 256
 	if f.old == nil && f.isPanel() {
-		if f.followers.Add(1) == 1 {
+		if f.followers.Add(1) == 1 && !f.key.Passing { // Shared rows draw a crowd in a surge too.
 			c.crowd.Add(1)
 		}
 		defer func() {
 			c.followers.Add(-1)
-			if f.followers.Add(-1) == 0 {
+			if f.followers.Add(-1) == 0 && !f.key.Passing {
 				c.crowd.Add(-1)
 			}
 		}()

@@ -54,7 +54,8 @@ type Cluster struct {
 	// Uncached leaves the cache out, so that time is cut only as the plan says.
 	Uncached bool
 	// Sharer, if it is set, lets queries share rows.
-	Sharer *root.Sharer
+	Sharer    *root.Sharer
+	AwaitCore func(context.Context) (func(), error) // as in root.Sources
 	// Skipper, if it is set, lets fragments skip shards. Its censuses outlive their queries.
 	Skipper *root.Skipper
 	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
@@ -201,7 +202,7 @@ func (c *Cluster) ask(q suite.Query, options plan.Options, seed func() uint64, f
 		return suite.Answer{}, err
 	}
 	stores, pool := &stores{Cluster: c, plan: p, tenants: p.Tenants, seed: seed()}, c.Pool()
-	from := root.Sources{Stores: stores, Sharer: c.Sharer, Skipper: c.Skipper, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
+	from := root.Sources{Stores: stores, Sharer: c.Sharer, AwaitCore: c.AwaitCore, Skipper: c.Skipper, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
 	if !c.Uncached {
 		_, maxt := p.Window()
 		from.Cache, from.Reader = c.cache, cache.Reader{

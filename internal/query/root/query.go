@@ -62,6 +62,8 @@ type Sources struct {
 
 	// Sharer, if not nil, lets ranges that read the same few series share their rows in the cache.
 	Sharer *Sharer
+	// AwaitCore, if not nil, waits until this node has a core to spare for an operator over shared rows.
+	AwaitCore func(context.Context) (done func(), _ error)
 	// Skipper, if not nil, lets fragments skip the shards that the cache knows to have none of their series.
 	Skipper *Skipper
 

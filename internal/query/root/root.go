@@ -140,16 +140,13 @@ func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*
 	if t := r.given[n]; t != nil {
 		return t, nil
 	}
-	pushes := (n.Place != plan.Root || n.Merges()) && r.pushes(n)
-	if pushes {
-		if t, err := r.fromSharedRows(ctx, n, g); t != nil || err != nil {
-			return t, err
-		}
-	}
 	if t, err := r.fromSubtotals(ctx, n, g); t != nil || err != nil {
 		return t, err
 	}
-	if pushes {
+	if (n.Place != plan.Root || n.Merges()) && r.pushes(n) {
+		if t, err := r.fromSharedRows(ctx, n, g); t != nil || err != nil {
+			return t, err
+		}
 		// If the pushdown is unsafe on this data, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
 		if t, err := r.push(ctx, n, g); !errors.Is(err, evidence.ErrUnsafe) {
@@ -173,6 +170,13 @@ func (r *root) applyHere(ctx context.Context, n *plan.Node, g steps.Grid) (*step
 		if err := r.checkSide(ctx, n, g, inputs); err != nil {
 			return nil, err
 		}
+	}
+	if r.needsCore(inputs) {
+		done, err := r.from.AwaitCore(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
 	}
 	t, err := r.Apply(ctx, n, g, r.operands(n, g, inputs))
 	if err != nil || n.Ordered {

@@ -55,6 +55,13 @@ func (r *root) shares(n *plan.Node) bool {
 	return r.from.Sharer != nil && r.from.Cache != nil && !n.Once && n.Divisible && !r.readsPart() && !r.unshared.Load()
 }
 
+// needsCore reports whether an operator must wait for a core. One over shared rows stands in for a fragment, which would have waited its turn.
+func (r *root) needsCore(inputs []operator.Input) bool {
+	const fewPoints = 10_000 // which take less than the wait does
+	many := func(in operator.Input) bool { return len(in.Rows)*(in.Grid.Len+rowPoints) > fewPoints }
+	return r.here != nil && r.from.AwaitCore != nil && !r.from.Reader.Rule && slices.ContainsFunc(inputs, many)
+}
+
 // sharedOrApart returns neither a table nor an error, if the query must send its own fragment after all.
 func (r *root) sharedOrApart(t *steps.Table, err error) (*steps.Table, error) {
 	_, large := errors.AsType[tooLarge](err)

@@ -1,6 +1,7 @@
 package root_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -172,6 +174,20 @@ func TestANodeThatIsShortOfCoresLeavesTheWorkToTheStores(t *testing.T) {
 	c := threeJobs(t)
 	c.Sharer.ShortOfCores = func() bool { return true }
 	require.Len(t, sentFor(t, c, `sum(load{job="small",host!="%d"})`), 1)
+}
+
+func TestAnOperatorOverManySharedRowsWaitsForACore(t *testing.T) {
+	c := threeJobs(t)
+	c.Sharer = root.NewSharer(0, 1<<30, nil)
+	c.AwaitCore = func(context.Context) (func(), error) { return nil, failure.New(failure.Shed, "no core") }
+	bubble.Test(t, func(t *testing.T) {
+		require.Empty(t, sentFor(t, c, `avg(load{job="small",host!="%d"})`))
+		var err error
+		for i := range 30 {
+			_, err = c.Ask(suite.Query{Text: fmt.Sprintf(`avg(load{job="small",host!="%d"})`, i), End: 200_000, Step: 100})
+		}
+		require.Equal(t, failure.Shed, failure.KindOf(err))
+	})
 }
 
 func TestSharedRowsDoNotLiftABudget(t *testing.T) {
