@@ -140,13 +140,16 @@ func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*
 	if t := r.given[n]; t != nil {
 		return t, nil
 	}
-	if t, err := r.fromSubtotals(ctx, n, g); t != nil || err != nil {
-		return t, err
-	}
-	if (n.Place != plan.Root || n.Merges()) && r.pushes(n) {
+	pushes := (n.Place != plan.Root || n.Merges()) && r.pushes(n)
+	if pushes {
 		if t, err := r.fromSharedRows(ctx, n, g); t != nil || err != nil {
 			return t, err
 		}
+	}
+	if t, err := r.fromSubtotals(ctx, n, g); t != nil || err != nil {
+		return t, err
+	}
+	if pushes {
 		// If the pushdown is unsafe on this data, the operator runs here instead, and
 		// each of its inputs gets its own chance on the shards.
 		if t, err := r.push(ctx, n, g); !errors.Is(err, evidence.ErrUnsafe) {
