@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,7 +57,7 @@ type Cluster struct {
 	// Sharer, if it is set, lets queries share rows.
 	Sharer    *root.Sharer
 	AwaitCore func(context.Context) (func(), error) // as in root.Sources
-	// Skipper, if it is set, lets fragments skip shards. Its censuses outlive their queries.
+	// Skipper, if it is set, lets fragments skip shards. It needs a fake clock.
 	Skipper *root.Skipper
 	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
 	Seal int64
@@ -173,7 +174,16 @@ func (c *Cluster) Query(q suite.Query) (suite.Answer, error) {
 // Ask answers q from the cache as it is.
 func (c *Cluster) Ask(q suite.Query) (suite.Answer, error) {
 	c.Sent, c.Bytes, c.Largest = nil, 0, 0
+	defer c.awaitCensuses()
 	return c.ask(q, c.Options, c.Rand.Uint64, nil)
+}
+
+// awaitCensuses lets those end that have outlived their queries.
+func (c *Cluster) awaitCensuses() {
+	if c.Skipper != nil {
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+	}
 }
 
 // AskTogether answers queries at once, and fuses those that can be. If there are askers, each query has one.
@@ -190,6 +200,7 @@ func (c *Cluster) AskTogether(queries []suite.Query, fuser *root.Fuser, askers .
 		asking.Go(func() { answers[i], errs[i] = c.ask(q, options, random.Uint64, fuser) })
 	}
 	asking.Wait()
+	c.awaitCensuses()
 	return answers, errs
 }
 

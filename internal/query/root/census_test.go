@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -44,7 +43,6 @@ func TestACensusServesOnlyItsOwnTenants(t *testing.T) {
 				answer, err := c.Ask(suite.Query{Text: `up{job="j"}`, Start: at, End: at})
 				require.NoError(t, err)
 				require.Len(t, answer.Value, i+1)
-				time.Sleep(time.Millisecond)
 			}
 			require.Positive(t, c.Sent[0].Skip.Len())
 		}
@@ -69,7 +67,6 @@ func TestAFragmentGoesOnlyToTheShardsThatHaveItsSeries(t *testing.T) {
 				answer, err := c.Ask(suite.Query{Text: text, Start: at, End: at})
 				require.NoError(t, err)
 				require.Equal(t, want, answer.Value.(promql.Vector)[0].F, text)
-				time.Sleep(time.Millisecond)
 			}
 			return shards - c.Sent[slices.IndexFunc(c.Sent, func(f *plan.Fragment) bool { return f.Root != nil })].Skip.Len()
 		}

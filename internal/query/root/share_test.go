@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -84,7 +83,6 @@ func askAsACrowd(t *testing.T, g generator, c *querytest.Cluster, draw func() []
 	bubble.Test(t, func(t *testing.T) {
 		c.LoadInBlocks(slices.DeleteFunc(slices.Clone(samples), late))
 		c.AskTogether(queries[:len(queries)*2/3], nil)
-		time.Sleep(100 * time.Millisecond) // for work that nobody waits for
 		c.Load(slices.DeleteFunc(slices.Clone(samples), func(s promql.Sample) bool { return !late(s) }))
 		var answers []suite.Answer
 		var errs []error
@@ -95,7 +93,6 @@ func askAsACrowd(t *testing.T, g generator, c *querytest.Cluster, draw func() []
 		for some := range slices.Chunk(queries, wave) {
 			more, moreErrs := c.AskTogether(some, nil)
 			answers, errs = append(answers, more...), append(errs, moreErrs...)
-			time.Sleep(2 * time.Millisecond)
 			for _, f := range c.Sent {
 				skipped += f.Skip.Len()
 			}
