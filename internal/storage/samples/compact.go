@@ -38,6 +38,9 @@ func (db *DB) maintain(ctx context.Context) {
 			if err := db.compact(ctx); err != nil && ctx.Err() == nil {
 				db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
 			}
+			if db.inBurst.Load() { // Its labels are garbage now. Samples make so little that the runtime would keep the memory for minutes.
+				debug.FreeOSMemory()
+			}
 		}
 	}
 }
@@ -45,12 +48,16 @@ func (db *DB) maintain(ctx context.Context) {
 // awaitEndOfBurst waits while more files are about to come, so that one merge can take them all. Reads meet those files meanwhile, so it does not wait long.
 func (db *DB) awaitEndOfBurst(ctx context.Context) {
 	const mostWaits = 3
-	for waits, flushes := 0, int64(-1); waits < mostWaits && db.inBurst.Load() && db.flushes.Load() != flushes; waits++ {
-		flushes = db.flushes.Load()
+	for waits := 0; waits < mostWaits && db.inBurst.Load(); waits++ {
+		flushes := db.flushes.Load()
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(burstWait):
+		}
+		if db.flushes.Load() == flushes {
+			db.mergePacer.on.Store(true) // until the next cut, should the burst go on
+			return
 		}
 	}
 }

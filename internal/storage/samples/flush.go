@@ -141,7 +141,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 		db.flushes.Add(1)
 		v.spans.settle(c.spans, written)
 		db.publish(func(l *layout) {
-			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, l.heads[len(heads):]
+			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, slices.Delete(l.heads, 0, len(heads))
 		})
 	})
 }

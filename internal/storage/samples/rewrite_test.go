@@ -2,10 +2,12 @@ package samples
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -113,4 +115,14 @@ func TestSortByIDAgreesWithSort(t *testing.T) {
 		}
 		require.Equal(t, slices.Sorted(slices.Values(list)), sortByID(nil, list))
 	}
+}
+
+func TestNothingKeepsTheLabelsOfAFlushedHead(t *testing.T) {
+	db := openTest(t, t.TempDir(), Options{})
+	_, err := db.Create(AppendLabel(nil, "__name__", "new"))
+	require.NoError(t, err)
+	labels := weak.Make(db.writer.head.recent)
+	checkpoint(t, db, 1)
+	runtime.GC()
+	require.True(t, labels.Value() == nil)
 }
