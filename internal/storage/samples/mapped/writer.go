@@ -46,6 +46,9 @@ func (w *Writer) Append(b []byte) int {
 	w.section += len(b)
 	for len(b) > 0 {
 		n := min(len(b), bufferSize-len(w.buffer))
+		if len(w.buffer)+n > cap(w.buffer) { // by doubling, since append's smaller steps would leave four times its size in garbage
+			w.buffer = append(make([]byte, 0, min(2*(len(w.buffer)+n), bufferSize)), w.buffer...)
+		}
 		w.buffer, b = append(w.buffer, b[:n]...), b[n:]
 		if len(w.buffer) == bufferSize {
 			w.flush()
