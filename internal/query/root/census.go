@@ -105,9 +105,10 @@ func (from *Sources) shardsWithout(ctx context.Context, matchers []*labels.Match
 	key := plan.Key{Back: c.stride, Ahead: c.stride, Selectors: selectors, Passing: true}
 	key.Text = fmt.Sprintf("#census %x %d %q %q", from.Reader.View.Histories, middle, c.metric.Value, c.picks.Name)
 	var take cache.Compute
-	if stores := from.Stores; due {
+	if due {
 		take = func(ctx context.Context, g steps.Grid) (cache.Value, error) {
-			return takeCensus(ctx, stores, g, plan.Lookup{Name: c.picks.Name, Matchers: selectors, MinT: g.Start - key.Back, MaxT: g.Start + key.Ahead, RuleState: true})
+			from.Skipper.saved(c.demand, 0) // so that one which fails, or is too large to keep, is soon given up
+			return takeCensus(ctx, from.Stores, g, plan.Lookup{Name: c.picks.Name, Matchers: selectors, MinT: g.Start - key.Back, MaxT: g.Start + key.Ahead, RuleState: true})
 		}
 	}
 	reader := from.Reader
