@@ -55,6 +55,9 @@ func TestPromisesHold(t *testing.T) {
 			if f.Name == "pins" { // which needs busy query nodes, and flushes
 				program = harness.Program("fanout-tiny")
 			}
+			if f.Name == "growth" { // which has too many stores for the race detector
+				program = harness.Program("fanout-quick")
+			}
 			if err := f.Unavailable(t.TempDir(), program); err != nil {
 				require.Empty(t, os.Getenv("CI"), "CI skips nothing, but %v", err)
 				t.Skip(err)
@@ -63,7 +66,7 @@ func TestPromisesHold(t *testing.T) {
 			if f.Name == "long-calm" || f.Name == "pins" || sickStore[f.Name] != "" {
 				lateWindow = "2h" // so that samples can be minutes late, and whatever the number of plain faults
 			}
-			if f.Name == "turned-away" || f.Name == "restart-ahead" {
+			if f.Name == "turned-away" || f.Name == "restart-ahead" || f.Name == "growth" {
 				lateWindow = "30s" // so that the seal catches up within the run
 			}
 			argv := []string{

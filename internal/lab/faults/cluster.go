@@ -43,7 +43,7 @@ type cluster struct {
 }
 
 func newCluster(config Config, f Fault) (*cluster, error) {
-	t, err := topology.New(cmp.Or(config.Stores, stores), queries)
+	t, err := topology.New(cmp.Or(f.stores, config.Stores, stores), queries)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,7 @@ type Fault struct {
 	needs        need
 	ShiftsClocks bool  // it needs a program whose wall clock can be shifted, and whose replicas can be slowed
 	NeedsNext    bool  // it needs Config.NextProgram
+	stores       int   // how many it begins with, if it cannot begin with any other number
 	once         bool  // it cannot be repeated on one cluster
 	memory       int64 // each node's limit, if the fault attacks that
 	run          func(t *trial, hold time.Duration) error
@@ -85,6 +86,7 @@ var Plain = []Fault{
 	{Name: "pins", Help: "SIGSTOP of a changing store for moments, so that one query reads several replicas; then a store is repaired from nothing", once: true, run: (*trial).pins},
 	{Name: "returning-zone", Help: "a leader's zone wakes from a pause, and takes 15 s to apply its backlog", ShiftsClocks: true, once: true, run: (*trial).returningZone},
 	{Name: "slow-leader", Help: "a leader answers its peers at once, but takes seconds to apply each entry", ShiftsClocks: true, once: true, run: (*trial).slowLeader},
+	{Name: "growth", Help: "three stores grow to 24 and shrink to 12, beside HA pairs, rules, backups, kills and pauses", stores: 3, once: true, run: (*trial).growth},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }

@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
 )
@@ -94,15 +93,9 @@ func (s *scraper) run(ctx, over context.Context, c *client.Client) error {
 	return nil
 }
 
-// haPairs has HA pairs write while nodes fail. First both senders of each pair stay alive, and
-// nothing may change hands. Then each is cut off in turn, beside a change of leader. The second must take over
-// from the first, and the first must take its series back, beside another change of leader.
-func (t *trial) haPairs(hold time.Duration) error {
-	var urls []string
-	for _, n := range t.WithRole(topology.Query) {
-		urls = append(urls, "http://"+n.HTTP)
-	}
-	c := client.New(urls...)
+// pairsBeside has HA pairs write while harm is done, and has them audited. harm must cut off the first sender of each pair for takeoverLimit.
+func (t *trial) pairsBeside(harm func(cutOff *[2]atomic.Bool) error) error {
+	c := client.New(t.urls()...)
 	t.undo = append(t.undo, func() error { c.Close(); return nil })
 	over, end := context.WithCancel(t.ctx)
 	defer end()
@@ -118,6 +111,25 @@ func (t *trial) haPairs(hold time.Duration) error {
 		t.sleep(3 * time.Second) // the first to write is elected
 	}
 
+	err := harm(&cutOff)
+	t.sleep(5 * time.Second)
+	end()
+	ended := witness.Now()
+	err = errors.Join(err, running.Wait())
+	for _, pair := range pairs {
+		t.audits = append(t.audits, func() error { return auditPair(t.ctx, c, pair, ended) })
+	}
+	return err
+}
+
+// haPairs has HA pairs write while nodes fail. First both senders of each pair stay alive, and
+// nothing may change hands. Then each is cut off in turn, beside a change of leader. The second must take over
+// from the first, and the first must take its series back, beside another change of leader.
+func (t *trial) haPairs(hold time.Duration) error {
+	return t.pairsBeside(func(cutOff *[2]atomic.Bool) error { return t.hurtPairs(hold, cutOff) })
+}
+
+func (t *trial) hurtPairs(hold time.Duration, cutOff *[2]atomic.Bool) error {
 	err := errors.Join(t.killQuery(hold/briefly), t.twoDown(18*time.Second), t.killAll(18*time.Second))
 	changeLeader := func() error {
 		leader, err := t.leader()
@@ -139,13 +151,6 @@ func (t *trial) haPairs(hold time.Duration) error {
 			t.sleep(t.upTo(4 * time.Second)) // just before the better sender has its series back
 			err = changeLeader()
 		}
-	}
-	t.sleep(5 * time.Second)
-	end()
-	ended := witness.Now()
-	err = errors.Join(err, running.Wait())
-	for _, pair := range pairs {
-		t.audits = append(t.audits, func() error { return auditPair(t.ctx, c, pair, ended) })
 	}
 	return err
 }
