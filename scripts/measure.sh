@@ -9,6 +9,7 @@
 # UP_FLAGS     flags for `fanout up`
 # STORE_CORES  where the stores run (two-cores: 0-1; slice: 0-12). Three lists, such as "0-3 4-7 8-11", give each zone its own
 # CORES        where the rest runs (two-cores: 2-7, and at most nine, or stores start more threads; slice: 13-20; one-machine: all)
+# RESIZE       STORES,SECONDS: so long after the load begins, run `fanout resize`. Each store's series are printed at the end
 # KEEP         a folder to seed once and keep. It can be used again until its last write is 100 minutes old
 # REPORT       where the report is saved, as .txt, .json and .svg (reports/SETUP-TIME)
 set -euo pipefail
@@ -74,11 +75,35 @@ until [ -e "$dir/cluster.json" ]; do
 	sleep 0.2
 done
 read -ra zone_cores <<<"$STORE_CORES $STORE_CORES $STORE_CORES"
-awk -F '[": ,]+' '$2 == "role" { store = $3 == "store" } $2 == "zone" { zone = index("abc", $3) - 1 } store && $2 == "pid" { print zone, $3 }' "$dir/cluster.json" | while read -r zone pid; do
-	# Twice, for the threads that began meanwhile.
-	taskset -apc "${zone_cores[zone]}" "$pid" >/dev/null
-	taskset -apc "${zone_cores[zone]}" "$pid" >/dev/null
-done
 
+# Prints one field of each store in cluster.json.
+of_stores() {
+	awk -v field="\"$1\":" '/"role"/ { store = /"store"/ } store && $1 == field { gsub(/[",]/, "", $2); print $2 }' "$dir/cluster.json"
+}
+pin_stores() {
+	awk -F '[": ,]+' '$2 == "role" { store = $3 == "store" } $2 == "zone" { zone = index("abc", $3) - 1 } store && $2 == "pid" { print zone, $3 }' "$dir/cluster.json" | while read -r zone pid; do
+		# Twice, for the threads that began meanwhile.
+		taskset -apc "${zone_cores[zone]}" "$pid" >/dev/null
+		taskset -apc "${zone_cores[zone]}" "$pid" >/dev/null
+	done
+}
+resize() {
+	sleep "${RESIZE#*,}"
+	SECONDS=0
+	"$fanout" resize --dir "$dir" --stores "${RESIZE%,*}" >&2 &
+	while kill -0 $! 2>/dev/null && [ "$(of_stores pid | wc -l)" -lt "${RESIZE%,*}" ]; do sleep 0.1; done
+	pin_stores
+	wait $!
+	echo "resized in $SECONDS s" >&2
+}
+pin_stores
+if [ -n "${RESIZE:-}" ]; then resize & fi
+
+status=0
 taskset -c "$CORES" "$root/bin/fanout-lab" load --dir "$dir" "${flags[@]}" &
-wait $!
+wait $! || status=$?
+if [ -n "${RESIZE:-}" ]; then
+	of_stores http | while read -r http; do curl -s "$http/metrics" | awk '$1 == "fanout_samples_series" { printf "%d\n", $2 }'; done |
+		sort -n | awk 'NR == 1 { least = $1 } { most = $1 } END { print NR " stores have from " least " to " most " series" }'
+fi
+exit $status
