@@ -1,6 +1,8 @@
 # What remains of splits, and of a topology that spreads itself
 
-Nothing here has been built. [201](201-split-by-a-change-of-configuration.md) has the Raft side. `base/topology` has `Splits`, `Ranges` and `SplitTo`, but no file can hold a split yet.
+The splits have since been built: see [270](270-split-samples-by-hard-links.md), [271](271-split-as-little-as-evens-the-stores.md) and [275](275-read-across-a-split-at-the-old-pin.md). This was the plan.
+
+At the time, nothing here had been built. [201](201-split-by-a-change-of-configuration.md) has the Raft side. `base/topology` has `Splits`, `Ranges` and `SplitTo`, but no file can hold a split yet.
 Each step below leaves the product whole, and only the last lets a user split.
 
 ## Splits

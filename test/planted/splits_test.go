@@ -2,6 +2,7 @@ package planted
 
 import (
 	"os/exec"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,23 @@ func requireCaught(t *testing.T, by, tests string, flaws map[string]edit) {
 			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", planted, "-run", tests, "../../internal/"+by).CombinedOutput()
 			require.Regexp(t, failed, string(output))
 			t.Log(failed.FindAllString(string(output), -1))
+		})
+	}
+}
+
+func TestTheFaultGrowthCatchesFlawedSplits(t *testing.T) {
+	for name, flaw := range map[string]edit{
+		"a parent keeps its child's series":      flawedDivisions["store/shard"]["a parent keeps its child's series"],
+		"a part that has moved counts as stored": flawedRouting["a part that has moved counts as stored"],
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, err := runFault(t, []edit{flaw}, "--fault=growth", "--late-window=30s")
+			if !*plant {
+				return
+			}
+			require.Regexp(t, "(?m)^VIOLATION ", output)
+			require.Error(t, err)
+			t.Log(regexp.MustCompile(`(?m)^BROKEN .*`).FindAllString(output, -1))
 		})
 	}
 }

@@ -108,7 +108,9 @@ func (g *growth) shrink(hurtZone int) error {
 func (g *growth) harass(zone int) error {
 	var last shape
 	for round := range 4 {
-		now := g.awaitShape(5*time.Second, func(s shape) bool { return s.shards > last.shards || s.shards == len(g.Shards) && s.placed > last.placed })
+		now := g.awaitShape(5*time.Second, func(s shape) bool {
+			return s.shards > last.shards || s.shards == len(g.Shards) && s.placed > last.placed
+		})
 		last = now
 		g.sleep(g.upTo(100 * time.Millisecond))
 		g.wounds[len(g.wounds)-1].Healed = witness.Now() // The cluster has not been whole meanwhile.
