@@ -21,3 +21,22 @@ A leader would begin a move as soon as it had the topology, and a split waits fo
 It cannot wait for ever: a dead store or a full disk stops a split, and the move is the cure.
 
 `fanout resize` talks to `fanout up` through two files in the cluster's folder. A port would let any user of the machine resize the cluster, and a socket's path may have only 108 bytes.
+
+## The slice doubles
+
+    CORES=22-31 STORE_CORES=0-21 RESIZE=42,125 SEED_FLAGS="--history 8d --end +20s --seed 4711" \
+        scripts/measure.sh slice --mix week --seed 4711 --fault none --warm-up 90s --duration 170s --timeout 20s --checks 20
+
+This ran once, on 32 cores with the data in memory, where copying and syncing cost little. The stores had 22 cores before and after, and not the usual 13.
+
+| 21 stores become 42, under 600 queries, 417 rules and 500,000 samples a second | Limit | Measured |
+| --- | --- | --- |
+| Time to resize | | 28 s |
+| Failed queries and rules, of 171,000 | 0 | 0 |
+| Wrong answers, of 61 checked | 0 | 0 |
+| Dashboards' p99; in the worst 10 s | 2 s | 28 ms; 140 ms |
+| The sender that was furthest behind | 10 s | 3.6 s, against 2 s before |
+| Series on a store at the end | within 20% | 546,240 to 628,390, or 15% |
+
+Writes had a p99 of 615 ms over the whole run, which misses the 500 ms of a steady cluster. The slowest took 1.9 s.
+The shares of the hashes are equal, so the 15% comes from how series fall: those of one target that differ only in their names share a hash.

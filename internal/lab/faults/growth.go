@@ -18,11 +18,11 @@ import (
 const grownStores, shrunkStores = 24, 12
 
 // growth has the cluster grow and shrink. The second sender of each HA pair takes over while shards split, and the
-// first has its targets back while they move. Backups from before, during and after the growth must restore.
+// first returns while they move. Backups from before, during and after the growth must restore.
 func (t *trial) growth(time.Duration) error {
 	g := &growth{trial: t, backups: map[string]int64{}}
-	return t.rulesBeside(0, func() error {
-		return t.pairsBeside(func(cutOff *[2]atomic.Bool) error {
+	return t.pairsBeside(func(cutOff *[2]atomic.Bool) error {
+		return t.rulesBeside(0, func() error { // which runs on for long enough that the first senders must have their targets back
 			cutOff[0].Store(true)
 			back := time.Now().Add(takeoverLimit)
 			defer time.AfterFunc(takeoverLimit, func() { cutOff[0].Store(false) }).Stop()
