@@ -39,4 +39,4 @@ This ran once, on 32 cores with the data in memory, where copying and syncing co
 | Series on a store at the end | within 20% | 546,240 to 628,390, or 15% |
 
 Writes had a p99 of 615 ms over the whole run, which misses the 500 ms of a steady cluster. The slowest took 1.9 s.
-The shares of the hashes are equal, so the 15% comes from how series fall: those of one target that differ only in their names share a hash.
+The shares of the hashes are equal, so the 15% probably comes from how series fall: those of one target that differ only in their names share a hash.
