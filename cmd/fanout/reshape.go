@@ -24,6 +24,7 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	remove := cmd.Flag("remove", "A retired store to strike from the topology, once it holds nothing or has stopped for good. Backfills no longer wait for it.").PlaceHolder("NAME").Strings()
 	split := cmd.Flag("split", "Split shards if new stores would otherwise get unequal shares. A split cannot be taken back.").Default("true").Bool()
 	authority := authorityFlag(cmd)
+	wait := cmd.Flag("wait", "With --url: show the progress and the time left, until the shards have split and moved. Start the new stores meanwhile.").Bool()
 
 	return withOptionalClient(cmd, "A query node. It is handed the new topology, and gives it to all the others.", func(ctx context.Context, c *client.Client) error {
 		old, err := topology.Load(*path)
@@ -37,6 +38,8 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			}
 		} else if *authority != "" {
 			return errors.New("--authority signs what is handed to a node, so it needs --url")
+		} else if *wait {
+			return errors.New("--wait asks a query node, so it needs --url")
 		}
 		edited := *old
 		if edited.Nodes, err = editStores(old, *add, *retire, *remove); err != nil {
@@ -60,6 +63,9 @@ func rebalanceCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		printChanges(old, next)
 		fmt.Printf("%s is now version %d. Run `fanout certs` again for new stores, and start them with empty folders, without init; `fanout status` shows the replicas move.\n", *path, next.Version)
+		if *wait {
+			return client.AwaitPlacement(ctx, next, printProgress, c)
+		}
 		return nil
 	})
 }

@@ -15,6 +15,8 @@ func resizeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var stores int
 	cmd.Flag("stores", "How many stores the cluster is to have.").Required().SetValue(count{&stores, topology.Replicas})
 	return func(ctx context.Context) error {
-		return launch.Resize(ctx, *dir, stores, func(progress string) { fmt.Println(progress) })
+		return launch.Resize(ctx, *dir, stores, printProgress)
 	}
 }
+
+func printProgress(line string) { fmt.Println(line) }

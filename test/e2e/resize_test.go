@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/test/harness"
@@ -35,10 +38,27 @@ func TestResizeGrowsAndShrinksUnderLoad(t *testing.T) {
 	require.ErrorIs(t, added.Signal(0), syscall.ESRCH)
 	resize(6, 4) // on the folders that were left
 	resize(6, 4)
+
+	path := filepath.Join(c.Dir, launch.TopologyFile)
+	harness.MustRun(t, fanout("rebalance", "--topology", path, "--url", c.URL, "--retire", "store-3", "--wait")...)
+	var status struct{ Data api.ClusterStatus }
+	require.NoError(t, json.Unmarshal([]byte(c.Get("/api/v1/status/cluster").OK().Body), &status))
+	require.Empty(t, status.Data.Health().Moving)
+	resize(6, 4) // which takes that store back
 	stop()
 
 	c.Stop()
 	_, err := harness.Run(t, fanout("resize", "--dir", c.Dir, "--stores", "9")...)
 	require.Error(t, err)
 	require.Len(t, harness.UpIn(t, c.Dir).Role(topology.Store), 6)
+}
+
+func TestRebalanceNamesTheStoresThatItLeavesEmpty(t *testing.T) {
+	t.Parallel()
+	for flag, said := range map[string]string{"--no-split": "new stays empty", "--split": "shard 1: splits off shard 0"} {
+		path := filepath.Join(t.TempDir(), launch.TopologyFile)
+		text := harness.MustRun(t, fanout("topology", "--shards", "1", "--store", "m1", "--store", "m2", "--store", "m3", "--query", "m1")...)
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+		require.Contains(t, harness.MustRun(t, fanout("rebalance", "--topology", path, "--add", "new,a,m4", flag)...), said)
+	}
 }
