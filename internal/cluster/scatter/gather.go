@@ -228,21 +228,17 @@ func (g *gather) choose(t *shardJob) target {
 		return target{store: t.merger, merge: true}
 	}
 	var best, last target
-	margin := g.job.Ticket.Class.lagMargin()
-	for i, store := range t.stores {
-		// Heavy jobs spread over the zones, but those with one ticket meet, to share a pass.
-		if ticket := g.job.Ticket; ticket.Class >= Heavy && i < t.fit {
-			store = t.stores[(uint64(ticket.Admitted)+uint64(i))%uint64(t.fit)]
-		}
+	for i := range t.stores {
+		store := g.candidate(t, i)
 		switch to := (target{store: store}); {
 		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
 		case store.Doubtful():
 			last = cmp.Or(last, to)
-		case best.store == nil, i < t.fit && 2*store.Lag.Recent()+margin < best.store.Lag.Recent():
+		case best.store != nil && i >= t.fit:
+		case !g.sheds(store):
+			return to
+		case best.store == nil || store.Lag.Shed() < best.store.Lag.Shed():
 			best = to
-		}
-		if best.store != nil && best.store.Lag.Recent() <= margin {
-			break
 		}
 	}
 	return cmp.Or(best, last)

@@ -122,7 +122,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			continue
 		case health >= transport.Silent, health == transport.Late && g.credit.spend(len(a.shards)):
 			a.hedged = silent
-		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.worthHedging(a) && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
 			a.hedged = slow
 		case a.store.Stuck() && g.hasSoundRival(a), now.Sub(a.started) > g.job.Ticket.Class.overdueAfter() && g.hedgeOverdue(a):
 			a.hedged = slow

@@ -11,8 +11,8 @@ import (
 // A job ends with its slowest store, and of a hundred stores some are always slow: they compact, catch up, or share
 // a crowded machine. Series go to shards by their hashes, so each job is a race between equals, and tells which those are.
 //
-//   - A store that has lately lagged is passed over for a replica that has not. It gets a copy of
-//     a small job now and then, as a trial that nobody waits for, until it keeps up again.
+//   - A store that has lately lagged sheds some of its calls to replicas that have not (shed.go). If that is nearly
+//     all, it gets a copy of a small job now and then, as a trial that nobody waits for, until it keeps up again.
 //   - The last few stores of a small job are hedged, from a credit of their own.
 //
 // Both go by the job's median store. So they do next to nothing when all stores are slow, as in an overload.
@@ -21,7 +21,7 @@ const (
 	fewestCompared = 4
 	// A store lags by what it takes beyond lagFactor times the median, and its own price.
 	lagFactor = 2
-	// A replica is passed over if it lags by so much more than another. The first choice is nearer, and has warmer caches.
+	// A replica sheds calls only while it lags by more than this. The first choice is nearer, and has warmer caches.
 	lagMargin = time.Millisecond
 	// Heavy jobs need the cores of all zones, and mind a few milliseconds less.
 	heavyLagMargin = 20 * time.Millisecond
@@ -65,7 +65,7 @@ func (g *gather) beginRace(calls *transport.Batch) {
 	for _, a := range g.attempts {
 		t := a.shards[0]
 		for _, store := range t.stores[:slices.Index(t.stores, a.store)] {
-			if !store.Doubtful() && store.Lag.BeginTrial(g.started) {
+			if !store.Doubtful() && store.Lag.Shed() > triedFrom && store.Lag.BeginTrial(g.started) {
 				g.try(calls, store, a)
 			}
 		}
@@ -77,7 +77,7 @@ func (c Class) small() bool { return c == Rule || c == Refresh || c == Light }
 
 // try has a store that was passed over run an attempt's shards too, and notes only how long that takes.
 func (g *gather) try(calls *transport.Batch, store *transport.Peer, a *attempt) {
-	job, race, credit, began := g.job, g.race, &g.lagCredit, g.started
+	job, race, credit, began, standIn := g.job, g.race, &g.lagCredit, g.started, a.store
 	if job.Ticket.Class == Refresh {
 		job.Ticket.Class = Light // so that the store declines it if it is not small
 	}
@@ -89,13 +89,13 @@ func (g *gather) try(calls *transport.Batch, store *transport.Peer, a *attempt) 
 			return
 		}
 		if r, err := decodeReply(b); err == nil && r.shards.Len() > 0 {
-			store.Lag.Note(began, race.excess(time.Since(began), r.price.CPU))
+			race.note(store, began, time.Since(began), r.price.CPU, standIn.Lag.Recent())
 			credit.charge(inShards(r.price.CPU))
 		}
 	})
 	time.AfterFunc(time.Second, func() {
 		if call.Cancel() {
-			store.Lag.Note(began, race.excess(time.Since(began), 0))
+			race.note(store, began, time.Since(began), 0, standIn.Lag.Recent())
 		}
 	})
 }
@@ -120,7 +120,7 @@ func (g *gather) hedgeLagging() (again time.Duration) {
 	var latest time.Time
 	shards := 0
 	for _, a := range g.attempts {
-		if !a.over && a.hedged == "" && g.hasSoundRival(a) {
+		if !a.over && a.hedged == "" && g.hasSoundRival(a) && g.worthHedging(a) {
 			last, latest, shards = append(last, a), a.started, shards+len(a.shards)
 		}
 	}
@@ -150,12 +150,12 @@ func (g *gather) noteLags() {
 	}
 	for _, a := range g.attempts {
 		if a.took > 0 {
-			a.store.Lag.Note(a.started, g.race.excess(a.took, a.price))
+			g.race.note(a.store, a.started, a.took, a.price, a.rivalsLag())
 		}
 	}
 }
 
-// lagMargin returns by how much a replica may lag behind another, and still be asked first.
+// lagMargin returns by how much a replica may lag, and shed no calls.
 func (c Class) lagMargin() time.Duration {
 	if c >= Heavy {
 		return heavyLagMargin

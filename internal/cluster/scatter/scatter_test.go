@@ -52,8 +52,9 @@ func failing(kind failure.Kind) Scanner {
 }
 
 type cluster struct {
-	root *Scatterer
-	view *feed.View
+	root    *Scatterer
+	another func(transport.Identity) *Scatterer
+	view    *feed.View
 	// resume has a store that was paused begin to serve.
 	resume func(store int, scan Scanner)
 }
@@ -88,7 +89,7 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 			serve(i, scan)
 		}
 	}
-	return cluster{root: scatterer(transport.Identity{Node: "query-0"}), view: viewOf(layout), resume: serve}
+	return cluster{root: scatterer(transport.Identity{Node: "query-0"}), another: scatterer, view: viewOf(layout), resume: serve}
 }
 
 func viewOf(layout *topology.Topology) *feed.View {

@@ -182,14 +182,14 @@ func TestHedgesAndTrialsDoNotFeedAnOverload(t *testing.T) {
 }
 
 func TestAStoreThatKeepsUpAgainIsAskedFirstAgain(t *testing.T) {
-	var standIn [2]atomic.Int64 // its calls, in the last second of each phase
+	var standIn [2]atomic.Int64 // the calls of the other two replicas, in the last second of each phase
 	const phase, gap = 10 * time.Second, 50 * time.Millisecond
 	measureTail(t, 12, int(2*phase/gap), gap, func(ctx context.Context, store int, job Job, shards []Shard) (Scan, error) {
 		at, d := time.Duration(job.Ticket.Admitted), time.Millisecond
 		if store == 0 && at < phase {
 			d = 6 * time.Millisecond // which is too little for a hedge
 		}
-		if store == 1 && at%phase >= phase-time.Second {
+		if (store == 1 || store == 2) && at%phase >= phase-time.Second {
 			standIn[at/phase].Add(1)
 		}
 		return answerAfter(ctx, d, shards)
