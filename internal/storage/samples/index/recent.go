@@ -78,7 +78,7 @@ func (r *Recent) Len() int { return len(r.snapshot()) }
 
 // RecentBytes bounds the memory of a series in a Recent: its key, its signature, its place in
 // the table, and its share of what sorted returns.
-func RecentBytes(key []byte) int { return 112 + 3*len(key) }
+func RecentBytes(key []byte) int { return 96 + 3*len(key) }
 
 // batchBytes is the keys that one Builder takes. Its map can be twenty times their size.
 const batchBytes = 256 << 10
