@@ -22,8 +22,8 @@ const (
 // A Lag is how much longer than its like a peer has lately taken for the same work. The zero value is none.
 type Lag struct {
 	average atomic.Int64
-	shed atomic.Uint64 // the bits of a float: see Shed
-	noted   atomic.Int64 // when the last call that was noted began, in Unix nanoseconds
+	shed    atomic.Uint64 // the bits of a float: see Shed
+	noted   atomic.Int64  // when the last call that was noted began, in Unix nanoseconds
 
 	mu      sync.Mutex
 	triedAt time.Time
