@@ -46,7 +46,7 @@ The flagship takes 3.2 ns a point in a store at best, six times its roofline. No
 | the rest | Operators, selecting and pricing |
 
 So a scan now pays mostly for each table and each series, in scalar code. An aged month has 230 points for each series that it reads, and stays at about 2 µs for each.
-Fewer tables would help most: one for all of today, extended from the last and not derived again.
+Fewer tables would help most: one for all of today, extended from the last and not derived again. [312](312-read-a-counters-tables-as-one.md) goes on from here.
 
 ## Wrong guesses
 
