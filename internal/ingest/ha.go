@@ -33,7 +33,7 @@ type sender struct {
 	partial         [][]byte      // see ha.Report
 	lone            bool          // likewise
 	stored, dropped int           // samples, once the request is tallied
-	collides        bool          // see ha.Ruling
+	collidesWith    write.Sender  // see ha.Ruling
 }
 
 // chargeHA returns the bytes to reserve for the sender and the piece of an HA series.

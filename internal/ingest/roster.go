@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
@@ -57,8 +59,12 @@ func (r *roster) note(tenant string, senders []sender) {
 		return
 	}
 	now, groups := time.Now(), map[string]int{}
+	collides := map[write.Sender]bool{}
 	for _, s := range senders {
 		groups[s.name]++
+		if s.collidesWith != 0 { // The other may have had its ruling before this one was heard.
+			collides[s.id], collides[s.collidesWith] = true, true
+		}
 	}
 	nowIf := func(happened bool) time.Time {
 		if happened {
@@ -72,7 +78,7 @@ func (r *roster) note(tenant string, senders []sender) {
 	for _, s := range senders {
 		key := [3]string{tenant, s.group, s.name}
 		if before, known := r.reports[key]; known || r.takeRoom(tenant) {
-			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1), nowIf(s.collides), tenant}
+			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1), nowIf(collides[s.id]), tenant}
 			report.Merge(before)
 			r.reports[key] = report
 		}

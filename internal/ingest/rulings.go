@@ -219,8 +219,8 @@ func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 			return errRulingsDoNotFit
 		default:
 			asked.piece.contested, asked.piece.taken = ruling.Contested, ruling.Taken
-			if ruling.Collides {
-				senders[asked.piece.sender-1].collides = true
+			if ruling.CollidesWith != 0 {
+				senders[asked.piece.sender-1].collidesWith = write.Sender(ruling.CollidesWith)
 			}
 			for j, verdict := range ruling.Verdicts {
 				asked.scrapes[j].verdict = verdict

@@ -617,7 +617,7 @@ type Ruling struct {
 	FromRules     bool                   `protobuf:"varint,4,opt,name=from_rules,json=fromRules,proto3" json:"from_rules,omitempty"`                                                   // the series are not scraped: make a claim for each metric
 	Probe         *Span                  `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`                                                                             // ask the series' own shards which of them they have at these times
 	Taken         map[uint64]*Span       `protobuf:"bytes,6,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the times at which a series is dropped whatever the verdict, since another target has it
-	Collides      bool                   `protobuf:"varint,7,opt,name=collides,proto3" json:"collides,omitempty"`                                                                      // an unrelated sender has one of the very same series
+	CollidesWith  uint64                 `protobuf:"fixed64,7,opt,name=collides_with,json=collidesWith,proto3" json:"collides_with,omitempty"`                                         // an unrelated sender that has one of the very same series, if any
 	Pack          bool                   `protobuf:"varint,8,opt,name=pack,proto3" json:"pack,omitempty"`                                                                              // put the samples that are not taken into the claim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -695,11 +695,11 @@ func (x *Ruling) GetTaken() map[uint64]*Span {
 	return nil
 }
 
-func (x *Ruling) GetCollides() bool {
+func (x *Ruling) GetCollidesWith() uint64 {
 	if x != nil {
-		return x.Collides
+		return x.CollidesWith
 	}
-	return false
+	return 0
 }
 
 func (x *Ruling) GetPack() bool {
@@ -1138,7 +1138,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05moved\x18\x0f \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xe1\x02\n" +
+	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xea\x02\n" +
 	"\x06Ruling\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x12.fanout.ha.VerdictR\bverdicts\x12\x14\n" +
 	"\x05split\x18\x02 \x03(\fR\x05split\x12\x1c\n" +
@@ -1146,8 +1146,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"from_rules\x18\x04 \x01(\bR\tfromRules\x12%\n" +
 	"\x05probe\x18\x05 \x01(\v2\x0f.fanout.ha.SpanR\x05probe\x122\n" +
-	"\x05taken\x18\x06 \x03(\v2\x1c.fanout.ha.Ruling.TakenEntryR\x05taken\x12\x1a\n" +
-	"\bcollides\x18\a \x01(\bR\bcollides\x12\x12\n" +
+	"\x05taken\x18\x06 \x03(\v2\x1c.fanout.ha.Ruling.TakenEntryR\x05taken\x12#\n" +
+	"\rcollides_with\x18\a \x01(\x06R\fcollidesWith\x12\x12\n" +
 	"\x04pack\x18\b \x01(\bR\x04pack\x1aI\n" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +

@@ -176,9 +176,12 @@ func (p placement) newRuling(judge *Target) *Ruling {
 	if judge == p.home {
 		ruling.Taken = p.taken()
 	}
-	ruling.Collides = slices.ContainsFunc(p.rivals, func(rival *Target) bool {
-		return slices.ContainsFunc(c.Series, func(hash uint64) bool { return rival.Census.find(hash).until >= c.last() })
-	})
+	for _, rival := range p.rivals {
+		if slices.ContainsFunc(c.Series, func(hash uint64) bool { return rival.Census.find(hash).until >= c.last() }) {
+			ruling.CollidesWith = rival.Owner
+			break
+		}
+	}
 	return ruling
 }
 
