@@ -114,9 +114,11 @@ type core struct {
 	listing    int64  // of the topology
 	recorded   uint64 // see topology.Recorded
 	bystanders int    // in each panel; see witness.go
-	unborn     []int  // the shards that it wants here, and that await their birth
-	unlisted   bool   // it lacks this store. Each round asks, and would have to go through all nodes
-	unplaced   bool   // a shard that it wants here could not be opened
+
+	advisedOfEdit bool  // EditedTopologyAdvice has been logged
+	unborn        []int // the shards that it wants here, and that await their birth
+	unlisted      bool  // it lacks this store. Each round asks, and would have to go through all nodes
+	unplaced      bool  // a shard that it wants here could not be opened
 
 	marks replicapb.Marks
 

@@ -34,6 +34,7 @@ type Group struct {
 	acked            position              // the term and index of the last acknowledgement sent
 	removalAcks      map[string]removalAck // the latest, by store
 
+	logged   loggedState
 	recovery recovery
 	yield    yield
 	// askedAgain says that rollBack has asked for new reports, after all had offered its seed.
@@ -353,12 +354,10 @@ func (g *Group) publish() {
 	if problem := g.whyNoWrites(); problem != "" && !g.yields() && g.phase != nascent {
 		s.Problem = problem
 	}
-	if old := *g.status.Load(); old != s {
+	if *g.status.Load() != s {
 		g.status.Store(&s)
-		if old.Serving != s.Serving || old.Problem != s.Problem {
-			g.logger.Info("replica changed state", "serving", s.Serving, "problem", s.Problem)
-		}
 	}
+	g.logState(s.Serving, s.Problem)
 	g.wakeWaiters()
 	if h := g.summary(); h != g.announced {
 		g.announced = h

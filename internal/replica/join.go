@@ -261,5 +261,10 @@ func (g *Group) noSoundCopy() bool {
 }
 
 func (s survey) whyNotPolled() string {
-	return "waiting to compare logs with " + someOf(s.poll().silent, "and")
+	silent := s.poll().silent
+	why := awaitingLogs + someOf(silent, "and")
+	if s.waitsForAnEdit(silent) {
+		why += ", since " + EditedTopology
+	}
+	return why
 }

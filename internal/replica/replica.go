@@ -22,6 +22,7 @@
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
 //	witness.go            whom it must ask before it founds or forks
+//	statelog.go           what it tells the operator of its state
 //	split.go, birth.go    how a new shard splits off, and what a fork must keep of that
 //	history.go            which of two histories gives way, if either does
 //	aside.go              the copy that it then keeps

@@ -583,6 +583,7 @@ var unseen = []string{
 	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
 	"syncs",     // how long writes took, which is no time here
 	"offered",   // whose digests count
+	"logged",    // only what the operator is told depends on it
 	"sizeCache", // protobuf's
 }
 

@@ -66,11 +66,27 @@ func (s survey) doubts(panel []string) bool {
 	})
 }
 
-// someOf lists stores for people. It gives no count of the rest, since a replica logs each change of its status.
+// EditedTopology ends the Problem of a replica that waits for that reason, and EditedTopologyAdvice is the remedy.
+const (
+	EditedTopology       = "the topology was edited by hand"
+	EditedTopologyAdvice = "A topology that fails its checksum makes every store wait for every other at the first start. Start them all, and let each connect to all the others. " +
+		"With hundreds of stores that takes minutes, so if the cluster has no data yet, begin again on empty folders, with a file from `fanout topology` in which only addresses and zones are edited."
+)
+
+// fewStores is as many as a message names. To ask so few is no burden.
+const fewStores = 6
+
+// waitsForAnEdit reports whether the replica is about to found its shard, and waits for some
+// store that it asks only because the topology has no record.
+func (s survey) waitsForAnEdit(silent []string) bool {
+	stranger := func(name string) bool { return !slices.Contains(s.wanted, name) }
+	return s.recorded == 0 && s.founds() && slices.ContainsFunc(silent, stranger) && len(s.topology.Stores()) > fewStores
+}
+
+// someOf lists stores for people. It gives no count of the rest, since each change of a replica's status is reported.
 func someOf(stores []string, conjunction string) string {
-	const most = 6
-	if len(stores) > most {
-		stores = append(slices.Clip(stores[:most-1]), "others")
+	if len(stores) > fewStores {
+		stores = append(slices.Clip(stores[:fewStores-1]), "others")
 	}
 	return strings.Join(stores, " "+conjunction+" ")
 }

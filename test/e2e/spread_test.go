@@ -165,3 +165,50 @@ func TestUpKeepsATopologyThatWasHandedToItsNodes(t *testing.T) {
 	c.Stop()
 	require.Equal(t, handed.Shards, harness.UpIn(t, c.Dir).Shards)
 }
+
+func TestAFirstStartNamesAnEditedTopologyAsTheCauseOfItsWait(t *testing.T) {
+	t.Parallel()
+	const stores = 9
+	layout, err := topology.New(stores, 1)
+	require.NoError(t, err)
+	for i := range layout.Nodes {
+		layout.Nodes[i].HTTP, layout.Nodes[i].RPC = harness.FreeAddress(t), harness.FreeAddress(t)
+	}
+	layout.Cluster = "renamed-by-hand"
+	path := file(t, "%s", layout.Text())
+	start := func(n topology.Node) *launch.Process {
+		id := []string{"--name", n.Name, "--topology", path, "--data", filepath.Join(t.TempDir(), n.Name)}
+		if n.Role == topology.Store {
+			harness.MustRun(t, append(fanout("init"), id...)...)
+		}
+		return harness.Start(t, append(fanout(string(n.Role), "--memory-limit", "1GiB"), id...)...)
+	}
+	await := func(want string, get func() string) {
+		harness.Eventually(t, func() error {
+			if got := get(); !strings.Contains(got, want) {
+				return fmt.Errorf("%q is not in: %s", want, got)
+			}
+			return nil
+		})
+	}
+	began := time.Now()
+	first := start(layout.Nodes[0])
+	whyNotReady := func() string { return harness.NewClient(t, "http://"+layout.Nodes[0].HTTP).Get("/-/ready").Body }
+	for _, n := range layout.Nodes[1 : stores-1] {
+		await("compare logs with "+n.Name, whyNotReady)
+		start(n)
+	}
+	await("with store-8, since the topology was edited by hand", whyNotReady)
+	start(layout.Nodes[stores])
+	status := fanout("status", "--url", "http://"+layout.Nodes[stores].HTTP)
+	await("begin again on empty folders", func() string {
+		out, _ := harness.Run(t, status...)
+		return out
+	})
+	log := first.Tail(1000)
+	require.Equal(t, 1, strings.Count(log, "begin again on empty folders"), log)
+	require.LessOrEqual(t, strings.Count(log, "compare logs"), topology.Replicas*(1+int(time.Since(began)/(30*time.Second))), log)
+
+	start(layout.Nodes[stores-1])
+	harness.MustRun(t, append(status, "--wait", "3m")...)
+}
