@@ -24,6 +24,8 @@ Add splits to `TestSimulation` before step 9, and a fault that grows from 3 stor
 
 ## A topology that spreads itself
 
+[280](280-hand-the-topology-over-in-two-phases.md) has what was built from this.
+
 - `fanout rebalance --url` first fetches the cluster's topology, and refuses a file that is older or differs. It signs the new text with `--authority`, and appends the signature as a comment.
 - The node that is handed it checks the signature against the authorities in its own credentials, so a node's key signs nothing. Without credentials it needs a flag, since its HTTP port may be public while its RPC port is not.
 - That node pushes it to every node of the old and the new version, and names those that have not taken it. Each node saves it in its data folder, and at a start uses the newer of that and `--topology`.

@@ -69,6 +69,7 @@ Add a line here for each new entry; a test checks that.
 | [200](200-ask-recorded-holders-and-three-bystanders.md) | Ask a shard's recorded holders and three bystanders, not every store |
 | [201](201-split-by-a-change-of-configuration.md) | Split a Raft group by a change of its configuration |
 | [202](202-what-remains-of-splits.md) | What remains of splits, and of a topology that spreads itself |
+| [280](280-hand-the-topology-over-in-two-phases.md) | Hand the topology over in two phases, signed by the authority |
 | [270](270-split-samples-by-hard-links.md) | Split a shard's samples by hard links, and announce the split first |
 | [271](271-split-as-little-as-evens-the-stores.md) | Split as little as evens the stores, and split before moving |
 | [272](272-move-through-a-joint-configuration.md) | Move a replica through a joint configuration |
