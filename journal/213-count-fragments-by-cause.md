@@ -41,7 +41,7 @@ We built cached rows for small selections ([214](214-share-rows-in-a-crowd.md)),
 - **A fragment with several outputs.** Shared passes on the stores already have the first row's points. The rest is a tenth, for a new message, a wait and admission by group.
 - **Fusing rules that come over HTTP.** Each has its own millisecond. Of 49,940 instant fragments, 49,779 differed in time or template.
 - **Finer partials for fleet-wide panels.** By region and namespace, a store's partial has about as many groups as it has series (estimated). A partial by a few small labels might save a sixth of those panels' price, and is untried.
-- **Leaving out shards without a matching series.** The feed would have to say which labels each shard's new series have, since churn reaches every shard within seconds. On `slice` it saves only empty calls. On `full` it would also shorten the tail, so measure it there.
+- **Leaving out shards without a matching series.** The feed would have to say which labels each shard's new series have, since churn reaches every shard within seconds. On `slice` it saves only empty calls. On `full` it would also shorten the tail, so measure it there. [290](290-skip-shards-by-a-census.md) built it.
 
 ## Wrong guesses
 

@@ -51,4 +51,4 @@ Choosing the widening in most demand always chose the whole metric, whose rows e
 
 ## What would reopen it
 
-Each query still builds a group's labels for every row, and rows of series that have ended are dense. A job of over 8,192 series gains nothing; that needs the finer partial.
+Each query still builds a group's labels for every row, and rows of series that have ended are dense. A job of over 8,192 series gains nothing; that needs the finer partial, which [291](291-share-subtotals-and-give-a-crowd-one-owner.md) adds.
