@@ -37,3 +37,8 @@ which left a store 0.37 of a slower one. The machines had run queues of about 20
 `scripts/machines.sh` had never run. Each host made its own topology and rewrote the cluster's random name, by a pattern that no longer matched.
 With that mended, the new name broke the file's checksum, so every store had to hear from every other ([200](200-ask-recorded-holders-and-three-bystanders.md)).
 That made 6,100 connections a machine, and the cluster was not ready after 140 s. With a valid checksum it was ready 3 s after a restart. The script now makes the topology once.
+
+## The second question
+
+Since that run, reads give way to writes on a crowded machine, fragments skip shards, a visit is cheaper, and load moves away from full machines.
+Each was measured on a few cores or in a model. Do writes now keep their time on `full`, and how much of the gap is left?
