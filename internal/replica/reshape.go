@@ -255,7 +255,7 @@ func (g *Group) retire(reporter string) {
 		return
 	case g.sound() && g.applied < g.log.commit && g.machineErr == nil && g.log.damage == nil:
 		return // the machine's trace does not show all of the log yet
-	case hasData && !g.isSuccessor(reporter):
+	case hasData && (!g.isSuccessor(reporter) || g.mayYetShow(g.reportOf(reporter))):
 		g.awaitsSuccessor = true
 		return
 	case hasData && !g.showsAll(g.reportOf(reporter).trace):

@@ -30,13 +30,26 @@ func (g *Group) hasUnjudgedFiles() bool {
 
 // showsAll reports whether a successor's trace shows every write that this replica may have helped to acknowledge.
 func (g *Group) showsAll(trace []byte) bool {
-	l := g.log
-	// A leader takes writes once its term's first entry is committed, and this log may not know that they were committed too.
-	// Those of a leader that the successor has followed were handed on, or never acknowledged.
-	if lead, index := l.firstProposal(l.commit+1, 1); index > 0 && l.baseAt(index).term == l.baseAt(l.commit).term && !g.machine.Shows(trace, lead, 0) {
+	// The writes of a leader that the successor has followed were handed on, or never acknowledged.
+	if lead, index := g.log.firstInDoubt(); index > 0 && !g.machine.Shows(trace, lead, 0) {
 		return false
 	}
-	return g.showsMachine(trace) && g.showsLog(trace, l.commit) && !g.hasUnjudgedFiles()
+	return g.showsMachine(trace) && g.showsLog(trace, g.log.commit) && !g.hasUnjudgedFiles()
+}
+
+// firstInDoubt returns the first proposal that may have been committed unknown to this log, or an index of 0.
+// A leader takes writes once its term's first entry is committed.
+func (l *log) firstInDoubt() (lead, index uint64) {
+	if lead, index = l.firstProposal(l.commit+1, 1); index > 0 && l.baseAt(index).term == l.baseAt(l.commit).term {
+		return lead, index
+	}
+	return 0, 0
+}
+
+// mayYetShow reports whether a successor has still to apply as far as that proposal.
+func (g *Group) mayYetShow(successor *report) bool {
+	_, index := g.log.firstInDoubt()
+	return successor.applied < index && !g.showsAll(successor.trace)
 }
 
 // peersShow reports whether the report of some peer that has applied an index shows something. If there are such peers and
