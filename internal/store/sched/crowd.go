@@ -9,7 +9,7 @@ import (
 
 // Stores that share a machine may each believe that they have all of its cores. If each then runs a read on every
 // thread, a write or a rule waits at each of its steps: first for one of its store's threads, and then for a core. So on a
-// crowded machine, reads get only as many places as the store really gets cores, though one rule may always run. That leaves no core
+// crowded machine, reads other than rules get only as many places as the store really gets cores. That leaves no core
 // idle, since a store takes more places again as soon as its threads stop waiting.
 //
 // A machine is crowded while a thread waits for a core for crowdedFrom seconds for each that it runs.
@@ -40,6 +40,20 @@ const loadEvery, muchOfLoad = 500 * time.Millisecond, 10
 // Under small reads, that is most of the load (journal 305).
 const visitCost = 500 * time.Microsecond
 
+const sampleInlineEvery = 20 * time.Millisecond
+
+// noteInline follows a read that ran where it arrived. Such reads may fill the machine without ever reaching a worker.
+func (q *Queue[S]) noteInline(worked time.Duration) {
+	if q.config.Delay == nil || q.unsampled.Add(int64(worked)) < int64(sampleInlineEvery) {
+		return
+	}
+	q.unsampled.Store(0)
+	delay := q.config.Delay()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.noteDelay(delay)
+}
+
 func (q *Queue[S]) addPrice(seconds float64) {
 	q.priced.Add(seconds)
 	q.load.priced.Add(int64(seconds * float64(time.Second)))
@@ -59,16 +73,12 @@ func (q *Queue[S]) readsAreMuchOfTheLoad() bool {
 	return q.load.much
 }
 
+// needsPlace reports whether a read of class c must wait for a worker that has a place. It needs no mutex.
+func (q *Queue[S]) needsPlace(c scatter.Class) bool { return c != scatter.Rule && q.places.Load() > 0 }
+
 // hasPlace is always true once slices that have overrun fill all threads. Places would then only slow the way past more of them.
 func (q *Queue[S]) hasPlace(c scatter.Class) bool {
-	places := int(q.places.Load())
-	if places == 0 || len(q.overruns) >= q.config.Cores {
-		return true
-	}
-	if c == scatter.Rule && q.rulesPlaced == 0 {
-		return true
-	}
-	return q.placesTaken-min(q.rulesPlaced, 1) < places
+	return !q.needsPlace(c) || q.placesTaken < int(q.places.Load()) || len(q.overruns) >= q.config.Cores
 }
 
 // placeIsWanted reports whether some read is ready, and has no place.
@@ -81,62 +91,19 @@ func (q *Queue[S]) placeIsWanted() bool {
 	return false
 }
 
-// A place is held by a slice, or by a read that runs where it arrived. The zero value is none.
-type place struct{ held, byRule bool }
-
-func (q *Queue[S]) takePlace(c scatter.Class) place {
-	q.placesTaken++
-	if c == scatter.Rule {
-		q.rulesPlaced++
+func (w *worker[S]) takePlace(c scatter.Class) {
+	if c != scatter.Rule {
+		w.placed = true
+		w.placesTaken++
 	}
-	return place{true, c == scatter.Rule}
 }
 
-func (q *Queue[S]) leavePlace(p *place) {
-	if p.held {
-		q.placesTaken--
+func (w *worker[S]) leavePlace() {
+	if w.placed {
+		w.placed = false
+		w.placesTaken--
 	}
-	if p.byRule {
-		q.rulesPlaced--
-	}
-	*p = place{}
 }
-
-// tryInPlace is tryInline within the places. On a crowded machine it takes only a rule that passes no other.
-func (q *Queue[S]) tryInPlace(t *task[S]) (ended bool) {
-	var own place
-	if c := t.ticket.Class; q.places.Load() > 0 {
-		q.mu.Lock()
-		if c == scatter.Rule && q.classes[c].Len() == 0 && q.hasPlace(c) {
-			own = q.takePlace(c)
-		}
-		q.mu.Unlock()
-		if !own.held {
-			return false
-		}
-		leave := func() {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			if q.leavePlace(&own); q.next() != nil {
-				q.findWorker()
-			}
-		}
-		defer leave()
-		defer time.AfterFunc(overrunTime, leave).Stop() // as in freePlaces
-	}
-	ended = q.tryInline(t)
-	// Small reads may fill the machine without ever reaching a worker.
-	if q.config.Delay != nil && q.unsampled.Add(int64(t.Worked)) >= int64(sampleInlineEvery) {
-		q.unsampled.Store(0)
-		delay := q.config.Delay()
-		q.mu.Lock()
-		q.noteDelay(delay)
-		q.mu.Unlock()
-	}
-	return ended
-}
-
-const sampleInlineEvery = 20 * time.Millisecond
 
 // ran returns about how long a worker's slice has been on a core. However crowded the machine, others must not wait long for that.
 func (w *worker[S]) ran() time.Duration {
@@ -148,7 +115,7 @@ func (w *worker[S]) ran() time.Duration {
 func (q *Queue[S]) freePlaces() {
 	for _, w := range q.workers {
 		if w.ran() >= overrunTime {
-			q.leavePlace(&w.place)
+			w.leavePlace()
 		}
 	}
 }

@@ -42,23 +42,11 @@ func TestAStoreRunsAsManyReadsAtOnceAsItGetsCores(t *testing.T) {
 	})
 }
 
-func TestOnACrowdedMachineEvenTinyReadsNeedAPlaceAndRulesHaveOneMore(t *testing.T) {
-	for class, took := range map[scatter.Class]time.Duration{scatter.Rule: 10 * ms, scatter.Refresh: 20 * ms, scatter.Light: 20 * ms} {
+func TestOnACrowdedMachineEvenTinyReadsNeedAPlaceButRulesDoNot(t *testing.T) {
+	for class, took := range map[scatter.Class]time.Duration{scatter.Rule: 5 * ms, scatter.Refresh: 20 * ms, scatter.Light: 20 * ms} {
 		onStore(t, 3, func(t *testing.T, s store) {
 			s.crowd(3)
 			require.Equal(t, took, s.succeeded(s.sendMany(4, func(int) *read { return &read{class: class, setup: 5 * ms} })...), class)
-		})
-	}
-}
-
-func TestOnACrowdedMachineARuleWaitsForNoOtherReadAndNotLongForARule(t *testing.T) {
-	for class, limit := range map[scatter.Class]time.Duration{scatter.Light: ms, scatter.Rule: overrunTime + ms} {
-		onStore(t, 3, func(t *testing.T, s store) {
-			s.crowd(3)
-			others := s.sendMany(2, func(int) *read { return &read{class: class, setup: time.Second} })
-			time.Sleep(ms)
-			require.LessOrEqual(t, s.succeeded(s.send(&read{class: scatter.Rule, setup: ms})), limit, class)
-			s.succeeded(others...)
 		})
 	}
 }

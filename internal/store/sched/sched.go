@@ -93,7 +93,7 @@ type Queue[S Scan] struct {
 
 	lastUrgent atomic.Int64 // when a read last came that others should give way to, in Unix nanoseconds
 	places     atomic.Int32 // see crowd.go; 0 unless the machine is crowded
-	unsampled  atomic.Int64 // nanoseconds of reads that ran where they arrived, since one of those last called Delay
+	unsampled  atomic.Int64 // nanoseconds; see noteInline
 
 	priced, spent, shared prometheus.Counter
 
@@ -105,8 +105,7 @@ type Queue[S Scan] struct {
 	workers        []*worker[S]
 	idle, bulkBusy int // of those workers
 	load           load
-	placesTaken    int
-	rulesPlaced    int          // of those places
+	placesTaken    int          // by those workers
 	stretch        float64      // the time that a slice takes for each second on a core
 	overruns       []*worker[S] // those that were replaced, in that order, and have not ended
 	watching       bool         // replaceOverruns is due
@@ -183,7 +182,7 @@ func (q *Queue[S]) DoOrStop(ctx context.Context, stop context.CancelCauseFunc, t
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
 	}
-	if !isBulk(ticket.Class) && q.tryInPlace(t) {
+	if !isBulk(ticket.Class) && !q.needsPlace(ticket.Class) && q.tryInline(t) {
 		return t.Outcome, t.err
 	}
 	t.done = make(chan struct{})
@@ -228,6 +227,7 @@ func (q *Queue[S]) tryInline(t *task[S]) (ended bool) {
 	}
 	t.Worked = time.Since(began)
 	q.spent.Add(t.Worked.Seconds())
+	q.noteInline(t.Worked)
 	return ended
 }
 
@@ -289,8 +289,8 @@ type worker[S Scan] struct {
 	unyielded time.Duration // since it last gave way to other goroutines
 	since     time.Time     // when its slice began
 	bulk      bool          // it counts in bulkBusy
-	place     place
-	tasks     []*task[S] // of that slice, while it runs
+	placed    bool          // and in placesTaken
+	tasks     []*task[S]    // of that slice, while it runs
 	replaced  bool
 	evicted   bool
 }
@@ -340,8 +340,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	if w.bulk {
 		w.bulkBusy++
 	}
-	free := p.class == scatter.Rule && w.rulesPlaced == 0 && w.places.Load() > 0 // the rules' own place is on top of their share
-	w.place = w.takePlace(p.class)
+	w.takePlace(p.class)
 	s := w.cut(p)
 	w.tasks = s.tasks
 	if w.next() != nil {
@@ -359,14 +358,12 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	w.tasks = nil
 	w.spent.Add(took.Seconds())
 	w.unyielded += took
-	if !free {
-		w.charge(p.class, took)
-	}
+	w.charge(p.class, took)
 	for _, t := range s.tasks {
 		w.release(t, err)
 	}
 	w.leaveBulk()
-	w.leavePlace(&w.place)
+	w.leavePlace()
 	w.pace(p.class, took)
 }
 
