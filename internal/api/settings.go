@@ -21,7 +21,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
-	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // ConfirmGap is the parameter by which an operator confirms that shards were down for over a day.
@@ -110,15 +109,7 @@ func (s *server) checkForTenants(ctx context.Context, change ingest.SettingsChan
 	if len(change.Limits.Values) > 0 && s.Tenants == nil {
 		return failure.New(failure.BadData, "%s has no tenants to limit: start the query nodes with --tenants", s.Name)
 	}
-	named, err := tenant.Parse(change.Tenant, "")
-	if err != nil { // No series is stored under such a name.
-		return nil
-	}
-	series, err := s.Query.CountSeries(ctx, query.Options{Tenants: named, Strong: true}, minTime)
-	if series > 0 {
-		return failure.New(failure.BadData, "the tenant %q has series of its own, so it cannot also be given those that are stored under no name", named)
-	}
-	return err
+	return s.checkHeir(ctx, change.Tenant)
 }
 
 func (s *server) changeSettings(c *call) error {

@@ -50,6 +50,11 @@ func (s *server) checkTenant(r *http.Request, writes bool) error {
 		return failure.New(failure.BadData, "a header names the tenant %q, but this node has --single-tenant=%s: several tenants need --tenants", tenant, accepted)
 	}
 	owner := s.knownOwner()
+	if owner == "" {
+		if err := s.vet(r.Context(), tenant, writes); err != nil {
+			return err
+		}
+	}
 	switch {
 	case owner != "":
 	case s.Access.SingleTenant == FirstTenant:
@@ -68,6 +73,22 @@ func (s *server) checkTenant(r *http.Request, writes bool) error {
 type tenantClaims struct {
 	flight  singleflight.Group
 	decided atomic.Pointer[settings.Settings]
+	vetted  atomic.Value // the name that last passed vet
+}
+
+// vet is checkHeir for a cluster that has recorded no tenant, since it may have run with --tenants. That
+// state can last, so a reader is checked only once. A writer is about to end it.
+func (s *server) vet(ctx context.Context, tenant string, writes bool) error {
+	if !writes && s.claims.vetted.Load() == tenant {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTimeout) // as in lookUpOne
+	defer cancel()
+	err := s.checkHeir(ctx, tenant)
+	if err == nil {
+		s.claims.vetted.Store(tenant)
+	}
+	return err
 }
 
 // knownOwner returns the cluster's tenant, or "" if this node has heard of none.

@@ -88,6 +88,30 @@ func (s *server) tenantsOf(r *http.Request) (tenant.Scope, error) {
 	return scope, err
 }
 
+// checkHeir refuses to give the series that are stored under no name to a tenant that has some under its own, or rule groups.
+// It would see another's, and its own would be out of reach.
+func (s *server) checkHeir(ctx context.Context, name string) error {
+	named, err := tenant.Parse(name, "")
+	if err != nil { // Nothing is stored under such a name.
+		return nil
+	}
+	refuse := func(what string) error {
+		return failure.New(failure.BadData, "the tenant %q has %s of its own, which need --tenants, so it cannot also be given those that are stored under no name", named, what)
+	}
+	series, err := s.Query.CountSeries(ctx, query.Options{Tenants: named, Strong: true}, minTime)
+	if series > 0 {
+		return refuse("series")
+	}
+	if err != nil || !s.Query.Settings().StoresRules {
+		return err
+	}
+	groups, err := s.Rules.StoredGroups(ctx, named)
+	if len(groups) > 0 {
+		return refuse("rule groups")
+	}
+	return err
+}
+
 // withinLimits runs a read once its tenants' limits let it in.
 func (s *server) withinLimits(ctx context.Context, tenants tenant.Scope, work func(context.Context) (query.Stats, error)) (stats query.Stats, _ error) {
 	if tenants.IsZero() {

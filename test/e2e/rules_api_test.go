@@ -86,6 +86,7 @@ rules:
 		"name: a\n---\nname: b":       "more than one",
 		"name: ..":                    "cannot be the name",
 		"name: records\nrulez: []":    "rulez",
+		"name: a\nintervall: 1m":      "intervall not found in type rulefile.",
 		"name: a\ninterval: 1ms":      "at least 1s",
 		strings.Repeat("#", 300_000):  "split it",
 		"name: a\nrules: [{expr: x}]": "one of 'record' or 'alert'",

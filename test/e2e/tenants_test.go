@@ -354,6 +354,31 @@ func TestTenantsAreSwitchedOnLaterAndImported(t *testing.T) {
 	}
 }
 
+func TestSwitchingTenantsOffGivesNoTenantAnothersSeries(t *testing.T) {
+	t.Parallel()
+	dir, at := t.TempDir(), time.Now()
+	c := harness.UpIn(t, dir, "--stores", "3", "--queries", "1", "--tenants", "--enable-rules-api")
+	of(c.Client, "anonymous").Write(harness.Sample(at, 1, "x")).OK()
+	of(c.Client, "a").Write(harness.Sample(at, 2, "x")).OK()
+	postGroup(of(c.Client, "b"), "main", "{name: g, rules: [{record: r, expr: x}]}").OK()
+	c.Stop()
+
+	for _, try := range []struct{ flag, tenant, has string }{
+		{"--single-tenant=a", "a", "series of its own"},
+		{"--single-tenant", "a", "series of its own"},
+		{"--single-tenant", "b", "rule groups of its own"},
+	} {
+		c = harness.UpIn(t, dir, try.flag)
+		requireRefusal(t, of(c.Client, try.tenant).Query("x", at), http.StatusBadRequest, try.has)
+		requireRefusal(t, of(c.Client, try.tenant).Write(harness.Sample(at, 3, "y")), http.StatusServiceUnavailable, try.has)
+		c.Stop()
+	}
+
+	c = harness.UpIn(t, dir, "--tenants")
+	awaitValue(t, of(c.Strong(), "anonymous"), `sum({__name__=~".+"})`, 1)
+	awaitValue(t, of(c.Strong(), "a"), `sum({__name__=~".+"})`, 2)
+}
+
 func TestThePageAsksForATenant(t *testing.T) {
 	t.Parallel()
 	c := small(t, "--tenants")

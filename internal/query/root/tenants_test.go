@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -94,7 +93,14 @@ func TestEachTenantGetsTheAnswersOfItsOwnPrometheus(t *testing.T) {
 		g := newGenerator(seed)
 		c, judges := newTenancy(t, g, seed), map[tenant.Scope]judge{}
 		for _, scope := range c.scopes {
-			judges[scope] = newJudge(t, c.seen[scope])
+			seen := c.seen[scope]
+			if len(seen) == 0 {
+				// Prometheus orders absent's matchers only if an index spans the window (see plan.orderAbsentMatchers). No query reaches these samples.
+				const far = 1000 * 24 * 3600_000
+				unrelated := labels.FromStrings("__name__", "unrelated")
+				seen = []promql.Sample{{Metric: unrelated, T: g.origin - far}, {Metric: unrelated, T: g.origin + far}}
+			}
+			judges[scope] = newJudge(t, seen)
 		}
 		if seed%2 == 1 {
 			c.Limits.TaskBytes = 512 // so that other nodes help
@@ -116,9 +122,6 @@ func TestEachTenantGetsTheAnswersOfItsOwnPrometheus(t *testing.T) {
 			c.loadLate()
 			for _, q := range queries {
 				for _, c.Options.Tenants = range c.scopes {
-					if len(c.seen[c.Options.Tenants]) == 0 && strings.Contains(q.Text, "absent") && strings.Contains(q.Text, "{") {
-						continue // A Prometheus without any sample does not sort the matchers. See plan.orderAbsentMatchers.
-					}
 					answer, err := c.Ask(q)
 					v, problem := judges[c.Options.Tenants].check(q, answer, err)
 					require.NoError(t, problem, "seed %d, tenants %q: %+v", seed, c.Options.Tenants, q)

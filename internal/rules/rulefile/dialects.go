@@ -13,15 +13,18 @@ import (
 
 // A dialect is a rule file with the fields that Mimir, its tools and Thanos add.
 type dialect struct {
-	Namespace string `yaml:"namespace"`
-	Groups    []struct {
-		rulefmt.RuleGroup `yaml:",inline"`
-		EvaluationDelay   *model.Duration `yaml:"evaluation_delay"` // an older name of query_offset
-		SourceTenants     []string        `yaml:"source_tenants"`
-		// These have no effect. A group's times follow from its name, and no answer is ever partial.
-		AlignsEvaluations bool   `yaml:"align_evaluation_time_on_interval"`
-		PartialResponse   string `yaml:"partial_response_strategy"`
-	} `yaml:"groups"`
+	Namespace string         `yaml:"namespace"`
+	Groups    []dialectGroup `yaml:"groups"`
+}
+
+// A dialectGroup has a name because the error for an unknown field quotes its type.
+type dialectGroup struct {
+	rulefmt.RuleGroup `yaml:",inline"`
+	EvaluationDelay   *model.Duration `yaml:"evaluation_delay"` // an older name of query_offset
+	SourceTenants     []string        `yaml:"source_tenants"`
+	// These have no effect. A group's times follow from its name, and no answer is ever partial.
+	AlignsEvaluations bool   `yaml:"align_evaluation_time_on_interval"`
+	PartialResponse   string `yaml:"partial_response_strategy"`
 }
 
 // parseDialects is rulefmt.Parse for a tenant's file that may have those fields. Any other unknown field is still refused.
