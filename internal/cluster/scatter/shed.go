@@ -24,7 +24,7 @@ const (
 	triedFrom = 0.8
 
 	// Replicas that lag too are near their limits, where a hedge adds much to all waits. So
-	// they get one only for a call that has taken so many times their lag, or is overdue.
+	// they get one only for a call that has taken so many times their lag beyond a lagStep, or is overdue.
 	lagsToHedge = 30
 )
 
@@ -55,7 +55,7 @@ func (a *attempt) rivalsLag() (least time.Duration) {
 
 // worthHedging is for an attempt that is slow, on a store that answers pings.
 func (g *gather) worthHedging(a *attempt) bool {
-	return time.Since(a.started) >= min(lagsToHedge*a.rivalsLag(), g.job.Ticket.Class.overdueAfter())
+	return time.Since(a.started) >= min(lagsToHedge*(a.rivalsLag()-lagStep), g.job.Ticket.Class.overdueAfter())
 }
 
 // candidate returns the store that a shard should think of in the i-th place.
