@@ -50,3 +50,7 @@ Nothing is gained on a cluster that runs rules, and a query node in use still po
 
 We expected a store to cost the same among 1,200 as among 99. It cost 2.8 ms a second against 1.5, and the cluster moved half as many bytes again for each store.
 We think that some stores were awake for handovers after the first start, whose wait naps had made four times as long. A store now naps only once the preferred leaders lead.
+
+That guess was wrong too, or at least not the main cause. It predicted about 5.3 MB/s. With the change (`e240b6d`, `IDLE=8`), 1,200 idle stores moved 11.7, 8.3 and 7.1 MB/s, took 8.2, 5.9 and 4.4 cores,
+and were ready after 35, 20 and 24 s. **The goal of 4 cores is missed.** The stores took 6.7, 4.8 and 3.3 of those cores.
+These three runs did not alternate with the earlier build, had other changes too, and lost 0.3 to 1.6 cores to the host. So they do not show whether anything got worse.
