@@ -1,6 +1,6 @@
 # Pass over stores that lag, and hedge the last few
 
-This adds to [008](008-hedge-on-silence.md).
+This adds to [008](008-hedge-on-silence.md). [299](299-shed-a-share-of-the-calls.md) has since replaced its steering.
 
 ## Problem, and how we knew
 

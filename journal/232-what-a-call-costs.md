@@ -2,7 +2,7 @@
 
 ## Problem
 
-A store spends about 170 µs on a fragment that finds next to nothing, and the aim was 30. **That aim was not reached.**
+A store spends about 170 µs on a fragment that finds next to nothing, and the aim was 30. **That aim was not reached.** [298](298-touch-less-memory-in-a-visit.md) goes on from here.
 
 ## Where it goes
 

@@ -158,6 +158,8 @@ Add a line here for each new entry; a test checks that.
 | [229](229-keep-columns-and-windows-in-memory.md) | Keep the labels that queries test as packed columns, and class only live series |
 | [231](231-price-look-ups-by-their-kind.md) | Price look-ups by their kind, and count a tally by numbers |
 | [232](232-what-a-call-costs.md) | What a call costs a store, and two things that it need not do |
+| [298](298-touch-less-memory-in-a-visit.md) | Touch less memory in a visit to a shard |
+| [299](299-shed-a-share-of-the-calls.md) | Have a lagging store shed a share of its calls |
 | [014](014-shuffle-in-stateless-pieces.md) | Shuffle in stateless pieces, on the query nodes |
 | [015](015-trust-first-then-estimate.md) | Send every fragment on trust, and estimate only those that turn out large |
 | [016](016-cache-steps-until-a-write-touches-them.md) | Cache steps until a write touches them |
