@@ -332,3 +332,10 @@ func TestQuantiles(t *testing.T) {
 		require.Equal(t, []any{Latency(500), p99, failures}, []any{s.P50, s.P99, s.Failed}, fmt.Sprint(failures, " failures"))
 	}
 }
+
+func TestALagStandsUntilTheNextNewsOfTheSenders(t *testing.T) {
+	began := time.Now()
+	r := &run{began: began, writes: &writes{snapshots: []snapshot{{}, {at: began.Add(-time.Second), lag: time.Minute}, {at: began.Add(2 * time.Second)}}}}
+	require.Equal(t, Latency(time.Minute), r.writeLag(0, time.Second))
+	require.Zero(t, r.writeLag(time.Second, 3*time.Second))
+}

@@ -187,8 +187,10 @@ func (r *run) senderLags(from, to time.Duration) map[string]Latency {
 	return lags
 }
 
+// snapshots returns those between two times in the run. If none came then, the one before stands, so that silence does not pass for no lag.
 func (r *run) snapshots(from, to time.Duration) []snapshot {
-	return r.writes.snapshots[r.writes.firstAfter(r.began.Add(from)):r.writes.firstAfter(r.began.Add(max(from, to)))]
+	first, end := r.writes.firstAfter(r.began.Add(from)), r.writes.firstAfter(r.began.Add(max(from, to)))
+	return r.writes.snapshots[min(first, end-1):end]
 }
 
 // writeLatency describes the writes that began between two times in the run. One that
