@@ -1,5 +1,7 @@
 # Run only as many reads at once as a store really gets cores
 
+[305](305-count-what-small-reads-cost-a-crowded-store.md) changes when this acts.
+
 ## Problem, and how we knew
 
 At 150 million series, six or seven stores shared each machine of four cores, and each had four threads. Under an overload of reads, writes ran at 62% of their rate.

@@ -147,6 +147,11 @@ Add a line here for each new entry; a test checks that.
 | [238](238-flush-full-slots-into-the-short-block.md) | Flush full slots, into the day's short block, at a quarter of a core |
 | [239](239-wait-for-a-burst-of-new-series.md) | Wait a moment for a burst of new series |
 | [240](240-what-a-sample-still-costs.md) | What a sample still costs |
+| [305](305-count-what-small-reads-cost-a-crowded-store.md) | Count what small reads cost a crowded store |
+| [306](306-commit-a-round-together.md) | Commit a round together, and hold steady senders for it |
+| [307](307-remember-what-the-last-scrape-showed.md) | Remember a late sender's series, and guess the next row |
+| [308](308-take-new-series-with-fewer-look-ups.md) | Take new series with fewer look-ups, and give their memory back |
+| [309](309-what-a-sample-costs-now.md) | What a sample costs now |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
 | [089](089-merge-short-blocks-sooner.md) | Merge short blocks sooner; where the bytes of `standin` go |
