@@ -87,6 +87,6 @@ func TestAFullMachineShedsWhatTheOthersHaveRoomFor(t *testing.T) {
 	})
 	t.Logf("p50 %v, p99 %v, %.1f%% more calls", got.p50, got.p99, 100*got.extra)
 	require.Less(t, got.p50, 220*time.Millisecond)
-	require.Less(t, got.p99, 1400*time.Millisecond)
+	require.Less(t, got.p99, time.Second)
 	require.Less(t, got.extra, 0.085)
 }
