@@ -47,6 +47,7 @@ Add a line here for each new entry; a test checks that.
 | [179](179-audit-with-a-second-judge.md) | Audit release 0.2.0 with a second judge |
 | [253](253-notice-a-loss-in-time-on-a-busy-node.md) | Notice a loss in time on a busy node |
 | [260](260-run-full-on-machines.md) | Run `full` on machines |
+| [261](261-give-hogged-connections-its-cores.md) | Give the fault `hogged-connections` the cores of its peak |
 | [326](326-measure-the-slice-again.md) | Measure the slice again |
 | [327](327-compare-every-shape-with-peers.md) | Compare every shape of query with the peers again |
 | [252](252-measure-the-slice-against-the-target.md) | Measure the slice against the target |
