@@ -5,8 +5,8 @@ package overlay
 // DIR.leap does the same to the monotonic clock, as a faulty migration of a virtual machine may. Timers do not follow it.
 // DIR.slow holds how much longer a store takes to apply each entry.
 var ShiftedClock = []Edit{
-	{"internal/store/shard/machine.go", "import (", `import (slowAtomic "sync/atomic"; slowTime "time"`},
-	{"internal/store/shard/machine.go", "func (m *Machine) Apply(", `var Slowness slowAtomic.Int64
+	{"internal/store/shard/apply.go", "import (", `import (slowAtomic "sync/atomic"; slowTime "time"`},
+	{"internal/store/shard/apply.go", "func (m *Machine) Apply(", `var Slowness slowAtomic.Int64
 
 func (m *Machine) Apply(e replica.Entry) (any, error) {
 	slowTime.Sleep(slowTime.Duration(Slowness.Load()))

@@ -27,7 +27,7 @@ var flawedDivisions = map[string]map[string]edit{
 	},
 	"store/shard": {
 		"a parent keeps its child's series":       {"store/shard/split.go", "m.db.Forget(upper.Set)", "_ = upper"},
-		"a batch from before a split is stored":   {"store/shard/machine.go", "err == nil && !a.receipt.Moved", "err == nil"},
+		"a batch from before a split is stored":   {"store/shard/apply.go", "err == nil && !a.receipt.Moved", "err == nil"},
 		"a child rules on its parent's HA groups": {"store/shard/split.go", "		state.Rulings = state.Rulings.Within(owned.Range)\n", ""},
 	},
 	"store": {

@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+func (m *Machine) header(origin write.Origin) header {
+	return header{
+		version:  m.Version(),
+		Origin:   origin,
+		offered:  m.config.Settings(),
+		sealNews: m.news.get(),
+		proposer: m.proposer.Load(),
+		room:     *m.room.Load(),
+		ids:      *m.shownIDs.Load(),
+		hash:     *m.shownHash.Load(),
+
+		storedRoom: m.storedRoom(),
+	}
+}
+
+// Tick returns an entry with no records, which keeps the seal moving.
+func (m *Machine) Tick() []byte { return m.tickOffering(m.config.Settings()) }
+
+func (m *Machine) tickOffering(s settings.Settings) []byte {
+	h := m.header(write.Origin{})
+	h.offered, h.ids = s, numbering{}
+	var e wire.Encoder
+	h.encode(&e)
+	return e.B
+}
+
+// Apply stores an entry's samples. After an error it may be called again with the same entry.
+func (m *Machine) Apply(e replica.Entry) (result any, err error) {
+	err = m.guard(func() (err error) {
+		result, err = m.apply(e)
+		return err
+	})
+	return result, err
+}
+
+// guard runs work that uses the DB's writer. It fails if any damage has been found by the end of that.
+func (m *Machine) guard(work func() error) (err error) {
+	defer func() { err = markCorrupt(err) }()
+	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
+	return work()
+}
+
+func (m *Machine) apply(e replica.Entry) (any, error) {
+	if e.Previous != 0 && e.Previous != m.stamp {
+		return nil, replica.ErrDiverged
+	}
+	d := wire.NewDecoder(e.Data)
+	a := entryWriter{Machine: m, header: decodeHeader(d), index: e.Index, stamp: e.Stamp}
+	if err := d.Err(); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	if err := m.lineage.check(a.ids); err != nil {
+		m.config.Metrics.samples.CountCorruption()
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	if err := m.prepareFor(m.versionAfter(a.header)); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	m.db.BeginEntry(e.Index)
+	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
+	m.reach(m.versionAfter(a.header))
+	m.adopt(a.offered)
+	a.receipt.Stored = m.limitStored(a.header)
+	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
+	m.expire(e)
+	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
+		if err := m.reopen(); err != nil {
+			return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+		}
+	}
+	earliest, latest := m.present(e)
+	clockTrusted := a.clockTrusted || m.seal.isNew()
+	m.advanceSeal(e, a.header, earliest)
+	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
+	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
+	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
+		m.db.EndPeriod()
+		if a.version == version.V1 {
+			m.elections.EndPeriod(began, m.seal.through)
+		}
+		m.makeRoom()
+	}
+	written := m.written.Swap(e.Index) // before any of its samples can be seen
+	err := a.advanceHA()
+	a.receipt.Moved = len(d.B) > 0 && !m.owned.Takes(a.Range)
+	if err == nil && !a.receipt.Moved {
+		err = commands[a.kind](&a, d.B)
+	}
+	m.nameLate()
+	if len(m.changes.pending) == 0 {
+		m.written.Store(written)
+	}
+	m.settling.note(m.changes.pending)
+	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
+	if err != nil {
+		m.elections.RollBack()
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
+	m.elections.Commit()
+	m.lineage.commit()
+	m.showIDs()
+	a.checkAgreement()
+	m.reserveHA()
+	// A query node may have read what a recovery has lost, without having heard of it yet.
+	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
+	m.leads.advance(e.Lead, e.Index)
+	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
+	m.wallOffset.Store(e.Wall - e.Stamp)
+	m.showEntry(clockTrusted)
+	m.showPolicy()
+	m.limiter.publish()
+	m.config.Metrics.count(a.outcome)
+	if m.db.Due() || m.unflushed.Load() || m.upgradeUnsaved() || m.Durable() < m.saveThrough {
+		m.startCheckpoint()
+	}
+	era := m.timeline.reached()
+	a.receipt.Era, a.receipt.InEra, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = era.ID, era.Entries, e.Index, e.Stamp, m.seal.through
+	a.receipt.Limits, a.inForce = write.SeriesLimits(activeLimits(m.settings)), m.settings
+	return a.outcome, nil
+}
+
+// present returns the earliest and the latest time that it may be at an entry.
+//
+// Where the shard's clock and the wall clocks disagree, either may be right. A refusal cannot be
+// undone, so a sample is refused as too old only by the earlier clock, and as too new only by the
+// later one. An unconfirmed gap that is longer than retention is more likely a wrong clock than an
+// outage. It is left out, since moving the seal over it would refuse all writes for that long.
+func (m *Machine) present(e replica.Entry) (earliest, latest int64) {
+	stamp := e.Stamp
+	if gap := m.expiry.gap.Millis; gap > m.settings.Retention.Milliseconds() {
+		stamp -= gap
+	}
+	return min(stamp, e.Wall), max(stamp, e.Wall)
+}
+
+func (m *Machine) wouldAdopt(offered settings.Settings) bool {
+	return offered.Version > m.settings.Version || m.settings == (settings.Settings{})
+}
+
+// adopt puts the settings of an entry in force, if they are newer.
+func (m *Machine) adopt(offered settings.Settings) {
+	if m.wouldAdopt(offered) {
+		m.settings = offered
+		m.makeRoom()
+		m.config.OnSettings(offered)
+	}
+}
+
+// makeRoom has the limiter count active series afresh. It is called after anything that may have shrunk a population
+// of series, or raised its limits.
+func (m *Machine) makeRoom() {
+	m.lapsed = m.limitedAt
+	m.limiter.reset(samples.ActiveSeries, m.settings)
+}
+
+func (m *Machine) showIDs() {
+	if old := m.shownIDs.Load(); old == nil || *old != m.lineage.last() {
+		m.shownIDs.Store(new(m.lineage.last()))
+	}
+}

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// expire hides, shows again and deletes samples, as of an entry. That is no change for the
+// feed to report, since reads and caches go by a bound of their own (feed.Demand).
+func (m *Machine) expire(e replica.Entry) {
+	stored := m.db.Count(samples.StoredSeries)
+	m.expiry.advance(e.Stamp, e.Wall, m.settings)
+	m.limiter.beforeExpiry(m.expiry.deleted)
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	if m.db.Count(samples.StoredSeries) < stored {
+		m.makeRoom()
+	}
+}
+
+// reopen has the DB take samples of times that it had deleted, now that retention reaches back to them again. It holds
+// up the shard's writes, so it is left until a backfill needs it.
+func (m *Machine) reopen() error {
+	if err := m.flushAll(); err != nil {
+		return err
+	}
+	if err := m.db.Reopen(m.expiry.deleted); err != nil {
+		return err
+	}
+	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	return nil
+}
+
+// hasSampleIn reports whether any of some records is from one time up to another.
+func hasSampleIn(encoded []byte, from, to int64) bool {
+	reader := write.NewRecordReader(encoded)
+	defer reader.Release()
+	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+		if slices.ContainsFunc(records, func(r write.Record) bool { return from <= r.T && r.T < to }) {
+			return true
+		}
+	}
+	return false
+}
+
+// A Policy is what a replica goes by in keeping samples.
+type Policy struct {
+	SettingsVersion uint64
+	HiddenBefore    int64 // earlier samples have expired
+	DeletedBefore   int64 // and these cannot be brought back
+	Gap             Gap
+	confirmed       int64 // see expiry
+}
+
+func (m *Machine) showPolicy() {
+	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
+		m.shownSettings.Store(new(m.settings))
+	}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed}
+	old := m.shownPolicy.Load()
+	if old != nil && *old == now {
+		return
+	}
+	m.shownPolicy.Store(new(now))
+	if now.Gap.Millis > 0 && (old == nil || old.Gap != now.Gap) {
+		m.config.Logger.Warn("the shard seems to have been down for over a day, which expires nothing until you check the clocks and run `fanout settings --confirm-gap`",
+			"gap", time.Duration(now.Gap.Millis)*time.Millisecond)
+	}
+}
