@@ -169,7 +169,7 @@ func seriesIn(blocks []*leasedBlock, heads []*head, mint, maxt int64, end ID) *i
 			}
 		}
 		for _, h := range heads {
-			if h.overlaps(mint, maxt) && !h.words(yield) {
+			if h.overlaps(mint, maxt) && !h.written.words(yield) {
 				return
 			}
 		}

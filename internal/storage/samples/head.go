@@ -41,7 +41,8 @@ const (
 type head struct {
 	recent     *index.Recent
 	table      table[headPage]
-	order      []ID // the series that had slots reserved before the first write, by the slots' numbers
+	written    bitmap // a series is added after its slot is mapped
+	order      []ID   // the series that had slots reserved before the first write, by the slots' numbers
 	slabs      atomic.Pointer[slabs]
 	bytes      atomic.Int64 // of slots in use and spills
 	minT, maxT atomic.Int64 // of its samples; they move before a sample is added
@@ -67,7 +68,6 @@ type head struct {
 }
 
 type headPage struct {
-	used  atomic.Uint64   // set after the slot is mapped
 	slots [pageIDs]uint32 // the number + 1 of a series' first slot, or 0
 }
 
@@ -145,28 +145,17 @@ func (h *head) overlaps(mint, maxt int64) bool {
 	return max(h.minT.Load(), mint) <= min(h.maxT.Load(), maxt)
 }
 
-// words yields the series that have been written to, a page at a time.
-func (h *head) words(yield func(ID, uint64) bool) bool {
-	for base, p := range h.table.pages() {
-		if !yield(base, p.used.Load()) {
-			return false
-		}
-	}
-	return true
-}
-
 // slot returns the first slot of a series that has been written to, or nil.
 func (h *head) slot(id ID) *slot {
-	p := h.table.page(id)
-	if p == nil || p.used.Load()&bit(id) == 0 {
+	if !h.written.has(id) {
 		return nil
 	}
-	return h.numbered(p.slots[id%pageIDs])
+	return h.numbered(h.table.page(id).slots[id%pageIDs])
 }
 
 // placeInOrder returns where in h.order a series is that has been written to, or -1.
 func (h *head) placeInOrder(id ID) int {
-	if p := h.table.page(id); p != nil && p.used.Load()&bit(id) != 0 && int(p.slots[id%pageIDs]) <= len(h.order) {
+	if p := h.table.page(id); p != nil && h.written.has(id) && int(p.slots[id%pageIDs]) <= len(h.order) {
 		return int(p.slots[id%pageIDs]) - 1
 	}
 	return -1
@@ -215,7 +204,7 @@ func (h *head) chain(s *slot) iter.Seq[*slot] {
 // open gives a series its slot. It calls makeRoom before it allocates.
 func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	p := h.table.page(id)
-	if p == nil || p.used.Load() == 0 {
+	if h.written.around(id) == 0 {
 		// The first write to a page since the cut copies its spans too. It also pays for its part of h.order.
 		if err := makeRoom(int(unsafe.Sizeof(*p) + pageIDs*unsafe.Sizeof(id) + unsafe.Sizeof(pageTimes{}))); err != nil {
 			return nil, err
@@ -231,7 +220,7 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	}
 	s, err := h.allocate(p.slots[id%pageIDs], makeRoom)
 	if err == nil {
-		p.used.Or(bit(id))
+		h.written.add(id)
 		h.used++
 	}
 	return s, err

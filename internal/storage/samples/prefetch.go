@@ -38,7 +38,7 @@ func (db *DB) Prefetch(ids []ID) {
 			lines = append(lines, addressOf(&r.spans.alive), addressOf(&r.spans.times))
 		}
 		if r.head != nil {
-			lines = append(lines, addressOf(&r.head.used), addressOf(&r.head.slots[first]), addressOf(&r.head.slots[last]))
+			lines = append(lines, addressOf(w.head.written.word(ids[r.from])), addressOf(&r.head.slots[first]), addressOf(&r.head.slots[last]))
 		}
 		if r.undo != nil {
 			lines = append(lines, addressOf(&r.undo.newest))

@@ -94,3 +94,46 @@ func members(base ID, word uint64) iter.Seq[ID] {
 		}
 	}
 }
+
+// A bitmap is a set of ids that only grows. Its words lie side by side, so a pass over many series misses the processor's
+// cache far less than if each word lay in its page of a table. It has one writer and any number of readers. The zero value is empty.
+type bitmap struct {
+	table table[[pageIDs]atomic.Uint64] // by the numbers of words
+}
+
+// word returns nil if no id near this one has been added.
+func (b *bitmap) word(id ID) *atomic.Uint64 {
+	if words := b.table.page(id / pageIDs); words != nil {
+		return &words[id/pageIDs%pageIDs]
+	}
+	return nil
+}
+
+// around returns the bits of an id's page.
+func (b *bitmap) around(id ID) uint64 {
+	if word := b.word(id); word != nil {
+		return word.Load()
+	}
+	return 0
+}
+
+func (b *bitmap) has(id ID) bool { return b.around(id)&bit(id) != 0 }
+
+func (b *bitmap) add(id ID) {
+	if b.word(id) == nil {
+		b.table.set(id/pageIDs, new([pageIDs]atomic.Uint64))
+	}
+	b.word(id).Or(bit(id))
+}
+
+// words yields the bits of each page that has any, with its first id.
+func (b *bitmap) words(yield func(ID, uint64) bool) bool {
+	for first, words := range b.table.pages() {
+		for i := range words {
+			if word := words[i].Load(); word != 0 && !yield((first+ID(i))*pageIDs, word) {
+				return false
+			}
+		}
+	}
+	return true
+}

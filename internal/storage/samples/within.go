@@ -56,8 +56,7 @@ func (v *View) appendPresent(dst, ids []ID, stored *index.Set, mint, maxt int64)
 	for _, id := range ids {
 		present := stored.Has(id)
 		for i := 0; !present && i < len(heads); i++ {
-			p := heads[i].table.page(id)
-			present = p != nil && p.used.Load()&bit(id) != 0
+			present = heads[i].written.has(id)
 		}
 		if present {
 			dst = append(dst, id)
@@ -75,7 +74,7 @@ func (v *View) present(mint, maxt int64) *index.Set {
 	return index.NewSet(v.next, func(yield func(ID, uint64) bool) {
 		more := stored.Words(yield)
 		for _, h := range v.heads {
-			more = more && (!h.overlaps(mint, maxt) || h.words(yield))
+			more = more && (!h.overlaps(mint, maxt) || h.written.words(yield))
 		}
 	})
 }
