@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -325,35 +324,11 @@ func (r *Router) sweep(ctx context.Context, orders []*ha.Order) error {
 	})
 }
 
-// callLeader makes a call of package ha, again and again until a shard's leader answers it or ctx ends.
+// callLeader makes a call of package ha, as askLeader does.
 func (r *Router) callLeader(ctx context.Context, to owner, method string, request proto.Message) (*ha.Reply, error) {
-	var e wire.Encoder
-	e.Int(to.shard)
-	to.hashes.Encode(&e)
-	e.Message(request)
-	l, known := link{r, to.shard}, &r.deciderOf(to.shard).leader
-	leader, _ := known.Load().(string)
-	var problem error
-	for ctx.Err() == nil {
-		reply := &ha.Reply{}
-		problem = l.attempt(ctx, &leader, func(ctx context.Context) error {
-			body, err := l.hedge(ctx, leader, method, e.B)
-			if err = cmp.Or(err, wire.Unmarshal(body, reply)); err != nil {
-				return err
-			}
-			if reply.Moved {
-				return r.splits.AwaitSplit(ctx, to.shard, to.hashes)
-			}
-			return cmp.Or(l.checkHistory(leader, reply.History), l.checkEra(ctx, leader, reply.Era, reply.InEra))
-		})
-		known.Store(leader)
-		if problem == nil && reply.Moved {
-			return nil, splitError{r.splits.Layout()}
-		}
-		if problem == nil {
-			return reply, nil
-		}
-		sleep(ctx, retryPause)
+	reply := &ha.Reply{}
+	if err := r.askLeader(ctx, to, method, request, reply); err != nil {
+		return nil, err
 	}
-	return nil, cmp.Or(problem, ctx.Err())
+	return reply, nil
 }

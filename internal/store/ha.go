@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
@@ -31,30 +30,17 @@ func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {
 
 // asLeader decodes a call of package ha into request, and has the shard's replica answer it if that leads.
 func (n *Node) asLeader(body []byte, request proto.Message, answer func(*shard.Replica, topology.Range) (*ha.Reply, error)) ([]byte, error) {
-	d := wire.NewDecoder(body)
-	id, hashes := d.Int(), topology.DecodeRange(d)
-	d.Message(request)
-	if err := d.Finish(); err != nil {
-		return nil, err
-	}
-	r, err := n.serving(id)
+	var reply *ha.Reply
+	from, err := n.whileLeading(body, request, func(r *shard.Replica, hashes topology.Range) (err error) {
+		reply, err = answer(r, hashes)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if !r.Status().Leader {
-		return nil, failure.New(failure.Unavailable, "%s does not lead shard %d", n.config.Name, id)
-	}
-	if !r.Status().Takes(hashes) {
+	if from.moved {
 		return wire.Marshal(&ha.Reply{Moved: true}), nil
 	}
-	reply, err := answer(&r, hashes)
-	if !r.Status().Takes(hashes) { // It has split meanwhile, and so may have answered for only a part.
-		reply, err = &ha.Reply{Moved: true}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	era := r.Reached()
-	reply.History, reply.Era, reply.InEra = r.Status().History, era.ID, era.Entries
+	reply.History, reply.Era, reply.InEra = from.history, from.era.ID, from.era.Entries
 	return wire.Marshal(reply), nil
 }
