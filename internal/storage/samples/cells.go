@@ -6,7 +6,6 @@ import (
 	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
-	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A cellCursor is a Reader's place in a cell file.
@@ -100,31 +99,32 @@ func (r *Reader) addCellCursors(within timeRange) {
 }
 
 // locateTables fills r.tables for a batch of series, and asks the disk for them. See locate for its stages.
-func (r *Reader) locateTables(ids []ID, reach chunk.Reach) {
+func (r *Reader) locateTables(ids []ID, reach chunk.Reach, evictions int64) {
 	r.numbers = slices.Grow(r.numbers[:0], len(r.cells)*len(ids))
 	for i := range r.cells {
 		c := &r.cells[i]
 		if c.ranks = r.numbers[i*len(ids) : (i+1)*len(ids)]; c.placeAll(ids, c.ranks, &c.finger) {
-			prefetchItems(&c.pages, c.ranks)
+			c.Doubt(evictions)
+			prefetchItems(&r.ahead, &c.pages, c.ranks)
 		} else {
 			c.ranks = nil
 		}
 	}
+	r.ahead.Wait()
 	for i := range r.cells {
 		if c := &r.cells[i]; c.ranks != nil && c.rankAll(ids, c.ranks, &c.finger) {
-			prefetchItems(&c.entries, c.ranks)
+			prefetchItems(&r.ahead, &c.entries, c.ranks)
 		} else {
 			c.ranks = nil
 		}
 	}
 	r.tables, r.untabled, r.firstTables = r.tables[:0], r.untabled[:0], slices.Grow(r.firstTables[:0], len(ids)+1)[:len(ids)+1]
 	clear(r.firstTables)
-	evictions := mapped.Evictions()
+	r.ahead.Wait()
 	for i := len(r.cells) - 1; i >= 0; i-- {
 		c, untabled := &r.cells[i], len(r.untabled)
 		c.from = len(r.tables)
 		if c.ranks != nil {
-			c.Doubt(evictions)
 			r.addTables(i, reach)
 		}
 		c.to, c.untabled = len(r.tables), r.untabled[untabled:]

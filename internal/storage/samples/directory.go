@@ -140,8 +140,9 @@ func (r *ranking) group(number uint32) pageGroup {
 	return groups[from]
 }
 
-// prefetchItems has the processor fetch some items of a table, and their checksums. A place may be -1.
-func prefetchItems[T any](t *mapped.Table[T], places []int32) {
+// prefetchItems has the disk and the processor fetch some items of a table, and their checksums. A place may be -1.
+func prefetchItems[T any](ahead *mapped.ReadAhead, t *mapped.Table[T], places []int32) {
+	t.Want(ahead, places)
 	items, sums := t.Unchecked()
 	size := int(unsafe.Sizeof(*new(T)))
 	chunk.PrefetchEach(items, places, 16*size)

@@ -24,7 +24,6 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		reach, cells = chunk.EndsReach, r.cells
 	}
 	r.locate(ids, reach, e.Overlaps)
-	r.ahead.Wait()
 	r.prefetchRecords(ids)
 	added := 0
 	addTablesBefore := func(place int) (err error) {

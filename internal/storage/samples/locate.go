@@ -67,7 +67,7 @@ func (r *Reader) prefetchBlock(b *leasedBlock, firsts []int32, soles []sole) {
 			continue
 		}
 		if s.apart = s.start != end; s.apart {
-			r.ahead.Want(b.File, b.data[start:end])
+			r.ahead.WantSectors(b.File, b.data[start:end])
 			start = s.start
 		}
 		if end = s.end; s.end-s.start > chunk.PrefetchedWhole {
@@ -76,7 +76,7 @@ func (r *Reader) prefetchBlock(b *leasedBlock, firsts []int32, soles []sole) {
 			chunk.Prefetch(b.data[s.start:s.end])
 		}
 	}
-	r.ahead.Want(b.File, b.data[start:end])
+	r.ahead.WantSectors(b.File, b.data[start:end])
 }
 
 func (b *leasedBlock) prefetchSole(s *sole) { b.prefetchSectors(b.data[s.start:s.end]) }
@@ -93,13 +93,14 @@ func (b *leasedBlock) prefetchSectors(data []byte) {
 // that has none of them, and for each series the blocks for which it has a table with the reach.
 //
 // A series is several misses of the processor's cache away, each of which needs the one before. So each
-// stage is a loop over the batch, with no branch that waits for a miss, and the misses of a stage overlap.
+// stage is a loop over the batch, with no branch that waits for a miss, and the misses of a stage overlap. So do its reads of the disk.
 func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int64) bool) {
 	r.blocks, r.firsts, r.slotHeads, r.slots = r.blocks[:0], r.firsts[:0], r.slotHeads[:0], r.slots[:0]
 	r.prefetched = r.prefetched[:0]
 	r.prefetchNewest(ids)
+	evictions := mapped.Evictions()
 	if reach != chunk.NoTable {
-		r.locateTables(ids, reach)
+		r.locateTables(ids, reach, evictions)
 	}
 	for i := range r.cursors {
 		c := &r.cursors[i]
@@ -107,25 +108,27 @@ func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int6
 		if tabled && len(r.cells[c.cells].untabled) == 0 || !wanted(c.minT, c.maxT) {
 			continue
 		}
+		c.Doubt(evictions)
 		r.firsts = slices.Grow(r.firsts, len(ids))
 		if firsts := r.firsts[len(r.firsts):][:len(ids)]; tabled && r.findUntabled(c, ids, firsts) || !tabled && r.beginToFind(c, ids, firsts) {
 			r.blocks, r.firsts = append(r.blocks, c), r.firsts[:len(r.firsts)+len(ids)]
 		}
 	}
-	kept, evictions := 0, mapped.Evictions()
+	r.ahead.Wait()
+	kept := 0
 	for i, c := range r.blocks {
 		firsts := r.firsts[i*len(ids):][:len(ids)]
 		if c.rankAll(ids[c.followed:], firsts[c.followed:], &c.finger) {
-			prefetchItems(&c.firsts, firsts[c.followed:])
+			prefetchItems(&r.ahead, &c.firsts, firsts[c.followed:])
 		} else if !slices.ContainsFunc(firsts[:c.followed], func(first int32) bool { return first >= 0 }) {
 			continue
 		}
-		c.Doubt(evictions)
 		copy(r.firsts[kept*len(ids):], firsts)
 		r.blocks[kept] = c
 		kept++
 	}
 	r.blocks, r.firsts = r.blocks[:kept], r.firsts[:kept*len(ids)]
+	r.ahead.Wait()
 	for i, c := range r.blocks {
 		ranks := r.firsts[i*len(ids):][c.followed:len(ids)]
 		for j, rank := range ranks {
@@ -133,8 +136,9 @@ func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int6
 				ranks[j] = int32(c.firsts.At(int(rank)))
 			}
 		}
-		prefetchItems(&c.entries, ranks)
-		prefetchItems(&c.ids, ranks)
+		c.entries.Want(&r.ahead, r.firsts[i*len(ids):][:c.followed])
+		prefetchItems(&r.ahead, &c.entries, ranks)
+		prefetchItems(&r.ahead, &c.ids, ranks)
 	}
 	for _, h := range r.heads {
 		if wanted(h.minT.Load(), h.maxT.Load()) {
@@ -143,6 +147,7 @@ func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int6
 			r.slotHeads, r.slots = append(r.slotHeads, h), h.appendSlots(r.slots, ids, r.numbers[:followed])
 		}
 	}
+	r.ahead.Wait()
 	r.located += len(ids)
 }
 
@@ -167,7 +172,7 @@ func (r *Reader) beginToFind(c *cursor, ids []ID, firsts []int32) bool {
 	if !c.placeAll(ids[c.followed:], firsts[c.followed:], &c.finger) {
 		return c.followed > 0
 	}
-	prefetchItems(&c.pages, firsts[c.followed:])
+	prefetchItems(&r.ahead, &c.pages, firsts[c.followed:])
 	return true
 }
 
@@ -249,7 +254,7 @@ func (r *Reader) want(b *leasedBlock, places []place) {
 		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
 			n++
 		}
-		r.ahead.Want(b.File, b.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
+		r.ahead.WantSectors(b.File, b.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
 		rest = rest[n:]
 	}
 }

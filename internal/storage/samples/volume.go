@@ -1,6 +1,9 @@
 package samples
 
-import "github.com/fanoutdb/fanout/internal/storage/native"
+import (
+	"github.com/fanoutdb/fanout/internal/storage/native"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+)
 
 // A Volume is how much some series have in a window.
 type Volume struct {
@@ -36,13 +39,19 @@ func (v *View) QuickVolume(ids []ID, mint, maxt int64) Volume {
 func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int64) int) (all Volume) {
 	mint = max(mint, v.floor)
 	looked := min(len(ids), looks(float64(len(ids)), mint, maxt))
+	chosen := make([]ID, 0, 16)
 	for i := range looked {
-		id := ids[(2*i+1)*len(ids)/(2*looked)]
+		chosen = append(chosen, ids[(2*i+1)*len(ids)/(2*looked)])
+	}
+	probes := v.probe(make([]probe, 0, 16), chosen, mint, maxt)
+	for _, id := range chosen {
 		var one Volume
 		first, last, alive := v.spans.get(id)
-		for b := range v.blocksIn(max(mint, first), min(maxt, last)) {
-			own := *b
-			own.estimate(&one, id, mint, maxt, v.cellsOf(b.block) != nil)
+		for ; len(probes) > 0 && probes[0].id[0] == id; probes = probes[1:] {
+			if p := &probes[0]; p.place[0] >= 0 {
+				own := *p.block
+				own.estimate(&one, int(p.place[0]), mint, maxt, v.cellsOf(own.block) != nil)
+			}
 		}
 		for _, h := range v.heads {
 			h.estimate(&one, id, mint, maxt)
@@ -55,13 +64,56 @@ func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int
 	return all
 }
 
+// A probe is the search for one series in one block. Its lists of one item suit the functions for batches.
+type probe struct {
+	block *leasedBlock
+	id    [1]ID
+	place [1]int32 // of its page, then of its rank, and at last of its first entry; or -1
+}
+
+// probe finds some series in the blocks of their own times, in the stages of Reader.locate.
+func (v *View) probe(probes []probe, ids []ID, mint, maxt int64) []probe {
+	var ahead mapped.ReadAhead
+	evictions := mapped.Evictions()
+	for _, id := range ids {
+		first, last, _ := v.spans.get(id)
+		for b := range v.blocksIn(max(mint, first), min(maxt, last)) {
+			p := probe{block: b, id: [1]ID{id}}
+			if own := b.ranking; own.placeAll(p.id[:], p.place[:], new(finger)) {
+				b.Doubt(evictions)
+				prefetchItems(&ahead, &b.pages, p.place[:])
+				probes = append(probes, p)
+			}
+		}
+	}
+	ahead.Wait()
+	for i := range probes {
+		p := &probes[i]
+		own := p.block.ranking
+		own.rankAll(p.id[:], p.place[:], new(finger))
+		prefetchItems(&ahead, &p.block.firsts, p.place[:])
+	}
+	ahead.Wait()
+	for i := range probes {
+		if p := &probes[i]; p.place[0] >= 0 {
+			own := p.block.firsts
+			p.place[0] = int32(own.At(int(p.place[0])))
+			prefetchItems(&ahead, &p.block.entries, p.place[:])
+			prefetchItems(&ahead, &p.block.ids, p.place[:])
+		}
+	}
+	ahead.Wait()
+	return probes
+}
+
 // Add takes in another volume so many times.
 func (v *Volume) Add(other Volume, times float64) {
 	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled, v.Lived + times*other.Lived}
 }
 
-func (b *leasedBlock) estimate(v *Volume, id ID, mint, maxt int64, tabled bool) {
-	for at := b.find(id, new(finger)); at >= 0; at = b.nextEntry(at) {
+// estimate takes a series' first entry.
+func (b *leasedBlock) estimate(v *Volume, at int, mint, maxt int64, tabled bool) {
+	for ; at >= 0; at = b.nextEntry(at) {
 		entry, each := b.entries.At(at), floatBytes
 		if entry.maxT&histogramRun != 0 {
 			each, v.Histograms = native.RunBytes, 1

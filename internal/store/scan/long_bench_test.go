@@ -3,17 +3,21 @@ package scan_test
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
@@ -21,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/seed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/test/suite"
@@ -29,6 +34,8 @@ import (
 var seeded = flag.String("seeded", "", "a folder in which BenchmarkPanels keeps its shards for the next run")
 
 var evict = flag.Int("evict", 0, "MiB to write before each operation of BenchmarkPanels, so that it finds the processor's caches as a busy store does")
+
+var fromDisk = flag.Bool("from-disk", false, "each operation of BenchmarkPanels finds no block or cell file in the page cache")
 
 var pinAge = flag.Duration("pin-age", time.Second, "how much of the heads' samples has come after the pins of BenchmarkPanels")
 
@@ -160,6 +167,7 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
 		panel{"errors", `sum by (route) (rate(http_requests_total{status=~"5.."}[10m15s]))`, 7 * day, 10 * minute, 0},
 		panel{"few", job, 7 * day, 10 * minute, 0},
+		panel{"few_unaligned", job, 7 * day, 10 * minute, 277_123},
 		panel{"few_now", job, 0, 0, 0},
 		panel{"few_hour", job, hour, minute / 4, 0},
 		panel{"now", flagship, 0, 0, 0},
@@ -193,6 +201,11 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 		for at := 0; at < len(other); at += 64 {
 			other[at]++
 		}
+		if *fromDisk {
+			b.StopTimer()
+			uncacheSamples(b)
+			b.StartTimer()
+		}
 		before := cpuTime(b)
 		for _, request := range requests {
 			f, err := plan.DecodeFragment(request)
@@ -211,4 +224,26 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 	b.ReportMetric(float64(least)/1e6, "least-cpu-ms")
 	b.ReportMetric(float64(spent)/1e6/float64(b.N), "cpu-ms")
 	b.ReportMetric(float64(series)/float64(b.N), "series")
+}
+
+// uncacheSamples drops the mapped blocks and cell files from the page cache, and lets their readers know.
+func uncacheSamples(b *testing.B) {
+	maps, err := os.ReadFile("/proc/self/maps")
+	require.NoError(b, err)
+	for line := range strings.Lines(string(maps)) {
+		path := strings.TrimSpace(line[strings.LastIndexByte(line, ' '):])
+		if kind := filepath.Ext(path); kind != ".block" && kind != ".cells" {
+			continue
+		}
+		var from, to uintptr
+		_, err := fmt.Sscanf(line, "%x-%x", &from, &to)
+		require.NoError(b, err)
+		_, _, errno := unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_DONTNEED)
+		require.Zero(b, errno)
+		f, err := os.Open(path)
+		require.NoError(b, err)
+		fsync.Uncache(f)
+		require.NoError(b, f.Close())
+	}
+	mapped.NoteEvictions()
 }

@@ -1,6 +1,7 @@
 package mapped
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,11 +32,21 @@ func (r *ReadAhead) Want(f *File, b []byte) {
 		if f.ready.has(page) {
 			continue
 		}
-		if n := len(r.wanted) - 1; n >= 0 && r.wanted[n].file == f && r.wanted[n].from <= page && page <= r.wanted[n].to {
-			r.wanted[n].to = max(r.wanted[n].to, page+1)
+		last := r.wanted[max(len(r.wanted)-2, 0):] // Data and checksums come in turns.
+		if n := slices.IndexFunc(last, func(e pageRange) bool { return e.file == f && e.from <= page && page <= e.to }); n >= 0 {
+			last[n].to = max(last[n].to, page+1)
 		} else {
 			r.wanted = append(r.wanted, pageRange{file: f, from: page, to: page + 1})
 		}
+	}
+}
+
+// WantSectors is Want for all that a verified copy of b will read.
+func (r *ReadAhead) WantSectors(f *File, b []byte) {
+	if len(b) > 0 {
+		_, sums := f.Sectors(b)
+		r.Want(f, b)
+		r.Want(f, sums)
 	}
 }
 
@@ -125,36 +136,13 @@ const requestPages = 8
 // request starts the disk on some pages, and does not wait for them.
 func (f *File) request(from, to uint) {
 	for ; from < to; from += requestPages {
+		requests.Add(1)
 		_ = unix.Madvise(f.pageBytes(from, min(from+requestPages, to)), unix.MADV_WILLNEED) // only a hint
 	}
 }
 
 func (f *File) pageBytes(from, to uint) []byte {
 	return f.all[from*pageSize : min(to*pageSize, uint(len(f.all)))]
-}
-
-// The kernel does not say when it evicts a page. But once the process takes major
-// faults, pages that were in memory evidently are not, and all files start to ask again.
-const (
-	faultsToDoubt = 32
-	faultInterval = 100 * time.Millisecond // between two looks at their count
-)
-
-var (
-	began                         = time.Now()
-	faultsLookedAt, faultsAtDoubt atomic.Int64
-)
-
-// Evictions returns a number that changes when pages seem to have left memory. Pass it to Doubt.
-func Evictions() int64 {
-	now, last := int64(time.Since(began)), faultsLookedAt.Load()
-	if now-last > int64(faultInterval) && faultsLookedAt.CompareAndSwap(last, now) {
-		var usage unix.Rusage
-		if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil && int64(usage.Majflt) >= faultsAtDoubt.Load()+faultsToDoubt {
-			faultsAtDoubt.Store(int64(usage.Majflt))
-		}
-	}
-	return faultsAtDoubt.Load()
 }
 
 // Doubt forgets which of f's pages are in memory, if there have been evictions since the last call.

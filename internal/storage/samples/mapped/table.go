@@ -51,6 +51,20 @@ func (t *Table[T]) At(i int) T {
 // Unchecked returns the items and their checksums, which take a sixteenth as much, so that they can be prefetched.
 func (t *Table[T]) Unchecked() (items, sums []byte) { return Cast[byte](t.items), t.sums }
 
+// Want has some items read ahead, with their checksums and their neighbours. A place may be -1.
+func (t *Table[T]) Want(r *ReadAhead, places []int32) {
+	const piece = 4 << 10 // bytes, which are wanted together so that most places take no look at the file
+	items, last := Cast[byte](t.items), -1
+	for _, place := range places {
+		if from := int(place) * int(unsafe.Sizeof(t.items[0])) &^ (piece - 1); from != last && place >= 0 {
+			to := min(from+piece, len(items))
+			r.Want(t.use.file, items[from:to])
+			r.Want(t.use.file, t.sums[from/lineSize*4:to/lineSize*4])
+			last = from
+		}
+	}
+}
+
 func (t *Table[T]) load(n uint) {
 	t.held = 0
 	if readLine(&t.copy, Cast[byte](t.items), n, t.use.file.salt) != binary.LittleEndian.Uint32(t.sums[4*n:]) {
