@@ -74,7 +74,7 @@ func (s *Scan) count() (cardinality.Answer, error) {
 // excessCandidates returns how many series the index may have to go through, if that is over the fragment's cap, or else 0.
 func (s *Scan) excessCandidates() (series int64) {
 	f := s.fragment
-	if f.Cap.Candidates == 0 || f.Root == nil {
+	if f.Cap.Candidates == 0 || f.Root == nil || s.keepsFew(f.Cap.Candidates*int64(len(s.shards))) {
 		return 0
 	}
 	f.Root.Walk(f.Grid, func(n *plan.Node, _ steps.Grid) {
@@ -86,6 +86,23 @@ func (s *Scan) excessCandidates() (series int64) {
 		return 0
 	}
 	return series
+}
+
+// keepsFew reports whether all the scan's selections are kept, and have at most so many series, with all that are newer than they are.
+func (s *Scan) keepsFew(most int64) bool {
+	for i, p := range s.parts {
+		for _, l := range s.leaves {
+			kept := s.shards[i].Selections.get(s.readings[l.reading].key.in(p.view))
+			if kept == nil {
+				return false
+			}
+			sel, next := kept.selection(), p.view.Generation().Next
+			if most -= int64(len(sel.ids)) + int64(next-min(sel.end(), next)); most < 0 || sel.flood > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // newSeries returns how many of a reading's series no earlier reading of the same selector has.

@@ -23,7 +23,7 @@ func identify(b []byte) identity {
 // in returns the key of what id stands for in one view's shard and epoch.
 func (id identity) in(v *samples.View) identity { return identity{id[0], id[1] + v.Generation().Epoch} }
 
-// A record is a selection, a pairing or a look in one allocation without pointers. A store keeps tens of
+// A record is a selection, a pairing, a look or the key of a selection, in one allocation without pointers. A store keeps tens of
 // thousands, and uses most about once a minute. So they must cost the collector nothing, and a
 // look-up few misses in the processor's cache.
 //

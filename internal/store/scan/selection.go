@@ -117,7 +117,7 @@ func (c *Selections) find(v *samples.View, r *reading, numbers *arena[int32], ac
 		f.selection = kept.selection()
 	}
 	var added []samples.ID
-	next, keeps := f.end(), true
+	next, isNew, keeps := f.end(), f.record == nil, true
 	if f.record != nil && f.flood == 0 && next < v.Generation().Next {
 		next = v.SkipUnmatched(r.matchers, next)
 	}
@@ -139,6 +139,9 @@ func (c *Selections) find(v *samples.View, r *reading, numbers *arena[int32], ac
 		}
 		if f.next.Store(uint32(next)); keeps {
 			c.keep(v, r.key.in(v), f.record)
+			if isNew {
+				c.put(r.matchKey.in(v), recordOf(r.key))
+			}
 		}
 	} else if next > f.end() && v.Verify() == nil {
 		f.next.Store(uint32(next))
@@ -217,7 +220,7 @@ func (c *Selections) additions(v *samples.View, r *reading, s *selection, from s
 			return ids, false, err
 		}
 	}
-	added, err := v.Select(r.matchers, from, account)
+	added, err := c.matching(v, &r.selector, from, account)
 	if all := mostlyEnded(len(added)); err == nil && s.record == nil && all.beside(0) {
 		if err := account.Reserve(4 * int64(len(added))); err != nil {
 			return nil, false, err
@@ -230,6 +233,37 @@ func (c *Selections) additions(v *samples.View, r *reading, s *selection, from s
 		}
 	}
 	return added, true, err
+}
+
+// matching is View.Select. Panels and rules group the same series in many ways, so a new selector starts from one that has its matchers.
+func (c *Selections) matching(v *samples.View, sel *selector, from samples.ID, account *budget.Account) ([]samples.ID, error) {
+	if from > 0 {
+		return v.Select(sel.matchers, from, account)
+	}
+	alike := c.alike(v, sel)
+	if alike.record == nil {
+		return v.Select(sel.matchers, 0, account)
+	}
+	var newer []samples.ID
+	var err error
+	if from = v.SkipUnmatched(sel.matchers, alike.end()); from < v.Generation().Next {
+		newer, err = v.Select(sel.matchers, from, account)
+	}
+	known := alike.visible(v)
+	if err = cmp.Or(err, account.Reserve(4*int64(len(known)+len(newer)))); err != nil {
+		return nil, err
+	}
+	return slices.Concat(known, newer), nil
+}
+
+// alike returns a kept selection that has a selector's matchers, or the zero value.
+func (c *Selections) alike(v *samples.View, sel *selector) selection {
+	if key := c.get(sel.matchKey.in(v)); key != nil {
+		if kept := c.get(valueOf[identity](key).in(v)); kept != nil && kept.selection().flood == 0 {
+			return kept.selection()
+		}
+	}
+	return selection{}
 }
 
 // with returns a copy of the selection that has some newer series too, and classes for the so many live ones that lack them.

@@ -48,11 +48,13 @@ func (s selectionShard) flush() {
 	require.NoError(s, s.db.Flush())
 }
 
-func (s selectionShard) find(at int64) selection {
+func (s selectionShard) find(at int64) selection { return s.findBy(plan.Unhashed, at) }
+
+func (s selectionShard) findBy(needed plan.Grouping, at int64) selection {
 	v := s.db.View()
 	defer v.Close()
 	metric := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}
-	found, err := s.selections.find(v, &reading{selector: newSelector(new(wire.Encoder), metric, plan.Unhashed, plan.Grouping{}), mint: at, maxt: at}, new(arena[int32]), nil)
+	found, err := s.selections.find(v, &reading{selector: newSelector(new(wire.Encoder), metric, needed, plan.Grouping{}), mint: at, maxt: at}, new(arena[int32]), nil)
 	require.NoError(s, err)
 	return found.selection
 }
@@ -92,6 +94,40 @@ func TestAKeptSelectionGetsEveryNewSeriesHoweverSeldomItIsUsed(t *testing.T) {
 			require.Len(t, s.find(hour).ids, own)
 		}
 	}
+}
+
+func TestANewGroupingStartsFromAKeptSelectionAndMissesNothing(t *testing.T) {
+	s, r := newSelectionShard(t), rand.New(rand.NewPCG(3, 4))
+	var want []samples.ID
+	for round := range 60 {
+		for range r.IntN(3) {
+			s.write(len(want), len(want)+1, hour)
+			want = append(want, samples.ID(len(want)))
+		}
+		if r.IntN(4) == 0 {
+			s.flush()
+		}
+		require.Equal(t, want, s.findBy(plan.Grouping{Names: []string{fmt.Sprint("l", round)}}, hour).ids)
+	}
+
+	older := s.db.View()
+	defer older.Close()
+	s.write(len(want), len(want)+5, hour)
+	kept := s.find(hour)
+	sel := newSelector(new(wire.Encoder), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}, plan.Grouping{}, plan.Grouping{})
+	require.Same(t, kept.selectionHead, s.selections.alike(older, &sel).selectionHead)
+	got, err := s.selections.matching(older, &sel, 0, nil)
+	require.NoError(t, err)
+	require.Equal(t, want, got, "a view gets no series that is newer than itself")
+}
+
+func TestANewGroupingDoesNotStartFromAFloodsStandIn(t *testing.T) {
+	s := newSelectionShard(t)
+	s.write(0, floodSeries, 0)
+	s.flush()
+	s.write(0, 10, hour)
+	require.Len(t, s.find(hour).ids, 10)
+	require.Equal(t, floodSeries, len(s.findBy(plan.Grouping{}, 0).ids))
 }
 
 func TestAFloodThatHasEndedIsNotSelected(t *testing.T) {
