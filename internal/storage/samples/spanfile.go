@@ -66,6 +66,14 @@ func (p *savedPage) span(id ID) (first, last int64) {
 	return s.first, s.last
 }
 
+// appendLines appends the addresses that span will read. It does not touch the file, as taking a field's address would.
+func (p *savedPage) appendLines(lines []uintptr, id ID) []uintptr {
+	start, n := addressOf(p.savedSpans), uintptr(id%pageIDs)
+	return append(lines,
+		start+unsafe.Offsetof(p.savedSpans.times)+n*unsafe.Sizeof(p.times[0]),
+		start+unsafe.Offsetof(p.savedSpans.checks)+n*unsafe.Sizeof(p.checks[0]))
+}
+
 // save writes and opens a file of the spans. It leaves out the times of the pages for which idleAt
 // does not return 0. It calls that once for each page, in order.
 func (s *spans) save(path string, idleAt func(*spanPage) uint32) (*spanFile, error) {

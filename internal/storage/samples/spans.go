@@ -3,6 +3,7 @@ package samples
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 )
@@ -88,15 +89,27 @@ func (s *spans) overlaps(id ID, mint, maxt int64) bool {
 	return alive && max(first, mint) <= min(last, maxt)
 }
 
-// prefetch brings these series' spans into the processor's cache.
+// prefetch brings these series' spans into the processor's cache: the pages of a few at once, and then their times.
 func (s *spans) prefetch(ids []ID) {
-	for _, id := range ids {
-		if p := s.table.page(id); p != nil {
-			p.alive.Load()
-			if times := p.times.Load(); times != nil {
-				times[id%pageIDs].last.Load()
+	var pages [32]*spanPage
+	var space [2 * len(pages)]uintptr
+	for some := range slices.Chunk(ids, len(pages)) {
+		for i, id := range some {
+			pages[i] = s.table.page(id)
+			space[i] = addressOf(pages[i])
+		}
+		prefetchLines(space[:len(some)])
+		lines := space[:0]
+		for i, id := range some {
+			if p := pages[i]; p == nil {
+				continue
+			} else if times := p.times.Load(); times != nil {
+				lines = append(lines, addressOf(&times[id%pageIDs]))
+			} else if saved := p.saved.Load(); saved != nil {
+				lines = saved.appendLines(lines, id)
 			}
 		}
+		prefetchLines(lines)
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 	setTable tableKind = iota
 	codesTable
 	dictionaryTable
+	literalsTable
 )
 
 func (s *Segment) cacheKey(kind tableKind, c column) CacheKey {

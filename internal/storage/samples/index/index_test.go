@@ -22,7 +22,7 @@ func TestSegmentAgreesWithRecent(t *testing.T) {
 	t.Run("from columns", func(t *testing.T) {
 		made := 0
 		testSegmentAgreesWithRecent(t, NewCache(1<<20, func() { made++ }))
-		require.Equal(t, 4+3, made, "each column is made once, as is the dictionary of each that has several values")
+		require.Equal(t, 4+3+1, made, "each column is made once, as are the dictionary of each that has several values, and the table of literals")
 	})
 }
 

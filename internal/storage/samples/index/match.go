@@ -36,6 +36,13 @@ const manyRows = 1 << 14
 
 // resolve appends to pairs those of the term that it returns.
 func (s *Segment) resolve(pairs []uint32, m *labels.Matcher) (term, []uint32) {
+	if m.Type == labels.MatchEqual && m.Value != "" {
+		l, start := s.literal(m.Name, m.Value), len(pairs)
+		if l.rows > 0 {
+			pairs = append(pairs, l.pair)
+		}
+		return term{pattern.Matcher{Matcher: m}, l.column, listed, pairs[start:], int(l.rows)}, pairs
+	}
 	t := term{Matcher: pattern.Matcher{Matcher: m}, column: s.column(m.Name), rows: math.MaxInt}
 	negated := m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp
 	switch {

@@ -47,15 +47,15 @@ func tabulate[T any](dst []T, s *Segment, columns []codeReader, ids []ID, f func
 	sizeBits := bits.Len(uint(2*min(len(ids), mostCombinations) - 1))
 	known, used := make([]slot, 1<<sizeBits), 0
 	rows := rowFinder{Segment: s}
-	for _, id := range ids {
-		row, ok := rows.find(id)
-		if !ok { // it has been forgotten
+	var space [combinedAtOnce]uint64
+	for i, id := range ids {
+		if i%len(space) == 0 {
+			combine(&space, &rows, columns, ids[i:min(i+len(space), len(ids))])
+		}
+		combination := space[i%len(space)]
+		if combination == 0 {
 			dst = append(dst, f(id))
 			continue
-		}
-		combination := uint64(1)
-		for i := range columns {
-			combination = combination<<(columns[i].codeBits()%64) | uint64(columns[i].at(row))
 		}
 		if 2*used > len(known) {
 			clear(known)
@@ -72,4 +72,21 @@ func tabulate[T any](dst []T, s *Segment, columns []codeReader, ids []ID, f func
 		dst = append(dst, known[at].value)
 	}
 	return dst
+}
+
+const combinedAtOnce = 64
+
+// combine numbers the combination of values that each of a few series has. One that has been forgotten gets 0.
+// No branch waits for a code, so the misses of the processor's cache overlap.
+func combine(combinations *[combinedAtOnce]uint64, finder *rowFinder, columns []codeReader, ids []ID) {
+	for i, id := range ids {
+		var combination uint64
+		if row, ok := finder.find(id); ok {
+			combination = 1
+			for j := range columns {
+				combination = combination<<(columns[j].codeBits()%64) | uint64(columns[j].at(row))
+			}
+		}
+		combinations[i] = combination
+	}
 }

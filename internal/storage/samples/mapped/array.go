@@ -15,7 +15,11 @@ var (
 )
 
 // A copySet has the latest of the sectors that hash to it, the newest first.
-type copySet [4]atomic.Pointer[sectorCopy]
+type copySet [4]struct {
+	// hint is the copy's key, unless two writers have raced. It spares a look at the other copies, each of which would miss the processor's cache.
+	hint atomic.Uint64
+	copy atomic.Pointer[sectorCopy]
+}
 
 type sectorCopy struct {
 	key   uint64 // its file's serial above its number
@@ -113,14 +117,17 @@ func (s *section) sector(i uint) *[sectorSize]byte {
 	key, sets := s.use.file.serial<<32|uint64(i), *copies.Load()
 	set := &sets[key*0x9e3779b97f4a7c15>>32*uint64(len(sets))>>32]
 	for way := range set {
-		if c := set[way].Load(); c != nil && c.key == key {
+		if set[way].hint.Load() != key {
+			continue
+		}
+		if c := set[way].copy.Load(); c != nil && c.key == key {
 			return &c.bytes
 		}
 	}
 	c := &sectorCopy{key: key}
 	s.use.read(c.bytes[:], i)
-	for way, moved := 0, c; way < len(set); way++ {
-		moved = set[way].Swap(moved)
+	for way, hint, moved := 0, key, c; way < len(set); way++ {
+		hint, moved = set[way].hint.Swap(hint), set[way].copy.Swap(moved)
 	}
 	return &c.bytes
 }

@@ -89,3 +89,42 @@ func TestAScanGetsALittleMoreThanItWants(t *testing.T) {
 	require.Less(t, waits, scanned/5)
 	require.InDelta(t, (scanned+most/2)*pageSize, inMemory(t, f)-before, most/2*pageSize)
 }
+
+func TestWantedItemsAndSectorsAreVerifiedWithoutTheDisk(t *testing.T) {
+	path, items := filepath.Join(t.TempDir(), "file"), make([]byte, 8<<20)
+	w := Create(path, "test")
+	w.EndSection(items)
+	w.AppendLineSums(items)
+	w.EndSection(nil)
+	require.NoError(t, w.Finish())
+	f, err := Open(path, "test", 2)
+	require.NoError(t, err)
+	defer f.Release()
+	var lease Lease
+	defer lease.Close()
+	use, sums := lease.Use(f), f.Section(1)
+	table, places, data := TableOf[uint32](use, 0, &sums), []int32{0, 1, 700_001, 90_000, 2<<20 - 1}, f.Section(0)[5_000_000:5_040_000]
+
+	evict(t, f)
+	var r ReadAhead
+	table.Want(&r, append(places, -1))
+	r.WantSectors(f, data)
+	r.Wait()
+	fetched := inMemory(t, f)
+	require.Less(t, fetched, len(items)/8)
+	for _, place := range places {
+		require.Zero(t, table.At(int(place)))
+	}
+	new(Window).Copy(use, data, 1)
+	require.LessOrEqual(t, inMemory(t, f), fetched)
+}
+
+func TestWaitsForRequestedPagesSeldomPassForEvictions(t *testing.T) {
+	var c faultCount
+	require.False(t, c.showEvictions(faultInterval, 1000, 1000))
+	require.False(t, c.showEvictions(2*faultInterval, 1000, 500))
+	require.True(t, c.showEvictions(3*faultInterval, 1000+faultsToDoubt, 0), "earlier requests explain no later fault")
+	require.False(t, c.showEvictions(turnover, 2000, 1000))
+	require.True(t, c.showEvictions(2*turnover, 2000, 0))
+	require.False(t, c.showEvictions(9*turnover, 2000, 0), "without faults, nothing is doubted")
+}
