@@ -3,6 +3,9 @@ package api
 import (
 	"cmp"
 	"maps"
+	"math"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -15,38 +18,74 @@ const (
 	methodCosts = "costs"
 
 	costPeriod, costPeriods = 10 * time.Minute, 6
-	// costEntries is how many queries, and how many clients, the ledger keeps for one period. When it
+	// costEntries is how many entries each of the ledger's tables keeps for one period. When it
 	// is full, it forgets the cheaper half.
 	costEntries, costEntriesOfTenants = 256, 1024
-	costsShown                        = 20
-	costText                          = 1024 // bytes of a query
+	usualCosts, mostCosts             = 20, 200   // in each list of a reply
+	costText, costName                = 1024, 100 // bytes of a query, and of a dashboard's or a panel's id or title
 )
 
-// A Cost is what one query's text, or one client, has cost the stores.
+// A Cost is what one query's text, one client, one dashboard or one panel has cost the stores.
 type Cost struct {
-	Name       string  `json:"name"`
+	Name       string  `json:"name"`     // for a panel, its dashboard's uid
 	Requests   int64   `json:"requests"` // of those that reached the stores
 	CPUSeconds float64 `json:"cpuSeconds"`
 	Tenant     string  `json:"tenant,omitempty"` // or several, as a|b
+	Panel      string  `json:"panel,omitempty"`  // its id
+
+	// These describe the entry, and come from any one of its requests.
+	Title      string `json:"title,omitempty"` // the dashboard's
+	PanelTitle string `json:"panelTitle,omitempty"`
+	Query      string `json:"query,omitempty"` // one of a panel's
 }
 
-// Costs is the data of /api/v1/status/costs: the most expensive queries and clients of about the last hour.
-type Costs struct {
-	Queries []Cost `json:"queries"`
-	Clients []Cost `json:"clients"`
+type costKey struct{ tenant, name, panel string }
+
+func (c Cost) key() costKey { return costKey{c.Tenant, c.Name, c.Panel} }
+
+// costsBy has one T for each way in which costs are added up.
+type costsBy[T any] struct {
+	Queries    T `json:"queries"`
+	Clients    T `json:"clients"`
+	Dashboards T `json:"dashboards"`
+	Panels     T `json:"panels"`
 }
 
-// A costTable is by tenant and name.
-type costTable map[[2]string]Cost
+func (c *costsBy[T]) each() [4]*T { return [...]*T{&c.Queries, &c.Clients, &c.Dashboards, &c.Panels} }
 
-func (t costTable) add(costs ...Cost) {
+// Costs is the data of /api/v1/status/costs: what has cost most in about the last hour.
+type Costs = costsBy[[]Cost]
+
+type costTables = costsBy[costTable]
+
+// costliestOf returns up to n entries of each table.
+func costliestOf(tables *costTables, n int) (lists Costs) {
+	for i, table := range tables.each() {
+		*lists.each()[i] = table.costliest(n)
+	}
+	return lists
+}
+
+// A costTable is bounded. Its zero value is empty.
+type costTable map[costKey]Cost
+
+func (t *costTable) add(costs ...Cost) {
+	if *t == nil {
+		*t = costTable{}
+	}
 	for _, c := range costs {
-		sum, known := t[[2]string{c.Tenant, c.Name}]
-		if !known {
-			sum.Tenant, sum.Name = strings.Clone(c.Tenant), strings.Clone(c.Name)
+		sum, known := (*t)[c.key()]
+		if known {
+			sum.Requests += c.Requests
+			sum.CPUSeconds += c.CPUSeconds
+		} else {
+			sum = c
+			for _, text := range []*string{&sum.Tenant, &sum.Name, &sum.Panel, &sum.Title, &sum.PanelTitle, &sum.Query} {
+				*text = strings.Clone(*text) // It may be a part of a large request.
+			}
 		}
-		t[[2]string{sum.Tenant, sum.Name}] = Cost{sum.Name, sum.Requests + c.Requests, sum.CPUSeconds + c.CPUSeconds, sum.Tenant}
-		if c.Tenant == "" && len(t) > costEntries || len(t) > costEntriesOfTenants {
+		(*t)[sum.key()] = sum
+		if c.Tenant == "" && len(*t) > costEntries || len(*t) > costEntriesOfTenants {
 			t.halve()
 		}
 	}
@@ -54,20 +93,20 @@ func (t costTable) add(costs ...Cost) {
 
 // halve keeps each tenant's costliest entry, then each one's second, and so on. So no tenant pushes out the others'.
 func (t costTable) halve() {
-	ranks, seen := map[Cost]int{}, map[string]int{}
+	ranks, seen := map[costKey]int{}, map[string]int{}
 	all := t.costliest(len(t))
 	for _, c := range all {
-		ranks[c] = seen[c.Tenant]
+		ranks[c.key()] = seen[c.Tenant]
 		seen[c.Tenant]++
 	}
-	slices.SortStableFunc(all, func(a, b Cost) int { return ranks[a] - ranks[b] })
+	slices.SortStableFunc(all, func(a, b Cost) int { return ranks[a.key()] - ranks[b.key()] })
 	for _, cheap := range all[len(all)/2:] {
-		delete(t, [2]string{cheap.Tenant, cheap.Name})
+		delete(t, cheap.key())
 	}
 }
 
 // addOwn adds those of another table's entries that some tenants may see.
-func (t costTable) addOwn(other costTable, of tenant.Scope) {
+func (t *costTable) addOwn(other costTable, of tenant.Scope) {
 	for _, c := range other.costliest(len(other)) {
 		if of.Includes(c.Tenant) {
 			t.add(c)
@@ -85,52 +124,95 @@ func (t costTable) costliest(n int) []Cost {
 type costLedger struct {
 	mu      sync.Mutex
 	periods [costPeriods]struct {
-		began            time.Time
-		queries, clients costTable
+		began time.Time
+		costTables
 	}
 }
 
-func (l *costLedger) note(now time.Time, tenants, query, client string, cpuSeconds float64) {
-	if cpuSeconds == 0 || len(tenants) > costText {
+// note adds one request. The dashboard and the panel are in headers that Grafana sends.
+func (l *costLedger) note(now time.Time, c *call, query string, cpuSeconds float64) {
+	cost := Cost{Requests: 1, CPUSeconds: cpuSeconds, Tenant: c.tenants.String()}
+	if cpuSeconds == 0 || len(cost.Tenant) > costText {
 		return
 	}
+	query = query[:min(len(query), costText)]
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	began := now.Truncate(costPeriod)
 	p := &l.periods[uint64(began.Unix())/uint64(costPeriod.Seconds())%costPeriods]
 	if !p.began.Equal(began) {
-		p.began, p.queries, p.clients = began, costTable{}, costTable{}
+		p.began, p.costTables = began, costTables{}
 	}
-	p.queries.add(Cost{query[:min(len(query), costText)], 1, cpuSeconds, tenants})
-	p.clients.add(Cost{client, 1, cpuSeconds, tenants})
+	cost.Name = query
+	p.Queries.add(cost)
+	cost.Name = c.client
+	p.Clients.add(cost)
+	cost.Name, cost.Title = nameIn(c.Header, "X-Dashboard-Uid"), nameIn(c.Header, "X-Dashboard-Title")
+	if cost.Name == "" {
+		return
+	}
+	p.Dashboards.add(cost)
+	cost.Panel, cost.PanelTitle, cost.Query = nameIn(c.Header, "X-Panel-Id"), nameIn(c.Header, "X-Panel-Title"), query
+	if cost.Panel != "" {
+		p.Panels.add(cost)
+	}
+}
+
+// nameIn returns the start of a header's value, which may be percent-encoded.
+func nameIn(h http.Header, header string) string {
+	name := h.Get(header)
+	if decoded, err := url.PathUnescape(name); err == nil {
+		name = decoded
+	}
+	return strings.ToValidUTF8(name[:min(len(name), costName)], "")
 }
 
 func (l *costLedger) lastHour(now time.Time, of tenant.Scope) Costs {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	queries, clients := costTable{}, costTable{}
-	for _, p := range l.periods {
-		if now.Sub(p.began) < costPeriods*costPeriod {
-			queries.addOwn(p.queries, of)
-			clients.addOwn(p.clients, of)
+	var sums costTables
+	for _, period := range l.recent(now) {
+		for i, table := range period.each() {
+			sums.each()[i].addOwn(*table, of)
 		}
 	}
-	return Costs{queries.costliest(4 * costsShown), clients.costliest(4 * costsShown)}
+	return costliestOf(&sums, mostCosts)
+}
+
+// recent returns copies of the last hour's tables, so that no query waits while they are sorted.
+func (l *costLedger) recent(now time.Time) (copies []costTables) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.periods {
+		if now.Sub(p.began) < costPeriods*costPeriod {
+			for _, table := range p.each() {
+				*table = maps.Clone(*table)
+			}
+			copies = append(copies, p.costTables)
+		}
+	}
+	return copies
 }
 
 func (s *server) costsOf(tenants tenant.Scope) Costs { return s.costs.lastHour(s.Now(), tenants) }
 
 // costStatus adds up the ledgers of all query nodes.
 func (s *server) costStatus(c *call) error {
-	const longestReply = 1 << 20
-	ledgers, warnings, err := gather(s, c, methodCosts, "queries", longestReply, s.costsOf)
+	const replyBytes = 1 << 20
+	limit := c.limit()
+	if limit == math.MaxInt {
+		limit = usualCosts
+	}
+	if c.err != nil {
+		return c.err
+	}
+	ledgers, warnings, err := gather(s, c, methodCosts, "queries", replyBytes, s.costsOf)
 	if err != nil {
 		return err
 	}
-	queries, clients := costTable{}, costTable{}
+	var sums costTables
 	for _, ledger := range ledgers {
-		queries.add(ledger.Queries...)
-		clients.add(ledger.Clients...)
+		for i, list := range ledger.each() {
+			sums.each()[i].add(*list...)
+		}
 	}
-	return c.reply(func(e *encoder) { e.marshal(Costs{queries.costliest(costsShown), clients.costliest(costsShown)}) }, warnings, nil)
+	return c.reply(func(e *encoder) { e.marshal(costliestOf(&sums, min(limit, mostCosts))) }, warnings, nil)
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,10 +26,11 @@ func offer[T any](s *server, method string, own func(tenant.Scope) T) {
 
 // gather calls a method of every other query node, and returns what they have for the call's tenants together with this node's own.
 // For each node that does not answer in time there is a warning, which says what is missing.
-func gather[T any](s *server, c *call, method, what string, longestReply int, own func(tenant.Scope) T) (all []T, warnings []string, err error) {
+// It reserves replyBytes for each node beforehand, and the rest of a longer reply when that arrives.
+func gather[T any](s *server, c *call, method, what string, replyBytes int, own func(tenant.Scope) T) (all []T, warnings []string, err error) {
 	const patience = 2 * time.Second
 	nodes := s.Topology().WithRole(topology.Query)
-	if err := c.account.Reserve(int64(len(nodes) * longestReply)); err != nil {
+	if err := c.account.Reserve(int64(len(nodes) * replyBytes)); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), patience)
@@ -44,7 +44,13 @@ func gather[T any](s *server, c *call, method, what string, longestReply int, ow
 		}
 		calls.Go(func() {
 			reply, err := s.Peers.Get(node.Name).Call(ctx, method, []byte(c.tenants.Key()))
-			failures[i] = cmp.Or(err, json.Unmarshal(reply[:min(len(reply), longestReply)], &all[i]))
+			if err == nil && len(reply) > replyBytes {
+				err = c.account.Reserve(int64(len(reply) - replyBytes))
+			}
+			if err == nil {
+				err = json.Unmarshal(reply, &all[i])
+			}
+			failures[i] = err
 		})
 	}
 	calls.Wait()

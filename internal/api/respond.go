@@ -159,7 +159,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	began := time.Now()
 	defer s.running.remove(s.running.add(c, text, began, cancel))
 	stats, err := s.withinLimits(ctx, c.tenants, work)
-	s.costs.note(s.Now(), c.tenants.String(), cmp.Or(text, c.URL.Path), c.client, stats.CPUSeconds)
+	s.costs.note(s.Now(), c, cmp.Or(text, c.URL.Path), stats.CPUSeconds)
 	switch {
 	case err == nil:
 		err = s.checkTenant(c.Request, false) // Another may have claimed the cluster since the read was let in.
