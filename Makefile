@@ -34,9 +34,14 @@ lint:
 lint-scripts:
 	shellcheck .ci/* scripts/*.sh
 
-# Rebuilds the page's bundle, which is committed. This alone needs npm.
+# Rebuilds the page's bundle, which is committed. Only this and lint-web need Node.js 20.19 or later.
 web:
-	cd internal/api/web/ui && npm ci --ignore-scripts && npm run build
+	scripts/web.sh
+
+# Runs ESLint and TypeScript's checker on the page, and fails if its bundle is stale.
+.PHONY: lint-web
+lint-web:
+	scripts/web.sh --check
 
 # Regenerates the Go code of every .proto file, which is committed. This alone needs protoc.
 .PHONY: proto

@@ -1,18 +1,14 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"net/url"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/network"
-	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/prometheus/prometheus/prompb"
@@ -20,79 +16,6 @@ import (
 
 	"github.com/fanoutdb/fanout/test/harness"
 )
-
-// A browser is a tab of headless Chromium.
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-// newBrowser fails the test if a page throws, or asks for anything outside origin.
-func newBrowser(t *testing.T, origin string) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(harness.Need(t, "chromium")), chromedp.NoSandbox,
-		chromedp.WindowSize(1300, 1100), chromedp.StartTimeout(harness.Patience),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, end := chromedp.NewExecAllocator(context.Background(), options...)
-	var mu sync.Mutex
-	var offences []string
-	ctx, _ = chromedp.NewContext(ctx, chromedp.WithListener(func(event any) {
-		mu.Lock()
-		defer mu.Unlock()
-		switch e := event.(type) {
-		case *runtime.EventExceptionThrown:
-			offences = append(offences, e.ExceptionDetails.Exception.Description)
-		case *network.EventRequestWillBeSent:
-			if !strings.HasPrefix(e.Request.URL, origin+"/") && !strings.HasPrefix(e.Request.URL, "data:") {
-				offences = append(offences, e.Request.URL)
-			}
-		}
-	}))
-	t.Cleanup(func() {
-		end()
-		mu.Lock()
-		defer mu.Unlock()
-		require.Empty(t, offences)
-	})
-	require.NoError(t, chromedp.Do(ctx))
-	return browser{t, ctx}
-}
-
-func (b browser) do(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
-	defer cancel()
-	require.NoError(b.t, chromedp.Do(ctx, actions...))
-}
-
-// write replaces the editor's text, key by key.
-func (b browser) write(keys string) {
-	b.t.Helper()
-	b.do(chromedp.Click(chromedp.CSS(".cm-content")), chromedp.KeyEvent("a", chromedp.KeyModifiers(kb.ModifierCtrl)), chromedp.KeyEvent(kb.Backspace+keys))
-}
-
-func (b browser) evaluate(expression string) string {
-	b.t.Helper()
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-	require.NoError(b.t, err)
-	return text
-}
-
-// until waits for a JavaScript expression, as text, to contain want.
-func (b browser) until(expression, want string) {
-	b.t.Helper()
-	harness.Eventually(b.t, func() error {
-		if got := b.evaluate(expression); !strings.Contains(got, want) {
-			return fmt.Errorf("%s is %q, without %q", expression, got, want)
-		}
-		return nil
-	})
-}
-
-// sees waits for visible elements that have the text wanted.
-func (b browser) sees(selector, want string) {
-	b.t.Helper()
-	b.until(fmt.Sprintf("[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent)", selector), want)
-}
 
 // colourful counts the graph's pixels that are far from grey, which only lines are.
 const colourful = `(c => c ? c.getContext("2d").getImageData(0, 0, c.width, c.height).data
@@ -164,9 +87,91 @@ func TestPage(t *testing.T) {
 	b.sees(".cm-lintRange-error", "banana")
 	b.until(`document.getElementById("answer").checkVisibility()`, "false")
 
+	b.follow("#tabs", "Cluster")
 	c.Signal(syscall.SIGSTOP, "store-1")
-	b.sees(`.store.lost[data-name="store-1"]`, "unreachable")
+	b.sees(`.store.unreachable[data-name="store-1"]`, "unreachable")
 	b.sees("#health", "1 of 3 stores down or behind; every shard answers")
 	c.Signal(syscall.SIGCONT, "store-1")
-	b.sees(`.store.well[data-name="store-1"]`, "store-1")
+	b.sees(`.store.serving[data-name="store-1"]`, "store-1")
+}
+
+func TestPageLeadsFromAnAlertToItsRuleAndQueryAndBack(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "chromium")
+	c := small(t, noOffset, "--web.route-prefix", "/under", "--rule-files", file(t, `
+groups:
+- name: a&b <i>
+  interval: 1s
+  rules:
+  - {alert: Slow, expr: vector(2), for: 1h}
+  - {alert: "Hot #1", expr: vector(4711), annotations: {summary: "<img src=x>", trap: "javascript:alert(1)", runbook: "http://127.0.0.1/hot"}}
+  - {record: clash, expr: 'label_replace(vector(1), "a", "1", "", "") or vector(2)', labels: {a: same}}
+`))
+	b := newBrowser(t, c.URL+"/under")
+	b.do(chromedp.Navigate(c.URL + "/under/"))
+	b.follow("#tabs", "Rules and alerts")
+	b.sees("#view .badge", "firing,pending")
+	b.sees("#view tr", "summary <img src=x>")
+	b.counts("#view img", 0)
+	require.Equal(t, "http://127.0.0.1/hot", b.evaluate(`[...document.querySelectorAll(".annotation a")]`))
+
+	b.follow("#view", "Hot #1")
+	b.sees("#view article", "a&b <i>")
+	b.follow("#view article", "vector(4711)")
+	b.sees(".legend", "{}")
+	b.evaluate("history.back()")
+	b.follow("#view article", "its alerts")
+	b.sees("#view .states", "all 1")
+	b.evaluate("history.back()")
+	b.follow("#view article", "a&b <i>")
+	b.sees("#view .badge", "failing,firing,pending")
+	b.sees("#view .note", "same labelset")
+
+	b.follow("#tabs", "Query") // A tab is as it was left.
+	b.sees(".cm-content", "vector(4711)")
+}
+
+func TestPageNamesTheTenantDashboardAndPanelOfACost(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "chromium")
+	c := small(t, "--tenants")
+	for i, tenant := range []string{"ruby", "jade"} {
+		of(c.Client, tenant).Write(harness.Sample(time.Now(), float64(4711+i), "x")).OK()
+		grafana := of(c.Strong(), tenant).With("X-Dashboard-Uid", fmt.Sprint("uid", i)).With("X-Dashboard-Title", "<b>Shop").With("X-Panel-Id", "7")
+		grafana.Query("sum(x)", time.Now()).OK()
+	}
+	b := newBrowser(t, c.URL)
+	b.do(chromedp.Navigate(c.URL + "/alerts"))
+	b.sees("#messages", "This cluster has tenants")
+	b.follow("#tabs", "Usage")
+	b.sees("#view td.wide", "jade")
+	b.sees("#view td.wide", "ruby")
+	b.follow("#views", "Panels")
+	b.sees("#view tr", "ruby<b>Shopuid0panel 7sum(x)1")
+	b.sees("#view tr", "jade<b>Shopuid1panel 7sum(x)1")
+
+	b.follow("#view", "uid1")
+	b.sees("#view .filters", "dashboard uid1")
+	b.counts("#view tbody tr", 1)
+	b.follow("#view", "sum(x)")
+	b.do(chromedp.Click(chromedp.CSS(".segments label:last-child")))
+	b.sees("#result td", "4712")
+
+	b.evaluate("history.go(-3)") // to the operator's view
+	b.sees("#view tr", "ruby<b>Shop")
+}
+
+func TestPageOfAnEmptyClusterSaysWhyEachListIsEmpty(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "chromium")
+	c := small(t)
+	b := newBrowser(t, c.URL)
+	for address, text := range map[string]string{
+		"alerts": "No alert", "rules": "--rule-files", "rules?view=groups": "--rule-files", "rules?rule=gone&page=-3": "no such rule",
+		"usage?view=dashboards": "X-Dashboard-Uid", "usage?view=panels": "X-Panel-Id", "usage?view=running": "running no query",
+		"usage?view=labels&sort=odd": "no labels", "cluster?view=odd&search=(": "Nothing matches", "cluster?view=replicas&shard=9": "no such replica",
+	} {
+		b.do(chromedp.Navigate(c.URL + "/" + address))
+		b.sees("#view .empty", text)
+	}
 }

@@ -50,6 +50,7 @@ func TestReadme(t *testing.T) {
 
 	// Live samples follow the seeded ones.
 	awaitValue(t, harness.NewClient(t, "http://"+addr), fmt.Sprintf("max(timestamp(up)) > bool %d", time.Now().Unix()), 1)
+	awaitValue(t, harness.NewClient(t, "http://"+addr), `count(ALERTS{alertstate="firing"})`, 1)
 	demo.Stop(harness.Patience)
 	require.Zero(t, harness.NewClient(t, "http://"+addr).Get("/-/healthy").Code, "the cluster outlives the demo")
 }

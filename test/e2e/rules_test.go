@@ -616,6 +616,9 @@ func TestPageShowsRules(t *testing.T) {
 	c := small(t, noOffset, "--rule-files", file(t, `groups: [{name: watchdog, interval: 1s, rules: [{alert: Alive, expr: vector(1), labels: {to: "<b>"}}]}]`))
 	b := newBrowser(t, c.URL)
 	b.do(chromedp.Navigate(c.URL + "/?" + url.Values{"g0.expr": {"1"}}.Encode()))
-	b.sees("#rules tr", `Alivefiringto="<b>"`)
-	b.sees("#rules tr", "watchdog1query-0")
+	b.follow("#tabs", "Rules and alerts")
+	b.sees("#view tr", `firingAliveto="<b>"`)
+	b.follow("#views", "Groups")
+	b.sees("#view tr", "watchdog")
+	b.sees("#view tr", "1 firing1query-0")
 }

@@ -2,15 +2,17 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
-	"github.com/prometheus/client_golang/api"
+	client "github.com/prometheus/client_golang/api"
 	v1 "github.com/prometheus/client_golang/api/prometheus/v1"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -36,7 +38,7 @@ func withCulprit(t *testing.T) *harness.Cluster {
 func TestTheLargestAndTheCostliest(t *testing.T) {
 	t.Parallel()
 	c := withCulprit(t)
-	client, err := api.NewClient(api.Config{Address: c.URL})
+	client, err := client.NewClient(client.Config{Address: c.URL})
 	require.NoError(t, err)
 	status, err := v1.NewAPI(client).TSDB(t.Context(), v1.WithLimit(3))
 	require.NoError(t, err)
@@ -58,10 +60,45 @@ func TestPageShowsTheCulprit(t *testing.T) {
 	harness.Need(t, "chromium")
 	c := withCulprit(t)
 	b := newBrowser(t, c.URL)
-	b.do(chromedp.Navigate(c.URL), chromedp.Click(chromedp.CSS("#usage button")))
-	for _, row := range []string{"clicks5,000+4,990+5,000", "node30+0+30", "sum(clicks)2", "ann2"} {
-		b.sees("#usage tr", row)
+	b.do(chromedp.Navigate(c.URL + "/usage"))
+	for view, row := range map[string]string{"Metrics": "clicks5,000+4,990+5,000", "Jobs": "node30+0+30", "Queries": "sum(clicks)2", "Clients": "ann2"} {
+		b.follow("#views", view)
+		b.sees("#view tr", row)
 	}
+	for _, step := range [][3]string{{"Metrics", "clicks", `{job="shop"}5000`}, {"Jobs", "node", "up30"}, {"Labels", "user", "clicks5000"}} {
+		b.follow("#tabs", "Usage")
+		b.follow("#views", step[0])
+		b.follow("#view td", step[1])
+		b.sees("#result tr", step[2])
+	}
+}
+
+func TestCostsAddUpByDashboardAndPanelWhoeverAsks(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--queries", "2")
+	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
+	const panels = 25
+	for panel := range panels {
+		for _, node := range []string{"query-0", "query-1"} {
+			grafana := c.Via(node).Strong().Uncached().With("X-Grafana-User", "user of "+node).With("X-Dashboard-Uid", "shop").With("X-Dashboard-Title", "Caf%C3%A9")
+			grafana.With("X-Panel-Id", fmt.Sprint(panel)).With("X-Panel-Title", "5% "+strings.Repeat("é", 500)).Query(fmt.Sprint("sum(x) + ", panel), time.Now()).OK()
+		}
+	}
+	var usual, all api.Costs
+	c.Get("/api/v1/status/costs").OK().Data(&usual)
+	require.Len(t, usual.Panels, 20)
+	c.Get("/api/v1/status/costs", "limit", "200").OK().Data(&all)
+	require.Len(t, all.Panels, panels)
+	require.Len(t, all.Dashboards, 1)
+	var seconds float64
+	for _, p := range all.Panels {
+		want := api.Cost{Name: "shop", Title: "Café", Panel: p.Panel, PanelTitle: "5% " + strings.Repeat("é", 48), Query: "sum(x) + " + p.Panel, Requests: 2, CPUSeconds: p.CPUSeconds}
+		require.Equal(t, want, p)
+		seconds += p.CPUSeconds
+	}
+	require.EqualValues(t, 2*panels, all.Dashboards[0].Requests)
+	require.InEpsilon(t, seconds, all.Dashboards[0].CPUSeconds, 1e-9)
+	require.ErrorContains(t, c.Get("/api/v1/status/costs", "limit", "-1").Err(), "limit must be non-negative")
 }
 
 func TestTheReportNamesARunawayLabelOnSmallStores(t *testing.T) {

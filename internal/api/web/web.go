@@ -1,4 +1,4 @@
-// Package web serves the query page.
+// Package web serves the web page: queries, rules and alerts, usage, and the cluster.
 //
 // The page is in the binary, and loads nothing from elsewhere. It uses only the
 // public API, by relative URLs, so it works behind any proxy.
@@ -27,7 +27,7 @@ func Register(mux *http.ServeMux) {
 		http.ServeFileFS(w, r, files, "static/index.html")
 	}
 	mux.HandleFunc("GET /{$}", page)
-	for _, name := range []string{"graph", "query", "alerts", "rules"} {
+	for _, name := range []string{"graph", "query", "alerts", "rules", "usage", "cluster"} {
 		mux.HandleFunc("GET /"+name, page)
 		mux.HandleFunc("GET /"+name+"/{$}", func(w http.ResponseWriter, r *http.Request) { redirect(w, r, "../"+name) })
 	}

@@ -1,15 +1,27 @@
-// Times and durations are in seconds.
+// Turns values into text and back. Times and durations are in seconds.
+/** @import { Labels } from "./types.js" */
 
+/** @param {string} text */
+export const capital = (text) => text[0].toUpperCase() + text.slice(1);
+
+/** @param {number} n */
 export const count = (n) => n.toLocaleString("en");
+
+/** @param {number} n @param {string} noun */
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+/** @param {number} n @param {number} most */
 const digits = (n, most) => String(Number(n.toPrecision(most)));
 
+/** @param {number} seconds */
 export function duration(seconds) {
   if (seconds < 1) return `${digits(seconds * 1000, 3)} ms`;
-  return seconds < 120 ? `${digits(seconds, 3)} s` : `${Math.round(seconds / 60)} min`;
+  if (seconds < 120) return `${digits(seconds, 3)} s`;
+  if (seconds < 2 * 3600) return `${Math.round(seconds / 60)} min`;
+  return seconds < 2 * 86400 ? `${digits(seconds / 3600, 2)} h` : `${count(Math.round(seconds / 86400))} days`;
 }
 
+/** @param {number} n */
 export function bytes(n) {
   const power = Math.floor(Math.log2(Math.max(n, 1)) / 10);
   return `${digits(n / 1024 ** power, 3)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
@@ -17,15 +29,22 @@ export function bytes(n) {
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 5 });
 
+/** @param {number} v */
 export const short = (v) => (v !== 0 && (Math.abs(v) < 1e-4 || Math.abs(v) >= 1e15) ? v.toExponential(2) : compact.format(v));
 
-export function seriesName({ __name__: name = "", ...labels }) {
-  const pairs = Object.entries(labels).map(([label, value]) => `${label}=${JSON.stringify(value)}`);
-  return name && !pairs.length ? name : `${name}{${pairs.join(", ")}}`;
-}
+/** @param {Labels} labels */
+export const labelPairs = (labels) => Object.entries(labels).map(([label, value]) => `${label}=${JSON.stringify(value)}`);
 
+/** @param {Labels} labels */
+export const selector = (labels) => `{${labelPairs(labels).join(", ")}}`;
+
+/** @param {Labels} metric */
+export const seriesName = ({ __name__: name = "", ...labels }) => (name && !Object.keys(labels).length ? name : name + selector(labels));
+
+/** @param {number} t */
 export const timeText = (t) => new Date(t * 1000).toISOString().slice(0, 19).replace("T", " ");
 
+/** @param {string} text */
 export function parseTime(text) {
   const iso = text.trim().replace(" ", "T");
   const ms = Date.parse(/(Z|T.*[+-]\d\d:\d\d)$/.test(iso) ? iso : `${iso}Z`);
@@ -33,12 +52,14 @@ export function parseTime(text) {
   return ms / 1000;
 }
 
+/** @type {Record<string, number>} */
 const units = { ms: 0.001, s: 1, m: 60, h: 3600, d: 86400, w: 604800, y: 31536000 };
 
+/** @param {string} text */
 export function parseDuration(text) {
   let seconds = 0;
   const rest = text.trim().replace(/(\d+)(ms|[smhdwy]|$)/g, (_, n, unit) => {
-    seconds += n * units[unit || "s"];
+    seconds += Number(n) * units[unit || "s"];
     return "";
   });
   if (rest || !seconds) throw new Error(`"${text}" is not a duration such as 90s, 6h or 7d`);

@@ -1,22 +1,36 @@
 // The plan is a tree whose data flows from left to right. A stage that brings
 // data from the shards shows what its fragments cost in this run.
-import { el } from "./dom.js";
-import { bytes, count, duration, plural } from "./format.js";
+/** @import { Run, Stage, Stats } from "../types.js" */
+import { code, el } from "../dom.js";
+import { bytes, count, duration, plural } from "../format.js";
 
 const exchanges = ["merge", "gather", "broadcast", "shuffle"];
+/** @param {Stage} stage */
 const place = (stage) => (exchanges.includes(stage.op) ? "exchange" : stage.where);
 
-// A plan that is too wide first has its chains stacked, and then is shrunk.
+/**
+ * A plan that is too wide first has its chains stacked, and then is shrunk.
+ * @param {HTMLElement} parent
+ * @param {Stage} plan
+ * @param {Stats} stats
+ */
 export function drawPlan(parent, plan, stats) {
   const answer = el("div.stage.root", el("h3", "answer"), el("div.figure", duration(stats.timings.evalTotalTime)));
   for (const stacked of [false, true]) {
     parent.replaceChildren(el("div.branch", el("div.inputs", branch(plan, stats, stacked)), answer));
     if (parent.scrollWidth <= parent.clientWidth) return;
   }
-  parent.firstChild.style.zoom = Math.max(0.7, parent.clientWidth / (parent.scrollWidth + 10));
+  const tree = /** @type {HTMLElement} */ (parent.firstChild);
+  tree.style.zoom = String(Math.max(0.7, parent.clientWidth / (parent.scrollWidth + 10)));
 }
 
-// Stacked, a stage shares a card with its only input if both run in one place.
+/**
+ * Stacked, a stage shares a card with its only input if both run in one place.
+ * @param {Stage} stage
+ * @param {Stats} stats
+ * @param {boolean} stacked
+ * @returns {HTMLElement}
+ */
 function branch(stage, stats, stacked) {
   const card = el(`div.stage.${place(stage)}`, ...describe(stage, stats));
   while (stacked && stage.inputs?.length === 1 && place(stage.inputs[0]) === place(stage)) {
@@ -26,21 +40,23 @@ function branch(stage, stats, stacked) {
   return el("div.branch", stage.inputs && el("div.inputs", ...stage.inputs.map((input) => branch(input, stats, stacked))), card);
 }
 
+/** @param {Stage} stage @param {Stats} stats */
 function describe(stage, { timings, fanout }) {
   // "cached" means that the stage may be; the figures say whether it was.
   const notes = (stage.notes ?? []).filter((note) => note !== "cached");
   const runs = (fanout.stages ?? []).filter((run) => run.fragment === stage.fragment);
   return [
     el("h3", stage.op, place(stage) === "shards" && el("small", `× ${fanout.shards}`)),
-    el("code", stage.inputs?.length === 1 ? stage.detail.replace(/\b_0\b/, "…") : stage.detail),
+    code(stage.inputs?.length === 1 ? stage.detail.replace(/\b_0\b/, "…") : stage.detail),
     ...notes.map((note) => el("small", note)),
     ...(stage.fragment ? cost(stage, runs, timings.evalTotalTime) : []),
   ];
 }
 
+/** @param {Stage} stage @param {Run[]} runs @param {number} total seconds */
 function cost(stage, runs, total) {
   if (!runs.length) return [el("div.figure.hit", "all from the cache")];
-  const sum = (field) => runs.reduce((n, run) => n + run[field], 0);
+  const sum = (/** @type {"steps" | "series" | "hedges" | "networkBytes"} */ field) => runs.reduce((n, run) => n + run[field], 0);
   const seconds = Math.max(...runs.map((run) => run.seconds)); // They run side by side.
   const share = el("i");
   share.style.width = `${Math.min(100, (100 * seconds) / total)}%`;

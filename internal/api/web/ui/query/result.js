@@ -1,15 +1,21 @@
+// Draws an answer as a graph or a table.
+/** @import { Answer, Point, Series } from "../types.js" */
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
-import { el } from "./dom.js";
-import { count, seriesName, short, timeText } from "./format.js";
+import { el } from "../dom.js";
+import { count, seriesName, short, timeText } from "../format.js";
 
 // A browser grinds to a halt long before the server does.
 const mostLines = 200;
 const mostRows = 2000;
 const height = 290;
 
-let undraw; // an AbortController that ends the current graph
+/** @typedef {{start: number, end: number, step: number}} Range */
 
+/** Ends the current graph. @type {AbortController | undefined} */
+let undraw;
+
+/** @param {HTMLElement} parent @param {Series[]} series @param {number} most */
 function clear(parent, series, most) {
   undraw?.abort();
   parent.replaceChildren();
@@ -18,38 +24,56 @@ function clear(parent, series, most) {
   return series.slice(0, most);
 }
 
+/** @param {Point[1]} v */
 const valueText = (v) => (typeof v === "string" ? v : `histogram: count ${v.count}, sum ${v.sum}`);
 
+/** @param {HTMLElement} parent @param {Answer} answer */
 export function drawTable(parent, { resultType, result }) {
-  const series = Array.isArray(result) && ["vector", "matrix"].includes(resultType) ? result : [{ value: result }];
+  const series = /** @type {Series[]} */ (resultType === "vector" || resultType === "matrix" ? result : [{ value: result }]);
   const rows = clear(parent, series, mostRows).map(({ metric, value, histogram, values = [], histograms = [] }) => {
     const points = [...values, ...histograms].map(([t, v]) => `${valueText(v)} @ ${t}`);
-    return el("tr", el("td", metric ? seriesName(metric) : resultType), el("td", points.join("\n") || valueText((value ?? histogram)[1])));
+    const only = value ?? histogram;
+    return el("tr", el("td", metric ? seriesName(metric) : resultType), el("td", only ? valueText(only[1]) : points.join("\n")));
   });
   if (rows.length) parent.append(el("div.scroll", el("table", ...rows)));
 }
 
-// Golden-angle hues keep neighbours apart, however many there are.
+/**
+ * Golden-angle hues keep neighbours apart, however many there are.
+ * @param {number} i
+ */
 const colour = (i) => `oklch(${[0.62, 0.72, 0.55][i % 3]} 0.15 ${(270 + i * 137.5) % 360})`;
 
-// A native histogram is drawn as its count. NaN and infinities are gaps.
+/**
+ * A native histogram is drawn as its count. NaN and infinities are gaps.
+ * @param {Series} series
+ * @param {Range} range
+ * @param {number} steps
+ */
 function column({ values = [], histograms = [] }, { start, step }, steps) {
   const line = new Array(steps).fill(null);
   for (const [t, v] of [...values, ...histograms]) {
-    const number = Number(v.count ?? v);
+    const number = Number(typeof v === "string" ? v : v.count);
     if (Number.isFinite(number)) line[Math.round((t - start) / step)] = number;
   }
   return line;
 }
 
+/**
+ * @param {HTMLElement} parent
+ * @param {Series[]} matrix
+ * @param {Range} range
+ * @param {(start: number, end: number) => void} zoom
+ */
 export function drawGraph(parent, matrix, range, zoom) {
   const series = clear(parent, matrix, mostLines);
   if (!series.length) return;
   const times = Array.from({ length: Math.floor((range.end - range.start) / range.step + 1e-6) + 1 }, (_, i) => range.start + i * range.step);
-  const names = series.map((s) => seriesName(s.metric) + (s.histograms ? " (count)" : ""));
-  const theme = (name) => () => getComputedStyle(parent).getPropertyValue(name);
+  const names = series.map((s) => seriesName(s.metric ?? {}) + (s.histograms ? " (count)" : ""));
+  const theme = (/** @type {string} */ name) => () => getComputedStyle(parent).getPropertyValue(name);
   const axis = { stroke: theme("--faint"), font: "11px system-ui", grid: { stroke: theme("--grid"), width: 1 }, ticks: { show: false } };
   const tip = el("div.tip");
+  /** @type {number | null} */
   let focused = null;
 
   const plot = new uPlot({
@@ -76,27 +100,44 @@ export function drawGraph(parent, matrix, range, zoom) {
   addEventListener("theme", () => plot.redraw(), { signal });
 }
 
-// A sample between two gaps is on no line.
+/**
+ * A sample between two gaps is on no line.
+ * @param {uPlot} plot
+ * @param {number} i
+ */
 function lonePoints(plot, i) {
   const line = plot.data[i];
   return [...line.keys()].filter((j) => line[j] != null && line[j - 1] == null && line[j + 1] == null);
 }
 
-function timeTicks(_plot, ticks, _axis, _space, gap) {
-  return ticks.map((t) => (t % 86400 === 0 ? new Date(t * 1000).toUTCString().slice(0, 11) : timeText(t).slice(11, gap < 60 ? 19 : 16)));
-}
+/** @type {uPlot.Axis.DynamicValues} */
+const timeTicks = (_plot, ticks, _axis, _space, gap) =>
+  ticks.map((t) => (t % 86400 === 0 ? new Date(t * 1000).toUTCString().slice(0, 11) : timeText(t).slice(11, gap < 60 ? 19 : 16)));
 
+/**
+ * @param {uPlot} plot
+ * @param {HTMLElement} tip
+ * @param {number | null} i
+ * @param {string[]} names
+ */
 function moveTip(plot, tip, i, names) {
-  const { idx, left, top } = plot.cursor;
-  const value = i && plot.data[i][idx];
-  tip.style.display = value == null ? "none" : "block";
+  const { idx, left = 0, top } = plot.cursor;
+  tip.style.display = "none";
+  if (!i || idx == null) return;
+  const value = plot.data[i][idx];
   if (value == null) return;
+  tip.style.display = "block";
   tip.replaceChildren(el("b", String(value)), el("div", names[i - 1]), el("small", `${timeText(plot.data[0][idx])} UTC`));
   tip.style.translate = `calc(${left}px ${left > plot.over.clientWidth / 2 ? "- 100% - " : "+ "}14px) ${top}px`;
 }
 
-// A click shows one series alone, and another click shows all again.
+/**
+ * A click shows one series alone, and another click shows all again.
+ * @param {uPlot} plot
+ * @param {string[]} names
+ */
 function legend(plot, names) {
+  /** @type {number | null} */
   let alone = null;
   const entries = names.map((name, i) => {
     const swatch = el("i");
