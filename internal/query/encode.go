@@ -18,6 +18,7 @@ func (r Request) encode(e *wire.Encoder) {
 	r.Tenants.Encode(e)
 	e.String(r.Client)
 	e.Bool(r.Rule)
+	e.Bool(r.Renewal)
 }
 
 func decodeRequest(d *wire.Decoder) Request {
@@ -26,7 +27,7 @@ func decodeRequest(d *wire.Decoder) Request {
 	}
 	r := Request{Text: d.String(), Start: d.Varint(), End: d.Varint(), Step: d.Varint(), Lookback: time.Duration(d.Varint())}
 	r.Finer = plan.Finer{Start: time.Duration(d.Varint()), End: time.Duration(d.Varint()), Step: time.Duration(d.Varint())}
-	r.Tenants, r.Client, r.Rule = tenant.Decode(d), d.String(), d.Bool()
+	r.Tenants, r.Client, r.Rule, r.Renewal = tenant.Decode(d), d.String(), d.Bool(), d.Bool()
 	if span := r.End - r.Start; r.Step < 0 || r.Step > 0 && (r.End < r.Start || span < 0 || span/r.Step > MaxSteps) {
 		d.Fail(wire.ErrMalformed)
 	}

@@ -164,6 +164,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil || part.Table == nil {
 		return nil, err
 	}
+	q.noteAsk(g, part.CachedSteps)
 	if err := n.config.Pool.Hold(ctx, part.Size()); err != nil {
 		return nil, err
 	}

@@ -73,6 +73,9 @@ const leastSharers = 6
 // leastSkipping is the fewest shards among which fragments skip some. With fewer, that saves hardly a call.
 const leastSkipping = 12
 
+// standingBytes holds about 15,000 standing panels, which is more than a node can renew.
+const standingBytes = 16 << 20
+
 // A Node answers queries.
 type Node struct {
 	*feed.Watcher
@@ -84,8 +87,10 @@ type Node struct {
 	fuser      *root.Fuser
 	sharer     *root.Sharer
 	skipper    *root.Skipper
+	standing   *standing
 	spent      tally
 	repinned   prometheus.Counter
+	took       *prometheus.HistogramVec
 	topology   atomic.Pointer[topology.Topology]
 
 	promptRounds, lingeringRounds indexRounds
@@ -114,10 +119,16 @@ func New(config Config) *Node {
 	}
 	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
 	n.sharer.ShortOfCores = config.ShortOfCores
+	n.standing = newStanding(min(config.CacheBytes/32, standingBytes), config.Registerer)
 	n.repinned = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "fanout_query_restarts_total",
 		Help: "Queries that began again because no replica in reach could serve the state of a shard that they had pinned.",
 	})
+	n.took = promauto.With(config.Registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "fanout_range_evaluation_seconds",
+		Help:    "The time to evaluate a client's range query, by where its steps came from: the cache, their owner, or the stores.",
+		Buckets: []float64{0.005, 0.025, 0.05, 0.1, 0.25, 1, 5},
+	}, []string{"source"})
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, AwaitLayout: n.AwaitLayout,
@@ -146,6 +157,8 @@ type Options struct {
 
 	Client string // who asks; each client gets a fair share of the stores
 	Rule   bool   // the cluster's own ruler asks: the read goes first, and is never refused
+	// Renewal says that a query node asks, to keep its cache up to date (standing.go). Nobody waits for the read.
+	Renewal bool
 
 	// Linger is how long each of its fragments may wait for others. Those that leave together share one
 	// message to each store, so a caller that has many queries and no hurry saves most of their cost.
@@ -225,10 +238,14 @@ func (n *Node) Plan(r Request) (*plan.Plan, error) {
 
 // planForPeer is Plan for another node's request, whose text nothing has reserved for yet.
 func (n *Node) planForPeer(r Request, account *budget.Account) (*plan.Plan, error) {
-	if err := account.Reserve(plan.TextBytes(len(r.Text), plan.Depth(r.Text))); err != nil {
+	if err := reserveText(r, account); err != nil {
 		return nil, err
 	}
 	return n.Plan(r)
+}
+
+func reserveText(r Request, account *budget.Account) error {
+	return account.Reserve(plan.TextBytes(len(r.Text), plan.Depth(r.Text)))
 }
 
 // Estimate estimates a plan from the stores' indexes.
@@ -267,7 +284,7 @@ func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pi
 		defer stop()
 	}
 	from := q.sources()
-	from.IgnoresWarnings = r.Rule
+	from.IgnoresWarnings, from.Reader.Refreshing = r.Rule, r.Renewal
 	if !r.Strong { // Another node would not go by its read indexes.
 		from.Owner = q.askOwner
 	}
@@ -285,8 +302,12 @@ func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pi
 	if err != nil {
 		return nil, err
 	}
+	q.noteAsk(p.Grid, result.CachedSteps)
 	stats := q.read.Stats()
 	stats.CachedSteps, stats.Engine = result.CachedSteps, p.LeftToEngine()
+	if !p.Instant && !r.Renewal {
+		n.took.WithLabelValues(sourceOf(stats)).Observe(time.Since(how.arrived).Seconds())
+	}
 	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
 }
 
@@ -410,7 +431,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 		return nil, failure.New(failure.Internal, "a read does not say whose series it is for")
 	}
 	var mark feed.Mark
-	if !o.Strong && (how.pollsFirst() || how.tried == 0 && !o.Rule && n.affordsCatchUp()) {
+	if !o.Strong && (how.pollsFirst() || how.tried == 0 && !o.Rule && !o.Renewal && n.affordsCatchUp()) {
 		mark = n.CatchUp(ctx)
 	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
@@ -422,7 +443,9 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 		read.Request.Arrived = how.arrived
 		read.Request.Begun.Store(true)
 	}
-	if read.Cached && !o.Rule {
+	if o.Renewal {
+		read.Linger = renewalLinger
+	} else if read.Cached && !o.Rule {
 		read.Spend = func(price time.Duration) { n.spent.add(price) }
 	}
 	switch {

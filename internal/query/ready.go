@@ -49,9 +49,10 @@ func (n *Node) startChecks() {
 	ctx, n.stopChecks = context.WithCancel(context.Background())
 	go n.watchReadiness(ctx)
 	go n.queue.WatchForPauses(ctx)
+	go n.renewPanels(ctx)
 }
 
-// Close stops the checks of readiness and for pauses, and the polls of the stores.
+// Close stops the checks of readiness and for pauses, the renewals of panels, and the polls of the stores.
 func (n *Node) Close() {
 	n.stopChecks()
 	n.Watcher.Close()

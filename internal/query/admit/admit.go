@@ -149,6 +149,13 @@ func (q *Queue) PressedWithin(d time.Duration) bool {
 	return time.Since(time.Unix(0, q.pressed.Load())) < d
 }
 
+// FullWithin reports whether any request has been held up by others, here or on a node that computes for this one, at some time in the last d.
+func (q *Queue) FullWithin(d time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.fullTill) < d || time.Since(q.peerRefusedAt) < d
+}
+
 // PeerRefused says that another query node has refused to compute for this one.
 func (q *Queue) PeerRefused() {
 	q.mu.Lock()

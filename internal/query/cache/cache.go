@@ -213,6 +213,26 @@ func (c *Cache) Peek(ctx context.Context, r Reader, key plan.Key, g steps.Grid, 
 	return Value{}, false
 }
 
+// Lacks returns how many steps of g Reuse would compute, unless a finer step has them. It does not count as a use.
+func (c *Cache) Lacks(r Reader, key plan.Key, g steps.Grid) (missing int) {
+	key.Text = r.own(key.Text)
+	n := need{reader: r, key: key, grid: g}
+	c.mu.Lock()
+	n.old = c.entries[n.entryKey()]
+	c.mu.Unlock()
+	if _, ok := n.old.answers(r, key, g); ok {
+		return 0
+	}
+	return stepsIn(n.gaps())
+}
+
+func stepsIn(gaps []steps.Grid) (n int) {
+	for _, gap := range gaps {
+		n += gap.Len
+	}
+	return n
+}
+
 // find returns what a reader needs of the cache. Its entry is the key's, unless the same expression at a finer step
 // lacks far fewer steps of g.
 func (c *Cache) find(r Reader, key plan.Key, g steps.Grid) need {

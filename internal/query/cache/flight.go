@@ -123,9 +123,7 @@ func (c *Cache) follow(ctx context.Context, f *flight) error {
 func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool) (_ *flight, leads bool) {
 	n.reader.Refreshing = true
 	f, key := &flight{need: n, gaps: n.gaps(), began: monotonic.Now(), waiters: 1, done: make(chan struct{})}, n.entryKey()
-	for _, gap := range f.gaps {
-		f.missing += gap.Len
-	}
+	f.missing = stepsIn(f.gaps)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if f.missing == 0 || key.aligned && c.entries[key] != n.seen {
