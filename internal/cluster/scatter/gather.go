@@ -88,19 +88,6 @@ func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, acco
 	return g
 }
 
-// appointMergers gives each run of shards to a store that holds one of them.
-// Always the same few merge, so that stores need few links to each other. Each
-// is one triple further into its run than the last: stores are often dealt to
-// machines in turn, and every twelfth may then be on the same one.
-func (g *gather) appointMergers() {
-	for run := range slices.Chunk(g.shards, mergeShards) {
-		merger := g.choose(run[run[0].ID/mergeShards*topology.Replicas%len(run)]).store
-		for _, t := range run {
-			t.merger = merger
-		}
-	}
-}
-
 // begin asks one replica of each shard.
 func (g *gather) begin(calls *transport.Batch) {
 	g.started = time.Now()
@@ -202,6 +189,9 @@ func (g *gather) askIn(calls *transport.Batch, shards []*shardJob, why reason) {
 			byTarget[to], g.attempts = a, append(g.attempts, a)
 		}
 		a.shards, t.attempts, t.merger = append(a.shards, t), append(t.attempts, a), nil
+		if to.merge {
+			g.preferOwnChoice(t)
+		}
 	}
 	asked := 0
 	for _, a := range g.attempts[old:] {
@@ -315,8 +305,8 @@ func (g *gather) settle(o outcome) error {
 		if r.shards.Len() > 0 {
 			g.finished(a, o.came, r.price.CPU)
 		}
-	} else if kind := failure.KindOf(a.err); kind == failure.Execution || kind == failure.BadData {
-		return a.err // every replica would say the same
+	} else if kind := failure.KindOf(a.err); kind == failure.Execution && !a.merge || kind == failure.BadData {
+		return a.err // Every replica would say the same, but a merging store may only have less memory than this node.
 	}
 	g.ask(a.shards, refused)
 	return nil

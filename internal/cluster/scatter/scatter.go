@@ -11,6 +11,7 @@
 //	route.go      which replicas to ask, and in what order
 //	batch.go      when small fragments leave, so that they share messages
 //	gather.go     one job's calls, and their merge; inbox.go holds the replies
+//	merge.go      which jobs go by way of merging stores
 //	hedge.go      when to ask another replica
 //	lag.go        which stores are slower than their like, and what is done about them
 //	pin.go        which state of each shard is read, and which replicas can serve it
@@ -35,14 +36,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 )
 
-const (
-	// A fragment of over largeFragment bytes, for over directShards shards, goes by way of
-	// merging stores, one for each mergeShards. That spares the query node a copy for every store.
-	directShards  = 72
-	mergeShards   = 36
-	largeFragment = 64 << 10
-)
-
 // A Job is a fragment, and what a replica must have to run it.
 type Job struct {
 	Fragment []byte // encoded
@@ -59,6 +52,7 @@ type Job struct {
 	Layout   *topology.Layout  // that of Pins; nil for the view's
 	Skip     topology.ShardSet // shards that would add nothing. They are not asked, and the result does not cover them
 	SizeOnly bool              // it reads only indexes, so the metrics leave it out
+	Bulky    bool              // its partials are large, and merged they are little larger than one
 	Linger   time.Duration     // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 
@@ -140,10 +134,10 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 	g := s.newGather(ctx, job, routes, account)
 	s.skipped.Add(float64(job.Skip.Len()))
 	g.result.Layout = cmp.Or(job.Layout, view.Layout)
-	if len(job.Fragment) > largeFragment && len(g.shards) > directShards {
+	if g.wantsMergers() {
 		g.appointMergers()
-	}
-	if len(job.Fragment) > smallMessage { // it would hold up a batch
+		g.beginAlone()
+	} else if len(job.Fragment) > smallMessage { // it would hold up a batch
 		g.beginAlone()
 	} else {
 		s.batchers[job.Ticket.Class].join(len(g.shards)/topology.Replicas, job.Linger, g.begin)

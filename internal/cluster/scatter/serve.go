@@ -2,7 +2,6 @@ package scatter
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -74,14 +73,5 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		}
 		return result, Cost{}, err
 	})
-	serve(methodMerge, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
-		// A merger gives up soon, and returns what it could get. The query node may reach what it cannot.
-		g := s.newGather(ctx, job, routes, account)
-		g.beginAlone()
-		err := g.run(transport.Silent, func() bool {
-			return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
-		})
-		r := g.result
-		return Scan{Answer: r.Answer, AsOf: r.AsOf, Ends: r.Ends, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
-	})
+	serve(methodMerge, s.serveMerge)
 }

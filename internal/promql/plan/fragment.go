@@ -111,6 +111,20 @@ type Fragment struct {
 	selectors [][]*labels.Matcher // of each Scan, if it was decoded
 }
 
+// IsBulky guesses whether each store answers with many cells, which are mostly those of the other stores. A fragment
+// without a cap on its series has proved too large for one, so its groups are likely to be about as many as those.
+func (f *Fragment) IsBulky() bool {
+	const manyCells, usualGroups = 1000, 8
+	if f.Output != SendState || f.SizeOnly || f.Cap.Series == 0 {
+		return false
+	}
+	e, ok := f.Root.Expr.(*parser.AggregateExpr)
+	if !ok || e.Without || e.Op == parser.QUANTILE || e.Op == parser.COUNT_VALUES {
+		return false
+	}
+	return f.Grid.Len >= manyCells || len(e.Grouping) > 0 && usualGroups*f.Grid.Len >= manyCells
+}
+
 // Matchers returns those of one of f's Scans. The nodes of a decoded program do not have
 // them, since many fragments share it. Those of a decoded fragment must be matched by way of a pattern.Matcher.
 func (f *Fragment) Matchers(n *Node) []*labels.Matcher {

@@ -220,7 +220,7 @@ func (c *Cache) Lacks(r Reader, key plan.Key, g steps.Grid) (missing int) {
 	c.mu.Lock()
 	n.old = c.entries[n.entryKey()]
 	c.mu.Unlock()
-	if _, ok := n.old.answers(r, key, g); ok {
+	if _, ok := n.old.answers(n.reader, n.key, n.grid); ok {
 		return 0
 	}
 	return stepsIn(n.gaps())

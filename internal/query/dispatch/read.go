@@ -110,7 +110,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	var e wire.Encoder
 	f.Encode(&e)
 	pin := r.Pin
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Skip: f.Skip}
+	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Skip: f.Skip, Bulky: f.IsBulky()}
 	if pin.Heard {
 		job.QuietSince = r.View.QuietSince(f.Window())
 	}
