@@ -73,6 +73,7 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 			}
 			l.router.metrics.labelResends.Inc()
 			l.inRound = false
+			sortByTag(l.batch)
 			l.shortenBatch(batchLength(l.batch))
 		}
 	})

@@ -64,6 +64,7 @@ func (d *decoder) version1(message []byte) error {
 			if err != nil {
 				return err
 			}
+			d.out.foresee(f.at, len(message)-f.at)
 		case v1Metadata:
 			if err := d.metadata1(f.bytes()); err != nil {
 				return err
@@ -122,7 +123,7 @@ func (d *decoder) version2(message []byte) error {
 	if err := d.readSymbols(message); err != nil {
 		return err
 	}
-	f := fields{message: message}
+	f, read := fields{message: message}, 0
 	for f.next() {
 		switch f.tag {
 		case v2Series:
@@ -132,6 +133,8 @@ func (d *decoder) version2(message []byte) error {
 			if err := d.samples(f.bytes(), v2Histogram); err != nil {
 				return err
 			}
+			read += 2 + len(f.bytes())
+			d.out.foresee(read, len(message)-f.at)
 		case v1Series:
 			return fmt.Errorf("the body is remote write 1.0: send it with Content-Type: %s", mediaType)
 		}

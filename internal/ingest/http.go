@@ -14,6 +14,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
@@ -33,6 +34,12 @@ const (
 
 // RefusedHeader lists why samples were refused, and how many, as in "conflict=3". The reasons are the metric's.
 const RefusedHeader = "Fanout-Refused"
+
+const (
+	samplesWrittenHeader    = "X-Prometheus-Remote-Write-Samples-Written"
+	histogramsWrittenHeader = "X-Prometheus-Remote-Write-Histograms-Written"
+	exemplarsWrittenHeader  = "X-Prometheus-Remote-Write-Exemplars-Written"
+)
 
 var errTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
 
@@ -58,6 +65,7 @@ func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
 type protocol struct {
 	read        func(body io.Reader, account *budget.Account, begin func() *decoder) error
 	acknowledge func(w http.ResponseWriter, status int)
+	handsOff    bool // its requests may go to another query node
 }
 
 func remoteWrite(header http.Header) (protocol, error) {
@@ -68,7 +76,7 @@ func remoteWrite(header http.Header) (protocol, error) {
 			return d.out.fill(func() error { return decode(d, message) })
 		})
 	}
-	return protocol{read, http.ResponseWriter.WriteHeader}, err
+	return protocol{read: read, acknowledge: http.ResponseWriter.WriteHeader, handsOff: true}, err
 }
 
 // serve answers a request, and returns its status with the cause of any refusal.
@@ -108,11 +116,39 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 	if req.ContentLength > min(maxMessageBytes, account.Spare()) {
 		return refuseBody(errTooLarge)
 	}
+	in := arrival{
+		protocol: p, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
+		tenant: sender, address: req.RemoteAddr, backfill: backfill, account: account, header: w.Header(),
+	}
+	if p.handsOff && !backfill {
+		if helper := r.handoff.choose(in.bytes); helper != "" {
+			return r.handoff.pass(helper, req.Header.Get("Content-Type"), in)
+		}
+	}
+	return r.take(in)
+}
+
+// An arrival is a request whose body has yet to be read.
+type arrival struct {
+	protocol
+	body      io.Reader
+	bytes     int64 // of the body, if that is known
+	tenant    tenant.Scope
+	address   string // of the sender
+	backfill  bool
+	handedOff bool // by another query node
+	account   *budget.Account
+	header    http.Header // of the reply
+}
+
+// take decodes a request, and has its shards store the samples.
+func (r *Router) take(in arrival) (status int, err error) {
+	began := time.Now()
 	var samples *request
-	err = p.read(arriving{r.bodies.Body(w, req, account)}, account, func() *decoder {
-		samples = newRequest(r.splits.Layout(), account)
-		samples.tenant = sender
-		return &decoder{out: samples, series: series{ha: r.ha, owner: sender.Stored()}, metadata: r.metadata}
+	err = in.read(in.body, in.account, func() *decoder {
+		samples = newRequest(r.splits.Layout(), in.account)
+		samples.tenant = in.tenant
+		return &decoder{out: samples, series: series{ha: r.ha, owner: in.tenant.Stored()}, metadata: r.metadata}
 	})
 	if samples != nil {
 		defer samples.release()
@@ -120,19 +156,22 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 	if err != nil {
 		return refuseBody(err)
 	}
-	samples.flow = samples.flowKey(req.RemoteAddr)
+	samples.flow = samples.flowKey(in.address)
 	if !r.hasRoomFor(samples) { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
 	}
-	if backfill {
+	if in.backfill {
 		err = r.backfill(samples)
 	} else {
-		err = r.deliverWithinLimits(w.Header(), samples)
+		err = r.deliverWithinLimits(in.header, samples)
 	}
 	if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
-	r.report(w.Header(), samples)
+	if !in.handedOff {
+		r.noteStrain(samples, time.Since(began))
+	}
+	r.report(in.header, samples)
 	if samples.resend != nil {
 		return http.StatusServiceUnavailable, samples.resend
 	}
@@ -186,9 +225,9 @@ func (r *Router) report(header http.Header, samples *request) {
 	if !samples.backfill {
 		r.roster.note(samples.tenant.String(), samples.senders)
 	}
-	header.Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(floats+samples.standby.floats))
-	header.Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(histograms+samples.standby.histograms))
-	header.Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats))
+	header.Set(histogramsWrittenHeader, strconv.Itoa(histograms+samples.standby.histograms))
+	header.Set(exemplarsWrittenHeader, "0")
 	r.metrics.accepted.Add(float64(floats + histograms))
 	r.metrics.standby.Add(float64(samples.standby.floats + samples.standby.histograms))
 	for reason, count := range samples.counts {

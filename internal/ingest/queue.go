@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -27,8 +26,8 @@ type shardQueue struct {
 	backfill bool
 
 	mu      sync.Mutex
-	queue   []*part
-	bytes   int // in queue and batch
+	queue   []*part // put in order only when one batch cannot take all
+	bytes   int     // in queue and batch
 	running bool
 	hurried chan struct{} // while the queue holds only patient requests, any other closes it
 
@@ -46,8 +45,7 @@ type shardQueue struct {
 func (l *shardQueue) submit(p *part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	after := sort.Search(len(l.queue), func(i int) bool { return l.queue[i].request.tag > p.request.tag })
-	l.queue = slices.Insert(l.queue, after, p)
+	l.queue = append(l.queue, p)
 	l.bytes += p.bytes
 	if l.hurried != nil && !p.request.patient {
 		close(l.hurried)
@@ -65,9 +63,10 @@ func (l *shardQueue) run() {
 		if len(l.batch) == 0 {
 			continue
 		}
-		began := time.Now()
+		began, leader := time.Now(), l.leader
 		receipt, err := l.send(deadline)
 		took = time.Since(began)
+		l.noteTime(cmp.Or(leader, l.leader), took, err)
 		if l.problem = err; err != nil {
 			l.router.metrics.retries.Inc()
 			l.failures++
@@ -86,6 +85,21 @@ func (l *shardQueue) run() {
 	}
 }
 
+// noteTime names some of the leaders that hold up writes. Each of them holds up nearly every request.
+func (l *shardQueue) noteTime(leader string, took time.Duration, err error) {
+	l.router.metrics.batchSeconds.Observe(took.Seconds())
+	if took < patience || l.backfill {
+		return
+	}
+	l.router.complainOfDelay.Do(func() {
+		records, unknown := 0, 0
+		for _, p := range l.batch {
+			records, unknown = records+p.records, unknown+p.unknown
+		}
+		l.router.logger.Info("a batch was slow", "shard", l.shard, "leader", leader, "took", took.Round(time.Millisecond), "samples", records, "newSeries", unknown, "failed", err != nil)
+	})
+}
+
 // awaitTurn returns false, and ends the run, if the queue is empty. A queue that fills a batch has nothing to gain
 // by waiting. One whose last batch has failed, or took a whole round, has waited already.
 func (l *shardQueue) awaitTurn(lastTook time.Duration) bool {
@@ -102,7 +116,7 @@ func (l *shardQueue) awaitTurn(lastTook time.Duration) bool {
 	}
 	now := time.Now()
 	turn := untilTurn(l.leader, now, longRound)
-	wait := l.router.pacer.wait(l.leader, l.router.flows.waiting())
+	wait := l.router.pacer.wait(l.leader, l.router.flows.waiting()+int(l.router.away.Load()))
 	if hurried != nil {
 		select {
 		case <-time.After(turn):
@@ -139,10 +153,18 @@ func (l *shardQueue) fillBatch() (deadline time.Time) {
 	l.batch, l.queue = slices.DeleteFunc(l.batch, expire), slices.DeleteFunc(l.queue, expire)
 	if len(l.batch) == 0 {
 		n := batchLength(l.queue)
+		if n < len(l.queue) {
+			sortByTag(l.queue)
+			n = batchLength(l.queue)
+		}
 		l.batch, l.again = append(l.batch, l.queue[:n]...), false
 		l.queue = slices.Delete(l.queue, 0, n)
 	}
 	return deadline
+}
+
+func sortByTag(parts []*part) {
+	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(a.request.tag, b.request.tag) })
 }
 
 // batchLength returns how many of the parts make one batch.
@@ -161,7 +183,7 @@ func (l *shardQueue) shortenBatch(n int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = slices.Insert(l.queue, 0, l.batch[n:]...)
-	slices.SortStableFunc(l.queue, func(a, b *part) int { return cmp.Compare(a.request.tag, b.request.tag) })
+	sortByTag(l.queue)
 	l.batch = slices.Delete(l.batch, n, len(l.batch))
 }
 

@@ -137,6 +137,10 @@ func (r *request) fill(decode func() error) error {
 	err := decode()
 	counted := r.phase == counting
 	r.phase = keeping
+	if spare := r.reserved - r.used - r.used/4 - reserveStep; spare > 0 { // foresee was wrong
+		r.account.Release(spare)
+		r.reserved -= spare
+	}
 	if err != nil || !counted {
 		return err
 	}
@@ -146,6 +150,36 @@ func (r *request) fill(decode func() error) error {
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
 	return decode()
+}
+
+// foresightSeries is how many series of a message tell what the rest will need.
+const foresightSeries = 256
+
+// foresee is called after each series, with the bytes of the message that its series have taken, and that are left. It grows the
+// lists once. Left to append, they would be copied twenty times, into five times their size of fresh memory, and that just when
+// requests pile up and find none to reuse.
+func (r *request) foresee(read, left int) {
+	if r.phase != trying || len(r.series)%foresightSeries != 0 {
+		return
+	}
+	whole := func(n int) int { return int(int64(n) * int64(read+left) / int64(read)) }
+	if whole(len(r.series)) <= cap(r.series) && whole(len(r.samples)) <= cap(r.samples) && whole(len(r.bytes)) <= cap(r.bytes) {
+		return
+	}
+	ample := func(n int) int { return whole(n + n/8) }
+	need := int64(ample(int(r.used)))
+	if need > min(r.limit, maxPooledBytes) || need > r.reserved && r.account.Reserve(need-r.reserved) != nil {
+		return
+	}
+	r.reserved = max(r.reserved, need)
+	r.series, r.samples, r.bytes = growOnce(r.series, whole, ample), growOnce(r.samples, whole, ample), growOnce(r.bytes, whole, ample)
+}
+
+func growOnce[T any](list []T, whole, ample func(int) int) []T {
+	if whole(len(list)) <= cap(list) {
+		return list
+	}
+	return append(make([]T, 0, ample(len(list))), list...)
 }
 
 // spell counts n bytes that have been read, whether or not they are kept. A short message can refer to a long
@@ -235,6 +269,9 @@ func (r *request) split() {
 	digester, digested := digesters.Get().(*samples.Digester), int32(-1)
 	defer digesters.Put(digester)
 	defer digester.Flush()
+	if len(r.parts) == 0 {
+		r.parts = slices.Grow(r.parts, min(len(r.series), len(r.open)))
+	}
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]

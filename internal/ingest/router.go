@@ -59,6 +59,15 @@ type Config struct {
 	TurnedAway *turnaway.Log // may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// CoreWaits, unless it is nil, returns how often and how long this process's goroutines have waited for a core, or a sample of that.
+	CoreWaits func() (count uint64, total time.Duration)
+	// Starved, unless it is nil, is called a few times a second while writes are slow for want of cores.
+	Starved func()
+	// With a Server, this node can hand requests off to the other query nodes of the Topology, and takes theirs.
+	Name     string
+	Server   *transport.Server
+	Topology func() *topology.Topology
 }
 
 // Histories tells which stores have another history of a shard than the one that takes its writes.
@@ -104,7 +113,11 @@ type Router struct {
 	pacer                       *pacer
 	steadiness                  steadiness
 	flows                       flows
-	complain                    rate.Sometimes
+	complain, complainOfDelay   rate.Sometimes
+	strain                      strainMeter
+	starved                     func()
+	handoff                     *handoff     // may be nil
+	away                        atomic.Int64 // requests that wait for their helpers
 	waiting                     atomic.Int64 // bytes held by the requests that wait for shards
 
 	ctx  context.Context // ends at Close
@@ -129,14 +142,19 @@ func New(config Config) *Router {
 		logger:    config.Logger,
 		otlp:      newOTLPReceiver(config.OTLP, newSenderWatch(config.Logger, config.Registerer)),
 		turnaway:  cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
-		metrics:   newMetrics(config.Registerer),
 		ha:        config.HA,
 		metadata:  config.Metadata,
 		roster:    roster{reports: map[[3]string]SenderReport{}},
 		pacer:     newPacer(func() int { return splits.Layout().Len() }),
 		flows:     flows{byKey: map[flowKey]flow{}},
 		complain:  rate.Sometimes{Interval: 10 * time.Second},
+		strain:    strainMeter{coreWaits: config.CoreWaits},
+		starved:   config.Starved,
+
+		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},
 	}
+	r.handoff = newHandoff(r, config)
+	r.metrics = newMetrics(config.Registerer, r.strain.current)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(&r.roster)
 	}

@@ -21,6 +21,9 @@ func (n *Node) AwaitStart(ctx context.Context, o Options) error {
 	return n.queue.AwaitStart(ctx, o.Tenants, o.Client)
 }
 
+// GiveWay holds reads back for a while, since writes are waiting for this node's cores.
+func (n *Node) GiveWay() { n.queue.GiveWay() }
+
 // Overloaded reports whether other work explains the timeout of a request that arrived at some time. Work on this
 // node's own cores waits in no queue but Go's. Of many that time out together, only the first find that long.
 func (n *Node) Overloaded(arrived time.Time) bool {

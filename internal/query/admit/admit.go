@@ -36,6 +36,7 @@ type Queue struct {
 	processorTime func() time.Duration // of this process
 	yield         func()               // runtime.Gosched, but for tests
 	pressed       atomic.Int64         // when a standing queue was last found long, in Unix nanoseconds
+	gaveWay       prometheus.Counter
 
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
@@ -78,6 +79,8 @@ type lane struct {
 	yielding bool      // to more urgent work
 	overload overload
 
+	concession concession
+
 	unwanted        []*group // these wait too
 	unwantedRunning *group
 
@@ -117,6 +120,7 @@ func (g *group) takesMore() bool {
 // for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
 	q := &Queue{crowd: crowd, processorTime: monotonic.ProcessorTime, yield: runtime.Gosched}
+	q.gaveWay = promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "fanout_admission_gave_way_total", Help: "Times that reads were held back because writes were waiting for this node's cores."})
 	for i := range q.lanes {
 		l := &q.lanes[i]
 		l.class, l.short, l.joinable = scatter.Class(i), shortBounds[i], map[any]*group{}
@@ -214,10 +218,7 @@ func (q *Queue) Spread(zones int) {
 func (q *Queue) ShortOfMemory() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for c := range scatter.Classes {
-		w := &q.lanes[c].window
-		w.size = max(w.size/2, w.least)
-	}
+	q.halveWindows()
 }
 
 // AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many bytes. Without
@@ -320,7 +321,7 @@ func (l *lane) enter(g *group, unwanted bool) {
 // release lets groups leave while the window has room for them. One may always leave if none is
 // running, and a rule if no other rule is.
 func (l *lane) release() {
-	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size || l.isForStores() && l.rules == 0 && l.waiting[0].hasRule()) {
+	for len(l.waiting) > 0 && (l.running == 0 || float64(l.running+l.waiting[0].weight) <= l.size*l.concession.share() || l.isForStores() && l.rules == 0 && l.waiting[0].hasRule()) {
 		g, now := l.waiting[0], time.Now()
 		if l.yielding && now.Sub(time.Unix(0, l.ticket)) < trickle && !g.hasRule() {
 			return

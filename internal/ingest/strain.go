@@ -1,0 +1,100 @@
+package ingest
+
+import (
+	runtimemetrics "runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// Strain is measured over a spell of at least so long, and of so many requests. A spell that takes longer than longestSpell says nothing.
+	shortestSpell, spellRequests, longestSpell = 250 * time.Millisecond, 3, 5 * time.Second
+	// Writes are starved if one takes longer than slowWrite, while goroutines wait longer than longCoreWait for a core.
+	slowWrite, longCoreWait = 500 * time.Millisecond, 5 * time.Millisecond
+)
+
+// A strain is how senders' timely requests have lately fared on one query node.
+//
+// A request goes through Go's run queue dozens of times, and that queue knows no priorities. Most senders use
+// all query nodes in turn, with a bounded number of requests in flight. So one node that is short of cores soon holds
+// all of those, and sets everybody's pace (journal 357). Such a node hands requests off, and has its reads give way.
+type strain struct {
+	took     time.Duration // on average; 0 if the node has had too few to tell
+	coreWait time.Duration // the mean time from when a goroutine is ready until it runs
+}
+
+// CoreWaits is a Config.CoreWaits for a node that has its process to itself.
+func CoreWaits() (count uint64, total time.Duration) {
+	sample := []runtimemetrics.Sample{{Name: "/sched/latencies:seconds"}}
+	runtimemetrics.Read(sample)
+	waits := sample[0].Value.Float64Histogram()
+	for i, n := range waits.Counts {
+		count += n
+		total += time.Duration(n) * time.Duration(max(waits.Buckets[i], 0)*float64(time.Second))
+	}
+	return count, total
+}
+
+// A strainMeter costs nothing while no request comes.
+type strainMeter struct {
+	coreWaits func() (uint64, time.Duration)
+
+	mu    sync.Mutex
+	last  strain
+	spell spell
+}
+
+type spell struct {
+	began         time.Time
+	waits         uint64        // before it began
+	waited        time.Duration // likewise
+	requests      int
+	took, slowest time.Duration
+}
+
+// note counts a request. If that ends a spell, it also reports whether writes were starved in it.
+func (m *strainMeter) note(took time.Duration) (ended, starved bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.spell.requests++
+	m.spell.took, m.spell.slowest = m.spell.took+took, max(m.spell.slowest, took)
+	s, now := m.spell, time.Now()
+	if s.requests < spellRequests || now.Sub(s.began) < shortestSpell {
+		return false, false
+	}
+	waits, waited := m.coreWaits()
+	m.spell = spell{began: now, waits: waits, waited: waited}
+	if now.Sub(s.began) > longestSpell {
+		m.last = strain{}
+		return false, false
+	}
+	found := strain{s.took / time.Duration(s.requests), (waited - s.waited) / time.Duration(max(waits-s.waits, 1))}
+	if m.last.took == 0 {
+		m.last = found
+	}
+	m.last = strain{(m.last.took + found.took) / 2, (m.last.coreWait + found.coreWait) / 2}
+	return true, s.slowest > slowWrite && found.coreWait > longCoreWait
+}
+
+func (m *strainMeter) current() strain {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.spell.began) > longestSpell {
+		return strain{}
+	}
+	return m.last
+}
+
+// noteStrain follows a request that a sender has brought to this node, and that its shards have answered.
+func (r *Router) noteStrain(samples *request, took time.Duration) {
+	if r.strain.coreWaits == nil || samples.backfill || samples.flow.backlog || len(samples.samples) < bulkSamples {
+		return
+	}
+	ended, starved := r.strain.note(took)
+	if starved && r.starved != nil {
+		r.starved()
+	}
+	if ended && r.handoff != nil {
+		go r.handoff.review(r.strain.current())
+	}
+}
