@@ -1,6 +1,8 @@
 package scatter
 
 import (
+	"slices"
+
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -57,4 +59,35 @@ func routesAsOf(layout *topology.Layout, newest []route) ([]route, error) {
 		return nil, failure.New(failure.Unavailable, "a split was undone by a restore during the query: try again")
 	}
 	return all, nil
+}
+
+// lostAlready returns the error for the shards whose stores have all been given up, if there are any. Reads pile up while a loss is
+// being noticed. If each then asked those stores again, the last would have its refusal late, and the other stores would work for nothing.
+func lostAlready(routes []route) error {
+	var lost topology.ShardSet
+	var reasons []string
+	for i := range routes {
+		r := &routes[i]
+		if len(r.stores) == 0 || slices.ContainsFunc(r.stores, func(store *transport.Peer) bool { return store.Health() < transport.Lost }) {
+			continue
+		}
+		lost.Add(r.ID)
+		for _, store := range r.stores {
+			store.Probe() // which dials one that may have come back
+			if lost.Len() == 1 {
+				reasons = append(reasons, silenceOf(store))
+			}
+		}
+	}
+	if lost.Len() == 0 {
+		return nil
+	}
+	return feed.Lost(lost, reasons)
+}
+
+func silenceOf(store *transport.Peer) string {
+	if store.Refused() {
+		return store.Name() + " refuses connections"
+	}
+	return store.Name() + " is silent"
 }

@@ -131,6 +131,9 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 	if job.Skip.Len() > 0 {
 		routes = slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return job.Skip.Has(r.ID) })
 	}
+	if err := lostAlready(routes); err != nil {
+		return Result{}, err
+	}
 	g := s.newGather(ctx, job, routes, account)
 	s.skipped.Add(float64(job.Skip.Len()))
 	g.result.Layout = cmp.Or(job.Layout, view.Layout)

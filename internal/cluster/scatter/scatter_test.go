@@ -220,6 +220,32 @@ func TestASilenceIsCountedOnce(t *testing.T) {
 	})
 }
 
+// Hundreds of reads may have queued behind the first, and only a few at a time are admitted.
+func TestJobsForAShardThatIsLostFailAtOnceAndAskNobody(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var scans atomic.Int64
+		c := start(t, 6, func(store int) Scanner {
+			if store >= 3 {
+				return paused
+			}
+			return func(ctx context.Context, job Job, shards []Shard, account *budget.Account) (Scan, error) {
+				scans.Add(1)
+				return working(ctx, job, shards, account)
+			}
+		})
+		_, first := c.run(t.Context(), false)
+		require.Error(t, first)
+		began, before := time.Now(), scans.Load()
+		for range 100 {
+			_, err := c.run(t.Context(), false)
+			require.Equal(t, failure.Unavailable, failure.KindOf(err))
+			require.EqualError(t, err, first.Error())
+		}
+		require.Zero(t, time.Since(began))
+		require.Equal(t, before, scans.Load())
+	})
+}
+
 func TestAnEarlierSilenceIsNotHeldAgainstAStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, 3, func(int) Scanner { return paused })
