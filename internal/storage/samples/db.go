@@ -135,6 +135,7 @@ func open(dir string, o Options) (*DB, error) {
 	// These are random because every shard's day ends at the same time, and all forget series on the
 	// same hour. They should not all rewrite that day, or empty their caches, at once.
 	db := &DB{dir: dir, options: o, extendSamples: minCutSamples, leastIdlePages: leastIdlePages, mergeBytes: math.MaxUint32, quietFlushes: 8 + rand.IntN(16), staleShare: 4 + rand.Int64N(16), wake: make(chan struct{}, 1), stop: func() {}}
+	db.mergePacer.givesWay = true
 	db.layout.Store(new(sharedLayout))
 	db.durable.Store(m)
 	db.install(l, m.Applied)

@@ -113,8 +113,17 @@ func (h *head) successor(next ID, segments []*index.Segment) *head {
 
 func (h *head) slotsFilled() bool { return h.samples >= minCutSamples && 4*h.filled > h.used }
 
-// full reports whether the samples, or the new series, take limit bytes. 0 is no limit.
-func (h *head) full(limit int64) bool { return limit > 0 && max(h.bytes.Load(), h.keyBytes) >= limit }
+// full reports whether the samples, or the new series, take limit bytes, or the head is flooded. 0 is no limit.
+func (h *head) full(limit int64) bool {
+	return limit > 0 && max(h.bytes.Load(), h.keyBytes) >= limit || h.flooded(limit)
+}
+
+// flooded reports whether many new series take half of limit, with their slots. They are slow to flush, and the next
+// head needs room meanwhile, or the shard's writes would stand still for the whole flush (journal 335).
+func (h *head) flooded(limit int64) bool {
+	added := h.recent.Len()
+	return limit > 0 && added >= minCutNewSeries && h.keyBytes+int64(added*slotSize) >= limit/2
+}
 
 // due reports whether the head of a shard with that many series should be cut.
 func (h *head) due(series int) bool {

@@ -56,8 +56,7 @@ func (db *DB) reserve(n int64) error {
 		case !(flushing && w.head.full(db.options.HeadBytes())) && memory.Reserve(n):
 			return nil
 		case flushing:
-			db.Hurry()
-			if err := db.Flush(); err != nil { // which waits for one that is under way
+			if err := db.awaitFlush(); err != nil {
 				return err
 			}
 		case db.heads.Load() == 1:
@@ -76,6 +75,14 @@ func (db *DB) reserve(n int64) error {
 			time.Sleep(memoryPatience / 200)
 		}
 	}
+}
+
+// awaitFlush is for a writer that cannot go on without the flush.
+func (db *DB) awaitFlush() error {
+	db.Hurry()
+	stalledWriters.Add(1)
+	defer stalledWriters.Add(-1)
+	return db.Flush() // which waits for one that is under way
 }
 
 // yielding has the open views whose readers can be stopped.

@@ -132,6 +132,40 @@ func TestTheWriterWaitsForMemory(t *testing.T) {
 	require.Zero(t, pool.Used())
 }
 
+// Three shards have the memory of a store of 128 MiB. Each flush takes as long as 8,000 more series do to arrive.
+func TestABurstOfSeriesLeavesRoomToWriteDuringAFlush(t *testing.T) {
+	const own, shards, entry, flushEntries = 32 << 20, 3, 1000, 8
+	pool := budget.NewPool("the store", 48<<20)
+	options := Options{Memory: pool.Share(own), HeadBytes: func() int64 { return own / shards }}
+	var dbs [shards]*DB
+	for i := range dbs {
+		dbs[i] = openTest(t, t.TempDir(), options)
+	}
+	for index := 1; index <= 70; index++ {
+		for _, db := range dbs {
+			pending := db.pending.Load()
+			for n := index * entry; n < (index+1)*entry; n++ {
+				key := AppendLabel(nil, "request", fmt.Sprintf("%080d", n))
+				id, err := db.CreateNew(key, DigestOf(key))
+				if err == nil {
+					_, err = db.Append(id, start, 1)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			require.True(t, pending == db.pending.Load(), "entry %d waited for a flush", index)
+			require.Less(t, pool.Used(), pool.Size()/8, "which leaves the pool to queries")
+			if pending != nil && int(pending.Applied)+flushEntries == index {
+				require.NoError(t, db.Flush())
+			}
+			if db.Due() {
+				db.Cut(Checkpoint{Applied: uint64(index)})
+			}
+		}
+	}
+}
+
 // Each sector that has to be copied again is garbage.
 func TestAListOfSeriesCopiesFewSectorsTwice(t *testing.T) {
 	const series = 100_000

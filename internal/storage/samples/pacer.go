@@ -17,7 +17,17 @@ const (
 
 // A pacer spreads out a flush or a merge that nobody waits for, so that reads and writes keep their cores
 // and the disk. The zero value, and nil, do not.
-type pacer struct{ on atomic.Bool }
+type pacer struct {
+	on       atomic.Bool
+	givesWay bool // it is also on while any of the process's writers waits for a flush
+}
+
+// stalledWriters counts those writers.
+var stalledWriters atomic.Int32
+
+func (p *pacer) isOn() bool {
+	return p != nil && (p.on.Load() || p.givesWay && stalledWriters.Load() > 0)
+}
 
 // resting counts the paced jobs of the process that are between two turns.
 var resting atomic.Int32
@@ -27,7 +37,7 @@ func (p *pacer) begin() (step func()) {
 	const betweenLooks = 16 // series, for each look at the clock
 	count, began := 0, time.Now()
 	return func() {
-		if count++; count%betweenLooks == 0 && p != nil && p.on.Load() && time.Since(began) >= workTurn {
+		if count++; count%betweenLooks == 0 && p.isOn() && time.Since(began) >= workTurn {
 			jobs := time.Duration(min(resting.Add(1), mostSharing))
 			time.Sleep(jobs*(workTurn+restTurn) - workTurn)
 			resting.Add(-1)

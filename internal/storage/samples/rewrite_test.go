@@ -74,6 +74,19 @@ func TestPacedWorkTakesAQuarterOfACoreUntilItIsHurried(t *testing.T) {
 	})
 }
 
+func TestAMergeGivesWayWhileAWriterWaitsButAFlushDoesNot(t *testing.T) {
+	db, other := openTest(t, t.TempDir(), Options{}), openTest(t, t.TempDir(), Options{})
+	require.False(t, other.mergePacer.isOn())
+	db.flushing.Lock()
+	waited := make(chan error)
+	go func() { waited <- db.awaitFlush() }()
+	require.Eventually(t, other.mergePacer.isOn, time.Minute, time.Millisecond)
+	require.False(t, other.flushPacer.isOn() || db.flushPacer.isOn())
+	db.flushing.Unlock()
+	require.NoError(t, <-waited)
+	require.False(t, other.mergePacer.isOn())
+}
+
 func TestPacedJobsShareTheirQuarterOfACore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
