@@ -73,6 +73,7 @@ var flaws = map[string]flaw{
 	}},
 	"a recovery may leave out one of only two voters": {"two-voters", "1,1,0,heal+recover", lostEntry, []edit{
 		unheardStoresIgnored,
+		{"replica/search_test.go", "	if !founded && !forked {", "	if !founded || forked {"}, // or else the search stops at the fork, before it has lost anything
 	}},
 	"one restored store rolls its shard back": {"steady", "1,0,0,heal", lostEntry, []edit{
 		{"replica/restore.go", "if len(s.notRestored()) > 0 || ", "if "},
