@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +23,22 @@ func goCommand(ctx context.Context, args ...string) (string, error) {
 		return "", fmt.Errorf("go %s: %w\n%s", args[0], err, &complaints)
 	}
 	return string(output), nil
+}
+
+// startMake makes some targets in the background. wait may be called more than once.
+func startMake(ctx context.Context, targets string) (wait func() error) {
+	var making errgroup.Group
+	if targets != "" {
+		making.Go(func() error {
+			cmd := exec.CommandContext(ctx, "make", append([]string{"--jobs"}, strings.Split(targets, ",")...)...)
+			cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+			if err := cmd.Run(); err != nil {
+				return fmt.Errorf("make %s: %w", targets, err)
+			}
+			return nil
+		})
+	}
+	return making.Wait
 }
 
 // compile fills Go's build cache for all the jobs, so that no two of them compile the same package.

@@ -22,6 +22,7 @@ type job struct {
 	mustPass  bool // a skip is a failure
 	expected  cost
 
+	began   time.Time // it was given its cores
 	outcome outcome
 	output  string
 	spent   cost

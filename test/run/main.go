@@ -20,6 +20,7 @@ var (
 	thorough = flag.Bool("thorough", false, "use the race detector, and deal every fault for its full time, as CI does")
 	only     = flag.String("run", "", "run only the tests that match this regular expression, such as 'e2e.*Backup'")
 	record   = flag.Bool("record", false, "write what the slow tests cost to "+costsFile)
+	beside   = flag.String("beside", "", "targets of make, with commas between them, that must succeed too; they end before any cluster starts")
 )
 
 func main() {
@@ -44,6 +45,8 @@ func run(ctx context.Context) error {
 	}
 	defer os.RemoveAll(scratch)
 	progress, programs := newProgress(os.Stdout), &builder{dir: scratch}
+	made := startMake(ctx, *beside)
+	defer made()
 	progress.say("compiling the tests")
 	jobs, err := plan(ctx, programs)
 	if err != nil {
@@ -63,6 +66,9 @@ func run(ctx context.Context) error {
 			j.run(ctx, programs, cores)
 			progress.ended(j)
 		})
+		if err := made(); err != nil {
+			return err
+		}
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -28,6 +28,12 @@ var (
 		// These long ones are in packages whose other tests have the detector.
 		` (TestAPairReadsAsOneSenderWhileNodesFail|FuzzEnds)$`,
 		` (TestAlertsAreAtThePresentTenMinutesAfterTheBacklog|TestAlertmanagerHearsOfEachChangeOnce)$`,
+		` (TestSlowGroupsThatReadEachOtherCatchUp|TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules|TestNoRoomForAlertsStopsNoOtherRule)$`,
+		` (TestRulesWaitForASender\w+|TestAnAlwaysLateSenderDoesNotHideOneThatIsCatchingUp|TestTwoNodesThatCatchUpTellOneStory)$`,
+		`^internal/query/root/\w+\.go (TestAgainstPrometheus|TestPrometheusSuite|TestAWorldRepeatsFromItsSeed)$`,
+		`^internal/(query/root/(order|version)|cluster/scatter/balance)_test\.go `,
+		` (TestOneSeriesInAnyOrderIsStoredAndKnownAgain|TestADenseSeriesIsCompactedInSlices|TestOldSeriesTakeNoHeap|TestALargeGroupReadsAsOneSender)$`,
+		` TestABurstOfSeriesLeavesRoomToWriteDuringAFlush$`,
 	}, "|"))
 
 	// concurrent has the exceptions to deterministic.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"go/parser"
 	"go/token"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -86,4 +87,20 @@ func TestNoClusterIsStarved(t *testing.T) {
 			require.GreaterOrEqual(t, most, size/4)
 		})
 	}
+}
+
+func TestAJobPassesTheFirstOnlyIfItWillNotDelayIt(t *testing.T) {
+	of := func(seconds, cores float64) *job { return &job{began: time.Now(), expected: cost{seconds, cores}} }
+	running, first := []*job{of(1000, 3), of(100, 4)}, of(500, 6)
+	require.Equal(t, 0, next([]*job{first, of(1, 1)}, running, 13))
+	require.Equal(t, -1, next([]*job{first, of(200, 2), of(1, 4)}, running, 10))
+	require.Equal(t, 2, next([]*job{first, of(200, 2), of(50, 3)}, running, 10), "it ends in time")
+	require.Equal(t, 2, next([]*job{first, of(200, 2), of(200, 1)}, running, 10), "the first will not need that core")
+}
+
+func TestATargetThatFailsBesideTheTestsFailsTheRun(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("Makefile", []byte("good:\n\t@true\nbad:\n\t@false\n"), 0o644))
+	require.NoError(t, startMake(t.Context(), "good")())
+	require.Error(t, startMake(t.Context(), "good,bad")())
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"time"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 
 // floods has the cores for faults that work their nodes as hard as they can for a while, so that their average says little.
 // Rules do that while they catch up.
-var floods = map[string]float64{"series-burst": 14, "huge-samples": 8, "runaway": 7, "rules": 9, "rules-behind": 7}
+var floods = map[string]float64{"series-burst": 14, "huge-samples": 8, "hogged-connections": 8, "runaway": 7, "rules": 9, "rules-behind": 7}
 
 // share is the number of cores that are counted as taken while the job runs.
 func (j *job) share() float64 {
@@ -48,19 +49,11 @@ func schedule(ctx context.Context, cores []int, jobs []*job, run func(*job, []in
 	var running []*job
 	ended := make(chan *job)
 	start := func(j *job, cores []int) {
-		running = append(running, j)
+		running, j.began = append(running, j), time.Now()
 		go func() {
 			run(j, cores)
 			ended <- j
 		}()
-	}
-	taken := func() (sum float64) {
-		for _, j := range running {
-			if !j.alone {
-				sum += j.share()
-			}
-		}
-		return sum
 	}
 	apartInUse := func() bool { return slices.ContainsFunc(running, func(j *job) bool { return j.alone }) }
 
@@ -76,9 +69,13 @@ func schedule(ctx context.Context, cores []int, jobs []*job, run func(*job, []in
 		if apartInUse() {
 			shared = cores[len(apart):]
 		}
-		for len(sharing) > 0 && len(shared) > 0 && (taken() == 0 || taken()+sharing[0].share() <= float64(len(shared))) {
-			start(sharing[0], shared)
-			sharing = sharing[1:]
+		for len(sharing) > 0 && len(shared) > 0 {
+			i := next(sharing, running, len(shared))
+			if i < 0 {
+				break
+			}
+			start(sharing[i], shared)
+			sharing = slices.Delete(sharing, i, i+1)
 		}
 		if len(running) == 0 {
 			return
@@ -86,4 +83,30 @@ func schedule(ctx context.Context, cores []int, jobs []*job, run func(*job, []in
 		done := <-ended
 		running = slices.DeleteFunc(running, func(j *job) bool { return j == done })
 	}
+}
+
+// next returns the index of the waiting job to start now, or -1. That is the first, if it has room. Another
+// may pass it only if that is not expected to delay it.
+func next(waiting, running []*job, cores int) int {
+	running = slices.DeleteFunc(slices.Clone(running), func(j *job) bool { return j.alone })
+	free := float64(cores)
+	for _, j := range running {
+		free -= j.share()
+	}
+	spare := free - waiting[0].share()
+	if len(running) == 0 || spare >= 0 {
+		return 0
+	}
+	now := time.Now()
+	left := func(j *job) float64 { return j.expected.seconds - now.Sub(j.began).Seconds() }
+	slices.SortFunc(running, func(a, b *job) int { return cmp.Compare(left(a), left(b)) })
+	wait := 0.0
+	for _, j := range running {
+		if wait, spare = left(j), spare+j.share(); spare >= 0 {
+			break
+		}
+	}
+	return slices.IndexFunc(waiting, func(j *job) bool {
+		return j.share() <= free && (j.expected.seconds <= wait || j.share() <= spare)
+	})
 }
