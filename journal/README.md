@@ -48,6 +48,8 @@ Add a line here for each new entry; a test checks that.
 | [253](253-notice-a-loss-in-time-on-a-busy-node.md) | Notice a loss in time on a busy node |
 | [260](260-run-full-on-machines.md) | Run `full` on machines |
 | [261](261-give-hogged-connections-its-cores.md) | Give the fault `hogged-connections` the cores of its peak |
+| [335](335-flush-a-burst-in-pieces.md) | Flush a burst of series in pieces |
+| [336](336-refuse-at-once-what-is-lost-already.md) | Refuse at once a read whose shard is lost already |
 | [326](326-measure-the-slice-again.md) | Measure the slice again |
 | [327](327-compare-every-shape-with-peers.md) | Compare every shape of query with the peers again |
 | [252](252-measure-the-slice-against-the-target.md) | Measure the slice against the target |
@@ -108,6 +110,7 @@ Add a line here for each new entry; a test checks that.
 | [005](005-sum-exactly.md) | Sum exactly, so that order cannot reach the result |
 | [170](170-round-alike-on-arm64.md) | Build arm64 to round as amd64 does |
 | [171](171-run-each-test-as-a-process.md) | Run each test as a process, and give it cores by what it uses |
+| [337](337-fill-the-idle-cores-of-a-test-run.md) | Fill the idle cores of a test run |
 | [006](006-one-operator-at-a-time.md) | Plan and evaluate one operator at a time, and doubt instead of proving |
 | [007](007-let-prometheus-judge.md) | Let Prometheus judge, and ask it again when it disagrees |
 | [053](053-judge-on-prometheus-storage.md) | Give the fuzzer's judge Prometheus's own storage, and its cluster the real cache |

@@ -82,8 +82,13 @@ func lostAlready(routes []route) error {
 	if lost.Len() == 0 {
 		return nil
 	}
-	return feed.Lost(lost, reasons)
+	return GivenUp{feed.Lost(lost, reasons)}
 }
+
+// GivenUp says that no store of some shard has been heard for so long that another try is of no use.
+type GivenUp struct{ error }
+
+func (e GivenUp) Unwrap() error { return e.error }
 
 func silenceOf(store *transport.Peer) string {
 	if store.Refused() {

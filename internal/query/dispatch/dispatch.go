@@ -158,7 +158,8 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 		began := time.Now()
 		result, err := r.scatterAcrossSplits(ctx, job)
 		missed, _ := errors.AsType[scatter.PinMissed](err)
-		if failure.KindOf(err) != failure.Unavailable || missed.Miss == scatter.OtherRange || !r.config.View().Covers(job.Demand) {
+		_, givenUp := errors.AsType[scatter.GivenUp](err)
+		if failure.KindOf(err) != failure.Unavailable || givenUp || missed.Miss == scatter.OtherRange || !r.config.View().Covers(job.Demand) {
 			return result, err
 		}
 		failedAt = cmp.Or(failedAt, time.Now())
