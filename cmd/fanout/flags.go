@@ -65,6 +65,7 @@ type queryFlags struct {
 	ha               ingest.HALabels
 	cancel, rulesAPI bool
 	externalLabels   []string // as typed
+	adminAPI         bool
 	access           accessFlags
 	otlp             otlpFlags
 	rules            rules.Options
@@ -88,6 +89,7 @@ func (f *queryFlags) add(cmd flagger) {
 	f.access.add(cmd)
 	f.otlp.add(cmd)
 	cmd.Flag("enable-cancel", "Let clients cancel running queries.").BoolVar(&f.cancel)
+	cmd.Flag("web.enable-admin-api", "Let clients delete series, as in Prometheus.").BoolVar(&f.adminAPI)
 }
 
 func (f *queryFlags) addLimits(cmd flagger) {

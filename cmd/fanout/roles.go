@@ -130,7 +130,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
-		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableSettings: f.changeSettings, Flags: flags,
+		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableAdminAPI: f.adminAPI, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
 	web.Register(mux)

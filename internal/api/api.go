@@ -56,8 +56,8 @@ type Config struct {
 	Timeout    time.Duration
 	SlowQuery  time.Duration // reads that take longer are logged; 0: none are
 
-	EnableBackfill, EnableCancel, EnableSettings, EnableRulesAPI bool
-	Flags                                                        map[string]string // shown at /api/v1/status/flags
+	EnableBackfill, EnableCancel, EnableSettings, EnableRulesAPI, EnableAdminAPI bool
+	Flags                                                                        map[string]string // shown at /api/v1/status/flags
 
 	Now        func() time.Time
 	Logger     *slog.Logger
@@ -132,6 +132,7 @@ func (s *server) routes() {
 	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
 	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post), "POST /otlp/v1/metrics", "POST /v1/metrics")
 	s.handle(OneTenant, administering, backfillPath, only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
+	s.deletionRoutes()
 
 	s.route("rules", s.serve(s.rules), get)
 	s.route("alerts", s.serve(s.alerts), get)

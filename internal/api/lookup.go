@@ -53,15 +53,21 @@ func (s *server) lookupParams(c *call) (l plan.Lookup, err error) {
 		l.Limit = limit
 	}
 	l.MinT, l.MaxT = c.timeOr("start", minTime), c.timeOr("end", maxTime)
-	if l.Matchers, err = s.Parser.ParseMetricSelectors(c.Form["match[]"]); err != nil {
-		return l, err
+	l.Matchers, err = s.parseSelectors(c.Form["match[]"])
+	return l, err
+}
+
+func (s *server) parseSelectors(texts []string) ([][]*labels.Matcher, error) {
+	selectors, err := s.Parser.ParseMetricSelectors(texts)
+	if err != nil {
+		return nil, err
 	}
-	for _, selector := range l.Matchers {
+	for _, selector := range selectors {
 		if !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m != nil && !m.Matches("") }) {
-			return l, errors.New("match[] must contain at least one non-empty matcher")
+			return nil, errors.New("match[] must contain at least one non-empty matcher")
 		}
 	}
-	return l, nil
+	return selectors, nil
 }
 
 func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*encoder, steps.Row)) error {

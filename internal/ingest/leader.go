@@ -6,7 +6,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 )
 
 // A leaderReply says which log of a shard it comes from, or that the shard no longer has the hashes of the call.
@@ -42,8 +44,8 @@ func (r *Router) askLeader(ctx context.Context, to owner, method string, request
 		if problem == nil && reply.GetMoved() {
 			return splitError{r.splits.Layout()}
 		}
-		if problem == nil {
-			return nil
+		if problem == nil || failure.KindOf(problem) == failure.Execution && method == deletion.MethodSurvey { // Its selectors will stay too costly.
+			return problem
 		}
 		sleep(ctx, retryPause)
 	}

@@ -245,21 +245,29 @@ func (r *Router) backfill(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
-	err := r.everyReplica(slices.Sorted(maps.Keys(samples.lastEntries())), rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		if _, err := write.Leader(ctx, holder, id); err != nil {
-			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
-		}
-		return nil
-	})
-	if err != nil {
+	if err := r.rollCall("backfill", slices.Sorted(maps.Keys(samples.lastEntries()))); err != nil {
 		return err
 	}
 	if err := r.commit(samples, backfillTimeout); err != nil {
 		return err
 	}
-	newest := samples.lastEntries()
-	return r.everyReplica(slices.Sorted(maps.Keys(newest)), backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		return write.Applied(ctx, holder, id, newest[id])
+	return r.awaitShown("backfill", samples.lastEntries())
+}
+
+// rollCall fails unless all replicas of some shards are in reach. what names the work that needs them.
+func (r *Router) rollCall(what string, shards []int) error {
+	return r.everyReplica(what, shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
+		if _, err := write.Leader(ctx, holder, id); err != nil {
+			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
+		}
+		return nil
+	})
+}
+
+// awaitShown returns once every query on every node sees some entry of each of some shards.
+func (r *Router) awaitShown(what string, entries map[int]uint64) error {
+	return r.everyReplica(what, slices.Sorted(maps.Keys(entries)), backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
+		return write.Applied(ctx, holder, id, entries[id])
 	})
 }
 
@@ -277,10 +285,10 @@ func (r *request) lastEntries() map[int]uint64 {
 	return last
 }
 
-func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(context.Context, *transport.Peer, int) error) error {
+func (r *Router) everyReplica(what string, shards []int, timeout time.Duration, call func(context.Context, *transport.Peer, int) error) error {
 	for _, id := range shards {
 		if name := r.histories.Outvoted(id); name != "" { // it can confirm nothing, and another query node may still read it
-			return failure.New(failure.Unavailable, "backfill needs all three replicas of shard %d, and %s has another history of it: see `fanout status`", id, name)
+			return failure.New(failure.Unavailable, "%s needs all three replicas of shard %d, and %s has another history of it: see `fanout status`", what, id, name)
 		}
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, timeout)
@@ -290,7 +298,7 @@ func (r *Router) everyReplica(shards []int, timeout time.Duration, call func(con
 		for _, name := range r.holders(id) {
 			calls.Go(func() error {
 				if err := call(ctx, r.peers.Apart(name), id); err != nil {
-					return fmt.Errorf("backfill needs all three replicas of shard %d, so send it again when %s can confirm it: %w", id, name, err)
+					return fmt.Errorf("%s needs all three replicas of shard %d, so send it again when %s can confirm it: %w", what, id, name, err)
 				}
 				return nil
 			})

@@ -199,12 +199,19 @@ func (c *core) readArchive(f archiveFile, index uint64, maxBytes int, done func(
 // entries, and those that any other replica lacks are in the archive.
 func (c *core) compact() {
 	c.pruneArchive()
+	length := c.file.Segments() // as release goes by it
+	if c.hurriesLog() {
+		if length == 1 {
+			c.file.EndSegment()
+		}
+		length = max(length, keptSegments+1)
+	}
 	if c.file.Segments() <= 1 || c.writeErr != nil || c.archive.writing {
 		return
 	}
 	oldest, free := c.file.Oldest(), true
 	for _, g := range c.held() {
-		free = g.release(g.log.lastIn(oldest), c.file.Segments()) && free
+		free = g.release(g.log.lastIn(oldest), length) && free
 	}
 	if !free || c.startArchiving(oldest) {
 		return

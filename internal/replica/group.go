@@ -43,6 +43,7 @@ type Group struct {
 	awaitsSuccessor bool
 	// A leader begins no move before the tick movesAt, unless awaitedChild has been born.
 	awaitedChild, movesAt int
+	erasedThrough         uint64 // as in Status
 
 	rejoin
 	election
@@ -343,7 +344,7 @@ func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
 	history := g.log.history(g.heardOf)
 	s.Serving, s.History, s.Root, s.Ancestors = s.Problem == "", history.identity, history.root(), history.packedAncestors()
-	s.Risk = g.whyAtRisk()
+	s.Risk, s.ErasedThrough = g.whyAtRisk(), g.erasedThrough
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {

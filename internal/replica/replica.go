@@ -164,6 +164,8 @@ type Status struct {
 	SlowDisk bool
 	// CatchUp is zero unless the replica is fetching what the leader's log no longer has.
 	CatchUp transfer.Progress
+	// ErasedThrough is an Eraser's ErasedAt, once the store's disk has none of the entries up to that.
+	ErasedThrough uint64
 }
 
 // Explain returns the Problem and the progress of a catch-up, for people.

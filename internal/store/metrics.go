@@ -20,7 +20,8 @@ var (
 	usageDesc  = prometheus.NewDesc("fanout_shard_series_limit_ratio",
 		"How much of a limit on series is used: by the shard and, once a limit is near, by its largest job and metric.",
 		[]string{"shard", "series", "scope", "series_job", "series_metric"}, nil)
-	gapDesc = shardDesc("unconfirmed_gap_seconds", "Downtime that expires nothing until an operator confirms it.")
+	purgingDesc = shardDesc("purging", "1 while this replica's files or its log may still have deleted series.")
+	gapDesc     = shardDesc("unconfirmed_gap_seconds", "Downtime that expires nothing until an operator confirms it.")
 
 	settingDesc = prometheus.NewDesc("fanout_setting", "A setting of the cluster, as this store knows it. Durations are in seconds.", []string{"name"}, nil)
 	ignoredDesc = prometheus.NewDesc("fanout_setting_flag_ignored", "1 if this store's flag disagrees with the cluster's setting.", []string{"name"}, nil)
@@ -30,7 +31,7 @@ var (
 type collector struct{ node *Node }
 
 func (collector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, activeDesc, usageDesc, gapDesc, settingDesc, ignoredDesc} {
+	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, activeDesc, usageDesc, purgingDesc, gapDesc, settingDesc, ignoredDesc} {
 		out <- desc
 	}
 }
@@ -50,6 +51,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			out <- prometheus.MustNewConstMetric(usageDesc, prometheus.GaugeValue, float64(u.Series)/float64(max(u.Limit, 1)),
 				strconv.Itoa(r.ID), u.Population.String(), u.Scope.String(), u.Job, u.Metric)
 		}
+		gauge(purgingDesc, oneIf(r.Purging()))
 		gauge(gapDesc, float64(r.Status().Gap.Millis)/1000)
 	}
 	known := c.node.settingsInForce()
@@ -57,11 +59,14 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	for _, f := range settings.Fields {
-		ignored := 0.0
-		if c.node.ignores(f, known) {
-			ignored = 1
-		}
 		out <- prometheus.MustNewConstMetric(settingDesc, prometheus.GaugeValue, f.Number(known), f.Name)
-		out <- prometheus.MustNewConstMetric(ignoredDesc, prometheus.GaugeValue, ignored, f.Name)
+		out <- prometheus.MustNewConstMetric(ignoredDesc, prometheus.GaugeValue, oneIf(c.node.ignores(f, known)), f.Name)
 	}
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
 }

@@ -2,10 +2,12 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -20,7 +22,7 @@ const _ = uint64(replica.Lease - feed.Lease)
 // And this unless query nodes know how long stores nap.
 const _ = uint64(replica.NapTime-feed.NapTime) + uint64(feed.NapTime-replica.NapTime)
 
-// serveWrites answers the calls of the packages write and ha.
+// serveWrites answers the calls of the packages write, ha and deletion.
 func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodCommit, n.handleWrite)
 	n.config.Server.Handle(write.MethodRelay, n.handleRelay)
@@ -31,6 +33,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(ha.MethodSweep, n.handleSweep)
 	n.config.Server.Handle(ha.MethodProbe, n.handleProbe)
 	n.config.Server.Share(ha.MethodRule, ha.MethodSweep, ha.MethodProbe)
+	n.serveDeletions()
 	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings)
 }
 
@@ -54,13 +57,16 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 	return e.B, nil
 }
 
+// relayed are the methods that a follower passes on. Others may be for stores alone.
+var relayed = []string{write.MethodCommit, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
+
 func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
 	leader, method := d.String(), d.String()
 	if err := d.Err(); err != nil {
 		return nil, err
 	}
-	if method != write.MethodCommit && method != ha.MethodRule && method != ha.MethodSweep && method != ha.MethodProbe { // Others may be for stores alone.
+	if !slices.Contains(relayed, method) {
 		return nil, failure.New(failure.BadData, "the method %q cannot be relayed", method)
 	}
 	return n.config.Peers.Get(leader).Call(ctx, method, d.B)

@@ -53,11 +53,13 @@ type Progress struct {
 
 	HiddenBefore int64 // earlier samples had expired by SafeTime
 
-	// Applied is the index of the last entry that it has applied. No entry after Written has added a sample that could be seen.
+	// Applied is the index of the last entry that it has applied. No entry after Written has added or deleted a sample that could be seen.
 	Applied, Written uint64
+
+	DeletedAt int64 // the stamp of the last entry that has deleted series, or 0
 }
 
-// A Change says that samples in [MinT, MaxT] were written, last by a log entry
+// A Change says that samples in [MinT, MaxT] were written or deleted, last by a log entry
 // with this stamp. It may claim more than happened, never less.
 type Change struct {
 	MinT, MaxT int64

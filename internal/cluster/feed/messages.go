@@ -102,7 +102,7 @@ func (r *Replica) proto() *feedpb.Replica {
 		ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd, Children: uint32(r.Children),
 		Progress: &feedpb.Progress{
 			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
-			HiddenBefore: r.HiddenBefore, Applied: r.Applied, Written: r.Written,
+			HiddenBefore: r.HiddenBefore, Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
 		},
 		Uptime: &feedpb.Uptime{Through: r.Uptime.Through, Began: r.Uptime.Began, Ended: r.Uptime.Ended, Since: r.Uptime.Since},
 	}
@@ -139,7 +139,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd, Children: int(m.Children),
 		Progress: Progress{
 			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
-			HiddenBefore: p.HiddenBefore, Applied: p.Applied, Written: p.Written,
+			HiddenBefore: p.HiddenBefore, Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,
 		},
 		Uptime: Uptime{Through: u.Through, Began: u.Began, Ended: u.Ended, Since: u.Since},
 	}

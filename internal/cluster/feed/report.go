@@ -86,6 +86,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 			best.HiddenBefore = replica.HiddenBefore
 		}
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
+		best.DeletedAt = max(best.DeletedAt, replica.DeletedAt)
 		best.Written, best.Settled = max(best.Written, replica.Written), max(best.Settled, replica.Settled)
 	}
 	if resum {

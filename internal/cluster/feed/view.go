@@ -28,6 +28,8 @@ type View struct {
 	Seal, SealedThrough int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
+	// DeletedAt is the latest stamp at which any shard has deleted series, or 0.
+	DeletedAt int64
 	// HiddenBefore is the latest time before which any shard has expired samples.
 	HiddenBefore int64
 	Uptime       Uptime
@@ -203,6 +205,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
+		v.DeletedAt = max(v.DeletedAt, w.shards[shard].best.DeletedAt)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
 	}
 	w.reviewSplits(v)

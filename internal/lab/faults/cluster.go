@@ -134,7 +134,7 @@ func (c *cluster) start(names []string, flags ...string) error {
 		if n.Role == topology.Store {
 			argv = append(argv, fmt.Sprintf("--late-window=%dms", c.LateWindow.Milliseconds()))
 		} else {
-			argv = append(append(argv, "--enable-backfill"), c.queryFlags...)
+			argv = append(append(argv, "--enable-backfill", "--web.enable-admin-api"), c.queryFlags...)
 		}
 		var group uint32
 		if c.needs == filters {

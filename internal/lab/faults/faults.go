@@ -87,6 +87,7 @@ var Plain = []Fault{
 	{Name: "returning-zone", Help: "a leader's zone wakes from a pause, and takes 15 s to apply its backlog", ShiftsClocks: true, once: true, run: (*trial).returningZone},
 	{Name: "slow-leader", Help: "a leader answers its peers at once, but takes seconds to apply each entry", ShiftsClocks: true, once: true, run: (*trial).slowLeader},
 	{Name: "growth", Help: "three stores grow to 24 and shrink to 12, beside HA pairs, rules, backups, kills and pauses", stores: 3, once: true, run: (*trial).growth},
+	{Name: "deletions", Help: "series are deleted and written again, while stores are killed, paused and emptied", once: true, run: (*trial).deletions},
 }
 
 func (t *trial) anyZone() []string { return t.zone(t.random.IntN(topology.Replicas)) }

@@ -39,6 +39,8 @@ const (
 // A file says how far each shard's log had got, and is used only if the logs continue from there. Its extents
 // keep their commit timestamps, and a node that starts asks the shards for all the changes that they
 // remember. So whatever happened meanwhile spoils the same steps as if the node had been running.
+//
+// No file is kept that has steps from before the last deletion of series, since it may have their labels.
 type folder struct {
 	*Cache
 	dir, origin string
@@ -49,7 +51,18 @@ type folder struct {
 type file struct {
 	name    string
 	written time.Time
+	asOf    int64 // of its oldest extent
 }
+
+func fileOf(name string, t *entry) file {
+	f := file{name, time.Now(), math.MaxInt64}
+	for _, s := range t.extents {
+		f.asOf = min(f.asOf, s.asOf)
+	}
+	return f
+}
+
+func (f file) predates(deletedAt int64) bool { return deletedAt != 0 && f.asOf <= deletedAt }
 
 // Persist loads the entries in dir, and then keeps dir up to date until ctx ends. origin must name all
 // that gives a key its meaning: the cluster and the program. Files of another origin or evaluator are deleted.
@@ -114,7 +127,7 @@ func (f *folder) load(ctx context.Context) (dropped int) {
 			break // The node is stopping, and hears no more of the shards.
 		}
 		if confirmed && f.adopt(key, t) {
-			f.files[key] = file{item.Name(), time.Now()}
+			f.files[key] = fileOf(item.Name(), t)
 			continue
 		}
 		_ = os.RemoveAll(filepath.Join(f.dir, item.Name()))
@@ -149,6 +162,7 @@ func (f *folder) save(ctx context.Context) (err error) {
 	for _, key := range evicted {
 		f.forget(key)
 	}
+	f.purge(f.view().DeletedAt)
 	budget := int64(saveBytes)
 	for _, key := range due {
 		if t := f.take(key, budget > 0 && err == nil && ctx.Err() == nil); t != nil {
@@ -156,6 +170,18 @@ func (f *folder) save(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// purge deletes the files from before a deletion of series.
+func (f *folder) purge(deletedAt int64) {
+	if deletedAt == 0 {
+		return
+	}
+	for key, old := range f.files {
+		if old.predates(deletedAt) {
+			f.forget(key)
+		}
+	}
 }
 
 // survey sorts out the entries that have changed since it last ran.
@@ -207,7 +233,7 @@ func (f *folder) forget(key entryKey) {
 
 func (f *folder) write(key entryKey, t *entry) error {
 	v := f.view()
-	if v.Generation != t.basis.generation {
+	if v.Generation != t.basis.generation || fileOf("", t).predates(v.DeletedAt) {
 		return nil
 	}
 	e := wire.Encoder{B: make([]byte, 0, t.size)}
@@ -228,7 +254,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 
 	name := fmt.Sprintf("%016x-%016x-%d-%d", math.MaxInt64-t.cost.Nanoseconds(), xxhash.Sum64String(key.text), key.step, key.phase)
 	f.forget(key)
-	f.files[key] = file{name, time.Now()}
+	f.files[key] = fileOf(name, t)
 	err := cmp.Or(os.MkdirAll(f.dir, 0o750), os.WriteFile(filepath.Join(f.dir, name), content, 0o640))
 	if err != nil {
 		f.forget(key) // which gives a full disk its room back

@@ -286,6 +286,13 @@ func (s *segment) read(p Position) ([]byte, error) {
 	return record, nil
 }
 
+// EndSegment has the next Append begin a new segment.
+func (l *Log) EndSegment() {
+	if s := l.newest(); s != nil {
+		s.records = segmentRecords
+	}
+}
+
 // Segments returns how many segments the log has.
 func (l *Log) Segments() int { return len(l.segments) }
 

@@ -72,6 +72,9 @@ func (db *DB) compact(ctx context.Context) error {
 		// Only what a checkpoint has forgotten may lose its labels: the log is replayed from there.
 		live := v.spanFile.living()
 		segments, err := pickSegments(v, live)
+		if len(segments) == 0 && err == nil {
+			segments, err = v.pickErasedLabels(live)
+		}
 		inputs := layout{segments: segments, blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
 		if err != nil {
 			v.Close()

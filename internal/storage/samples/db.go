@@ -2,7 +2,7 @@
 // in a head in memory and in immutable blocks on disk.
 //
 // What a DB answers, to readers and to its writer, depends only on the calls to
-// Create, Append, Expire, Forget and Reopen so far, never on when it was cut, compacted or
+// Create, Append, Expire, Forget, Erase and Reopen so far, never on when it was cut, compacted or
 // restarted. Replicas that apply one log therefore agree, though each lays out
 // its own files.
 //
@@ -10,7 +10,7 @@
 // Checkpoint that Open finds. A view can be pinned at a recent entry of that log (undo.go).
 //
 // One goroutine at a time, the writer, calls BeginEntry, LookupFrom, Create, Append, Check, Prefetch, RecentTimes,
-// Expire, Forget, Deleted, Reopen, Due, Cut, Clear, Inherit, Reload and Restore. Everything else is safe from any
+// Expire, Forget, Erase, Deleted, Reopen, Due, Cut, Clear, Inherit, Reload and Restore. Everything else is safe from any
 // goroutine, and readers never wait for the disk's writes.
 //
 // Bytes of files are verified by each read that uses them (damage.go). The writer's methods may panic on
@@ -71,6 +71,7 @@ type DB struct {
 	heads      atomic.Int32        // that still hold memory
 
 	pinAge atomic.Int64 // see KeepPins
+	former formerLayouts
 
 	writer writer
 
@@ -146,6 +147,7 @@ func open(dir string, o Options) (*DB, error) {
 // install makes a loaded checkpoint the whole of the DB.
 func (db *DB) install(loaded *layout, applied uint64) {
 	db.writer.undo.close()
+	db.former.dropAll()
 	loaded.undo = newUndoList(applied, &db.options)
 	db.writer = writer{undo: loaded.undo, spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor}
 	db.startHead(newHead(ID(loaded.spans.next.Load())))
@@ -166,6 +168,7 @@ func (db *DB) Close() error {
 	db.closed = true
 	db.options.Metrics.forget(db)
 	db.writer.undo.close()
+	db.former.dropAll()
 	db.publish(func(l *layout) {
 		*l = layout{contents: new(Contents), epoch: epochs.Add(1), floor: math.MinInt64, spans: new(spans), spanFile: new(spanFile), undo: l.undo}
 	})

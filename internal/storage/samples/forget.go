@@ -7,12 +7,21 @@ import "github.com/fanoutdb/fanout/internal/storage/samples/index"
 // Open views keep the series. Later ones have other Contents and a new epoch, since an id that was selected earlier
 // would still read its samples. Those leave the files once a checkpoint has forgotten them: see purge.go.
 func (db *DB) Forget(ids *index.Set) {
+	db.former.dropAll()
+	db.forget(ids, func(l *layout) {
+		damage := l.contents.damage.Load()
+		l.contents = new(Contents)
+		l.contents.damage.Store(damage)
+	})
+}
+
+// forget publishes a layout without some series, and with one more change.
+func (db *DB) forget(ids *index.Set, change func(*layout)) {
 	w := &db.writer
 	w.spans, w.forgot = w.spans.keeping(func(base ID) uint64 { return ^ids.Word(base) }), true
 	db.publish(func(l *layout) {
-		damage := l.contents.damage.Load()
-		l.spans, l.contents, l.epoch = w.spans, new(Contents), epochs.Add(1)
-		l.contents.damage.Store(damage)
+		l.spans, l.epoch = w.spans, epochs.Add(1)
+		change(l)
 	})
 }
 

@@ -84,7 +84,7 @@ func (db *DB) Inherit(parent *DB, only *index.Set, c Checkpoint) error {
 	err = db.commit(own, files, func() {
 		db.install(l, c.Applied)
 		db.writer.undo = parent.writer.undo.clone(&db.options)
-		db.publish(func(l *layout) { l.undo = db.writer.undo })
+		db.publish(func(l *layout) { l.undo, l.erasedAt = db.writer.undo, parent.layout.Load().erasedAt })
 	})
 	if err != nil {
 		return err

@@ -59,6 +59,8 @@ func (db *DB) reserve(n int64) error {
 			if err := db.awaitFlush(); err != nil {
 				return err
 			}
+		case len(db.former.list) > 0:
+			db.former.dropAll()
 		case db.heads.Load() == 1:
 			// Only a cut can free anything, and that must wait for the end of the caller's entry.
 			memory.Overdraw(n)

@@ -19,6 +19,9 @@ var ErrPinLost = errors.New("it no longer knows which samples are newer than the
 //
 // If the DB has had to forget which of a series' samples to hide, then reading that series fails with ErrPinLost.
 func (v *View) Pin(index uint64) error {
+	if index < v.erasedAt && !v.goBack(index) {
+		return ErrPinLost
+	}
 	u := v.undo
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -17,6 +17,9 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	v := db.View() // which is not kept: see compact
 	live := v.spanFile.living()
 	b, err := v.pickPurge(live)
+	if b == nil && err == nil {
+		err = db.endPurge(v, live)
+	}
 	if b == nil || err != nil {
 		v.Close()
 		return true, err
@@ -57,12 +60,12 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	return false, err
 }
 
-// pickPurge returns the newest block that has a series which live lacks, or nil. It passes over the blocks that
-// have deleted samples. Their series keep expiring, and they will soon be dropped whole.
+// pickPurge returns the newest block that has a series which live lacks, or nil. Unless series were erased, it passes over the
+// blocks that have expired samples. Their series keep expiring, and they will soon be dropped whole.
 func (v *View) pickPurge(live *spans) (_ *block, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
 	for _, b := range slices.Backward(v.blocks) {
-		if b.purged == live.forgetting+1 || b.minT < v.deleted {
+		if b.purged == live.forgetting+1 || b.minT < v.deleted && !v.purgeIsDue() {
 			continue
 		}
 		if !b.allAlive(live) {

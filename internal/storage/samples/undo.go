@@ -11,7 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 )
 
-// Samples are only ever added. So a DB's state after some entry of the caller's log is its present state less the
+// But for erase.go, samples are only ever added. So a DB's state after some entry of the caller's log is its present state less the
 // samples that came later, and a list of the latest samples' times is all the versioning that it needs. That is
 // the undo list. Slots, chunks and files have no versions, and a flush or a compaction does not affect the list.
 // This file writes the list, and pin.go reads it.
@@ -108,7 +108,9 @@ func newUndoList(applied uint64, options *Options) *undoList {
 func (db *DB) BeginEntry(index uint64) {
 	u, now := db.writer.undo, monotonic.Now()
 	u.entry, u.open = undoEntry{index, u.count.Load(), now}, nil
-	u.trim(now.Add(-undoMargin - time.Duration(db.pinAge.Load())))
+	unpinned := now.Add(-undoMargin - time.Duration(db.pinAge.Load()))
+	u.trim(unpinned)
+	db.former.dropBefore(unpinned)
 }
 
 // KeepPins asks the DB to go on serving the pins that were taken up to so long ago, as far as its memory

@@ -33,6 +33,8 @@ type layout struct {
 	blocksID uint64               // changes with blocks, and is unique in the process
 	heads    []*head              // those awaiting a flush, then the one being written
 	recent   []*index.Recent      // beside heads
+	erasedAt uint64               // the log entry of the last Erase since the DB was loaded, or 0
+	purging  bool                 // see DB.Purging
 }
 
 type sharedLayout struct {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
@@ -52,6 +53,7 @@ type outcome struct {
 	rulings            *ha.Reply
 	inForce            settings.Settings
 	edited             *rulestore.Reply
+	deleted            *deletion.Reply
 }
 
 func (a *entryWriter) run(encoded []byte) error {

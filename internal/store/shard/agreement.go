@@ -54,6 +54,9 @@ func (a *entryWriter) checkAgreement() {
 			sum = combine(sum, uint64(verdict))
 		}
 	}
+	if a.deleted != nil {
+		sum = combine(sum, uint64(a.deleted.Series))
+	}
 	if a.receipt.Again {
 		sum = combine(sum, 1)
 	}

@@ -24,7 +24,7 @@ const (
 	maxSharedBytes = 2048
 )
 
-// A Change says that samples in [MinT, MaxT] were added by
+// A Change says that samples in [MinT, MaxT] were added or deleted by
 // entries of which the newest was stamped Stamp.
 type Change feed.Change
 
@@ -172,6 +172,15 @@ func (l *changeLog) commit(stamp int64) {
 	if excess := len(l.kept) - maxChanges; excess > 0 {
 		l.forgotten = l.kept[excess-1].Stamp
 		l.kept = slices.Delete(l.kept, 0, excess)
+	}
+}
+
+// forgetLabels has the changes so far stand for any series, so that no checkpoint keeps the labels of a deleted one.
+func (l *changeLog) forgetLabels() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.kept {
+		l.kept[i].Shared = labels.EmptyLabels()
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 
 	kindSplitComing entryKind = 3 // a shardpb.SplitComing. See split.go
 	kindRuleGroup   entryKind = 8 // a rulestore.Edit. See rulegroups.go
+	kindDeletion    entryKind = 9 // a shardpb.Deletion. See deletion.go
 )
 
 // commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
@@ -29,6 +30,7 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 
 	kindSplitComing: (*entryWriter).expectSplit,
 	kindRuleGroup:   (*entryWriter).editRuleGroup,
+	kindDeletion:    (*entryWriter).deleteSeries,
 }
 
 // command returns an entry whose body is a protobuf message.

@@ -90,7 +90,8 @@ type Machine struct {
 	upgradedAt    atomic.Uint64                     // a checkpoint at or after this index has the shard's version
 	shownHash     atomic.Pointer[applyHash]         // the newest of hashes
 
-	ruleGroups atomic.Pointer[rulestore.State] // nil but in the deciding shard
+	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
+	lastDeletion atomic.Pointer[lastDeletion]
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 

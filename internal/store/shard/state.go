@@ -52,6 +52,8 @@ func (m *Machine) state() *shardpb.State {
 		Lineage:     m.lineage.proto(),
 		Births:      m.owned.proto(),
 		Hash:        m.shownHash.Load().proto(),
+
+		LastDeletion: m.lastDeletionProto(),
 	}
 }
 
@@ -112,6 +114,7 @@ func (m *Machine) resetState() {
 	m.changes.reset(nil, 0)
 	m.book.Load(nil)
 	m.ruleGroups.Store(nil)
+	m.setLastDeletion(nil)
 	m.elections = elections.New()
 	view := m.db.View()
 	defer view.Close()
@@ -137,6 +140,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.changes.set(s.Changes)
 	m.book.Load(s.Rulings)
 	m.ruleGroups.Store(s.RuleGroups)
+	m.setLastDeletion(s.LastDeletion)
 	d := wire.NewDecoder(s.ElectionsV1)
 	m.elections = elections.Decode(d)
 	var settingsErr, lineageErr error

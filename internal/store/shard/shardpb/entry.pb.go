@@ -375,6 +375,75 @@ func (x *SplitComing) GetFrom() uint64 {
 	return 0
 }
 
+// A Deletion deletes those of some series that have no sample outside a range of time. It names no label, since it stays in logs.
+type Deletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinT          int64                  `protobuf:"varint,1,opt,name=min_t,json=minT,proto3" json:"min_t,omitempty"`
+	MaxT          int64                  `protobuf:"varint,2,opt,name=max_t,json=maxT,proto3" json:"max_t,omitempty"`
+	Bases         []uint32               `protobuf:"varint,3,rep,packed,name=bases,proto3" json:"bases,omitempty"`  // multiples of 64
+	Words         []uint64               `protobuf:"fixed64,4,rep,packed,name=words,proto3" json:"words,omitempty"` // beside bases: a bit for each id from that one on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Deletion) GetMinT() int64 {
+	if x != nil {
+		return x.MinT
+	}
+	return 0
+}
+
+func (x *Deletion) GetMaxT() int64 {
+	if x != nil {
+		return x.MaxT
+	}
+	return 0
+}
+
+func (x *Deletion) GetBases() []uint32 {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *Deletion) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
@@ -409,7 +478,12 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\"!\n" +
 	"\vSplitComing\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x06R\x04fromB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
+	"\x04from\x18\x01 \x01(\x06R\x04from\"`\n" +
+	"\bDeletion\x12\x13\n" +
+	"\x05min_t\x18\x01 \x01(\x03R\x04minT\x12\x13\n" +
+	"\x05max_t\x18\x02 \x01(\x03R\x04maxT\x12\x14\n" +
+	"\x05bases\x18\x03 \x03(\rR\x05bases\x12\x14\n" +
+	"\x05words\x18\x04 \x03(\x06R\x05wordsB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_store_shard_shardpb_entry_proto_rawDescOnce sync.Once
@@ -423,17 +497,18 @@ func file_internal_store_shard_shardpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_entry_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_store_shard_shardpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*Header)(nil),              // 0: fanout.shard.Header
 	(*Range)(nil),               // 1: fanout.shard.Range
 	(*Numbering)(nil),           // 2: fanout.shard.Numbering
 	(*ApplyHash)(nil),           // 3: fanout.shard.ApplyHash
 	(*SplitComing)(nil),         // 4: fanout.shard.SplitComing
-	(*settingspb.Settings)(nil), // 5: fanout.settings.Settings
+	(*Deletion)(nil),            // 5: fanout.shard.Deletion
+	(*settingspb.Settings)(nil), // 6: fanout.settings.Settings
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
-	5, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
+	6, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
 	2, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
 	3, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
 	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
@@ -455,7 +530,7 @@ func file_internal_store_shard_shardpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_entry_proto_rawDesc), len(file_internal_store_shard_shardpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,8 +49,9 @@ type State struct {
 	RuleGroups    *rulestore.State       `protobuf:"bytes,70,opt,name=rule_groups,json=ruleGroups,proto3" json:"rule_groups,omitempty"` // only in the shard that decides the settings
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
-	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"` // the cluster version that the shard has reached
-	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`    // those that led to the shard, and then those of its children
+	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                              // the cluster version that the shard has reached
+	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                 // those that led to the shard, and then those of its children
+	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +247,73 @@ func (x *State) GetBirths() []*Birth {
 	return nil
 }
 
+func (x *State) GetLastDeletion() *LastDeletion {
+	if x != nil {
+		return x.LastDeletion
+	}
+	return nil
+}
+
+type LastDeletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Purging       bool                   `protobuf:"varint,3,opt,name=purging,proto3" json:"purging,omitempty"` // the checkpoint's files may still have deleted series; replicas may differ in this
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastDeletion) Reset() {
+	*x = LastDeletion{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastDeletion) ProtoMessage() {}
+
+func (x *LastDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
+func (*LastDeletion) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LastDeletion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LastDeletion) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *LastDeletion) GetPurging() bool {
+	if x != nil {
+		return x.Purging
+	}
+	return false
+}
+
 type Birth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
@@ -259,7 +327,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +339,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +352,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -332,7 +400,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +412,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +425,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Era) GetId() uint64 {
@@ -384,7 +452,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +464,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +477,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -444,7 +512,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +524,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +537,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -553,7 +621,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +633,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +646,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -612,7 +680,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +692,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +705,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -665,7 +733,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +745,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +758,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -731,7 +799,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +811,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +824,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -832,7 +900,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +912,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +925,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -884,7 +952,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +964,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +977,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -940,7 +1008,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1020,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1033,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1020,7 +1088,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1100,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1113,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Label) GetName() []byte {
@@ -1072,7 +1140,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1152,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1165,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1118,7 +1186,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x80\a\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xc1\a\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1145,7 +1213,12 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
-	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\"\x8c\x01\n" +
+	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12?\n" +
+	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\"T\n" +
+	"\fLastDeletion\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
+	"\apurging\x18\x03 \x01(\bR\apurging\"\x8c\x01\n" +
 	"\x05Birth\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\rR\x05child\x12)\n" +
@@ -1229,55 +1302,57 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*Birth)(nil),               // 1: fanout.shard.Birth
-	(*Era)(nil),                 // 2: fanout.shard.Era
-	(*Lead)(nil),                // 3: fanout.shard.Lead
-	(*Seal)(nil),                // 4: fanout.shard.Seal
-	(*Settling)(nil),            // 5: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 6: fanout.shard.YoungWrite
-	(*Period)(nil),              // 7: fanout.shard.Period
-	(*Expiry)(nil),              // 8: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 9: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 10: fanout.shard.ChangeLog
-	(*Change)(nil),              // 11: fanout.shard.Change
-	(*Label)(nil),               // 12: fanout.shard.Label
-	(*Lineage)(nil),             // 13: fanout.shard.Lineage
-	(*settingspb.Settings)(nil), // 14: fanout.settings.Settings
-	(*ha.State)(nil),            // 15: fanout.ha.State
-	(*rulestore.State)(nil),     // 16: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 17: fanout.shard.ApplyHash
-	(*Range)(nil),               // 18: fanout.shard.Range
-	(*Numbering)(nil),           // 19: fanout.shard.Numbering
+	(*LastDeletion)(nil),        // 1: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 2: fanout.shard.Birth
+	(*Era)(nil),                 // 3: fanout.shard.Era
+	(*Lead)(nil),                // 4: fanout.shard.Lead
+	(*Seal)(nil),                // 5: fanout.shard.Seal
+	(*Settling)(nil),            // 6: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 7: fanout.shard.YoungWrite
+	(*Period)(nil),              // 8: fanout.shard.Period
+	(*Expiry)(nil),              // 9: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 10: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 11: fanout.shard.ChangeLog
+	(*Change)(nil),              // 12: fanout.shard.Change
+	(*Label)(nil),               // 13: fanout.shard.Label
+	(*Lineage)(nil),             // 14: fanout.shard.Lineage
+	(*settingspb.Settings)(nil), // 15: fanout.settings.Settings
+	(*ha.State)(nil),            // 16: fanout.ha.State
+	(*rulestore.State)(nil),     // 17: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 18: fanout.shard.ApplyHash
+	(*Range)(nil),               // 19: fanout.shard.Range
+	(*Numbering)(nil),           // 20: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	2,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	3,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	4,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	5,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	7,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	14, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	8,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	10, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	15, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	16, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	13, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	17, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	1,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	18, // 13: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	6,  // 14: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	9,  // 15: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	11, // 16: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	12, // 17: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	19, // 18: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	19, // 19: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	4,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	5,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	6,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	8,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	15, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	9,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	11, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	16, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	17, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	14, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	18, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	2,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	1,  // 13: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	19, // 14: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	7,  // 15: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	10, // 16: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	12, // 17: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	13, // 18: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	20, // 19: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	20, // 20: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1292,7 +1367,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+)
+
+// deletionRoutes adds the part of Prometheus's admin API that deletes.
+func (s *server) deletionRoutes() {
+	const path, flag = "/api/v1/admin/tsdb/", "--web.enable-admin-api"
+	s.handle(OneTenant, administering, path+"delete_series", only(s.EnableAdminAPI, flag, s.serve(s.deleteSeries)), http.MethodPost, http.MethodPut)
+	s.handle(OneTenant, administering, path+"clean_tombstones", only(s.EnableAdminAPI, flag, takingOnly(withoutBody(s.serve(s.awaitPurge)), "timeout")), http.MethodPost, http.MethodPut)
+}
+
+func (s *server) deleteSeries(c *call) error {
+	l := s.deletionParams(c)
+	if c.err != nil {
+		return c.err
+	}
+	f := plan.NewLookup(plan.SendSeries, l)
+	f.Tenants = c.tenants
+	var e wire.Encoder
+	f.Encode(&e)
+	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
+	defer cancel()
+	series, err := s.Ingest.DeleteSeries(ctx, e.B)
+	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
+		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
+	}
+	c.body.status = http.StatusNoContent
+	return err
+}
+
+// deletionParams refuses whatever it would have to ignore, since its author may have meant it to narrow the deletion.
+func (s *server) deletionParams(c *call) plan.Lookup {
+	for _, name := range slices.Sorted(maps.Keys(c.Form)) {
+		switch {
+		case name == "match[]":
+		case name != "start" && name != "end":
+			c.reject("delete_series has no parameter %.100q, so nothing was deleted", name)
+		case len(c.Form[name]) > 1:
+			c.check(name, errors.New("it is given more than once"))
+		}
+	}
+	if unread, _ := io.ReadAll(io.LimitReader(c.Body, 1)); len(unread) > 0 && c.MultipartForm == nil {
+		c.reject("the body of delete_series is no form, so nothing was deleted")
+	}
+	if !c.Form.Has("match[]") {
+		c.reject("no match[] parameter provided")
+	}
+	l, err := s.lookupParams(c)
+	if err != nil {
+		c.check("match[]", s.blameSelector(c.Form["match[]"], err))
+	}
+	if l.MaxT < l.MinT {
+		c.check("end", errors.New("end timestamp must not be before start time"))
+	}
+	return l
+}
+
+// blameSelector adds to the error of some selectors which of them is at fault.
+func (s *server) blameSelector(selectors []string, err error) error {
+	for i, text := range selectors {
+		if _, own := s.parseSelectors(selectors[i : i+1]); own != nil {
+			return fmt.Errorf("%.200q: %w", text, own)
+		}
+	}
+	return err
+}
+
+// awaitPurge stands for clean_tombstones. The stores purge unasked, so it only waits for them.
+func (s *server) awaitPurge(c *call) error {
+	timeout := min(s.Timeout, c.timeout())
+	if c.err != nil {
+		return c.err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), timeout)
+	defer cancel()
+	c.body.status = http.StatusNoContent
+	return s.Ingest.AwaitPurge(ctx)
+}

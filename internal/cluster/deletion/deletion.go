@@ -1,0 +1,28 @@
+// Package deletion holds what a query node and a store say to each other in order to delete series.
+//
+// A deletion has two rounds. The first changes nothing: it finds out whether any shard must refuse, and how many series
+// each has created so far. The second deletes only among those. A series that is written again gets a new id, so
+// a call may be repeated, and a copy may arrive late, without harm.
+package deletion
+
+import (
+	"context"
+
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// The methods that a store serves.
+const (
+	MethodSurvey = "deletion.survey" // a Request to a shard's leader
+	MethodDelete = "deletion.delete" // likewise
+	MethodPurged = "deletion.purged"
+)
+
+// Purged returns once no file of a replica has anything of the series that have been deleted from it.
+func Purged(ctx context.Context, holder *transport.Peer, shard int) error {
+	var e wire.Encoder
+	e.Int(shard)
+	_, err := holder.Call(ctx, MethodPurged, e.B)
+	return err
+}

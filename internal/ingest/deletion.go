@@ -1,0 +1,125 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+)
+
+// A round is the replies of the shards' leaders to one step of a deletion.
+type round struct {
+	mu        sync.Mutex
+	replies   map[owner]*deletion.Reply
+	series    int64
+	straddler *deletion.Straddler
+}
+
+// ask sends each shard the request that there is for it, if any, and gathers the replies.
+func (r *Router) ask(ctx context.Context, method string, requestFor func(owner) (*deletion.Request, error)) (*round, error) {
+	all := &round{replies: map[owner]*deletion.Reply{}}
+	err := everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+		request, err := requestFor(to)
+		if request == nil {
+			return err
+		}
+		reply := new(deletion.Reply)
+		ctx, cancel := context.WithTimeout(ctx, backfillTimeout)
+		defer cancel()
+		if err := r.askLeader(ctx, to, method, request, reply); err != nil {
+			return err
+		}
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.replies[to] = reply
+		all.series += reply.Series
+		if all.straddler == nil {
+			all.straddler = reply.Straddler
+		}
+		return nil
+	})
+	return all, err
+}
+
+// of returns the reply of a shard, or of the ancestor that had its hashes. A child goes on with its parent's ids.
+func (all *round) of(to owner) *deletion.Reply {
+	if reply, ok := all.replies[to]; ok {
+		return reply
+	}
+	for from, reply := range all.replies {
+		if from.hashes.Covers(to.hashes) {
+			return reply
+		}
+	}
+	return nil
+}
+
+// DeleteSeries deletes the series of an encoded look-up, unless its range covers only a part of any, and says how many
+// it has found. Like a backfill, it starts only if all replicas are in reach, and ends only when none shows those series.
+func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64, err error) {
+	surveyed, err := r.survey(ctx, lookup)
+	if failure.KindOf(err) == failure.Execution {
+		return 0, failure.New(failure.Execution, "nothing was deleted: %v", err)
+	} else if err != nil {
+		return 0, failure.New(failure.Unavailable, "nothing was deleted: %v", err)
+	}
+	if s := surveyed.straddler; s != nil {
+		return 0, failure.New(failure.BadData, "only whole series can be deleted, and start and end cover just a part of %s. Nothing was deleted: leave out start and end, or narrow match[]", describeStraddler(s))
+	}
+	deleted, err := r.ask(ctx, deletion.MethodDelete, func(to owner) (*deletion.Request, error) {
+		switch found := surveyed.of(to); {
+		case found == nil:
+			return nil, fmt.Errorf("shard %d has been restored meanwhile", to.shard)
+		case found.Series > 0:
+			return &deletion.Request{Lookup: lookup, Below: found.NextId}, nil
+		}
+		return nil, nil
+	})
+	if err == nil {
+		entries := map[int]uint64{}
+		for _, all := range []*round{surveyed, deleted} {
+			for from, reply := range all.replies {
+				entries[from.shard] = max(entries[from.shard], reply.Index)
+			}
+		}
+		err = r.awaitShown("a deletion", entries)
+	}
+	if err != nil {
+		return deleted.series, failure.New(failure.Unavailable, "some series may have been deleted, and sending the request again will finish the job: %v", err)
+	}
+	if s := deleted.straddler; s != nil {
+		return deleted.series, failure.New(failure.Execution, "a sample outside start and end has just been written to %s. Such series were kept, and the others deleted", describeStraddler(s))
+	}
+	return deleted.series, nil
+}
+
+func (r *Router) survey(ctx context.Context, lookup []byte) (*round, error) {
+	if err := r.rollCall("a deletion", slices.Collect(r.splits.Layout().All())); err != nil {
+		return nil, err
+	}
+	return r.ask(ctx, deletion.MethodSurvey, func(owner) (*deletion.Request, error) { return &deletion.Request{Lookup: lookup}, nil })
+}
+
+func describeStraddler(s *deletion.Straddler) string {
+	at := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
+	return fmt.Sprintf("%.2000s, which has had samples from %s to %s", s.Labels, at(s.First), at(s.Last))
+}
+
+// AwaitPurge returns once no replica's files have anything of the series that were deleted before the call.
+func (r *Router) AwaitPurge(ctx context.Context) error {
+	for {
+		err := r.everyReplica("a purge", slices.Collect(r.splits.Layout().All()), backfillTimeout, deletion.Purged)
+		if err == nil {
+			return nil
+		}
+		if sleep(ctx, probeInterval); ctx.Err() != nil {
+			return failure.New(failure.Unavailable, "the purge goes on in the background: %v", err)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard"
+)
+
+// serveDeletions answers the calls of package deletion.
+func (n *Node) serveDeletions() {
+	for _, method := range []string{deletion.MethodSurvey, deletion.MethodDelete} {
+		n.config.Server.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) { return n.handleDeletion(ctx, method, body) })
+	}
+	n.config.Server.Handle(deletion.MethodPurged, n.handlePurged)
+	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged)
+}
+
+func (n *Node) handleDeletion(ctx context.Context, method string, body []byte) ([]byte, error) {
+	account := n.config.Pool.OpenAs(budget.Bulk)
+	defer account.Close()
+	var request deletion.Request
+	var reply *deletion.Reply
+	from, err := n.whileLeading(body, &request, func(r *shard.Replica, hashes topology.Range) error {
+		d, err := decodeDeletion(request.Lookup, account)
+		switch {
+		case err != nil:
+		case method == deletion.MethodDelete:
+			reply, err = r.Delete(ctx, hashes, d, samples.ID(request.Below), account.Until(ctx))
+		default:
+			reply, err = r.Survey(ctx, d, account.Until(ctx))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if from.moved {
+		return wire.Marshal(&deletion.Reply{Moved: true}), nil
+	}
+	reply.History, reply.Era, reply.InEra = from.history, from.era.ID, from.era.Entries
+	return wire.Marshal(reply), nil
+}
+
+func decodeDeletion(lookup []byte, account *budget.Account) (shard.Deletion, error) {
+	if err := account.Reserve(plan.DecodedBytes(lookup)); err != nil {
+		return shard.Deletion{}, err
+	}
+	f, err := plan.DecodeFragment(lookup)
+	if err != nil {
+		return shard.Deletion{}, err
+	}
+	return shard.Deletion{Tenant: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}, nil
+}
+
+// purgeWait is how long a call waits for a purge, before it has the caller ask again.
+const purgeWait = 2 * time.Second
+
+func (n *Node) handlePurged(ctx context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	id := d.Int()
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	for began := time.Now(); time.Since(began) < purgeWait && ctx.Err() == nil; time.Sleep(purgeWait / 40) {
+		if r, err := n.serving(id); err != nil || !r.Purging() {
+			return nil, err
+		}
+	}
+	return nil, failure.New(failure.Unavailable, "it is still purging")
+}
