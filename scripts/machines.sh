@@ -14,8 +14,8 @@
 # DIR      this host's data (/var/tmp/fanout)
 # LOGS     its logs (DIR/logs)
 # BIN      the folder of fanout and fanout-lab (bin)
-# DATASET  standin or full (standin). Give every step the same
-# STORES   how many there are (402 of 1.5 GiB for full, else 300 of 1 GiB)
+# DATASET  standin, slice or full (standin). Give every step the same
+# STORES   how many there are (402 of 1.5 GiB for full, 21 for slice, else 300 of 1 GiB)
 set -euo pipefail
 
 usage() { sed -n '2,/^set/ s/^# \?//p' "$0" >&2 && exit 2; }
@@ -25,6 +25,7 @@ shift 3
 : "${DIR:=/var/tmp/fanout}" "${LOGS:=$DIR/logs}" "${BIN:=$(dirname "$0")/../bin}"
 case ${DATASET:=standin} in
 full) stores=${STORES:-402} store_memory=1536MiB ;;
+slice) stores=${STORES:-21} store_memory=1536MiB ;;
 *) stores=${STORES:-300} store_memory=1GiB ;;
 esac
 topology=$hosts.yaml sender_port=9000 generator_port=9001
@@ -36,11 +37,14 @@ rank=$(head -n "$index" "$hosts" | awk -v role="$role" '$1 == role { n++ } END {
 share=$rank/$(with "$role" | wc -l)
 nodes() { awk -v at="$host:" '$2 == "name:" { name = $3 } $1 == "http:" && index($2, at) == 1 { print name }' "$topology"; }
 
+# Stores are dealt to a zone's hosts in rounds, and each zone shifts each round by another amount. So the stores
+# of one host have their replicas on many, and those can all take some of its reads.
 plan() {
-	local zones=(a b c) flags=() i in_zone
+	local zones=(a b c) flags=() i in_zone round
 	for ((i = 0; i < stores; i++)); do
 		mapfile -t in_zone < <(with "store-${zones[i % 3]}")
-		flags+=("--store=${in_zone[i / 3 % ${#in_zone[@]}]}:$((10000 + i / 3 / ${#in_zone[@]}))")
+		round=$((i / 3 / ${#in_zone[@]}))
+		flags+=("--store=${in_zone[(i / 3 + i % 3 * round) % ${#in_zone[@]}]}:$((10000 + round))")
 	done
 	mapfile -t -O "${#flags[@]}" flags < <(with query | sed 's/^/--query=/')
 	"$BIN/fanout" topology "${flags[@]}" >"$topology"

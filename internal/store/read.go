@@ -47,7 +47,7 @@ func (n *Node) serveReads() {
 	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)
 	reads := scatter.New(n.config.Peers, n.config.Registerer)
-	reads.CheckFragment = plan.CheckEvaluator
+	reads.CheckFragment, reads.Crowding = plan.CheckEvaluator, n.queue.Crowding
 	reads.Serve(n.config.Server, n.config.Pool, n.scan)
 }
 

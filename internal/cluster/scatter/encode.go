@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"math"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -73,9 +74,12 @@ func decodeClass(d *wire.Decoder) Class {
 	return c
 }
 
+const crowdingUnit = 1.0 / 32
+
 type reply struct {
 	size        Class
 	worked      time.Duration
+	crowding    float64
 	asOf        int64
 	ends        feed.Ends
 	readIndexes ReadIndexes
@@ -88,7 +92,7 @@ type reply struct {
 	partial     []byte // empty if every shard is in the count
 }
 
-func encodeReply(s Scan, cost Cost) []byte {
+func encodeReply(s Scan, cost Cost, crowding float64) []byte {
 	size := int64(128)
 	if s.Partial != nil {
 		size += s.Partial.Size() // which its encoding seldom exceeds
@@ -105,6 +109,7 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Byte(byte(s.Miss))
 	e.Byte(byte(s.Size))
 	e.Varint(int64(s.Worked))
+	e.Byte(byte(min(crowding/crowdingUnit, math.MaxUint8)))
 	s.Price.Encode(&e)
 	if e.Bool(s.Count != nil); s.Count != nil {
 		s.Count.Encode(&e)
@@ -125,7 +130,7 @@ func decodeReply(b []byte) (reply, error) {
 	if r.miss = Miss(d.Byte()); r.miss >= misses {
 		d.Fail(wire.ErrMalformed)
 	}
-	r.size, r.worked, r.price = decodeClass(d), time.Duration(d.Varint()), cardinality.DecodePrice(d)
+	r.size, r.worked, r.crowding, r.price = decodeClass(d), time.Duration(d.Varint()), crowdingUnit*float64(d.Byte()), cardinality.DecodePrice(d)
 	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)
 	}

@@ -74,7 +74,7 @@ type target struct {
 
 // newGather returns a gather that has not begun.
 func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, race: new(race), result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, race: new(race), started: time.Now(), result: Result{AsOf: math.MaxInt64}}
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	shards := make([]shardJob, len(routes))
 	g.shards = make([]*shardJob, len(routes))
@@ -218,8 +218,9 @@ func (g *gather) choose(t *shardJob) target {
 		return target{store: t.merger, merge: true}
 	}
 	var best, last target
+	first := g.firstChoice(t)
 	for i := range t.stores {
-		store := g.candidate(t, i)
+		store := g.candidate(t, first, i)
 		switch to := (target{store: store}); {
 		case slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.target == to }):
 		case store.Doubtful():
@@ -304,6 +305,7 @@ func (g *gather) settle(o outcome) error {
 		}
 		if r.shards.Len() > 0 {
 			g.finished(a, o.came, r.price.CPU)
+			a.store.Crowding.Set(r.crowding, o.came)
 		}
 	} else if kind := failure.KindOf(a.err); kind == failure.Execution && !a.merge || kind == failure.BadData {
 		return a.err // Every replica would say the same, but a merging store may only have less memory than this node.

@@ -59,7 +59,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if err != nil {
 				return nil, err
 			}
-			return encodeReply(result, cost), nil
+			return encodeReply(result, cost, s.Crowding()), nil
 		})
 	}
 	serve(methodScan, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {

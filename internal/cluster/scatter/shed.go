@@ -1,7 +1,6 @@
 package scatter
 
 import (
-	"hash/crc32"
 	"math"
 	"time"
 
@@ -59,13 +58,13 @@ func (g *gather) worthHedging(a *attempt) bool {
 }
 
 // candidate returns the store that a shard should think of in the i-th place.
-func (g *gather) candidate(t *shardJob, i int) *transport.Peer {
-	switch ticket := g.job.Ticket; {
+func (g *gather) candidate(t *shardJob, first, i int) *transport.Peer {
+	switch {
 	case i >= t.fit:
-	case ticket.Class >= Heavy: // These spread over the zones, but those with one ticket meet, to share a pass.
-		i = int((uint64(ticket.Admitted) + uint64(i)) % uint64(t.fit))
+	case first > 0 || g.job.Ticket.Class >= Heavy:
+		i = (first + i) % t.fit
 	case i > 0 && t.stores[0].Lag.Shed() > 0:
-		i = 1 + (int(uint16(g.draw(t.stores[0])))+i)%(t.fit-1)
+		i = 1 + (int(uint16(draw(g.slot(), t.stores[0])))+i)%(t.fit-1)
 	}
 	return t.stores[i]
 }
@@ -73,12 +72,5 @@ func (g *gather) candidate(t *shardJob, i int) *transport.Peer {
 // sheds reports whether this job is among those for which a store should be passed over.
 func (g *gather) sheds(store *transport.Peer) bool {
 	share := store.Lag.Shed()
-	return share > 0 && store.Lag.Recent() > g.job.Ticket.Class.lagMargin() && float64(g.draw(store)) < share*(1<<32)
-}
-
-// draw returns a number that is spread evenly over time and over stores. It is mostly equal for the jobs of a batch, so that they still share messages.
-func (g *gather) draw(store *transport.Peer) uint32 {
-	const slot, odd = 8 * time.Millisecond, 0x9e3779b97f4a7c15
-	x := (uint64(g.started.UnixNano()/int64(slot))<<32 | uint64(crc32.ChecksumIEEE([]byte(store.Name())))) * odd
-	return uint32((x ^ x>>32) * odd >> 32)
+	return share > 0 && store.Lag.Recent() > g.job.Ticket.Class.lagMargin() && float64(draw(g.slot(), store)) < share*(1<<32)
 }

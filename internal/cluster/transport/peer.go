@@ -88,7 +88,8 @@ func (p *Peers) among(peers *sync.Map, name string) *Peer {
 
 // A Peer is another node, whether it is reachable or not.
 type Peer struct {
-	Lag Lag // whoever can compare the peer with others keeps it
+	Lag      Lag      // whoever can compare the peer with others keeps it
+	Crowding Crowding // whoever hears of it keeps it
 
 	peers *Peers
 	name  string

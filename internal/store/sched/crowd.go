@@ -17,6 +17,7 @@ const crowdedFrom = 0.5
 
 // noteDelay sets the number of places. A store with one core has no fewer to give, and rests instead: see pace.
 func (q *Queue[S]) noteDelay(delay float64) {
+	q.crowding.note(delay)
 	q.stretch = 1
 	places := 0
 	if q.readsAreMuchOfTheLoad() && delay >= crowdedFrom && q.config.Cores > 1 {

@@ -105,7 +105,8 @@ type Queue[S Scan] struct {
 	workers        []*worker[S]
 	idle, bulkBusy int // of those workers
 	load           load
-	placesTaken    int          // by those workers
+	placesTaken    int // by those workers
+	crowding       crowding
 	stretch        float64      // the time that a slice takes for each second on a core
 	overruns       []*worker[S] // those that were replaced, in that order, and have not ended
 	watching       bool         // replaceOverruns is due
@@ -142,6 +143,9 @@ func New[S Scan](config Config[S]) *Queue[S] {
 	q.priced = counter("priced_seconds_total", "The price of the reads that have run, in seconds of one core.")
 	q.spent = counter("spent_seconds_total", "The time that workers have spent on reads.")
 	q.shared = counter("shared_seconds_total", "The price of the reads that ran in another read's pass.")
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fanout_queue_crowding_ratio", Help: "How long reads have lately waited for a core, for each second that they have run.",
+	}, q.Crowding)
 	for range q.bulkWorkers + 1 {
 		q.workers = append(q.workers, q.startWorker())
 	}

@@ -1,0 +1,93 @@
+package scatter
+
+import (
+	"hash/crc32"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
+)
+
+// Machines differ in speed and in what else they run, so equal shares of the reads fill one while its replicas' are half idle.
+// A store lags only once its machine is full (lag.go), but it knows much sooner that its threads wait for cores, and says
+// so in each reply. A replica with less room than the mean of its shard's gives that much of its share to those with more.
+//
+// roomSlack keeps chance differences from moving reads away from the nearest replica, whose caches are warm.
+const roomSlack = 1.15
+
+var roomOff atomic.Bool // EXPERIMENT
+
+func init() {
+	if os.Getenv("ROOM_SWITCH") == "" {
+		return
+	}
+	go func() {
+		for ; ; time.Sleep(200 * time.Millisecond) {
+			_, err := os.Stat(os.Getenv("ROOM_SWITCH"))
+			roomOff.Store(err == nil)
+		}
+	}()
+}
+
+// room is 1 for a store that never waits for a core, and falls towards 0 as its machine fills.
+func (g *gather) room(store *transport.Peer) float64 {
+	if store.Doubtful() {
+		return 0
+	}
+	stretch := 1 + store.Crowding.At(g.started)
+	return 1 / (stretch * stretch * stretch)
+}
+
+// firstChoice returns the place, among a shard's fit replicas, of the one to think of first.
+func (g *gather) firstChoice(t *shardJob) int {
+	if t.fit < 2 {
+		return 0
+	}
+	usual, slot := 0, g.slot()
+	if ticket := g.job.Ticket; ticket.Class >= Heavy { // These spread over the zones, but those with one ticket meet, to share a pass.
+		usual, slot = int(uint64(ticket.Admitted)%uint64(t.fit)), uint64(ticket.Admitted)
+	}
+	own := roomSlack * g.room(t.stores[usual])
+	if own >= 1 || roomOff.Load() {
+		return usual
+	}
+	var buffer [mostHolders]float64
+	rooms, sum, sound := buffer[:0], 0.0, 0.0
+	for _, store := range t.stores[:t.fit] {
+		room := g.room(store)
+		if rooms = append(rooms, room); room > 0 {
+			sum, sound = sum+room, sound+1
+		}
+	}
+	if own*sound >= sum {
+		return usual
+	}
+	mean := sum / sound
+	drawn := float64(draw(^slot, t.stores[usual])) / (1 << 32) * mean
+	if drawn < own {
+		return usual
+	}
+	spare := 0.0
+	for i, room := range rooms {
+		rooms[i] = max(room-mean/roomSlack, 0)
+		spare += rooms[i]
+	}
+	drawn = (drawn - own) / (mean - own) * spare
+	for i, room := range rooms {
+		if drawn -= room; drawn < 0 {
+			return i
+		}
+	}
+	return usual
+}
+
+// slot is mostly equal for the jobs of a batch, so that they draw alike and still share messages.
+func (g *gather) slot() uint64 { return uint64(g.started.UnixNano() / int64(8*time.Millisecond)) }
+
+// draw returns a number that is spread evenly over slots and over stores.
+func draw(slot uint64, store *transport.Peer) uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	x := (slot<<32 | uint64(crc32.ChecksumIEEE([]byte(store.Name())))) * odd
+	return uint32((x ^ x>>32) * odd >> 32)
+}

@@ -1,0 +1,28 @@
+package sched
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// crowdingMemory is long beside a read, so that the query nodes, which all steer by the same average, do not swing together.
+const crowdingMemory = 2 * time.Second
+
+// A crowding is the average over time of the kernel's delay.
+type crowding struct {
+	bits atomic.Uint64 // of a float
+	at   time.Time     // of the last reading. It needs the queue's mutex
+}
+
+func (c *crowding) note(delay float64) {
+	now, average := time.Now(), c.average()
+	average += (delay - average) * (1 - math.Exp(-float64(now.Sub(c.at))/float64(crowdingMemory)))
+	c.bits.Store(math.Float64bits(average))
+	c.at = now
+}
+
+func (c *crowding) average() float64 { return math.Float64frombits(c.bits.Load()) }
+
+// Crowding returns how long reads have lately waited for a core, for each second that they have run.
+func (q *Queue[S]) Crowding() float64 { return q.crowding.average() }
