@@ -52,6 +52,8 @@ Add a line here for each new entry; a test checks that.
 | [336](336-refuse-at-once-what-is-lost-already.md) | Refuse at once a read whose shard is lost already |
 | [326](326-measure-the-slice-again.md) | Measure the slice again |
 | [327](327-compare-every-shape-with-peers.md) | Compare every shape of query with the peers again |
+| [330](330-find-what-slows-a-new-week-on-machines.md) | On machines, scans wait for cores and not for the disk |
+| [331](331-send-reads-where-cores-are-free.md) | Send reads where cores are free |
 | [252](252-measure-the-slice-against-the-target.md) | Measure the slice against the target |
 | [250](250-audit-the-faster-paths.md) | Audit the faster paths against Prometheus, and read every changed test |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |

@@ -47,7 +47,7 @@ func (n *Node) serveReads() {
 	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)
 	reads := scatter.New(n.config.Peers, n.config.Registerer)
-	reads.CheckFragment, reads.Crowding = plan.CheckEvaluator, n.queue.Crowding
+	reads.CheckFragment = plan.CheckEvaluator
 	reads.Serve(n.config.Server, n.config.Pool, n.scan)
 }
 
@@ -106,6 +106,7 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(prepare func() (scan.Work, error)) error {
 		ran, err := n.queue.DoOrStop(ctx, stop, job.Ticket, prepare)
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
+		result.Crowding = n.queue.Crowding()
 		return err
 	})
 	if err != nil && context.Cause(ctx) == errHoldsUpWrites {

@@ -22,8 +22,13 @@ import (
 
 // onMachines times the jobs of a query node in each zone. Seven stores of a zone share a machine, which has one queue.
 // load returns how busy a machine would be if its stores ran just the jobs of their zone.
-func onMachines(t *testing.T, machines, jobs int, load func(machine int) float64) (result tail) {
+//
+// Go orders the events of one instant at random. So each job and each call is late by a few microseconds of its own, and a seed then repeats its run.
+func onMachines(t *testing.T, seed uint64, machines, jobs int, load func(machine int) float64) (result tail) {
 	const storesEach, gap = 7, 10 * time.Millisecond
+	jitter := func(job int64, store int) {
+		time.Sleep(time.Duration(rand.New(rand.NewPCG(seed<<32|uint64(job), uint64(store))).Int64N(int64(100 * time.Microsecond))))
+	}
 	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		free, calls := make([]time.Time, machines), 0
@@ -32,6 +37,7 @@ func onMachines(t *testing.T, machines, jobs int, load func(machine int) float64
 			return func(ctx context.Context, job Job, shards []Shard, _ *budget.Account) (Scan, error) {
 				size := math.Exp(rand.New(rand.NewPCG(uint64(job.Ticket.Admitted), 1)).NormFloat64() - 0.5)
 				work := time.Duration(size * load(machine) * float64(topology.Replicas*gap/storesEach))
+				jitter(job.Ticket.Admitted, store)
 				mu.Lock()
 				wait := max(time.Until(free[machine]), 0) + work // which a call that is cancelled takes too
 				free[machine] = time.Now().Add(wait)
@@ -56,6 +62,7 @@ func onMachines(t *testing.T, machines, jobs int, load func(machine int) float64
 		var all sync.WaitGroup
 		for i := range jobs {
 			all.Go(func() {
+				jitter(int64(i), -1)
 				began, zone := time.Now(), i%topology.Replicas
 				_, err := roots[zone].Run(t.Context(), Job{Fragment: []byte{0}, Ticket: Ticket{Admitted: int64(i)}}, views[zone], nil)
 				assert.NoError(t, err)
@@ -79,14 +86,19 @@ func distance(zone int, h feed.Holder) int {
 
 // Neither of the other machines has room for all the reads of the full one, and hedges would fill them too.
 func TestAFullMachineShedsWhatTheOthersHaveRoomFor(t *testing.T) {
-	got := onMachines(t, 9, 4500, func(machine int) float64 {
-		if machine%7 == 0 {
-			return 1.1
-		}
-		return 0.6
-	})
-	t.Logf("p50 %v, p99 %v, %.1f%% more calls", got.p50, got.p99, 100*got.extra)
-	require.Less(t, got.p50, 220*time.Millisecond)
-	require.Less(t, got.p99, time.Second)
-	require.Less(t, got.extra, 0.085)
+	const seeds = 3
+	var mean tail
+	for seed := range uint64(seeds) {
+		got := onMachines(t, seed, 9, 4500, func(machine int) float64 {
+			if machine%7 == 0 {
+				return 1.1
+			}
+			return 0.6
+		})
+		t.Logf("p50 %v, p99 %v, %.1f%% more calls", got.p50, got.p99, 100*got.extra)
+		mean = tail{mean.p50 + got.p50/seeds, mean.p99 + got.p99/seeds, mean.extra + got.extra/seeds}
+	}
+	require.Less(t, mean.p50, 120*time.Millisecond)
+	require.Less(t, mean.p99, time.Second)
+	require.Less(t, mean.extra, 0.06)
 }

@@ -92,7 +92,7 @@ type reply struct {
 	partial     []byte // empty if every shard is in the count
 }
 
-func encodeReply(s Scan, cost Cost, crowding float64) []byte {
+func encodeReply(s Scan, cost Cost) []byte {
 	size := int64(128)
 	if s.Partial != nil {
 		size += s.Partial.Size() // which its encoding seldom exceeds
@@ -109,7 +109,7 @@ func encodeReply(s Scan, cost Cost, crowding float64) []byte {
 	e.Byte(byte(s.Miss))
 	e.Byte(byte(s.Size))
 	e.Varint(int64(s.Worked))
-	e.Byte(byte(min(crowding/crowdingUnit, math.MaxUint8)))
+	e.Byte(byte(min(s.Crowding/crowdingUnit, math.MaxUint8)))
 	s.Price.Encode(&e)
 	if e.Bool(s.Count != nil); s.Count != nil {
 		s.Count.Encode(&e)

@@ -305,7 +305,9 @@ func (g *gather) settle(o outcome) error {
 		}
 		if r.shards.Len() > 0 {
 			g.finished(a, o.came, r.price.CPU)
-			a.store.Crowding.Set(r.crowding, o.came)
+			if !a.merge {
+				a.store.Crowding.Set(r.crowding, o.came)
+			}
 		}
 	} else if kind := failure.KindOf(a.err); kind == failure.Execution && !a.merge || kind == failure.BadData {
 		return a.err // Every replica would say the same, but a merging store may only have less memory than this node.

@@ -2,8 +2,6 @@ package scatter
 
 import (
 	"hash/crc32"
-	"os"
-	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -15,20 +13,6 @@ import (
 //
 // roomSlack keeps chance differences from moving reads away from the nearest replica, whose caches are warm.
 const roomSlack = 1.15
-
-var roomOff atomic.Bool // EXPERIMENT
-
-func init() {
-	if os.Getenv("ROOM_SWITCH") == "" {
-		return
-	}
-	go func() {
-		for ; ; time.Sleep(200 * time.Millisecond) {
-			_, err := os.Stat(os.Getenv("ROOM_SWITCH"))
-			roomOff.Store(err == nil)
-		}
-	}()
-}
 
 // room is 1 for a store that never waits for a core, and falls towards 0 as its machine fills.
 func (g *gather) room(store *transport.Peer) float64 {
@@ -45,11 +29,14 @@ func (g *gather) firstChoice(t *shardJob) int {
 		return 0
 	}
 	usual, slot := 0, g.slot()
-	if ticket := g.job.Ticket; ticket.Class >= Heavy { // These spread over the zones, but those with one ticket meet, to share a pass.
-		usual, slot = int(uint64(ticket.Admitted)%uint64(t.fit)), uint64(ticket.Admitted)
+	if ticket := g.job.Ticket; ticket.Class >= Heavy {
+		// A shard's replicas take these in turn, and those with one ticket meet, to share a pass.
+		// Each triple begins its turns elsewhere, so that one job has the cores of all zones.
+		slot = uint64(ticket.Admitted)
+		usual = int((slot + uint64(draw(0, t.stores[0]))) % uint64(t.fit))
 	}
 	own := roomSlack * g.room(t.stores[usual])
-	if own >= 1 || roomOff.Load() {
+	if own >= 1 {
 		return usual
 	}
 	var buffer [mostHolders]float64

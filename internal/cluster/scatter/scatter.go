@@ -89,8 +89,6 @@ func (c *Cost) Add(other Cost) {
 type Scatterer struct {
 	// CheckFragment, if it is set before Serve, lets a store decline to scan for a fragment, or to merge its partials.
 	CheckFragment func(fragment []byte) error
-	// Crowding gives the word on its machine that a store puts into each reply. It may be replaced before Serve.
-	Crowding func() float64
 
 	peers          *transport.Peers
 	credit         credit
@@ -105,7 +103,7 @@ type Scatterer struct {
 // New returns a Scatterer. A node needs one, whichever its role.
 func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	s := &Scatterer{
-		peers: peers, Crowding: func() float64 { return 0 },
+		peers: peers,
 		asked: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_fragment_shards_total",
 			Help: "Shards asked to run a fragment, by why: first; because another replica was silent, slow or lagging, or refused; or as a trial of one that has lagged.",

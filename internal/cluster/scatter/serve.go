@@ -26,8 +26,9 @@ type Scan struct {
 	Problem            string      // why the other shards were left out
 	Miss               Miss        // if any of them lacked only its pin
 	// Size is the job's, by its price. If its class does not take that, the store has not run it.
-	Size   Class
-	Worked time.Duration // how long the job took, its time in the queue aside
+	Size     Class
+	Worked   time.Duration // how long the job took, its time in the queue aside
+	Crowding float64       // the store's: see [transport.Crowding]
 }
 
 // A Scanner runs a job on some shards of one store.
@@ -59,7 +60,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if err != nil {
 				return nil, err
 			}
-			return encodeReply(result, cost, s.Crowding()), nil
+			return encodeReply(result, cost), nil
 		})
 	}
 	serve(methodScan, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
