@@ -29,7 +29,7 @@ var overloadFlaws = map[string]struct {
 		{"cluster/scatter/class.go", "return size <= [", "return c == Rule || size <= ["},
 	}},
 	"heavy jobs stay in one zone": {"EveryZone", "goodput has fallen", []edit{
-		{"cluster/scatter/shed.go", "case ticket.Class >= Heavy:", "case ticket.Class >= Heavy && false:"},
+		{"cluster/scatter/room.go", "ticket.Class >= Heavy {", "ticket.Class >= Classes {"},
 	}},
 	"a computation ends with its clients": {"LongerThanItsClientWaits", "slow panels do not hold", []edit{
 		{"query/cache/flight.go", "if f.waiters == 0 && (", "if f.waiters == 0 && (true || "},
