@@ -69,10 +69,15 @@ func importInto(t *testing.T, c *harness.Cluster, args ...string) []string {
 	return append(fanout("import", "--url", c.URL, "--state", filepath.Join(t.TempDir(), "state")), args...)
 }
 
-// answer gives a query's values by their labels, at a second of history.
+// answer is valuesAt for a subtest, which needs a client of its own.
 func answer(t *testing.T, c *harness.Cluster, query string, second int) map[string]float64 {
+	return valuesAt(harness.NewClient(t, c.URL), query, second)
+}
+
+// valuesAt gives a query's values by their labels, at a second of history.
+func valuesAt(c harness.Client, query string, second int) map[string]float64 {
 	values := map[string]float64{}
-	for _, s := range harness.NewClient(t, c.URL).Query(query, origin.Add(time.Duration(second)*time.Second)).Vector() {
+	for _, s := range c.Query(query, origin.Add(time.Duration(second)*time.Second)).Vector() {
 		values[s.Metric.String()] = math.Round(float64(s.Value)*1e6) / 1e6
 	}
 	return values
