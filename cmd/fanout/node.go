@@ -188,28 +188,13 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	n.keeper.Serve(n.rpc)
 	n.registry = n.newRegistry()
 	n.log.Info("starting", "role", role, "cluster", t.Cluster, "http", web.Addr(), "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
+	if hiddenByOwnName(t, rpcAddress, rpc.Addr()) {
+		n.log.Warn(ownNameIsLoopback, "address", rpcAddress, "rpc", rpc.Addr())
+	}
 	if f.insecure {
 		n.log.Warn("--insecure: whoever reaches the RPC port can read, change and destroy all data")
 	}
 	return n.serve(ctx, web, rpc, open)
-}
-
-// portPatience covers a predecessor that was just killed. It keeps its ports until its memory has been freed.
-const portPatience = 5 * time.Second
-
-func listen(flag, addr string) (net.Listener, error) {
-	if addr == "" { // net.Listen would take it for every interface.
-		return nil, fmt.Errorf("the topology has no address for this node: add one, or give %s", flag)
-	}
-	l, err := net.Listen("tcp", addr)
-	for deadline := time.Now().Add(portPatience); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
-		time.Sleep(20 * time.Millisecond)
-		l, err = net.Listen("tcp", addr)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: stop what holds the port, or choose another address with %s", err, flag)
-	}
-	return l, nil
 }
 
 // leastMemory leaves room for the program's fixed costs.
