@@ -168,6 +168,8 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"errors", `sum by (route) (rate(http_requests_total{status=~"5.."}[10m15s]))`, 7 * day, 10 * minute, 0},
 		panel{"few", job, 7 * day, 10 * minute, 0},
 		panel{"few_unaligned", job, 7 * day, 10 * minute, 277_123},
+		panel{"join_refresh", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 2 * minute, minute / 4, 0},
+		panel{"refresh", flagship, 2 * minute, minute / 4, 0},
 		panel{"few_now", job, 0, 0, 0},
 		panel{"few_hour", job, hour, minute / 4, 0},
 		panel{"now", flagship, 0, 0, 0},

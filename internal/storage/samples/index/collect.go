@@ -99,7 +99,7 @@ func (x Index) Values(name string, among *Set, c *Collector) {
 			s.valuesOf(name, among.between(e.first, e.last), among.atMost(e.first, e.last), c)
 			continue
 		}
-		comesAgain := slices.ContainsFunc(x[i+1:], func(p Part) bool { _, ok := p.(*Segment); return ok })
+		comesAgain := slices.ContainsFunc(x[i+1:], func(p Part) bool { later, ok := p.(*Segment); return ok && later.Values(name) > 0 })
 		for pair := lo; pair < hi; pair++ {
 			if value := s.pairValue(pair); !c.has(value) && s.prove(value, s.postingsOf(pair), among, c) && comesAgain && hi-lo <= worthRemembering {
 				c.remember(value)

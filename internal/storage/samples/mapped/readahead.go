@@ -1,6 +1,7 @@
 package mapped
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -159,6 +160,16 @@ type pageBits []atomic.Uint64
 
 func (b pageBits) has(page uint) bool { return b[page/64].Load()>>(page%64)&1 != 0 }
 func (b pageBits) set(page uint)      { b[page/64].Or(1 << (page % 64)) }
+
+// isReady reports whether all of b, a part of a section of f, is believed to be in memory.
+func (f *File) isReady(b []byte) bool {
+	for from, to := f.pagesOf(b); from < to; from = (from/64 + 1) * 64 {
+		if missing := ^f.ready[from/64].Load() >> (from % 64); missing != 0 && from+uint(bits.TrailingZeros64(missing)) < to {
+			return false
+		}
+	}
+	return true
+}
 
 // Sectors returns, in place, all that a copy of b will verify, and the checksums of that. b is a part of a section of f, and not empty.
 func (f *File) Sectors(b []byte) (sectors, sums []byte) {

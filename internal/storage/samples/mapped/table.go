@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"sync"
 	"unsafe"
 )
@@ -54,15 +55,32 @@ func (t *Table[T]) Unchecked() (items, sums []byte) { return Cast[byte](t.items)
 // Want has some items read ahead, with their checksums and their neighbours. A place may be -1.
 func (t *Table[T]) Want(r *ReadAhead, places []int32) {
 	const piece = 4 << 10 // bytes, which are wanted together so that most places take no look at the file
-	items, last := Cast[byte](t.items), -1
+	least, most := uint32(math.MaxUint32), int32(-1)
 	for _, place := range places {
-		if from := int(place) * int(unsafe.Sizeof(t.items[0])) &^ (piece - 1); from != last && place >= 0 {
-			to := min(from+piece, len(items))
-			r.Want(t.use.file, items[from:to])
-			r.Want(t.use.file, t.sums[from/lineSize*4:to/lineSize*4])
+		least, most = min(least, uint32(place)), max(most, place)
+	}
+	if most < 0 {
+		return
+	}
+	f := t.use.file
+	if items, sums := t.lines(int(least), int(most)+1); f.isReady(items) && f.isReady(sums) {
+		return
+	}
+	each, last := piece/int(unsafe.Sizeof(t.items[0])), -1
+	for _, place := range places {
+		if from := int(place) / each * each; from != last && place >= 0 {
+			items, sums := t.lines(from, min(from+each, len(t.items)))
+			r.Want(f, items)
+			r.Want(f, sums)
 			last = from
 		}
 	}
+}
+
+// lines returns, in place, the items from one up to another and their checksums.
+func (t *Table[T]) lines(from, to int) (items, sums []byte) {
+	size := int(unsafe.Sizeof(t.items[0]))
+	return Cast[byte](t.items[from:to]), t.sums[from*size/lineSize*4 : (to*size+lineSize-1)/lineSize*4]
 }
 
 func (t *Table[T]) load(n uint) {
