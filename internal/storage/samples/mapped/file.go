@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	pageSize   = 4 << 10 // is fetched from the disk as one
+	pageSize   = 16 << 10 // is fetched from the disk as one
 	sectorSize = 1 << 10  // is the least that can be verified. A read of a few bytes pays for all of it
 	runSize    = 8 << 10  // is the most that is verified as one. Up to this size the checksum finds any three wrong bits
 	slack      = 64       // zero bytes after the last section, so that decoders may load past their data
@@ -181,7 +181,7 @@ func (f *File) pagesOf(b []byte) (from, to uint) {
 }
 
 // aheadPages is how far fetch keeps the disk ahead, at least.
-const aheadPages = 256
+const aheadPages = 64
 
 // fetch yields some sectors, in runs from one up to another. It reads them ahead, from the first that is
 // not believed to be in memory, or from the very first if they are cold.

@@ -83,7 +83,7 @@ func (r *ReadAhead) Wait() {
 // extend adds as many pages as are in memory just before e, up to a limit. A scan asks for a few pages at a time, in order, and each
 // request costs the kernel far more than a page does. So one that has come this far gets more at once.
 func (e *pageRange) extend() {
-	const fewest, most = 16, 64
+	const fewest, most = 4, 16
 	f, behind := e.file, uint(0)
 	for behind < min(most, e.from) && f.ready.has(e.from-1-behind) {
 		behind++
@@ -96,7 +96,7 @@ func (e *pageRange) extend() {
 func (f *File) pages() uint { return uint(len(f.body)+pageSize-1) / pageSize }
 
 // askedPages is how many the kernel is asked about at once, which costs little more than one.
-const askedPages = 64
+const askedPages = 16
 
 // findResident reports whether some pages are all in the page cache. It notes that of those around them too.
 func (f *File) findResident(from, to uint) bool {
@@ -132,7 +132,7 @@ func LongestWait() (longest time.Duration) {
 }
 
 // requestPages is the most to ask for in one call: the kernel ignores what is beyond the disk's read-ahead.
-const requestPages = 32
+const requestPages = 8
 
 // request starts the disk on some pages, and does not wait for them.
 func (f *File) request(from, to uint) {

@@ -12,7 +12,7 @@ import (
 )
 
 // bufferSize is a multiple of sectorSize, so that a full buffer holds whole sectors.
-const bufferSize = 32 * pageSize
+const bufferSize = 8 * pageSize
 
 // writeBehind is how much of a file goes to the disk at a time. All at once, a large file would hold up the log's syncs.
 const writeBehind = 32 * bufferSize
