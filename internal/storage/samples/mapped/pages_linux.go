@@ -24,20 +24,3 @@ func residentPages(b []byte) uint64 {
 	}
 	return found
 }
-
-// readHugePage has the page cache take in one huge page of a file, if it can. It uses a mapping of its own, in which no other fault can happen.
-func readHugePage(path string, at int64) {
-	fd, err := os.Open(path)
-	if err != nil {
-		return
-	}
-	defer fd.Close()
-	b, err := unix.Mmap(int(fd.Fd()), at, HugePage, unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		return
-	}
-	defer unmap(b)
-	_ = unix.Madvise(b, unix.MADV_RANDOM) // or it reads the next one too
-	preferHugePages(b)
-	populate(b[:1])
-}

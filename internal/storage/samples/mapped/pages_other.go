@@ -7,5 +7,3 @@ func populate([]byte) {}
 func preferHugePages([]byte) {}
 
 func residentPages([]byte) uint64 { return 0 }
-
-func readHugePage(string, int64) {}

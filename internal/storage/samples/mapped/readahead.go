@@ -61,7 +61,7 @@ func (r *ReadAhead) Wait() {
 	defer waits.Delete(&w)
 	for i := range r.wanted {
 		w.renew()
-		if e := &r.wanted[i]; !e.file.findResident(e.from, e.to) && !e.fetchHuge() {
+		if e := &r.wanted[i]; !e.file.findResident(e.from, e.to) {
 			e.cold = true
 			e.extend()
 			e.file.request(e.from, e.to)
@@ -88,28 +88,9 @@ func (e *pageRange) extend() {
 	for behind < min(most, e.from) && f.ready.has(e.from-1-behind) {
 		behind++
 	}
-	for end := min(e.to+behind, f.pages(), (e.to+127)/128*128); behind >= fewest && e.to < end && !f.ready.has(e.to); {
+	for end := min(e.to+behind, f.pages()); behind >= fewest && e.to < end && !f.ready.has(e.to); {
 		e.to++
 	}
-}
-
-// fetchHuge reads a huge page at once, if a long scan has just come to its start. It reports whether all of e is then in memory.
-// That takes the kernel a tenth of the time that so many small pages do.
-func (e *pageRange) fetchHuge() bool {
-	const pages = HugePage / pageSize
-	f, first := e.file, (e.to-1)/pages*pages
-	if first == 0 || first+pages > f.pages() || e.to > first+pages/4 || !f.isReady(f.pageBytes(first-pages/2, max(min(first, e.from), first-pages/4))) {
-		return false
-	}
-	readHugePage(f.path, int64(first)*pageSize)
-	if e.from < first {
-		f.request(e.from, first)
-	}
-	if !f.findResident(first, first+pages) {
-		return false
-	}
-	populate(f.pageBytes(min(e.from, first), first+pages))
-	return true
 }
 
 func (f *File) pages() uint { return uint(len(f.body)+pageSize-1) / pageSize }
