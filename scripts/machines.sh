@@ -62,7 +62,7 @@ start() {
 	trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT
 	trap 'exit 0' INT TERM HUP
 	if [ "$role" = sender ]; then
-		"$BIN/fanout-lab" write --dir "$DIR" --topology "$topology" --late-region --share "$share" --listen ":$sender_port" "$@" >>"$LOGS/sender.log" 2>&1 &
+		"$BIN/fanout-lab" write --dir "$DIR" --topology "$topology" --balance --late-region --share "$share" --listen ":$sender_port" "$@" >>"$LOGS/sender.log" 2>&1 &
 	fi
 	# By default a node takes half of the machine, which several stores share.
 	[[ $role != store-* || " $*" == *" --memory-limit"* ]] || set -- --memory-limit "$store_memory" "$@"
@@ -73,7 +73,7 @@ start() {
 }
 
 load() {
-	local flags=(--begin "$1" --share "$share" --writes external)
+	local flags=(--begin "$1" --share "$share" --writes external --balance)
 	shift
 	mapfile -t -O "${#flags[@]}" flags < <(with sender | sed "s|.*|--sender=http://&:$sender_port|")
 	[[ " $*" =~ " --fault"[\ =] ]] || flags+=(--fault external)

@@ -39,6 +39,7 @@ func loadCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var warmUpGiven, faultAtGiven bool
 	cmd.Flag("warm-up", "Traffic that is not measured. It reaches the full rate half way.").Default("2m").IsSetByUser(&warmUpGiven).DurationVar(&c.WarmUp)
 	cmd.Flag("prime", "Before the warm-up, ask each of the dashboards' queries once, a few at a time.").BoolVar(&c.Prime)
+	cmd.Flag("balance", balanceHelp).BoolVar(&c.Balance)
 	cmd.Flag("cold", "Measure the full rate from the first second. A cluster on this machine is first started anew, without the query nodes' folders, and ends with the run.").BoolVar(&c.Cold)
 	cmd.Flag("fresh", "With --cold: the cluster has just been started so, and is left as it is.").BoolVar(&c.Fresh)
 	cmd.Flag("duration", "How long to measure.").Default("10m").DurationVar(&c.Duration)

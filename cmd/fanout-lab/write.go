@@ -15,6 +15,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/lab/writer"
 )
 
+const balanceHelp = "Act as a load balancer: skip query nodes that are not ready, and send a request again if its node dies or falls silent."
+
 func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.HelpLong("It first catches up from where the history or the last run ended. If the folder was never seeded, " +
 		"--dataset, --seed and --history name a new fleet, whose history is written too. By default it has none.")
@@ -26,6 +28,7 @@ func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("backfill", "Send by backfill what remote write refuses, such as a gap that has been sealed.").BoolVar(&c.Backfill)
 	share := shareFlag(cmd, "Write this sender's part of the targets.")
 	until := momentFlag(cmd, "until", "Stop once this time is written.")
+	balance := cmd.Flag("balance", balanceHelp).Bool()
 	listen := cmd.Flag("listen", "Publish how far writing has come at this address, for `load --sender`.").PlaceHolder("HOST:PORT").String()
 	period := cmd.Flag("report-every", "How often to log the rate and the lag.").Default("10s").Duration()
 
@@ -43,6 +46,9 @@ func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		c.Client, c.Until = client.New(s.urls...), int64(*until)
+		if *balance {
+			c.Client.Balance(ctx)
+		}
 		w := writer.New(c)
 		if *listen != "" {
 			listener, err := net.Listen("tcp", *listen)

@@ -1,8 +1,8 @@
 // Package client speaks the Prometheus HTTP API and remote write 1.0 to any
 // server.
 //
-// It never retries, and it leaves a reply's body as it arrived until someone
-// asks, so that a load generator measures the server and not itself.
+// It retries only as a balancer, and it leaves a reply's body as it arrived until
+// someone asks, so that a load generator measures the server and not itself.
 package client
 
 import (
@@ -28,6 +28,8 @@ type Client struct {
 	next   *atomic.Uint64
 	http   *http.Client
 	tenant string
+
+	backends []backend // nil until Balance
 }
 
 // New returns a client of one or more base URLs, such as http://127.0.0.1:9090.
@@ -44,7 +46,9 @@ func New(urls ...string) *Client {
 }
 
 // As returns a client that names a tenant, and shares c's connections.
-func (c *Client) As(tenant string) *Client { return &Client{c.urls, c.next, c.http, tenant} }
+func (c *Client) As(tenant string) *Client {
+	return &Client{c.urls, c.next, c.http, tenant, c.backends}
+}
 
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
@@ -138,7 +142,14 @@ func (c *Client) Send(ctx context.Context, path string, header http.Header, body
 }
 
 func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte) (*Reply, error) {
-	base := c.urls[c.next.Add(1)%uint64(len(c.urls))]
+	if c.backends != nil {
+		return c.sendBalanced(ctx, method, path, header, body)
+	}
+	return c.send(ctx, int(c.next.Add(1)%uint64(len(c.urls))), method, path, header, body)
+}
+
+func (c *Client) send(ctx context.Context, server int, method, path string, header http.Header, body []byte) (*Reply, error) {
+	base := c.urls[server]
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

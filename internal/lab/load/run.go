@@ -69,6 +69,8 @@ type Config struct {
 	Fault           string        // one of Faults
 	FaultAt, HealAt time.Duration // after the warm-up
 	Zone            string
+	// Balance has queries sent as a load balancer would.
+	Balance bool
 	// Cold starts every node anew, without what the query nodes kept on disk. WarmUp must be zero.
 	Cold bool
 	// Fresh says that the nodes have just been started so, and need not be again.
@@ -134,6 +136,9 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	}
 	r.client = client.New(c.URLs...)
 	defer r.client.Close()
+	if c.Balance {
+		r.client.Balance(ctx)
+	}
 	if c.Share.Index > 0 {
 		return nil, r.assist(ctx)
 	}
