@@ -54,6 +54,8 @@ Add a line here for each new entry; a test checks that.
 | [327](327-compare-every-shape-with-peers.md) | Compare every shape of query with the peers again |
 | [330](330-find-what-slows-a-new-week-on-machines.md) | On machines, scans wait for cores and not for the disk |
 | [331](331-send-reads-where-cores-are-free.md) | Send reads where cores are free |
+| [332](332-cut-the-power.md) | Cut the power under load, in a split and in an upgrade |
+| [333](333-measure-the-release-on-full.md) | Measure the release on `full` |
 | [252](252-measure-the-slice-against-the-target.md) | Measure the slice against the target |
 | [250](250-audit-the-faster-paths.md) | Audit the faster paths against Prometheus, and read every changed test |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |
