@@ -85,6 +85,7 @@ func (g *Group) feedMachine() {
 	g.work(func() func() {
 		results, err := applyAll(g.machine, entries, loaded)
 		return func() {
+			g.core.stepTimes.observe(stepApply, g.core.host.uptime()-began)
 			g.noteApplied(entries, results, err)
 			g.paceReplay(began, time.Duration(g.safeTime-from)*time.Millisecond)
 		}

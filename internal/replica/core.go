@@ -97,6 +97,7 @@ type core struct {
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
 	holdUps     holdUps
+	stepTimes   stepTimes
 	naps        napper
 	publishedAt atomic.Int64 // the uptime at which the groups last published their status
 	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
@@ -442,7 +443,9 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	}
 	began := c.host.uptime()
 	positions, err := c.file.Append(records)
-	c.syncs.add(c.host.uptime() - began)
+	took := c.host.uptime() - began
+	c.syncs.add(took)
+	c.stepTimes.observe(stepSync, took)
 	if err != nil && c.writeErr == nil {
 		c.logger.Error("cannot write the log; this store takes no writes until it can", "err", err)
 	} else if err == nil && c.writeErr != nil {

@@ -32,7 +32,11 @@ type lagMeter struct {
 // Preparing notes that the caller has begun to work out a proposal, which ends with done. A leader that is slow at that hands over.
 func (g *Group) Preparing() (done func()) {
 	g.lag.begun.Add(1)
-	return func() { g.lag.prepared.Add(1) }
+	began := g.core.host.uptime()
+	return func() {
+		g.lag.prepared.Add(1)
+		g.core.stepTimes.observe(stepPrepare, g.core.host.uptime()-began)
+	}
 }
 
 // measureLag is called on each tick.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -32,6 +33,38 @@ var (
 	fetchedDesc = prometheus.NewDesc("fanout_catch_up_fetched_bytes_total", "Bytes of entries and snapshots that the store has fetched to catch up.", nil, nil)
 )
 
+// A writeStep is something on a store that each write waits for.
+type writeStep uint8
+
+const (
+	stepWake writeStep = iota // the event loop gets to what is due, as measured by its ticks
+	stepPrepare
+	stepSync
+	stepApply
+	stepCount
+)
+
+// stepTimes is safe for concurrent use. Its zero value records nothing.
+type stepTimes [stepCount]prometheus.Histogram
+
+func newStepTimes() (times stepTimes) {
+	for s, name := range [stepCount]string{"wake", "prepare", "sync", "apply"} {
+		times[s] = prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:        "fanout_write_step_duration_seconds",
+			Help:        "How long this store takes for each step that writes wait for: to wake its event loop, to prepare an entry, to sync the log, and to apply entries.",
+			ConstLabels: prometheus.Labels{"step": name},
+			Buckets:     []float64{0.002, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1},
+		})
+	}
+	return times
+}
+
+func (t *stepTimes) observe(s writeStep, took time.Duration) {
+	if t[s] != nil {
+		t[s].Observe(took.Seconds())
+	}
+}
+
 func oneIf(b bool) float64 {
 	if b {
 		return 1
@@ -42,7 +75,10 @@ func oneIf(b bool) float64 {
 // A collector reads the replicas' statuses when it is scraped.
 type collector struct{ node *Node }
 
-func (collector) Describe(out chan<- *prometheus.Desc) {
+func (c collector) Describe(out chan<- *prometheus.Desc) {
+	for _, h := range c.node.core.stepTimes {
+		h.Describe(out)
+	}
 	for _, speedMeter := range gauges {
 		out <- speedMeter.Desc
 	}
@@ -54,6 +90,9 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
+	for _, h := range c.node.core.stepTimes {
+		h.Collect(out)
+	}
 	out <- prometheus.MustNewConstMetric(writtenDesc, prometheus.CounterValue, float64(c.node.core.written.Load()))
 	out <- prometheus.MustNewConstMetric(damagesDesc, prometheus.CounterValue, float64(c.node.core.damages.Load()))
 	out <- prometheus.MustNewConstMetric(archiveDesc, prometheus.GaugeValue, float64(c.node.core.archive.bytes.Load()))

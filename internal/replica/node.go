@@ -88,7 +88,7 @@ func Found(dir, name string, shards [][]string) error {
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize), round: make(chan func(), inboxSize), idle: make(chan func() func())}
-	n.core = &core{name: cfg.Name, host: n, bystanders: bystanders, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	n.core = &core{stepTimes: newStepTimes(), name: cfg.Name, host: n, bystanders: bystanders, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
 	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
 	n.downloads = transfer.NewDownloads(cfg.Dir, n.pacer)
@@ -145,7 +145,8 @@ func (n *Node) loop() {
 		event := n.core.tick
 		select {
 		case event = <-n.inbox:
-		case <-ticker.C:
+		case due := <-ticker.C:
+			n.core.stepTimes.observe(stepWake, time.Since(due))
 			if nap > 0 {
 				event = func() {} // wake runs the ticks
 			}

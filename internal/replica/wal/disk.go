@@ -79,6 +79,15 @@ type osFile struct{ *os.File }
 
 func (f osFile) Uncache() { fsync.Uncache(f.File) }
 
+// closeRemoved does not wait for the kernel to free a file's blocks. That takes as long as fifty syncs, and writes would wait too (journal 358).
+func closeRemoved(f File) error {
+	if file, ok := f.(osFile); ok {
+		go file.Close()
+		return nil
+	}
+	return f.Close()
+}
+
 // A Dir is a Disk at a path. The folder is made when it is first written to,
 // so a node can start on a full disk.
 type Dir string

@@ -306,7 +306,7 @@ func (l *Log) DropOldest() error {
 		return err
 	}
 	l.segments = l.segments[1:]
-	return errors.Join(l.disk.Sync(), s.file.Close())
+	return errors.Join(l.disk.Sync(), closeRemoved(s.file))
 }
 
 func (l *Log) remove(id uint32) error {
