@@ -97,6 +97,7 @@ type core struct {
 	wokeAt      time.Duration // the end of its last stall
 	starvedTill int           // ticks
 	holdUps     holdUps
+	lateness    time.Duration // see noteLateness
 	stepTimes   stepTimes
 	naps        napper
 	publishedAt atomic.Int64 // the uptime at which the groups last published their status

@@ -45,6 +45,7 @@ type election struct {
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
 	returnAt          map[uint64]int // by heir: the value of led from which it may have the lead back
 	followers         map[uint64]follower
+	sluggishness      sluggishness
 }
 
 func (g *Group) leads() bool {

@@ -46,7 +46,7 @@ func (g *Group) handOver() {
 		return
 	}
 	for _, name := range slices.Concat(g.preferredLeaders, r.voters) {
-		if name == g.core.name && !urgent {
+		if name == g.core.name && !urgent && !g.sluggish() {
 			return
 		}
 		rep := g.recentReport(name)
@@ -60,8 +60,8 @@ func (g *Group) handOver() {
 		if own == rankLagging && !surplus && !g.wouldNotLag(name, rep) {
 			continue
 		}
-		if urgent || g.mayReturnLead(name) {
-			g.logger.Info("handing over the lead", "to", name, "lagging", own == rankLagging)
+		if urgent || g.mayReturnLead(name) && g.isHeir(name) || g.relieves(name, rep) {
+			g.logger.Info("handing over the lead", "to", name, "lagging", own == rankLagging, "sluggish", g.sluggish())
 			g.raft.TransferLeader(idOf(name))
 			// Writes pause during a handover, so a failed one is not repeated at once.
 			g.handOverAt = g.led + silenceTicks + steadyTicks
@@ -79,7 +79,7 @@ func (g *Group) wouldNotLag(name string, r *report) bool {
 // isReady reports whether a leader's follower could answer writes at once. One that is busy would soon hand the lead on again.
 func (g *Group) isReady(name string) bool {
 	r := g.recentReport(name)
-	return r != nil && r.caughtUp && r.rank >= rankCalm && g.keepsUp(name)
+	return r != nil && r.caughtUp && r.rank >= rankCalm && !r.sluggish && g.keepsUp(name)
 }
 
 // watchHeirs is called on each of a leader's ticks. Its heirs are the stores with a better claim to lead.
@@ -92,6 +92,11 @@ func (g *Group) watchHeirs() {
 			g.returnAt[idOf(name)] = g.led + returnTicks(g.shard)
 		}
 	}
+}
+
+func (g *Group) isHeir(name string) bool {
+	own := slices.Index(g.preferredLeaders, g.core.name)
+	return own < 0 || slices.Contains(g.preferredLeaders[:own], name)
 }
 
 func returnTicks(shard int) int { return readyTicks + shard/returnsPerTick%mostReturnTicks }

@@ -146,7 +146,7 @@ func (n *Node) loop() {
 		select {
 		case event = <-n.inbox:
 		case due := <-ticker.C:
-			n.core.stepTimes.observe(stepWake, time.Since(due))
+			n.core.noteLateness(time.Since(due))
 			if nap > 0 {
 				event = func() {} // wake runs the ticks
 			}

@@ -35,6 +35,7 @@ type report struct {
 	clock         time.Duration // the origin of its shardClock
 	syncTime      time.Duration // its store's syncTimes.slow
 	slowestSync   time.Duration // and syncTimes.slowest
+	lateness      time.Duration // its store's; see sluggish.go
 	offspring     births        // see core.offspringOf; only while the replica knows of no leader
 	trace         []byte        // its machine's, for a store that may give up its own; see trace.go
 }
@@ -53,10 +54,11 @@ type summary struct {
 	caughtUp bool
 	hearsAll bool // its links to and from every other holder work
 	current  bool // see Group.isCurrent
+	sluggish bool
 }
 
 func (r *report) flags() []*bool {
-	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.caughtUp, &r.hearsAll, &r.current}
+	return []*bool{&r.lost, &r.gone, &r.leading, &r.sound, &r.caughtUp, &r.hearsAll, &r.current, &r.sluggish}
 }
 
 func (r *report) encode(e *wire.Encoder) {
@@ -84,6 +86,7 @@ func (r *report) encode(e *wire.Encoder) {
 	e.Varint(int64(r.clock))
 	e.Varint(int64(r.syncTime))
 	e.Varint(int64(r.slowestSync))
+	e.Varint(int64(r.lateness))
 	e.Bytes(r.trace)
 	e.Message(r.offspring.message())
 }
@@ -97,6 +100,7 @@ func decodeReport(d *wire.Decoder) *report {
 	r.configuration, r.proposed, r.placement = decodeConfiguration(d), decodeConfiguration(d), d.Uint64()
 	r.listing, r.need, r.writeRate, r.clock = d.Varint(), d.Uvarint(), d.Uvarint(), time.Duration(d.Varint())
 	r.syncTime, r.slowestSync = time.Duration(d.Varint()), time.Duration(d.Varint())
+	r.lateness = time.Duration(d.Varint())
 	r.trace, r.offspring = slices.Clone(d.Bytes()), decodeBirths(d)
 	if r.clock < 0 {
 		d.Fail(fmt.Errorf("%w: a shard's clock is before 1970", wire.ErrMalformed))
@@ -444,6 +448,7 @@ func (g *Group) report() *report {
 	r.summary, r.found, r.knownCommit, r.applied = g.summary(), g.found, later(g.ownCommit(), g.knownCommit), g.applied
 	r.placement, r.need, r.writeRate, r.clock = placementOf(g.wanted), g.need(), uint64(g.writes.perSecond), g.clock.get()
 	r.syncTime, r.slowestSync, r.listing = g.core.syncs.slow, g.core.syncs.slowest, g.core.listing
+	r.lateness = g.core.lateness
 	if l.machineUnfit() {
 		r.applied = 0
 	}
@@ -454,7 +459,7 @@ func (g *Group) summary() summary {
 	h := summary{
 		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lacksEntries(), phase: g.phase,
 		leading: g.leads(), sound: g.sound(), rank: g.rank(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
-		hearsAll: g.hearsAll(), current: g.isCurrent(),
+		hearsAll: g.hearsAll(), current: g.isCurrent(), sluggish: g.sluggish(),
 	}
 	if !g.log.dirty { // a pledge counts once it is saved
 		h.backs = g.log.backs.term

@@ -49,6 +49,7 @@ func (g *Group) fitToLead() bool { return g.rank().fit() }
 // judgeHealth is called on each tick.
 func (g *Group) judgeHealth() {
 	g.measureLag()
+	g.judgeSluggishness()
 	if g.hasGrayFailure() || g.hasSlowDisk() {
 		g.avoidLeadTill = g.core.ticks + avoidLeadTicks
 	}
