@@ -24,8 +24,8 @@ const (
 
 	// A smaller body is not worth the trip, and a larger one would hold up the link.
 	leastHandOffBytes, mostHandOffBytes = 4 << 10, 1 << 20
-	// After each spell the share of requests that are handed off rises or falls by so much. The rest show how this node fares.
-	shareRise, shareFall, mostShare = 0.1, 0.01, 0.8
+	// After each spell the share of requests that are handed off falls by so much, or rises by up to three times so much. The rest show how this node fares.
+	shareRise, shareFall, mostShare = 0.1, 0.01, 0.9
 	// A request is done here after all if its helper has not answered within handOffPatience. That helper then gets none for shunFor.
 	handOffPatience, shunFor = 3 * time.Second, 5 * time.Second
 	// Each report of a peer's strain is waited for so long.
@@ -85,12 +85,12 @@ func (h *handoff) review(own strain) {
 	var helpers []string
 	change := -shareFall
 	for name, s := range h.askPeers(own) {
-		if s.took == 0 || s.coreWait+s.coreWait/3 >= own.coreWait || own.isQuickerThan(s) {
+		if s.took <= 0 || s.coreWait+s.coreWait/3 >= own.coreWait || own.isQuickerThan(s) {
 			continue
 		}
 		helpers = append(helpers, name)
 		if s.hasFarMoreRoomThan(own) && s.isQuickerThan(own) {
-			change = shareRise
+			change = max(change, shareRise*float64(min(own.took/s.took, 3)))
 		}
 	}
 	h.mu.Lock()
@@ -236,7 +236,7 @@ func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, handedOff: true})
+	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header})
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

@@ -163,7 +163,7 @@ func (n *strainedNode) handedOff(outcome string) int {
 // strain returns once the slow node hands most of its requests off.
 func (p *pair) strain(t *testing.T) {
 	p.slow.coreWait.Store(int64(10 * time.Millisecond))
-	p.slow.router.handoff.share = mostShare // which spares the time that it takes to rise
+	p.slow.router.handoff.share = 0.8 // which spares the time that it takes to rise
 	p.run(t, 3*time.Second, p.slow, p.helper)
 	require.NotZero(t, p.slow.handedOff("answered"))
 }
@@ -275,5 +275,20 @@ func TestWritesAreStarvedOnlyIfTheyAreSlowForWantOfCores(t *testing.T) {
 		p.slow.coreWait.Store(int64(20 * longCoreWait))
 		p.run(t, 3*time.Second, p.slow)
 		require.NotZero(t, p.slow.starvation.Load())
+	})
+}
+
+func TestANodeThatStandsStillHandsOffBeforeAnyOfItsRequestsEnds(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := startPair(t, func(*Config) {})
+		p.slow.coreWait.Store(int64(10 * time.Millisecond))
+		p.slow.cutOff.Store(true)
+		answered := make(chan int, 1)
+		time.AfterFunc(6*time.Second, func() {
+			answered <- p.slow.handedOff("answered")
+			p.slow.cutOff.Store(false)
+		})
+		p.run(t, 6*time.Second, p.slow, p.helper)
+		require.NotZero(t, <-answered)
 	})
 }

@@ -131,19 +131,22 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 // An arrival is a request whose body has yet to be read.
 type arrival struct {
 	protocol
-	body      io.Reader
-	bytes     int64 // of the body, if that is known
-	tenant    tenant.Scope
-	address   string // of the sender
-	backfill  bool
-	handedOff bool // by another query node
-	account   *budget.Account
-	header    http.Header // of the reply
+	body     io.Reader
+	bytes    int64 // of the body, if its sender has told this node
+	tenant   tenant.Scope
+	address  string // of the sender
+	backfill bool
+	account  *budget.Account
+	header   http.Header // of the reply
 }
 
 // take decodes a request, and has its shards store the samples.
 func (r *Router) take(in arrival) (status int, err error) {
 	began := time.Now()
+	if in.bytes >= leastHandOffBytes && !in.backfill && r.strain.coreWaits != nil {
+		r.noteStrain(1)
+		defer r.noteStrain(-1)
+	}
 	var samples *request
 	err = in.read(in.body, in.account, func() *decoder {
 		samples = newRequest(r.splits.Layout(), in.account)
@@ -165,11 +168,11 @@ func (r *Router) take(in arrival) (status int, err error) {
 	} else {
 		err = r.deliverWithinLimits(in.header, samples)
 	}
+	if !in.backfill && !samples.flow.backlog {
+		r.strain.noteTimely(time.Since(began))
+	}
 	if err != nil {
 		return http.StatusServiceUnavailable, err
-	}
-	if !in.handedOff {
-		r.noteStrain(samples, time.Since(began))
 	}
 	r.report(in.header, samples)
 	if samples.resend != nil {

@@ -13,7 +13,7 @@ const (
 	slowWrite, longCoreWait = 500 * time.Millisecond, 5 * time.Millisecond
 )
 
-// A strain is how senders' timely requests have lately fared on one query node.
+// A strain is how senders' requests have lately fared on one query node.
 //
 // A request goes through Go's run queue dozens of times, and that queue knows no priorities. Most senders use
 // all query nodes in turn, with a bounded number of requests in flight. So one node that is short of cores soon holds
@@ -39,27 +39,41 @@ func CoreWaits() (count uint64, total time.Duration) {
 type strainMeter struct {
 	coreWaits func() (uint64, time.Duration)
 
-	mu    sync.Mutex
-	last  strain
-	spell spell
+	mu       sync.Mutex
+	last     strain
+	spell    spell
+	underWay int // requests
+	notedAt  time.Time
 }
 
 type spell struct {
-	began         time.Time
-	waits         uint64        // before it began
-	waited        time.Duration // likewise
-	requests      int
-	took, slowest time.Duration
+	began  time.Time
+	waits  uint64        // before it began
+	waited time.Duration // likewise
+	events int           // two for each request
+	took   time.Duration // the time that all requests have spent in it. So those that are stuck count at once
+	slow   bool          // a timely request that ended in it took over slowWrite
 }
 
-// note counts a request. If that ends a spell, it also reports whether writes were starved in it.
-func (m *strainMeter) note(took time.Duration) (ended, starved bool) {
+// noteTimely follows a request of timely samples.
+func (m *strainMeter) noteTimely(took time.Duration) {
+	if took > slowWrite {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.spell.slow = true
+	}
+}
+
+// note changes the number of requests that are under way. If that ends a spell, it also reports whether writes were starved in it.
+func (m *strainMeter) note(change int) (ended, starved bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.spell.requests++
-	m.spell.took, m.spell.slowest = m.spell.took+took, max(m.spell.slowest, took)
-	s, now := m.spell, time.Now()
-	if s.requests < spellRequests || now.Sub(s.began) < shortestSpell {
+	now := time.Now()
+	m.spell.events++
+	m.spell.took += time.Duration(m.underWay) * now.Sub(m.notedAt)
+	m.underWay, m.notedAt = m.underWay+change, now
+	s := m.spell
+	if s.events < 2*spellRequests || now.Sub(s.began) < shortestSpell {
 		return false, false
 	}
 	waits, waited := m.coreWaits()
@@ -68,12 +82,12 @@ func (m *strainMeter) note(took time.Duration) (ended, starved bool) {
 		m.last = strain{}
 		return false, false
 	}
-	found := strain{s.took / time.Duration(s.requests), (waited - s.waited) / time.Duration(max(waits-s.waits, 1))}
+	found := strain{max(2*s.took/time.Duration(s.events), 1), (waited - s.waited) / time.Duration(max(waits-s.waits, 1))}
 	if m.last.took == 0 {
 		m.last = found
 	}
 	m.last = strain{(m.last.took + found.took) / 2, (m.last.coreWait + found.coreWait) / 2}
-	return true, s.slowest > slowWrite && found.coreWait > longCoreWait
+	return true, s.slow && found.coreWait > longCoreWait
 }
 
 func (m *strainMeter) current() strain {
@@ -85,12 +99,9 @@ func (m *strainMeter) current() strain {
 	return m.last
 }
 
-// noteStrain follows a request that a sender has brought to this node, and that its shards have answered.
-func (r *Router) noteStrain(samples *request, took time.Duration) {
-	if r.strain.coreWaits == nil || samples.backfill || samples.flow.backlog || len(samples.samples) < bulkSamples {
-		return
-	}
-	ended, starved := r.strain.note(took)
+// noteStrain is told that a sender's batch has come to this node, or with -1 that it has been answered.
+func (r *Router) noteStrain(change int) {
+	ended, starved := r.strain.note(change)
 	if starved && r.starved != nil {
 		r.starved()
 	}

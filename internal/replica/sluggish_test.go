@@ -60,8 +60,8 @@ func TestLatenessAloneSeldomChangesTheLeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
-		w.requireHealthy(time.Second)
-		a := w.store("a")
+			w.requireHealthy(time.Second)
+			a := w.store("a")
 			term := a.process.group(0).log.term
 			w.wakeLate(cmp.Or(c.writeRate, 2*leastWriteRate), func(s *store) time.Duration { return c.late(w, s == a, s.status(0).Leader) })
 			w.run(2 * time.Minute)
