@@ -145,6 +145,7 @@ func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 }
 
 func (g *gather) end() {
+	g.usual[g.job.Ticket.Class].note(g.halfway)
 	g.settleCredits()
 	g.noteLags()
 	defer g.cancel()

@@ -3,6 +3,7 @@ package scatter
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -46,6 +47,23 @@ func (c Class) overdueAfter() time.Duration {
 		return 5 * time.Second
 	}
 	return 2 * time.Second
+}
+
+// A usual is a moving average of the time in which a class's jobs have half of their shards.
+type usual struct{ halfway atomic.Int64 }
+
+// note may lose one of two jobs that end at once.
+func (u *usual) note(halfway time.Duration) {
+	const jobs = 16
+	if old := u.halfway.Load(); halfway > 0 {
+		u.halfway.Store(old + (int64(min(halfway, rarestCheck))-old)/jobs)
+	}
+}
+
+// firstPing returns the age at which a job begins to ping the stores that it waits for. To ping all that take their usual
+// time would double the messages of just those nodes that are slow for want of cores.
+func (u *usual) firstPing() time.Duration {
+	return min(2*time.Duration(u.halfway.Load()), rarestCheck)
 }
 
 // A credit pays for hedges. It is a token bucket, in shards, that starts full. Its last tokens pay for
@@ -102,11 +120,15 @@ const (
 func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 	now := time.Now()
 	again = min(max(now.Sub(g.started)/checkShare, checkEvery), rarestCheck)
+	pings := now.Sub(g.started) >= g.usual[g.job.Ticket.Class].firstPing()
 	for _, a := range g.attempts {
 		if a.over {
 			continue
 		}
-		health := a.store.Probe()
+		health := a.store.Health()
+		if pings || health > transport.Prompt {
+			health = a.store.Probe()
+		}
 		a.silent, a.givenUp = health >= transport.Silent, health >= giveUp
 		if a.silent {
 			again = checkEvery

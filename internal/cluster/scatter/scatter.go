@@ -95,6 +95,7 @@ type Scatterer struct {
 	lagCredit      credit
 	overdueCredits [Classes]credit
 	batchers       [Classes]batcher
+	usual          [Classes]usual
 	routing        atomic.Pointer[routing] // of the last view
 	asked          *prometheus.CounterVec
 	skipped        prometheus.Counter
