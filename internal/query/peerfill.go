@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -78,6 +79,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	e.Varint(q.oldestShown())
 	e.Uint64(q.read.View.Histories)
 	e.Varint(int64(max(time.Until(q.read.Request.Deadline), 0)))
+	e.Int(q.node.queue.CoreWaiters())
 	asked := monotonic.Now()
 	ctx, stop := q.whileWanted(ctx)
 	defer stop()
@@ -130,11 +132,30 @@ func (n *Node) hasRoomThatOwnerLacks(owner *transport.Peer) bool {
 	return owner.Onward() != transport.Clear && n.hasClearLinks(owner) && !n.queue.PressedWithin(admit.OverloadMemory)
 }
 
+// errLeftToAsker has no kind, as errLeftToOwner has none.
+var errLeftToAsker = errors.New("the node that asked has more cores to spare for these shared rows")
+
+// unlessBusierThan returns an owner's root.Sources.AwaitCore, given how many wait for the cores of the node that asks.
+// All queries of a crowd have one owner, so that the stores send their rows once. But each is then evaluated over those rows,
+// which can take more cores than one node has. So an owner gives back what the other node would begin sooner.
+func (n *Node) unlessBusierThan(coreWaiters int, await func(context.Context) (func(), error)) func(context.Context) (func(), error) {
+	const margin = 8 // Fewer come and go with one dashboard's panels.
+	var begun atomic.Bool
+	return func(ctx context.Context) (func(), error) {
+		if !begun.Load() && n.queue.CoreWaiters() >= coreWaiters+margin {
+			return nil, errLeftToAsker
+		}
+		begun.Store(true)
+		return await(ctx)
+	}
+}
+
 // serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.
 func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	d := wire.NewDecoder(body)
 	request, g, oldestShown, histories := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
 	timeLeft := time.Duration(d.Varint()) // of the client that asked first; 0 for no limit
+	coreWaiters := d.Int()
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
@@ -158,7 +179,7 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 		q.read.Request.Deadline = time.Now().Add(timeLeft)
 	}
 	from := q.sources()
-	from.Reader.Refreshing = true
+	from.Reader.Refreshing, from.AwaitCore = true, n.unlessBusierThan(coreWaiters, from.AwaitCore)
 	part, err := root.QueryPart(ctx, p, g, from, account)
 	q.read.Request.Gone.Store(err != nil)
 	if err != nil || part.Table == nil {

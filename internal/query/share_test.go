@@ -3,16 +3,20 @@ package query
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // Every query has a filter of its own, while new series come at late times.
@@ -59,5 +63,36 @@ func TestNewFiltersAreFreshAndOfOneStateOnBusyNodes(t *testing.T) {
 		}
 		all.Wait()
 		assert.Greater(t, shared.Load(), filters.Load()/10, "too few queries share rows")
+	})
+}
+
+func TestAnOwnerThatIsShortOfCoresGivesACrowdsQueriesBack(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		_, nodes := startPairOn(t, new(transporttest.Throttle), nil)
+		time.Sleep(5 * time.Second)
+		end, filters := time.Now().Truncate(time.Second).UnixMilli(), 0
+		ask := func(n *Node) (fromOwner bool) {
+			filters++
+			result, err := n.Query(t.Context(), Request{Text: fmt.Sprintf(`avg(m{n!="-%d"})`, filters), Start: end - 500_000, End: end, Step: 1000}, nil)
+			require.NoError(t, err)
+			require.Equal(t, 1.0, result.Table.Rows[0].Floats[500])
+			return slices.ContainsFunc(result.Stats.Stages, func(s dispatch.Stage) bool { return s.Fragments == 0 })
+		}
+		other, owner := nodes[0], nodes[1]
+		if !ask(other) {
+			other, owner = owner, other
+		}
+		for range 2 * leastSharers {
+			require.True(t, ask(other))
+		}
+
+		for range 50 * runtime.GOMAXPROCS(0) { // each of which keeps a core for as long as it may
+			go owner.AwaitCore(t.Context(), Options{})
+		}
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		require.False(t, ask(other))
+		require.Less(t, time.Since(began), 200*time.Millisecond)
 	})
 }

@@ -32,7 +32,7 @@ const (
 	// A panel is forgotten if nobody has asked for it for standsFor, and all are once the node has not been busy for busyFor.
 	standsFor, busyFor = 10 * time.Minute, 10 * time.Second
 	// Nothing is renewed while other work has been held up within the last roomFor.
-	roomFor = 2 * time.Second
+	roomFor = 5 * time.Second
 
 	sweepEvery = 500 * time.Millisecond
 	// A new step is left alone for settleTime, in which most senders finish writing into it.

@@ -14,6 +14,13 @@ var sharingFlaws = map[string]struct {
 	"a result is newer than its census": {"TestANewSeriesShowsInTimeOnAShardThatWasSkipped", "query", edit{"query/root/census.go", "read.Add(version)", "_ = version"}},
 	"a census misses later writes":      {"TestSkippingShardsChangesNoByte", "query/root", edit{"query/cache/cache.go", "key, g); ok {\n		return", "key, g); ok || n.old != nil {\n		return"}},
 	"subtotals are rounded":             {"TestSubtotalsAreNotRounded", "query/root", edit{"promql/partial/terms.go", "if slices.ContainsFunc(low,", "if false && slices.ContainsFunc(low,"}},
+
+	"renewals come too late":      {"TestNobodyWaitsForAStandingPanel", "query", edit{"query/standing.go", "lacks > 0 &&", "lacks > 1 &&"}},
+	"renewals cost nothing":       {"TestRenewalsArePaidForByRequests", "query", edit{"query/standing.go", "p.renewals--", "_ = p"}},
+	"an owner keeps every query":  {"TestAnOwnerThatIsShortOfCoresGivesACrowdsQueriesBack", "query", edit{"query/peerfill.go", "if !begun.Load() &&", "if false &&"}},
+	"mergers choose the replicas": {"TestMergersAskTheReplicasThatTheQueryNodeChose", "cluster/scatter", edit{"cluster/scatter/merge.go", "store); i > 0 {", "store); i > 9 {"}},
+	"a merger forgets a store":    {"TestAMergerGoesBackToAStoreThatItHadLost", "cluster/scatter", edit{"cluster/scatter/merge.go", "r.stores[0].Probe()", "_ = r"}},
+	"all stores are pinged":       {"TestStoresThatAllTakeTheirUsualTimeAreNotPinged", "cluster/scatter", edit{"cluster/scatter/hedge.go", "2*time.Duration(u.halfway.Load())", "0"}},
 }
 
 func TestFlawsInSharedReadsAreCaught(t *testing.T) {

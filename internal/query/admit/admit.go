@@ -258,6 +258,13 @@ func (q *Queue) AwaitCore(ctx context.Context, tenants tenant.Scope, client stri
 	}, nil
 }
 
+// CoreWaiters returns how many wait in AwaitCore.
+func (q *Queue) CoreWaiters() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.lanes[replyLane].waiting)
+}
+
 func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (done func(), _ error) {
 	g, err := q.await(ctx, l, r, weight)
 	if err != nil {
