@@ -32,6 +32,8 @@ type piece struct {
 	ended   map[uint64]int64 // see ha.Claim
 	scrapes []scrape         // in order, once all samples are in
 	split   [][]byte         // names of labels by which the deciding shard wants it divided
+	// mostInPart bounds the series of each part, if the piece is divided because its samples fit no parcel.
+	mostInPart int
 
 	// See ha.Ruling.
 	contested, fromRules bool
@@ -85,7 +87,7 @@ func (r *request) cut() (pieces []*piece) {
 				series.kind, series.family = ruleSeries, 0
 			}
 			k := key{series.sender, series.family + whole.partOf(r.at(series.key))}
-			if p = byKey[k]; p == nil || len(p.hashes) == mostInPiece {
+			if p = byKey[k]; p == nil || len(p.hashes) == mostInPiece || whole != nil && len(p.hashes) >= cmp.Or(whole.mostInPart, mostInPiece) {
 				p = &piece{sender: series.sender, kind: series.kind}
 				byKey[k], pieces = p, append(pieces, p)
 			}

@@ -27,6 +27,7 @@ type cluster struct {
 	t      *testing.T
 	router *Router
 	pool   *budget.Pool
+	adjust func(*Router) // unless nil, it is given each new router
 }
 
 func startCluster(t *testing.T) *cluster {
@@ -41,6 +42,9 @@ func (c cluster) withRouter() *cluster {
 		Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool,
 		HA: defaultHALabels, Logger: slog.New(slog.DiscardHandler),
 	})
+	if c.adjust != nil {
+		c.adjust(c.router)
+	}
 	t.Cleanup(func() {
 		c.Heal()
 		c.router.Close()

@@ -41,6 +41,12 @@ func (f fleet) write(sender string, at int64, value float64, series ...string) {
 }
 
 func (f fleet) writeNow(sender string, at int64, value float64, series ...string) {
+	for f.offer(sender, at, value, series...) == http.StatusServiceUnavailable {
+		f.wait(second)
+	}
+}
+
+func (f fleet) offer(sender string, at int64, value float64, series ...string) (status int) {
 	var request []prompb.TimeSeries
 	for _, s := range series {
 		request = append(request, prompb.TimeSeries{
@@ -48,9 +54,7 @@ func (f fleet) writeNow(sender string, at int64, value float64, series ...string
 			Samples: []prompb.Sample{{Timestamp: f.start + at*second, Value: value}},
 		})
 	}
-	for f.send(request) == http.StatusServiceUnavailable {
-		f.wait(second)
-	}
+	return f.send(request)
 }
 
 func (f fleet) history(series string) history { return f.samples[fleetLabels(series).String()] }

@@ -61,8 +61,10 @@ func TestAnUnrelatedSendersBacklogIsStoredBesideALargeTarget(t *testing.T) {
 		t.Run(fmt.Sprint("up=", withUp), func(t *testing.T) {
 			s, target, _ := scrapedByA(t, 400, withUp)
 			for at := int64(7); at < 600; at += 15 {
-				require.True(t, s.scrape("c", target, at, "other"), "at %d", at)
+				require.True(t, s.scrape("c", target, at, "other") || at < 45, "at %d", at) // The first wait in parcels.
 			}
+			s.wait(second)
+			require.Len(t, s.stored()["other@"+target], 40)
 		})
 	}
 }

@@ -23,7 +23,7 @@ const (
 	packed
 )
 
-// pack gives each piece that was asked for them its samples that no other target has taken, unless those are too many.
+// pack gives each piece that was asked for them its samples that no other target has taken. If those are too many, the piece is to be divided.
 func (r *request) pack(pieces []*piece) error {
 	if !slices.ContainsFunc(pieces, func(p *piece) bool { return p.packing == toPack }) {
 		return nil
@@ -40,6 +40,9 @@ func (r *request) pack(pieces []*piece) error {
 		}
 		if p.samples = appendBytesField(p.samples, v1Series, series); len(p.samples) > ha.MostParcelBytes {
 			p.samples, p.packing = nil, packed
+			if len(p.hashes) > 1 {
+				p.split, p.mostInPart = [][]byte{}, (len(p.hashes)+3)/4
+			}
 		}
 	}
 	for _, p := range pieces {

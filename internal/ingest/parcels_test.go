@@ -2,11 +2,13 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
 	"github.com/stretchr/testify/require"
@@ -174,4 +176,43 @@ func TestSamplesThatAreSetAsideOutliveTheirNodes(t *testing.T) {
 		require.Equal(t, history{{start + 2*second, reading{sender: "c", readAt: 1}.value()}}, stored["own@"+exporter+"/2"])
 		require.Len(t, stored, 6)
 	})
+}
+
+// The standby's first request has nothing that its twin has. It sends the next only after an answer, and some seconds later.
+func TestAStandbyThatFirstSendsOnlyVersionsCountsOnce(t *testing.T) {
+	const up, x, scraped, ruled = "up job=node instance=1", "x job=node instance=1", "state job=node instance=1 v=", "ALERTS alertname=Slow state="
+	large := numbered(scraped+"b%d text="+strings.Repeat("x", 200), 5000)
+	for name, c := range map[string]struct {
+		held  []string
+		first [][]string
+	}{
+		"beside an up":       {[]string{up, x, scraped + "a"}, [][]string{{scraped + "b"}, {up, x}}},
+		"without an up":      {[]string{x, scraped + "a"}, [][]string{{scraped + "b"}, {x}}},
+		"of a rule":          {[]string{up, ruled + "firing"}, [][]string{{ruled + "pending"}, {up}}},
+		"after a new target": {[]string{up, ruled + "firing"}, [][]string{{"up job=node instance=new"}, {ruled + "pending"}, {up}}},
+		"of over a megabyte": {[]string{up, x, scraped + "a text=x"}, [][]string{append(large, x), {up}}},
+	} {
+		for _, interval := range []int64{15, 60} {
+			t.Run(fmt.Sprint(name, ",", interval, "s"), func(t *testing.T) {
+				f, requests, next := newFleet(t), c.first, int64(607)
+				for now := range int64(900) {
+					if now%interval == 0 {
+						f.write("a", now, 1, c.held...)
+					}
+					if now >= next && now%3 == 0 && f.offer("b", next, 2, requests[0]...) != http.StatusServiceUnavailable {
+						if requests = requests[1:]; len(requests) == 0 {
+							requests, next = [][]string{c.held}, next+interval
+						}
+					}
+					if now == 610+interval && !slices.Contains(c.held, up) {
+						f.offer("b", 607+interval, math.Float64frombits(value.StaleNaN), scraped+"b")
+					}
+					f.wait(second)
+				}
+				require.Greater(t, next, int64(850))
+				delete(f.samples, fleetLabels("up job=node instance=new").String())
+				require.Equal(t, len(c.held), len(f.stored()))
+			})
+		}
+	}
 }

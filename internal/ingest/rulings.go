@@ -90,11 +90,13 @@ func (r *request) settle(call leaderCall) error {
 		if err := byOwner(r.layout, pieces, groupHash, func(to owner, own []*piece) error { return r.petition(to, own, call) }); err != nil {
 			return err
 		}
-		splits := slices.ContainsFunc(pieces, func(p *piece) bool { return p.split != nil })
-		pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return p.probe == nil && p.packing != toPack || p.split != nil })
+		pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return p.probe == nil && p.packing != toPack && p.split == nil })
 		if err := r.pack(pieces); err != nil {
 			return err
 		}
+		isSplit := func(p *piece) bool { return p.split != nil }
+		splits := slices.ContainsFunc(pieces, isSplit)
+		pieces = slices.DeleteFunc(pieces, isSplit)
 		if err := r.probe(pieces, call); err != nil {
 			return err
 		}

@@ -403,8 +403,12 @@ func TestUnrelatedSendersWithOneInstanceAreBothStored(t *testing.T) {
 	s := newScene(t)
 	for at := int64(0); at < 300; at += 15 {
 		require.True(t, s.scrape("a", bare+"/0", at, "x1", "x2"))
-		require.True(t, s.scrape("c", bare+"/0", at+1, "x3", "x4"))
+		require.True(t, s.scrape("c", bare+"/0", at+1, "x3", "x4") || at < 45) // The first wait in parcels.
 		require.False(t, s.scrape("d", bare+"/0", at+2, "x3", "x4"))
+	}
+	for _, name := range []string{"x3@" + bare + "/0", "x4@" + bare + "/0"} {
+		require.Len(t, s.stored()[name], 20)
+		require.Equal(t, []string{"c:1-286"}, s.turns(name))
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // A realStage is three real stores behind two query nodes, which take requests in turn.
@@ -17,6 +19,7 @@ type realStage struct {
 	*cluster
 	nodes    [2]*cluster
 	requests int
+	shown    tenant.Scope
 }
 
 func newRealStage(t *testing.T) *realStage {
@@ -41,17 +44,20 @@ func (s *realStage) send(series []prompb.TimeSeries) int {
 
 func (s *realStage) stored() map[string]history {
 	all := map[string]history{}
-	for id := range s.Layout.Shards {
-		querier, err := s.leaderOf(id).Shard(id).Samples().Querier(math.MinInt64, math.MaxInt64)
+	for shard := range s.Layout.Shards {
+		view := s.leaderOf(shard).Shard(shard).Samples().View()
+		defer view.Close()
+		view.ShowTo(s.shown)
+		ids, err := view.Select([]*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "job", "")}, 0, nil)
 		require.NoError(s.t, err)
-		for set := querier.Select(s.t.Context(), false, nil, labels.MustNewMatcher(labels.MatchNotEqual, "job", "")); set.Next(); {
-			name := nameOf(set.At().Labels())
-			for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
+		for _, id := range ids {
+			series := view.Series(id, math.MinInt64, math.MaxInt64)
+			name := nameOf(series.Labels())
+			for it := series.Iterator(nil); it.Next() != chunkenc.ValNone; {
 				at, f := it.At()
 				all[name] = append(all[name], timedValue{at, f})
 			}
 		}
-		require.NoError(s.t, querier.Close())
 	}
 	return all
 }

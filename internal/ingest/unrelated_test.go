@@ -8,8 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // In this file, labels put senders into one group that are no pair.
@@ -65,8 +63,8 @@ func TestShardsThatShareSomeResultsOfARuleKeepTheOthers(t *testing.T) {
 	}
 }
 
-// Both scrape themselves at one address. A pair sends the same if each of its senders also reaches a target that the other does not.
-func TestKnownUnrelatedSendersThatShareAnUpKeepTheResultsOfTheirRules(t *testing.T) {
+// Both scrape themselves at one address.
+func TestUnrelatedSendersThatShareAnUpKeepTheResultsOfTheirRules(t *testing.T) {
 	f := newFleet(t)
 	for at := int64(0); at < 300; at += 15 {
 		for _, sender := range []string{"a", "c"} {
@@ -74,8 +72,7 @@ func TestKnownUnrelatedSendersThatShareAnUpKeepTheResultsOfTheirRules(t *testing
 		}
 	}
 	f.requireAll(20, 1, "up job=node instance=a", "ns:cpu:sum job=node ns=a")
-	require.GreaterOrEqual(t, len(f.history("up job=node instance=c")), 18)
-	known.Bug(t, "IX4", func(t known.T) { require.Len(t, f.history("ns:cpu:sum job=node ns=c"), 20) })
+	f.requireAll(20, 1, "up job=node instance=c", "ns:cpu:sum job=node ns=c", "up job=prometheus instance=localhost")
 }
 
 func TestAnUnrelatedSenderIsNoTwinAfterAPause(t *testing.T) {
@@ -145,7 +142,7 @@ func TestASiteIsNotRuledByAnothersUp(t *testing.T) {
 				}
 				f.wait(minute)
 				f.requireAll(40, 1, inTarget(c.east)...)
-				f.requireAll(map[int64]int{0: 40, 150: 28}[westFrom], 3, inTarget(c.west)...) // A known standby waits two scrapes at a new target.
+				f.requireAll(map[int64]int{0: 40, 150: 30}[westFrom], 3, inTarget(c.west)...)
 			})
 		}
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
-// A scraper is a real Prometheus that scrapes one target every second, and writes to a cluster.
+// A scraper is a real Prometheus that scrapes every second, and writes to a cluster.
 type scraper struct {
 	harness.Client
 	*launch.Process
@@ -30,12 +30,16 @@ type scraper struct {
 }
 
 func startScraper(t *testing.T, target, externalLabels, url string) *scraper {
+	return startScraperOf(t, fmt.Sprintf("{targets: [%s]}", target), externalLabels, url)
+}
+
+func startScraperOf(t *testing.T, staticConfigs, externalLabels, url string) *scraper {
 	addr := harness.FreeAddress(t)
 	settings := file(t, `
 global: {scrape_interval: 1s, external_labels: {%s}}
-scrape_configs: [{job_name: shop, static_configs: [{targets: [%s]}]}]
+scrape_configs: [{job_name: shop, static_configs: [%s]}]
 remote_write: [{url: %s/api/v1/write, queue_config: {batch_send_deadline: 1s}}]
-`, externalLabels, target, url)
+`, externalLabels, staticConfigs, url)
 	argv := []string{harness.Need(t, "prometheus"), "--config.file", settings, "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr}
 	return &scraper{harness.NewClient(t, "http://"+addr), harness.Start(t, argv...), argv}
 }
@@ -130,6 +134,37 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 		}
 	}
 	require.NotRegexp(t, `(?m)^prometheus_remote_storage_\w+_(failed|dropped)_total\S* [^0]`, second.Get("/metrics").OK().Body)
+}
+
+// Two sites are one group. Each has a target of its own, and an exporter with the same address as the other's.
+func TestUnrelatedPrometheusServersThatShareAnUp(t *testing.T) {
+	t.Parallel()
+	harness.Need(t, "prometheus")
+	c, sites := small(t), map[string]*scraper{}
+	for _, site := range []string{"east", "west"} {
+		local := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, "memory_bytes 1\ndisk_bytes{device=%q} 2\n", site)
+		}))
+		t.Cleanup(local.Close)
+		targets := fmt.Sprintf(`{targets: [%s], labels: {instance: "localhost:9100"}}, {targets: [%s], labels: {instance: %s}}`, local.Listener.Addr(), startCounters(t), site)
+		sites[site] = startScraperOf(t, targets, "cluster: shop, __replica__: "+site, c.URL)
+	}
+	awaitValue(t, c.Client, "count(count_over_time(disk_bytes[1h]) > 30)", 2)
+	end := time.Now()
+	for site, server := range sites {
+		for _, own := range []string{`disk_bytes{device=%q}[1h]`, `up{instance=%q}[1h]`, `work_total{instance=%q, worker="0"}[1h]`} {
+			harness.Eventually(t, func() error {
+				query := fmt.Sprintf(own, site)
+				scraped, stored := server.Query(query, end).Matrix(), c.Strong().Query(query, end).Matrix()
+				if len(stored) != 1 || !slices.Equal(scraped[0].Values, stored[0].Values) {
+					return fmt.Errorf("%s is %v, and in its sender %v", query, stored, scraped)
+				}
+				return nil
+			})
+		}
+		require.Contains(t, c.Get("/metrics").Body, fmt.Sprintf(`fanout_ingest_ha_sender_collides{group="shop",sender=%q} 1`, site))
+	}
+	require.LessOrEqual(t, float64(c.Query("count_over_time(memory_bytes[20s])", end).Vector()[0].Value), 21.0)
 }
 
 func TestHAGroupsAreListed(t *testing.T) {

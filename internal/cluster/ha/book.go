@@ -38,7 +38,7 @@ type Book struct {
 	// These follow from the state.
 	joined map[uint64]int64 // by group, the stamp at which its newest sender joined
 	bytes  int64
-	busy   map[uint64]*Family // those with a sweep, a doubt or a parcel
+	busy   map[uint64]*Family // those with a sweep, a doubt or any parcel
 }
 
 // Now describes the log entry that is being applied.
@@ -89,6 +89,9 @@ func (b *Book) Advance(now Now) {
 	b.now, b.state.Stamp = now, now.Stamp
 	if last != 0 && last < now.Stamp-outageAfter || now.Writable != 0 && now.Writable < now.Stamp-outageAfter {
 		b.state.Outage = now.Stamp
+	}
+	if now.Stamp/compareEvery > last/compareEvery {
+		b.compare(now.Stamp/minute > last/minute)
 	}
 	if now.Stamp/second > last/second && !b.recovering() {
 		b.settleDoubts()
@@ -184,7 +187,8 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 		return nil, nil
 	}
 	ruling = p.newRuling(tg)
-	isNews := c.Up || !tg.HasUp || len(unlisted) > 0
+	watched := h.isWatched(home)
+	isNews := c.Up || !tg.HasUp || len(unlisted) > 0 || watched
 	for i := range c.Times {
 		t, health := h.scrapeOf(tg, m, c, i)
 		verdict := tg.ruled(m, t, health)
@@ -197,8 +201,14 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 		ruling.Verdicts[i] = verdict
 		isNews = isNews || t > m.run(health).Through || m.extendsTrail(t)
 	}
+	if series := p.doubted(ruling.Verdicts); tg == home && len(series) > 0 {
+		if c.Packed {
+			return nil, nil
+		}
+		return c.askToPack(series), nil
+	}
 	switch {
-	case len(p.rivals) > 0 && isNews: // It is placed again when it is logged, which takes all of its series.
+	case len(p.rivals) > 0 && isNews || watched: // It is placed again when it is logged, which takes all of its series.
 		note = c.note(hash, home, c.Series)
 	case isNews:
 		note = c.note(hash, home, unlisted)
@@ -238,6 +248,7 @@ func (b *Book) forget() {
 		}
 		for _, tg := range f.Targets {
 			tg.Census.prune(b.now.Seal)
+			b.unwatch(tg)
 			if tg.HasUp && len(f.Targets) == 1 {
 				tg.Census = nil
 			}
@@ -268,7 +279,7 @@ func (b *Book) recount() {
 // account takes in the changes to a family that had so many bytes.
 func (b *Book) account(hash uint64, f *Family, had int64) {
 	b.bytes += f.bytes() - had
-	if len(f.Released) > 0 || slices.ContainsFunc(f.Targets, func(tg *Target) bool { return tg.Doubt != 0 || len(tg.Sweeps)+len(tg.Parcels) > 0 }) {
+	if len(f.Released) > 0 || slices.ContainsFunc(f.Targets, func(tg *Target) bool { return tg.Doubt != 0 || len(tg.Sweeps)+len(tg.Parcels)+len(tg.Doubted) > 0 }) {
 		b.busy[hash] = f
 	} else {
 		delete(b.busy, hash)
@@ -276,7 +287,7 @@ func (b *Book) account(hash uint64, f *Family, had int64) {
 }
 
 // What each part of a book takes in bytes, with its copies while a checkpoint is cut.
-const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3072, 288, 384, 560, 160, 3
+const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3584, 288, 448, 576, 160, 3
 
 func (f *Family) bytes() int64 {
 	n := familyBytes + copies*len(f.Key) + bytesOf(f.Released)
@@ -285,9 +296,9 @@ func (f *Family) bytes() int64 {
 	}
 	for _, tg := range f.Targets {
 		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)) + tg.Census.bytes() + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
-		n += bytesOf(tg.Parcels)
+		n += bytesOf(tg.Parcels) + bytesOf(tg.Doubted)
 		for _, m := range tg.Members {
-			n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred))
+			n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred)) + m.Sent.bytes()
 		}
 	}
 	return int64(n)

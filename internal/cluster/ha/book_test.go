@@ -43,6 +43,7 @@ func upOf(target int, times ...int64) *Claim {
 		Family: key("instance", fmt.Sprintf("10.1.%d.%d:9100", target/256, target%256), "job", "node-exporter", "prometheus", "monitoring/k8s"),
 		Labels: key("container", "exporter", "endpoint", "https", "namespace", "monitoring", "pod", fmt.Sprint("node-exporter-", target)),
 		Up:     true, Times: times, Healths: slices.Repeat([]Health{Health_ALIVE}, len(times)), Witnesses: make([]uint64, len(times)),
+		Packed: true, // without samples, so that each ruling has its verdicts at once
 	}
 }
 

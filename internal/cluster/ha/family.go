@@ -65,12 +65,12 @@ func (h *hearing) homes(f *Family, c *Claim) []*Target {
 	} else if up = f.nearestUp(c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
 		upLabels = up.Labels
 	} else {
-		return h.homesWithoutUp(f, c)
+		return h.withoutStrangers(h.homesWithoutUp(f, c))
 	}
 	// The other series of a first scrape may have come before their up.
-	return f.targets(func(tg *Target) bool {
+	return h.withoutStrangers(f.targets(func(tg *Target) bool {
 		return tg == up || !tg.HasUp && h.isOwn(tg, c) && h.fits(f, upLabels, tg.Labels, nil)
-	})
+	}))
 }
 
 // homesWithoutUp is homes for a claim that fits no up. A request of one series starts no target merely by having more labels than an up.
@@ -87,6 +87,9 @@ func (h *hearing) homesWithoutUp(f *Family, c *Claim) []*Target {
 
 // isOwn reports whether a target is known to be one that the sender of a claim scrapes.
 func (h *hearing) isOwn(tg *Target, c *Claim) bool {
+	if tg.isDivided() {
+		return false
+	}
 	m := tg.member(h.report.Sender)
 	if _, sentUp := tg.lastUp(m); sentUp || tg.Owner == h.report.Sender {
 		return true
@@ -105,6 +108,7 @@ func (h *hearing) identify(f *Family, c *Claim) *Target {
 	case len(same) > 0:
 		tg = h.merge(f, same)
 	case h.roomy() && len(f.Targets) < mostTargets:
+		h.compareSoon()
 		h.state.Serial++
 		tg = &Target{Id: h.state.Serial, Owner: h.report.Sender, Labels: f.outer(c.Labels)}
 		if c.Up && f.target(func(other *Target) bool { return other.Written > h.now.Stamp-minute }) != nil {
@@ -161,7 +165,9 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 		}
 		best.Strays = max(best.Strays, tg.Strays)
 		best.Sweeps = newest(append(best.Sweeps, tg.Sweeps...), mostSweeps)
+		best.Doubted = append(best.Doubted, tg.Doubted...)
 		if lost := lastOf(tg.Live); lost != nil && lost.Sender != lastOf(best.Live).GetSender() {
+			best.Doubted = append(best.Doubted, tg.Parcels...)
 			best.Strays = max(best.Strays, lost.Last)
 			f.Contested = h.now.Stamp + minute
 		} else { // Parcels stand or fall with the turns that kept them.

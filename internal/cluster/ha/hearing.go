@@ -73,11 +73,13 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	if span := p.probe(); span != nil {
 		return &Ruling{Probe: span}
 	}
-	p.noteShared()
 	tg := p.judge()
 	tg.Written, tg.Colons = h.now.Stamp, tg.Colons || c.Colons
 	m := tg.join(h.report.Sender, h.now.Stamp)
 	m.Guest = tg != home
+	if _, sentUp := tg.lastUp(m); c.Up && !sentUp && !h.backfill {
+		h.meet(tg)
+	}
 	if !m.Guest && p.isUnsure(m) {
 		h.reply.AskAgainAfter = second
 		return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_PUT_OFF}, len(c.Times))}
@@ -98,9 +100,17 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		}
 	}
 	ruling.Contested = ruling.Contested || h.now.Stamp < f.Contested
+	p.watch()
+	var doubted []uint64
+	if tg == home {
+		doubted = p.doubted(ruling.Verdicts)
+	}
+	if len(doubted) > 0 && c.Packed {
+		p.keepInDoubt(doubted, ruling.Verdicts)
+	}
 	kept := tg == home && slices.Contains(ruling.Verdicts, Verdict_KEEP)
 	switch {
-	case kept && doubt != nil && c.Packed && doubt.shares:
+	case kept && doubt != nil && c.Packed:
 		p.setAside(doubt, ruling)
 		kept = false
 	case kept && len(home.Parcels) > 0 && len(p.own(ruling.Taken)) > 0:
@@ -108,9 +118,15 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	}
 	p.record(kept)
 	h.review(tg)
+	if c.Up && (h.isWatched(tg) || tg.isDivided()) {
+		h.divide(f, tg)
+	}
 	tg.Live, tg.Failed = newest(tg.Live, mostTurns), newest(tg.Failed, fewTurns)
 	if !h.roomy() {
 		tg.Live, m.Barred = newest(tg.Live, fewTurns), newest(m.Barred, fewTurns)
+	}
+	if len(doubted) > 0 && !c.Packed { // It gets the same verdicts when it is made again.
+		return c.askToPack(doubted)
 	}
 	return ruling
 }
@@ -418,7 +434,7 @@ func (h *hearing) contend(s scrape, isUp bool) {
 	if s.health != Health_ALIVE {
 		holder = lastOf(s.target.Failed)
 	}
-	if !holder.rivals(sender) || s.member.Guest { // A guest may lack some of the holder's series.
+	if !holder.rivals(sender) || s.member.Guest || h.areStrangers(sender, holder.Sender) { // Those may lack some of the holder's series.
 		return
 	}
 	if !h.outranks(sender, holder.Sender) && !s.outlasts(holder) && !s.target.member(holder.Sender).GetGuest() {

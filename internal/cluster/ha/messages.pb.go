@@ -718,7 +718,8 @@ type Parcel struct {
 	Times         []int64                `protobuf:"fixed64,4,rep,packed,name=times,proto3" json:"times,omitempty"`                                                                    // and only those at these times; sorted
 	Taken         map[uint64]*Span       `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in a Ruling; set when it is released
 	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`
-	Rival         uint64                 `protobuf:"fixed64,7,opt,name=rival,proto3" json:"rival,omitempty"` // the sender whose standby that one may be
+	Rival         uint64                 `protobuf:"fixed64,7,opt,name=rival,proto3" json:"rival,omitempty"`    // the sender whose standby that one may be
+	Arrived       int64                  `protobuf:"varint,8,opt,name=arrived,proto3" json:"arrived,omitempty"` // the deciding shard's stamp
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +799,13 @@ func (x *Parcel) GetSender() uint64 {
 func (x *Parcel) GetRival() uint64 {
 	if x != nil {
 		return x.Rival
+	}
+	return 0
+}
+
+func (x *Parcel) GetArrived() int64 {
+	if x != nil {
+		return x.Arrived
 	}
 	return 0
 }
@@ -1152,7 +1160,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\x8d\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xa7\x02\n" +
 	"\x06Parcel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\fR\asamples\x12\x16\n" +
@@ -1160,7 +1168,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05times\x18\x04 \x03(\x10R\x05times\x122\n" +
 	"\x05taken\x18\x05 \x03(\v2\x1c.fanout.ha.Parcel.TakenEntryR\x05taken\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\x06R\x06sender\x12\x14\n" +
-	"\x05rival\x18\a \x01(\x06R\x05rival\x1aI\n" +
+	"\x05rival\x18\a \x01(\x06R\x05rival\x12\x18\n" +
+	"\aarrived\x18\b \x01(\x03R\aarrived\x1aI\n" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +

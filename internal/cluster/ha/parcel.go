@@ -5,35 +5,23 @@ import (
 	"slices"
 )
 
-// A new sender that has some of another's series, and some of its own, is either unrelated or a standby that has seen other
+// A new sender that has series of its own in another's target is either unrelated or a standby that has seen other
 // versions. Only its later requests tell which, and a sender with one queue sends those only once it has had an answer.
 // So its own series wait in the book, as parcels, for its first scrapes of a target. They are forgotten if it
 // turns out to be a standby. Otherwise they are released, and a query node stores them as it would carry out a sweep.
 
-// MostParcelBytes bounds the samples of a parcel. A claim that differs from its rivals by more is stored at once.
+// MostParcelBytes bounds the samples of a parcel. A query node divides a claim that would have more.
 const MostParcelBytes = 512 << 10
-
-// noteShared remembers the senders with which the claim has a series in common.
-func (p placement) noteShared() {
-	for _, rival := range p.rivals {
-		if !p.sender.twin(rival.Owner).GetShares() && p.shares(rival) {
-			p.sender.addTwin(rival.Owner, 0, false).Shares = true
-		}
-	}
-}
 
 // A trial is the doubt whether a claim is that of a rival's standby.
 type trial struct {
 	rival *Target
 	cadence
-	// shares says that the two senders have had a series in common, without which nothing is set aside. A claim is packed
-	// either way, so by then all other claims of its request have been heard.
-	shares bool
 }
 
 // trial returns the doubt about a claim that the home's turns rule on, or nil if what they keep is stored at once.
 // There is one only at times at which the rival would keep a standby out, and no parcel waits until it is sealed.
-func (p placement) trial() (doubt *trial) {
+func (p placement) trial() *trial {
 	c, home := p.claim, p.home
 	if len(p.rivals) == 0 || p.backfill || c.Target != 0 || home.HasUp || home.Owner != p.report.Sender {
 		return nil
@@ -46,16 +34,22 @@ func (p placement) trial() (doubt *trial) {
 		first = min(first, home.Live[0].From)
 	}
 	for _, rival := range p.rivals {
-		if rival.Id > home.Id || doubt != nil && doubt.shares || !rival.HasUp && p.kinship(rival.Owner, last) == unrelated {
+		if rival.Id > home.Id || !rival.HasUp && !p.mayBeTwin(rival.Owner, last) {
 			continue
 		}
 		pace, held := rival.cadence(last), p.tenure(rival)
 		early := last <= first+pace.reach()+gap && first > p.now.Seal+pace.reach()+2*comebackWait
 		if early && held.Has(c.Times[0]) && held.Has(last) && !slices.Contains(home.Census.GetStored(), true) {
-			doubt = &trial{rival, pace, p.sender.twin(rival.Owner).GetShares()}
+			return &trial{rival, pace}
 		}
 	}
-	return doubt
+	return nil
+}
+
+// mayBeTwin reports whether the sender may yet prove another's twin. Its first ups may be of targets that the other has yet to find.
+func (h *hearing) mayBeTwin(other uint64, t int64) bool {
+	twin := h.sender.twin(other)
+	return h.kinship(other, t) != unrelated || h.now.Stamp < h.sender.RoundEnds && t > twin.GetApartUntil() && !h.isStranger(twin)
 }
 
 // own returns those of the claim's series that rivals do not store throughout, sorted.
@@ -73,22 +67,35 @@ func (p placement) setAside(doubt *trial, ruling *Ruling) {
 			ruling.Verdicts[i] = Verdict_DROP
 		}
 	}
-	resent := slices.ContainsFunc(p.home.Parcels, func(old *Parcel) bool {
-		return slices.Equal(old.Times, parcel.Times) && bytes.Equal(old.Samples, parcel.Samples)
-	})
-	if !resent {
-		p.state.Serial++
-		parcel.Id = p.state.Serial
-		p.home.Parcels = append(p.home.Parcels, parcel)
-	}
+	p.home.Parcels = p.addParcel(p.home.Parcels, parcel)
 	p.home.ParcelsDue = p.now.Stamp + doubt.reach()
 }
 
+// addParcel adds a new parcel to a list, unless its request has only been sent again.
+func (b *Book) addParcel(parcels []*Parcel, parcel *Parcel) []*Parcel {
+	resent := slices.ContainsFunc(parcels, func(old *Parcel) bool {
+		return old.Sender == parcel.Sender && slices.Equal(old.Times, parcel.Times) && bytes.Equal(old.Samples, parcel.Samples)
+	})
+	if resent {
+		return parcels
+	}
+	b.state.Serial++
+	parcel.Id, parcel.Arrived = b.state.Serial, b.now.Stamp
+	return append(parcels, parcel)
+}
+
+func (p *Parcel) last() int64 { return p.Times[len(p.Times)-1] }
+
 // release has a target's parcels stored, but for those of standbys. Their series are the target's from now on, unless another has started them meanwhile.
+// Those of a sender that may yet prove a stranger go on waiting.
 func (b *Book) release(f *Family, tg *Target) {
+	var waiting []*Parcel
 	for _, parcel := range tg.Parcels {
 		h := hearing{Book: b, sender: b.state.Senders[parcel.Sender]}
 		if h.kinship(parcel.Rival, parcel.Times[0]) == sharesUp {
+			if b.mayBeStranger(h.sender.twin(parcel.Rival)) && b.now.Stamp < parcel.Arrived+doubtLasts {
+				waiting = append(waiting, parcel)
+			}
 			continue
 		}
 		var listings []listing
@@ -108,7 +115,7 @@ func (b *Book) release(f *Family, tg *Target) {
 		}
 		f.Released = append(f.Released, parcel)
 	}
-	tg.Parcels, tg.ParcelsDue = nil, 0
+	tg.Parcels, tg.ParcelsDue = waiting, 0
 }
 
 // storedBeside returns the times at which any target but one stores a series, or nil if none does from t on.

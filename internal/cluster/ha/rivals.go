@@ -39,7 +39,7 @@ func (h *hearing) place(f *Family, home *Target, c *Claim) placement {
 		return p
 	}
 	p.rivals = f.targets(func(tg *Target) bool {
-		return tg != home && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0])
+		return tg != home && !tg.isDivided() && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0])
 	})
 	if i := slices.IndexFunc(p.rivals, func(tg *Target) bool { return tg.HasUp || tg.Census.GetIncomplete() }); i >= 0 {
 		p.uncounted = cmp.Or(f.nearestUp(c.Labels, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
@@ -176,6 +176,9 @@ func (p placement) newRuling(judge *Target) *Ruling {
 	if judge == p.home {
 		ruling.Taken = p.taken()
 	}
+	if c.Up && p.isWatched(judge) {
+		ruling.CollidesWith = p.strangerIn(judge, c.last())
+	}
 	for _, rival := range p.rivals {
 		if slices.ContainsFunc(c.Series, func(hash uint64) bool { return rival.Census.find(hash).until >= c.last() }) {
 			ruling.CollidesWith = rival.Owner
@@ -259,8 +262,8 @@ func (p placement) unlisted() (hashes []uint64) {
 // record takes in a claim that has been ruled on. It is kept if the home's turns have let any of it in.
 func (p placement) record(kept bool) {
 	c, home, last := p.claim, p.home, p.claim.last()
-	if kept && lastOf(home.Live).GetSender() == p.report.Sender {
-		home.Owner = p.report.Sender
+	if kept && lastOf(home.Live).GetSender() == p.report.Sender && home.Owner != p.report.Sender {
+		home.passTo(p.report.Sender)
 	}
 	if hashes := p.unlisted(); len(hashes) > 0 {
 		if home.Census == nil {

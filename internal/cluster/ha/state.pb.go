@@ -302,14 +302,18 @@ func (x *Sender) GetRoundEnds() int64 {
 
 // A Twin is another sender that has sent one of the same series.
 type Twin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                             // up to this time, the two are expected to find the same new targets
-	UpUntil       int64                  `protobuf:"varint,3,opt,name=up_until,json=upUntil,proto3" json:"up_until,omitempty"`          // the same, going only by their up series
-	ApartUntil    int64                  `protobuf:"varint,4,opt,name=apart_until,json=apartUntil,proto3" json:"apart_until,omitempty"` // up to this time they count as unrelated, since each has lasting series that the other lacks
-	Shares        bool                   `protobuf:"varint,5,opt,name=shares,proto3" json:"shares,omitempty"`                           // the sender has sent a series that a target of this twin had
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Sender         uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Until          int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                                         // up to this time, the two are expected to find the same new targets
+	UpUntil        int64                  `protobuf:"varint,3,opt,name=up_until,json=upUntil,proto3" json:"up_until,omitempty"`                      // the same, going only by their up series
+	ApartUntil     int64                  `protobuf:"varint,4,opt,name=apart_until,json=apartUntil,proto3" json:"apart_until,omitempty"`             // up to this time they count as unrelated, since each has lasting series that the other lacks
+	CommonUps      uint32                 `protobuf:"varint,6,opt,name=common_ups,json=commonUps,proto3" json:"common_ups,omitempty"`                // how many targets with an up the two have in common
+	DoubtedUntil   int64                  `protobuf:"varint,7,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`       // up to this stamp, they may yet prove strangers
+	StrangersUntil int64                  `protobuf:"varint,8,opt,name=strangers_until,json=strangersUntil,proto3" json:"strangers_until,omitempty"` // up to this stamp they count as unrelated, though they share an up
+	OwnTargets     uint32                 `protobuf:"varint,9,opt,name=own_targets,json=ownTargets,proto3" json:"own_targets,omitempty"`             // how many targets of its own each had, at least, when that was last shown
+	ComparedUntil  int64                  `protobuf:"varint,10,opt,name=compared_until,json=comparedUntil,proto3" json:"compared_until,omitempty"`   // up to this stamp, their targets are compared often
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Twin) Reset() {
@@ -370,11 +374,39 @@ func (x *Twin) GetApartUntil() int64 {
 	return 0
 }
 
-func (x *Twin) GetShares() bool {
+func (x *Twin) GetCommonUps() uint32 {
 	if x != nil {
-		return x.Shares
+		return x.CommonUps
 	}
-	return false
+	return 0
+}
+
+func (x *Twin) GetDoubtedUntil() int64 {
+	if x != nil {
+		return x.DoubtedUntil
+	}
+	return 0
+}
+
+func (x *Twin) GetStrangersUntil() int64 {
+	if x != nil {
+		return x.StrangersUntil
+	}
+	return 0
+}
+
+func (x *Twin) GetOwnTargets() uint32 {
+	if x != nil {
+		return x.OwnTargets
+	}
+	return 0
+}
+
+func (x *Twin) GetComparedUntil() int64 {
+	if x != nil {
+		return x.ComparedUntil
+	}
+	return 0
 }
 
 // A Family is the targets that share a group, a job and an instance. Usually there is one.
@@ -483,14 +515,17 @@ type Target struct {
 	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`     // of scrapes that succeeded
 	Failed        []*Turn                `protobuf:"bytes,8,rep,name=failed,proto3" json:"failed,omitempty"` // of scrapes that failed, which count only outside the live turns
 	Sweeps        []*Sweep               `protobuf:"bytes,9,rep,name=sweeps,proto3" json:"sweeps,omitempty"`
-	Doubt         int64                  `protobuf:"varint,10,opt,name=doubt,proto3" json:"doubt,omitempty"`                             // the stamp at which it counts as gone, though its holder has not said so; or 0
-	Written       int64                  `protobuf:"varint,11,opt,name=written,proto3" json:"written,omitempty"`                         // the stamp of its last claim
-	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"`                       // it needs no sweep for the upgrade from cluster version 1, or has had it
-	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`                           // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
-	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`                           // its scrapes have names with colons, so such series of its instance are its own
-	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`                            // its first sender, or the last that has held it and is no guest
-	Parcels       []*Parcel              `protobuf:"bytes,16,rep,name=parcels,proto3" json:"parcels,omitempty"`                          // what its turns have kept while its owner may be a rival's standby
-	ParcelsDue    int64                  `protobuf:"varint,17,opt,name=parcels_due,json=parcelsDue,proto3" json:"parcels_due,omitempty"` // the stamp at which those are released
+	Doubt         int64                  `protobuf:"varint,10,opt,name=doubt,proto3" json:"doubt,omitempty"`                                   // the stamp at which it counts as gone, though its holder has not said so; or 0
+	Written       int64                  `protobuf:"varint,11,opt,name=written,proto3" json:"written,omitempty"`                               // the stamp of its last claim
+	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"`                             // it needs no sweep for the upgrade from cluster version 1, or has had it
+	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`                                 // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
+	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`                                 // its scrapes have names with colons, so such series of its instance are its own
+	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`                                  // its first sender, or the last that has held it and is no guest
+	Parcels       []*Parcel              `protobuf:"bytes,16,rep,name=parcels,proto3" json:"parcels,omitempty"`                                // what its turns have kept while its owner may be a rival's standby
+	ParcelsDue    int64                  `protobuf:"varint,17,opt,name=parcels_due,json=parcelsDue,proto3" json:"parcels_due,omitempty"`       // the stamp at which those are released
+	Doubted       []*Parcel              `protobuf:"bytes,18,rep,name=doubted,proto3" json:"doubted,omitempty"`                                // what its turns have dropped of a sender that may be a stranger to the holder
+	WatchedUntil  int64                  `protobuf:"varint,19,opt,name=watched_until,json=watchedUntil,proto3" json:"watched_until,omitempty"` // up to this stamp, its members may be strangers
+	DividedBy     uint64                 `protobuf:"fixed64,20,opt,name=divided_by,json=dividedBy,proto3" json:"divided_by,omitempty"`         // unless 0, it has only its up, since one of two strangers lacked the series with this hash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +679,27 @@ func (x *Target) GetParcelsDue() int64 {
 	return 0
 }
 
+func (x *Target) GetDoubted() []*Parcel {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
+}
+
+func (x *Target) GetWatchedUntil() int64 {
+	if x != nil {
+		return x.WatchedUntil
+	}
+	return 0
+}
+
+func (x *Target) GetDividedBy() uint64 {
+	if x != nil {
+		return x.DividedBy
+	}
+	return 0
+}
+
 // A Census lists a target's series. Each list has one element for each series.
 type Census struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -737,6 +793,7 @@ type Member struct {
 	Failures      []int64                `protobuf:"varint,11,rep,packed,name=failures,proto3" json:"failures,omitempty"`                 // the times of the last two ups that failed after one that had not
 	Joined        int64                  `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                            // the stamp of its first claim
 	Guest         bool                   `protobuf:"varint,13,opt,name=guest,proto3" json:"guest,omitempty"`                              // it has only been shown to send some of the target's series
+	Sent          *Census                `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`                                 // while the target is watched: its series, each with the first and the last time of its latest run, and as stored unless it has ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +917,13 @@ func (x *Member) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Member) GetSent() *Census {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
 }
 
 // A Run is a sender's scrapes of a target, with none missing between them.
@@ -1169,14 +1233,21 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06joined\x18\v \x01(\x03R\x06joined\x12#\n" +
 	"\rjoined_second\x18\f \x01(\bR\fjoinedSecond\x12\x1d\n" +
 	"\n" +
-	"round_ends\x18\r \x01(\x03R\troundEnds\"\x88\x01\n" +
+	"round_ends\x18\r \x01(\x03R\troundEnds\"\xab\x02\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
 	"\bup_until\x18\x03 \x01(\x03R\aupUntil\x12\x1f\n" +
 	"\vapart_until\x18\x04 \x01(\x03R\n" +
-	"apartUntil\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\bR\x06shares\"\xd6\x01\n" +
+	"apartUntil\x12\x1d\n" +
+	"\n" +
+	"common_ups\x18\x06 \x01(\rR\tcommonUps\x12#\n" +
+	"\rdoubted_until\x18\a \x01(\x03R\fdoubtedUntil\x12'\n" +
+	"\x0fstrangers_until\x18\b \x01(\x03R\x0estrangersUntil\x12\x1f\n" +
+	"\vown_targets\x18\t \x01(\rR\n" +
+	"ownTargets\x12%\n" +
+	"\x0ecompared_until\x18\n" +
+	" \x01(\x03R\rcomparedUntilJ\x04\b\x05\x10\x06\"\xd6\x01\n" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12+\n" +
@@ -1184,7 +1255,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05inner\x18\x04 \x03(\fR\x05inner\x12\x14\n" +
 	"\x05apart\x18\x05 \x03(\fR\x05apart\x12\x1c\n" +
 	"\tcontested\x18\x06 \x01(\x03R\tcontested\x12-\n" +
-	"\breleased\x18\a \x03(\v2\x11.fanout.ha.ParcelR\breleased\"\x8b\x04\n" +
+	"\breleased\x18\a \x03(\v2\x11.fanout.ha.ParcelR\breleased\"\xfc\x04\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
@@ -1204,7 +1275,11 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05owner\x18\x0f \x01(\x06R\x05owner\x12+\n" +
 	"\aparcels\x18\x10 \x03(\v2\x11.fanout.ha.ParcelR\aparcels\x12\x1f\n" +
 	"\vparcels_due\x18\x11 \x01(\x03R\n" +
-	"parcelsDue\"\x84\x01\n" +
+	"parcelsDue\x12+\n" +
+	"\adoubted\x18\x12 \x03(\v2\x11.fanout.ha.ParcelR\adoubted\x12#\n" +
+	"\rwatched_until\x18\x13 \x01(\x03R\fwatchedUntil\x12\x1d\n" +
+	"\n" +
+	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"\x84\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
@@ -1212,7 +1287,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06stored\x18\x04 \x03(\bR\x06stored\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\"\x9a\x03\n" +
+	"incomplete\"\xc1\x03\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1227,7 +1302,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	" \x03(\x03R\bstepEnds\x12\x1a\n" +
 	"\bfailures\x18\v \x03(\x03R\bfailures\x12\x16\n" +
 	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x14\n" +
-	"\x05guest\x18\r \x01(\bR\x05guest\"n\n" +
+	"\x05guest\x18\r \x01(\bR\x05guest\x12%\n" +
+	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
@@ -1296,19 +1372,21 @@ var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	11, // 10: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
 	17, // 11: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
 	16, // 12: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	8,  // 13: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	8,  // 14: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	10, // 15: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	15, // 16: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	9,  // 17: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	2,  // 18: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 19: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 20: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 13: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	8,  // 14: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	8,  // 15: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	10, // 16: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	15, // 17: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	9,  // 18: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	6,  // 19: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	2,  // 20: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 21: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 22: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

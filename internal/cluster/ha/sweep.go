@@ -78,7 +78,7 @@ func (h *hearing) sweepAfterGivingWay(s scrape) {
 
 // sweepStrays sweeps once each series that the holder has must have a sample later than the strays.
 func (h *hearing) sweepStrays(s scrape) {
-	if tg := s.target; tg.Strays != 0 && s.interval > 0 && s.t > tg.Strays+s.reach() {
+	if tg := s.target; tg.Strays != 0 && len(tg.Doubted) == 0 && s.interval > 0 && s.t > tg.Strays+s.reach() {
 		if len(tg.Members) > 1 {
 			h.arm(tg, s.sweepBefore(s.t, tg.Strays))
 		}
@@ -135,6 +135,11 @@ func (b *Book) settleDoubts() {
 			if len(tg.Parcels) > 0 && tg.ParcelsDue <= b.now.Stamp {
 				had := f.bytes()
 				b.release(f, tg)
+				b.account(hash, f, had)
+			}
+			if len(tg.Doubted) > 0 {
+				had := f.bytes()
+				b.settleDoubted(f, tg)
 				b.account(hash, f, had)
 			}
 			if tg.Doubt == 0 || tg.Doubt > b.now.Stamp {
