@@ -19,6 +19,9 @@ import (
 
 // A hand-over has two phases. Every node in reach first checks the topology, and promises to consider no other.
 // Only if none refuses do they take it. So of two hand-overs at once at most one succeeds, if any node hears of both.
+//
+// A higher version mends any two that succeed on two sides of a partition, unless they have different splits, which cannot be
+// taken back. So new splits need the promises of most stores, and a promise of splits does not lapse.
 
 const (
 	methodPropose = "topology/propose"
@@ -63,6 +66,9 @@ func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) 
 
 	willing, behind := callAll(ctx, peers, others, methodPropose, request)
 	refusals := slices.DeleteFunc(slices.Clone(behind), func(s Straggler) bool { return !s.refused })
+	if err := k.checkMajority(d, willing); err != nil {
+		refusals = append(refusals, Straggler{Name: k.config.Name, Problem: err.Error()})
+	}
 	decision := &spreadpb.Decision{Digest: d.Digest(), Take: len(refusals) == 0}
 	if err := k.decide(wire.Marshal(decision)); err != nil {
 		decision.Take = false
@@ -73,6 +79,26 @@ func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) 
 		return Outcome{}, failure.New(failure.BadData, "nothing was changed, since %d node(s) refused; %s says: %s", len(refusals), refusals[0].Name, refusals[0].Problem)
 	}
 	return Outcome{Version: d.Version, Taken: len(done) + 1, Behind: append(behind, failed...)}, nil
+}
+
+// checkMajority refuses new splits unless most of the stores that have shards are willing.
+func (k *Keeper) checkMajority(d *Document, willing []topology.Node) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(d.Splits) <= len(k.current.Splits) {
+		return nil
+	}
+	stores := slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.current.Shards...))))
+	agreed := 0
+	for _, n := range append([]topology.Node{{Name: k.config.Name}}, willing...) {
+		if _, found := slices.BinarySearch(stores, n.Name); found {
+			agreed++
+		}
+	}
+	if 2*agreed <= len(stores) {
+		return fmt.Errorf("only %d of the %d stores have agreed, and it takes most of them to split shards: try again once more are in reach", agreed, len(stores))
+	}
+	return nil
 }
 
 // othersWith returns the given nodes, and the rest of those in use, without this node.
@@ -153,8 +179,30 @@ func (k *Keeper) promise(request []byte) (*Document, error) {
 	if p := k.proposed; p.Document != nil && p.Version > k.current.Version && time.Since(p.at) < promiseLasts && !bytes.Equal(p.Digest(), d.Digest()) {
 		return nil, fmt.Errorf("another topology, of version %d, is being handed over: try again in %s", p.Version, promiseLasts)
 	}
+	if err := k.promiseSplits(d); err != nil {
+		return nil, err
+	}
 	k.proposed = proposal{d, time.Now()}
 	return d, nil
+}
+
+// promiseSplits refuses new splits that differ from any that nodes out of reach may have made. The caller holds k.mu.
+func (k *Keeper) promiseSplits(d *Document) error {
+	made := len(k.current.Splits)
+	k.undecided = slices.DeleteFunc(k.undecided, func(old *Document) bool { return len(old.Splits) <= made })
+	if len(d.Splits) == made {
+		return nil
+	}
+	for _, old := range k.undecided {
+		if n := min(len(old.Splits), len(d.Splits)); !slices.Equal(old.Splits[:n], d.Splits[:n]) && old.CheckShardsAfter(k.current) == nil {
+			return fmt.Errorf("it has agreed to the splits of another version %d, and has not heard what became of that: hand that topology over again. "+
+				"If no node has taken it, restart the nodes that refuse", old.Version)
+		}
+	}
+	if !slices.ContainsFunc(k.undecided, func(old *Document) bool { return slices.Equal(old.Splits, d.Splits) }) {
+		k.undecided = append(k.undecided, d)
+	}
+	return nil
 }
 
 // decide is its part in the second.
@@ -174,6 +222,7 @@ func (k *Keeper) decide(request []byte) error {
 	}
 	k.proposed = proposal{}
 	if !decision.Take {
+		k.undecided = slices.DeleteFunc(k.undecided, func(old *Document) bool { return old == d })
 		return nil
 	}
 	return k.take(d)

@@ -46,7 +46,9 @@ type Keeper struct {
 	handed   *Document
 	saved    *Document // is not handed while the disk refuses that
 	proposed proposal
-	stopped  bool
+	// undecided are the proposals with new splits that this node has agreed to, and that may have been taken elsewhere.
+	undecided []*Document
+	stopped   bool
 }
 
 // New returns a Keeper. The caller has it Serve, and then Run.

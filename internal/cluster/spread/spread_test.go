@@ -195,6 +195,51 @@ func TestOfTwoHandOversAtOnceAtMostOneSucceeds(t *testing.T) {
 	}
 }
 
+// Each side of a partition would otherwise give the same shard's number to other hashes, which no later version could mend.
+func TestOnlyAMajorityOfTheStoresTakesNewSplits(t *testing.T) {
+	inFleet(t, 6, false, func(t *testing.T, f *fleet) {
+		split, err := f.first.SplitTo(len(f.first.Shards) + 1)
+		require.NoError(t, err)
+		for _, k := range f.keepers[:3] {
+			k.stopped = true
+		}
+		_, err = f.keepers[6].HandOver(t.Context(), f.propose(split))
+		require.ErrorContains(t, err, "only 3 of the 6 stores")
+		require.Equal(t, 8, f.having(f.first))
+
+		moved := f.next(1)
+		_, err = f.keepers[6].HandOver(t.Context(), f.propose(moved))
+		require.NoError(t, err, "any other change needs no majority")
+
+		f.keepers[0].stopped = false
+		split, err = moved.SplitTo(len(f.first.Shards) + 1)
+		require.NoError(t, err)
+		_, err = f.keepers[6].HandOver(t.Context(), f.propose(split))
+		require.NoError(t, err)
+		require.Equal(t, 6, f.having(split))
+	})
+}
+
+// The node that leads a hand-over is cut off between its phases, with some stores that have made the splits.
+func TestAPromiseOfSplitsDoesNotLapse(t *testing.T) {
+	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
+		one, err := f.first.SplitTo(4)
+		require.NoError(t, err)
+		other, err := f.first.SplitTo(4)
+		require.NoError(t, err)
+		other.Splits[0].From++
+		require.NoError(t, f.keepers[0].consider(f.propose(one)))
+		time.Sleep(10 * promiseLasts)
+		_, err = f.keepers[3].HandOver(t.Context(), f.propose(f.next(1)))
+		require.NoError(t, err)
+		one.Version, other.Version = 3, 3
+		_, err = f.keepers[3].HandOver(t.Context(), f.propose(other))
+		require.ErrorContains(t, err, "store-0 says: it has agreed to the splits of another version 2")
+		_, err = f.keepers[3].HandOver(t.Context(), f.propose(one))
+		require.NoError(t, err)
+	})
+}
+
 func TestAPromiseLapses(t *testing.T) {
 	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
 		require.NoError(t, f.keepers[0].consider(f.propose(f.next(1))))
