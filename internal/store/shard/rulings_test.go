@@ -18,7 +18,7 @@ func keyOf(pairs ...string) []byte { return samples.AppendKey(nil, labels.FromSt
 
 // claim commits a ruling on one scrape of an instance.
 func (l *leader) claim(sender uint64, instance string, t int64) ha.Verdict {
-	claim := &ha.Claim{Family: keyOf("instance", instance), Up: true, Times: []int64{t}, Healths: []ha.Health{ha.Health_ALIVE}, Witnesses: []uint64{1}}
+	claim := &ha.Claim{Family: keyOf("instance", instance), Up: true, Packed: true, Times: []int64{t}, Healths: []ha.Health{ha.Health_ALIVE}, Witnesses: []uint64{1}}
 	request := &ha.Request{Reports: []*ha.Report{{Sender: sender, Claims: []*ha.Claim{claim}}}}
 	return l.commit(l.command(kindRulings, request)).rulings.Rulings[0].Verdicts[0]
 }
