@@ -183,6 +183,9 @@ Add a line here for each new entry; a test checks that.
 | [290](290-skip-shards-by-a-census.md) | Skip the shards that a cached census shows to be empty |
 | [291](291-share-subtotals-and-give-a-crowd-one-owner.md) | Share exact subtotals, and give a crowd's rows one owner |
 | [292](292-wait-for-a-cold-backlog.md) | Judge a cold cache's backlog over all classes |
+| [364](364-merge-long-aggregations-on-stores.md) | Merge the partials of long aggregations on stores |
+| [365](365-renew-standing-panels.md) | Renew standing panels before anybody asks |
+| [366](366-relieve-a-slow-query-node.md) | Relieve a query node that is short of cores |
 | [085](085-keep-the-cache-on-disk-with-its-timestamps.md) | Keep the cache on disk with its timestamps, and let the feed judge it |
 | [086](086-ask-the-owner-for-gaps.md) | Ask a query's owner for the missing steps only, and stop widening gaps |
 | [087](087-bound-a-sliding-look-up.md) | Answer a sliding look-up from two rounded windows that agree |

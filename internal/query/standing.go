@@ -35,8 +35,8 @@ const (
 	roomFor = 5 * time.Second
 
 	sweepEvery = 500 * time.Millisecond
-	// A new step is left alone for settleTime, in which most senders finish writing into it.
-	settleTime = 5 * time.Second
+	// A new step is left alone until no sender has written into it for settleTime, or it is settledAfter old.
+	settleTime, settledAfter = time.Second, time.Minute
 	// Renewals begin renewalGap apart, or panelGap for one panel, and renewalsAtOnce may run. That is under the least window of refreshes.
 	renewalGap, panelGap, renewalsAtOnce = 2 * time.Millisecond, 2 * time.Second, 16
 	// One that is slow rests in its place for a multiple of the excess, so crowded stores get far fewer.
@@ -190,7 +190,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func (n *Node) isDue(p *panel) (_ steps.Grid, due bool) {
 	now, view := n.config.Now().UnixMilli(), n.View()
 	g := p.gridAt(now)
-	if now-g.End() < settleTime.Milliseconds() {
+	if from := now - settledAfter.Milliseconds(); g.End() > from && max(view.QuietSince(from, g.End()), g.End()) > view.Present-settleTime.Milliseconds() {
 		return g, false
 	}
 	reader := cache.Reader{Tenants: p.tenants, Arrived: monotonic.Now(), View: view, Demand: view.Demand(g.End()+p.entry.Ahead, g.End()), Refreshing: true}

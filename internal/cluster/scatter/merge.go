@@ -20,8 +20,9 @@ const (
 	largeFragment = 64 << 10
 )
 
+// wantsMergers leaves bulky replies alone on one machine, where they fill no link, and one more copy of them only takes memory.
 func (g *gather) wantsMergers() bool {
-	return (g.job.Bulky || len(g.job.Fragment) > largeFragment) && len(g.shards) > directShards
+	return (g.job.Bulky && g.peers.Networked() || len(g.job.Fragment) > largeFragment) && len(g.shards) > directShards
 }
 
 // appointMergers gives each run of shards to a store that holds one of them.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +33,7 @@ type Peers struct {
 	close    context.CancelCauseFunc
 	delay    delay
 
+	networked    atomic.Bool
 	peers, apart sync.Map // name → *Peer
 }
 
@@ -56,7 +59,16 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // SetTopology changes the addresses that are dialled from now on.
-func (p *Peers) SetTopology(t *topology.Topology) { p.topology.Store(t) }
+func (p *Peers) SetTopology(t *topology.Topology) {
+	p.topology.Store(t)
+	p.networked.Store(slices.ContainsFunc(t.Nodes, func(n topology.Node) bool {
+		address, err := netip.ParseAddrPort(n.RPC)
+		return err != nil || !address.Addr().IsLoopback()
+	}))
+}
+
+// Networked is false if all nodes have loopback addresses.
+func (p *Peers) Networked() bool { return p.networked.Load() }
 
 // Version returns the cluster version that this node goes by. A message that is new in some version may be sent only once that is in force.
 func (p *Peers) Version() *version.InForce { return p.id.Version }
