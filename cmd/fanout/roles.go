@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules"
@@ -97,6 +98,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
+	traced := exemplars.NewTable(min(int64(n.memory)/32, 512<<20))
 	var tenants *tenancy.Directory
 	var senders ingest.Tenants
 	if f.access.HasTenants {
@@ -106,7 +108,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	}
 	writes := ingest.New(ingest.Config{
 		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: ingest.CoreWaits, Starved: reads.GiveWay,
-		Splits: reads, Holders: reads.Holders, Histories: reads, Seal: reads, Tenants: senders, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described,
+		Splits: reads, Holders: reads.Holders, Histories: reads, Seal: reads, Tenants: senders, Peers: n.peers, Pool: n.pool, HA: f.ha, Metadata: described, Exemplars: traced,
 		OTLP: ingest.OTLPOptions{Naming: &f.otlp.OTLPConfig, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
@@ -126,7 +128,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		reads.PersistCache(saving, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
 	})
 	mux := api.New(api.Config{
-		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described,
+		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described, Exemplars: traced,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,

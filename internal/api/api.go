@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/spread"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -30,19 +31,20 @@ import (
 
 // Config is what the API needs from the rest of a query node.
 type Config struct {
-	Name     string
-	Topology func() *topology.Topology
-	Server   *transport.Server
-	Peers    *transport.Peers
-	Query    *query.Node
-	Ingest   *ingest.Router
-	Metadata *metadata.Table
-	Rules    *rules.Ruler
-	Parser   parser.Parser // with the features that Query has
-	Lookback time.Duration // likewise
-	Pool     *budget.Pool
-	Access   Access
-	Tenants  *tenancy.Directory // nil without --tenants
+	Name      string
+	Topology  func() *topology.Topology
+	Server    *transport.Server
+	Peers     *transport.Peers
+	Query     *query.Node
+	Ingest    *ingest.Router
+	Metadata  *metadata.Table
+	Exemplars *exemplars.Table
+	Rules     *rules.Ruler
+	Parser    parser.Parser // with the features that Query has
+	Lookback  time.Duration // likewise
+	Pool      *budget.Pool
+	Access    Access
+	Tenants   *tenancy.Directory // nil without --tenants
 
 	TurnedAway *turnaway.Log
 
@@ -109,6 +111,7 @@ func New(cfg Config) *http.ServeMux {
 	offer(s, methodCosts, s.costsOf)
 	offer(s, methodSenders, s.Ingest.Senders)
 	offer(s, methodUsage, s.usageOf)
+	s.offerExemplars()
 	s.routes()
 	return s.mux
 }
@@ -123,6 +126,7 @@ func (s *server) routes() {
 	s.route("labels", s.serve(s.labelNames), get, post)
 	s.route("label/{name}/values", s.serve(s.labelValues), get, post)
 	s.route("metadata", s.serve(s.metadata), get)
+	s.route("query_exemplars", s.serve(s.queryExemplars), get, post)
 	s.route("explain", s.serve(s.explain), get, post)
 	s.route("format_query", s.serve(s.formatQuery), get, post)
 	s.route("parse_query", s.serve(s.parseQuery), get, post)
@@ -158,9 +162,8 @@ func (s *server) routes() {
 	s.route("queries", s.serve(s.listQueries), get)
 	s.handle(Tenants, administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", takingOnly(withoutBody(s.cancelQuery))), http.MethodDelete)
 
-	// Fanout does not scrape, and keeps no exemplars, but clients ask.
+	// Fanout does not scrape, but clients ask.
 	none := []any{}
-	s.route("query_exemplars", s.serve(constant(none)), get, post)
 	s.route("targets/metadata", s.serve(constant(none)), get)
 	s.route("targets", s.serve(constant(object{"activeTargets": none, "droppedTargets": none})), get)
 }

@@ -25,18 +25,27 @@ func (s *server) deleteSeries(c *call) error {
 	if c.err != nil {
 		return c.err
 	}
+	lookup := c.encodeLookup(l)
+	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
+	defer cancel()
+	series, err := s.Ingest.DeleteSeries(ctx, lookup)
+	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
+		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
+	}
+	if series > 0 || err == nil {
+		_, _, _ = s.allExemplars(c, methodDropExemplars, lookup) // or else see withoutDeleted
+	}
+	c.body.status = http.StatusNoContent
+	return err
+}
+
+// encodeLookup is how other nodes are told some selectors of the call's tenants, with a range of time.
+func (c *call) encodeLookup(l plan.Lookup) []byte {
 	f := plan.NewLookup(plan.SendSeries, l)
 	f.Tenants = c.tenants
 	var e wire.Encoder
 	f.Encode(&e)
-	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
-	defer cancel()
-	series, err := s.Ingest.DeleteSeries(ctx, e.B)
-	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
-		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
-	}
-	c.body.status = http.StatusNoContent
-	return err
+	return e.B
 }
 
 // deletionParams refuses whatever it would have to ignore, since its author may have meant it to narrow the deletion.

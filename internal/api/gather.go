@@ -28,6 +28,11 @@ func offer[T any](s *server, method string, own func(tenant.Scope) T) {
 // For each node that does not answer in time there is a warning, which says what is missing.
 // It reserves replyBytes for each node beforehand, and the rest of a longer reply when that arrives.
 func gather[T any](s *server, c *call, method, what string, replyBytes int, own func(tenant.Scope) T) (all []T, warnings []string, err error) {
+	return gatherFor(s, c, method, []byte(c.tenants.Key()), what, replyBytes, func(context.Context) (T, error) { return own(c.tenants), nil })
+}
+
+// gatherFor is gather for any request.
+func gatherFor[T any](s *server, c *call, method string, request []byte, what string, replyBytes int, own func(context.Context) (T, error)) (all []T, warnings []string, err error) {
 	const patience = 2 * time.Second
 	nodes := s.Topology().WithRole(topology.Query)
 	if err := c.account.Reserve(int64(len(nodes) * replyBytes)); err != nil {
@@ -39,11 +44,11 @@ func gather[T any](s *server, c *call, method, what string, replyBytes int, own 
 	var calls sync.WaitGroup
 	for i, node := range nodes {
 		if node.Name == s.Name {
-			all[i] = own(c.tenants)
+			all[i], failures[i] = own(ctx)
 			continue
 		}
 		calls.Go(func() {
-			reply, err := s.Peers.Get(node.Name).Call(ctx, method, []byte(c.tenants.Key()))
+			reply, err := s.Peers.Get(node.Name).Call(ctx, method, request)
 			if err == nil && len(reply) > replyBytes {
 				err = c.account.Reserve(int64(len(reply) - replyBytes))
 			}

@@ -13,7 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
 
-// The fields of remote write that Fanout keeps. Exemplars are skipped.
+// The fields of remote write that have series and samples.
 const (
 	v1Series    = 1<<3 | asBytes
 	v1Label     = 1<<3 | asBytes
@@ -48,6 +48,8 @@ type decoder struct {
 
 	metadata  *metadata.Table
 	described metadata.Entry // the last that it was given
+
+	exemplarLabels exemplarLabels
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
@@ -167,12 +169,23 @@ func (d *decoder) readSymbols(message []byte) error {
 
 func (d *decoder) labels2(series []byte) error {
 	d.series.reset()
+	flaw, err := d.resolve(series, false)
+	if flaw != "" {
+		d.series.flaw = flaw
+	}
+	return err
+}
+
+// resolve gathers the labels that a series or an exemplar of version 2.0 refers to, and says what is wrong with those references.
+func (d *decoder) resolve(message []byte, ofExemplar bool) (flaw string, _ error) {
 	var name string
 	var named bool
 	take := func(ref uint64) {
 		switch {
 		case ref >= uint64(len(d.symbols)):
-			d.series.flaw = "a label refers to a symbol that the request lacks"
+			flaw = "a label refers to a symbol that the request lacks"
+		case named && ofExemplar:
+			d.exemplarLabels.add(name, d.symbols[ref])
 		case named:
 			d.series.add(name, d.symbols[ref])
 		default:
@@ -180,7 +193,7 @@ func (d *decoder) labels2(series []byte) error {
 		}
 		named = !named
 	}
-	f := fields{message: series}
+	f := fields{message: message}
 	for f.next() {
 		switch f.tag {
 		case v2Ref:
@@ -194,9 +207,9 @@ func (d *decoder) labels2(series []byte) error {
 		}
 	}
 	if named {
-		d.series.flaw = "a label has no value"
+		flaw = "a label has no value"
 	}
-	return f.err()
+	return flaw, f.err()
 }
 
 // samples adds the samples of the series whose labels have just been read.
@@ -216,6 +229,9 @@ func (d *decoder) samples(series []byte, histogramTag uint64) error {
 			}
 			continue
 		case f.tag != seriesSample && f.tag != histogramTag:
+			if f.tag == v1Exemplar || f.tag == v2Exemplar { // Each version has its histograms where the other has its exemplars.
+				d.exemplar(f.bytes(), f.tag == v2Exemplar)
+			}
 			continue
 		case d.series.flaw != "":
 			d.out.refuse(invalid, func() string { return fmt.Sprintf("series %s: %s", d.series.String(), d.series.flaw) })

@@ -230,7 +230,7 @@ func (r *Router) report(header http.Header, samples *request) {
 	}
 	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats))
 	header.Set(histogramsWrittenHeader, strconv.Itoa(histograms+samples.standby.histograms))
-	header.Set(exemplarsWrittenHeader, "0")
+	header.Set(exemplarsWrittenHeader, strconv.Itoa(r.keepExemplars(samples)))
 	r.metrics.accepted.Add(float64(floats + histograms))
 	r.metrics.standby.Add(float64(samples.standby.floats + samples.standby.histograms))
 	for reason, count := range samples.counts {

@@ -20,10 +20,11 @@ const textCopies = 8
 // That gives a metric up at its first bad point, takes many times the length of a string, and panics on one of 16 MiB.
 type pruner struct {
 	*otlpReceiver
-	refusals *refusals
-	retained int64 // the bytes that translating the rest may hold
-	targets  []target
-	times    []int64 // of the current resource's points
+	refusals  *refusals
+	retained  int64 // the bytes that translating the rest may hold
+	targets   []target
+	times     []int64 // of the current resource's points
+	exemplars int     // that are kept
 }
 
 func (p *pruner) refuse(what, name, flaw string) {
@@ -118,11 +119,10 @@ type dataPoint interface {
 	Timestamp() pcommon.Timestamp
 }
 
-// prunePoints also drops exemplars, which are not stored.
 func prunePoints[P dataPoint](p *pruner, m pmetric.Metric, metricFlaw string, removeIf func(func(P) bool)) {
 	removeIf(func(point P) bool {
 		if with, ok := any(point).(interface{ Exemplars() pmetric.ExemplarSlice }); ok {
-			with.Exemplars().RemoveIf(func(pmetric.Exemplar) bool { return true })
+			p.pruneExemplars(with.Exemplars())
 		}
 		if flaw := cmp.Or(metricFlaw, p.admitPoint(point)); flaw != "" {
 			p.refuse("a point of metric", m.Name(), flaw)

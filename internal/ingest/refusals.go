@@ -92,6 +92,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 			r.senders[n-1].dropped++
 		}
 	}
+	r.exemplars.noteLeftOut(r.series[s.series].hash, reason)
 	switch {
 	case reason == write.TakeoverWaits:
 		r.resend = errTakeoverWaits

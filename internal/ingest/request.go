@@ -56,6 +56,8 @@ type request struct {
 	samples []sample
 	bytes   []byte // keys and histograms
 
+	exemplars sentExemplars
+
 	senders       []sender                         // of HA groups
 	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
 	pieceOf       []*piece                         // for each series, if any is of an HA group
@@ -144,6 +146,7 @@ func (r *request) fill(decode func() error) error {
 	if err != nil || !counted {
 		return err
 	}
+	r.dropExemplars()
 	if err := r.reserve(0); err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
@@ -55,6 +56,7 @@ type Config struct {
 	Pool       *budget.Pool // not nil
 	HA         HALabels
 	Metadata   *metadata.Table
+	Exemplars  *exemplars.Table // may be nil
 	OTLP       OTLPOptions
 	TurnedAway *turnaway.Log // may be nil
 	Logger     *slog.Logger
@@ -105,6 +107,7 @@ type Router struct {
 	turnaway  *turnaway.Log
 	ha        HALabels
 	metadata  *metadata.Table
+	exemplars *exemplars.Table
 	roster    roster
 	deciders  perShard[decider]
 	watcher   atomic.Pointer[func(Delivery)]
@@ -144,6 +147,7 @@ func New(config Config) *Router {
 		turnaway:  cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
 		ha:        config.HA,
 		metadata:  config.Metadata,
+		exemplars: config.Exemplars,
 		roster:    roster{reports: map[[3]string]SenderReport{}},
 		pacer:     newPacer(func() int { return splits.Layout().Len() }),
 		flows:     flows{byKey: map[flowKey]flow{}},

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/root"
+)
+
+// Query nodes call these of each other, with an encoded look-up.
+const methodExemplars, methodDropExemplars = "exemplars", "exemplars.drop"
+
+// exemplarReplyBytes bounds one node's answer to about 4,000 exemplars, which are more than a graph can show.
+const exemplarReplyBytes = 512 << 10
+
+func (s *server) offerExemplars() {
+	for _, method := range []string{methodExemplars, methodDropExemplars} {
+		s.Server.Handle(method, func(ctx context.Context, lookup []byte) ([]byte, error) {
+			found, err := s.ownExemplars(ctx, method, lookup)
+			if err != nil {
+				return nil, err
+			}
+			return json.Marshal(found)
+		})
+		s.Server.InTurn(method)
+	}
+}
+
+func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte) (exemplars.Found, error) {
+	account := s.Pool.OpenAs(budget.Bulk).Until(ctx)
+	defer account.Close()
+	if err := account.Reserve(plan.DecodedBytes(lookup)); err != nil {
+		return exemplars.Found{}, err
+	}
+	f, err := plan.DecodeFragment(lookup)
+	if err != nil {
+		return exemplars.Found{}, err
+	}
+	q := exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}
+	if method == methodDropExemplars {
+		return exemplars.Found{}, s.Exemplars.Drop(q, account)
+	}
+	return s.Exemplars.Find(q, exemplarReplyBytes, account)
+}
+
+// allExemplars has every query node find or drop the exemplars of a look-up.
+func (s *server) allExemplars(c *call, method string, lookup []byte) (exemplars.Found, []string, error) {
+	all, warnings, err := gatherFor(s, c, method, lookup, "exemplars", 0, func(ctx context.Context) (exemplars.Found, error) {
+		return s.ownExemplars(ctx, method, lookup)
+	})
+	const copies = 3 // decoded, merged, and the slack of those lists
+	var size int64
+	for _, found := range all {
+		for _, series := range found.Series {
+			for _, e := range series.Exemplars {
+				size += e.Size()
+			}
+		}
+	}
+	if err == nil {
+		err = c.account.Reserve(copies * size)
+	}
+	if err != nil {
+		return exemplars.Found{}, nil, err
+	}
+	return exemplars.Merge(all), warnings, nil
+}
+
+func (s *server) queryExemplars(c *call) error {
+	l := plan.Lookup{MinT: c.timeOr("start", minTime), MaxT: c.timeOr("end", maxTime)}
+	if l.MaxT < l.MinT {
+		c.reject("end timestamp must not be before start timestamp")
+	}
+	expr, err := s.Parser.ParseExpr(c.Form.Get("query"))
+	if err != nil {
+		c.reject("%w", err)
+		return c.err
+	}
+	l.Matchers = parser.ExtractSelectors(expr)
+	if err := c.tenants.CheckCost(slices.Concat(l.Matchers...)); err != nil {
+		return err
+	}
+	options := c.options()
+	return s.read(c, c.Form.Get("query"), func(ctx context.Context) (stats query.Stats, _ error) {
+		found, warnings, err := s.allExemplars(c, methodExemplars, c.encodeLookup(l))
+		if err == nil {
+			found.Series, stats, err = s.withoutDeleted(ctx, found.Series, l, options, c.account)
+		}
+		if err != nil {
+			return stats, err
+		}
+		if found.Thinned {
+			warnings = append(warnings, "there are too many exemplars, so only some are shown: select fewer series, or a shorter time")
+		}
+		return stats, c.reply(func(e *encoder) { list(e, found.Series, e.exemplars) }, warnings, nil)
+	})
+}
+
+// withoutDeleted leaves out the series that the stores no longer have, since a query node that was out of reach during
+// a deletion keeps their exemplars. It asks the stores only if some exemplar may have come before the last deletion.
+func (s *server) withoutDeleted(ctx context.Context, all []exemplars.Series, l plan.Lookup, options query.Options, account *budget.Account) ([]exemplars.Series, query.Stats, error) {
+	if len(all) == 0 {
+		return nil, query.Stats{}, nil
+	}
+	// An exemplar is older than the sample that it comes with.
+	l.MinT, l.MaxT = l.MinT-s.Lookback.Milliseconds(), maxTime
+	read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, account)
+	if err != nil {
+		return nil, query.Stats{}, err
+	}
+	deletedAt := read.View.DeletedAt
+	suspect := func(series exemplars.Series) bool {
+		return deletedAt != 0 && series.Exemplars[0].T <= deletedAt+2*write.MaxAhead.Milliseconds()
+	}
+	if !slices.ContainsFunc(all, suspect) {
+		return all, read.Stats(), nil
+	}
+	stored, err := root.LookUp(ctx, plan.SendSeries, l, s.Query.Sources(read), account)
+	deleted := map[labels.Labels]bool{}
+	for _, series := range all {
+		deleted[series.Labels] = suspect(series)
+	}
+	for _, row := range stored.Rows {
+		delete(deleted, row.Labels)
+	}
+	return slices.DeleteFunc(all, func(series exemplars.Series) bool { return deleted[series.Labels] }), read.Stats(), err
+}
+
+func (e *encoder) exemplars(series exemplars.Series) {
+	e.raw(`{"seriesLabels":`)
+	e.labels(series.Labels)
+	e.raw(`,"exemplars":`)
+	list(e, series.Exemplars, func(x exemplars.Exemplar) {
+		e.raw(`{"labels":`)
+		e.labels(x.Labels)
+		e.raw(`,"value":`)
+		e.float(math.Float64frombits(x.Bits))
+		e.raw(`,"timestamp":`)
+		e.b = appendTime(e.b, x.T)
+		e.raw("}")
+	})
+	e.raw("}")
+}

@@ -1,0 +1,127 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+const exemplarsWritten, noExemplars = "X-Prometheus-Remote-Write-Exemplars-Written", `{"status":"success","data":[]}`
+
+func exemplarsOf(c harness.Client, query string, params ...string) string {
+	return strings.TrimSpace(c.Get("/api/v1/query_exemplars", append(params, "query", query)...).OK().Body)
+}
+
+// traced returns a sample with an exemplar for each of some traces.
+func traced(series prompb.TimeSeries, traces ...string) prompb.TimeSeries {
+	for _, id := range traces {
+		series.Exemplars = append(series.Exemplars, prompb.Exemplar{Labels: []prompb.Label{{Name: "trace_id", Value: id}}, Value: math.Inf(1), Timestamp: series.Samples[0].Timestamp})
+	}
+	return series
+}
+
+func TestExemplarsReadAsInThePrometheusThatSentThem(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3")
+	var scrapes atomic.Int64
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/openmetrics-text; version=1.0.0")
+		fmt.Fprintf(w, `# TYPE took histogram
+took_bucket{le="1.5"} %[1]d # {trace_id="quick%[1]d",span_id="é"} 0.25
+took_bucket{le="+Inf"} %[1]d # {trace_id="slow%[1]d"} 7
+# EOF
+`, scrapes.Add(1))
+	}))
+	t.Cleanup(target.Close)
+	addr, start := harness.FreeAddress(t), time.Now()
+	harness.Start(t, harness.Need(t, "prometheus"), "--enable-feature=exemplar-storage", "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr, "--config.file", file(t, `
+scrape_configs: [{job_name: app, scrape_interval: 200ms, static_configs: [{targets: [%s]}]}]
+remote_write: [{url: %s/api/v1/write, send_exemplars: true, queue_config: {batch_send_deadline: 100ms}}]
+`, target.Listener.Addr(), c.URL))
+	awaitValue(t, c.Client, "min(took_bucket) > bool 3", 1)
+	window := []string{"start", harness.Seconds(start), "end", harness.Seconds(time.Now())}
+	for _, query := range []string{`histogram_quantile(0.9, sum by (le) (rate(took_bucket{job="app"}[1m])))`, `took_bucket{le=~"1.5|2"} / {le="1.5"}`} {
+		harness.Eventually(t, func() error {
+			ours, theirs := exemplarsOf(c.Via("query-1"), query, window...), exemplarsOf(harness.NewClient(t, "http://"+addr), query, window...)
+			if ours != theirs || !strings.Contains(ours, "quick3") {
+				return fmt.Errorf("%s has %s, but in Prometheus %s", query, ours, theirs)
+			}
+			return nil
+		})
+	}
+	require.Equal(t, noExemplars, exemplarsOf(c.Client, "took_bucket", "end", harness.Seconds(start)))
+	require.Equal(t, noExemplars, exemplarsOf(c.Client, "1"))
+	requireRefusal(t, c.Get("/api/v1/query_exemplars", "query", "sum("), http.StatusBadRequest, "unclosed")
+	requireRefusal(t, c.Get("/api/v1/query_exemplars", "query", "x", "start", "2", "end", "1"), http.StatusBadRequest, "must not be before")
+}
+
+func TestExemplarsOfEveryProtocolBelongToTheirSeries(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--tenants", "--web.enable-admin-api"), time.Now().Truncate(time.Second)
+	a, b, reader := of(c.Via("query-1"), "a"), of(c.Via("query-1"), "b"), of(c.Client, "a")
+
+	sent := traced(harness.Sample(now, 1, "one"), "of-a", strings.Repeat("long", 40), "\xff")
+	for _, via := range []harness.Client{a, a, reader} {
+		require.Equal(t, "1", via.Write(sent).OK().Header.Get(exemplarsWritten))
+	}
+	b.Write(traced(harness.Sample(now, 1, "one"), "of-b")).OK()
+	require.Equal(t, fmt.Sprintf(`{"status":"success","data":[{"seriesLabels":{"__name__":"one"},"exemplars":[{"labels":{"trace_id":"of-a"},"value":"+Inf","timestamp":%d}]}]}`, now.Unix()), exemplarsOf(reader, "one"))
+	require.Regexp(t, `"__tenant_id__":"a".*of-a.*"__tenant_id__":"b".*of-b`, exemplarsOf(of(c.Client, "a|b"), "one"))
+	require.Equal(t, noExemplars, exemplarsOf(of(c.Client, "anonymous"), `one or {__fanout_tenant__="a"}`))
+
+	body, err := (&writev2.Request{Symbols: []string{"", "__name__", "two", "trace_id", "second"}, Timeseries: []writev2.TimeSeries{{
+		LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: now.UnixMilli()}},
+		Exemplars: []writev2.Exemplar{{LabelsRefs: []uint32{3, 4}, Value: 2, Timestamp: now.UnixMilli()}, {LabelsRefs: []uint32{3, 99}}, {LabelsRefs: []uint32{3, 4, 3, 4}}},
+	}}}).Marshal()
+	require.NoError(t, err)
+	reply := a.With("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request").Do(http.MethodPost, "/api/v1/write", snappy.Encode(nil, body))
+	require.Equal(t, "1", reply.OK().Header.Get(exemplarsWritten))
+	require.Contains(t, exemplarsOf(reader, "two"), `[{"labels":{"trace_id":"second"},"value":"2",`)
+
+	a.With("Content-Type", "application/json").Do(http.MethodPost, "/otlp/v1/metrics", fmt.Appendf(nil, `{"resourceMetrics": [{"scopeMetrics": [{"metrics": [
+		{"name": "three", "histogram": {"aggregationTemporality": 2, "dataPoints": [{"timeUnixNano": "%d", "count": 1, "bucketCounts": [1, 0], "explicitBounds": [5],
+		"exemplars": [{}, {"asDouble": 3, "traceId": "0102030405060708090a0b0c0d0e0f10"}]}]}}]}]}]}`, now.UnixNano())).OK()
+	require.Contains(t, exemplarsOf(reader, "three_bucket"), fmt.Sprintf(`"le":"5"},"exemplars":[{"labels":{"trace_id":"0102030405060708090a0b0c0d0e0f10"},"value":"3","timestamp":%d}]`, now.Unix()))
+
+	for i, replica := range []string{"elected", "standby"} {
+		up := harness.Sample(now.Add(time.Duration(i)*time.Millisecond), 1, "up", "cluster", "c", "__replica__", replica, "job", "j", "instance", "i")
+		require.Equal(t, "1", a.Write(traced(up, replica)).OK().Header.Get(exemplarsWritten))
+	}
+	require.Contains(t, exemplarsOf(reader, "up"), "elected")
+	require.NotRegexp(t, "standby|__replica__", exemplarsOf(reader, "up"))
+	require.Error(t, a.Write(traced(harness.Sample(now.Add(-9*time.Hour), 1, "sealed"), "x")).Err())
+	require.Equal(t, noExemplars, exemplarsOf(reader, "sealed"))
+
+	deleteSeries(t, reader, "match[]", "one")
+	a.Backfill(harness.Sample(now, 2, "one")).OK()
+	require.Equal(t, noExemplars, exemplarsOf(reader, "one"))
+	require.Contains(t, exemplarsOf(b, "one"), "of-b")
+
+	// To a node that has missed a deletion, it is as if the exemplar had come without its series.
+	orphan := traced(harness.Sample(now, 1, "orphan"), "x")
+	orphan.Samples = nil
+	require.Equal(t, "1", a.Write(orphan).OK().Header.Get(exemplarsWritten))
+	require.Equal(t, exemplarsOf(reader, "two"), exemplarsOf(reader, "two or orphan"))
+	require.Contains(t, exemplarsOf(reader, "two or up or three_bucket"), "second")
+
+	c.Signal(syscall.SIGKILL, "query-1")
+	harness.Eventually(t, func() error {
+		if body := exemplarsOf(reader, "two"); !strings.Contains(body, "the exemplars of query-1 are missing") {
+			return fmt.Errorf("there is no warning in %s", body)
+		}
+		return nil
+	})
+}
