@@ -13,4 +13,7 @@ We ran both builds with the race detector, side by side, and took the time until
 
 So a shortage of cores brings the symptom out in both. The plan of tests gave the fault 3.4 cores, which is its mean, and near that edge. It now gets 8. Its load and limits are unchanged.
 
-The one pair on three cores suggests that the new build needs more than the old. We have not looked into that. A query node that is short of cores also still refuses late ([AX2](bug-AX2-timeouts-near-the-top-rate.md)).
+The one pair on three cores suggests that the new build needs more than the old. A later comparison did not bear that out. On three cores, in turn, `e724a04` took 153 and 151 s of CPU for the fault,
+and `e8783047` 145 and 143. Each was whole after 1.0 s. The 8 cores are now among the `floods` of the schedule, where `-record` does not overwrite them.
+
+A query node that is short of cores also still refuses late ([AX2](bug-AX2-timeouts-near-the-top-rate.md)).
