@@ -29,7 +29,7 @@ The fault with `--hold 18s` and the race detector, on three or four cores each, 
 What is left near 1.6 s fits a second cause. A strong read tried again until the stores' leases ran out, as it does during an election. It now stops at that error too.
 Four runs on three cores of another machine then gave 1,229, 1,231, 1,357 and 1,391 ms.
 
-One of those broke `writable`, before any fault. The wall clock leapt by 18 s, in which the checker sent nothing, and a node timed a batch across the leap at 380 ms. So the whole virtual machine had been stopped.
+One of those broke `writable`, before any fault. The wall clock leapt by 18 s, around which the checker sent two requests, and a node timed a batch across the leap at 380 ms. So the whole virtual machine had been stopped.
 
 ## Wrong guesses
 
