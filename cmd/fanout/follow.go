@@ -67,7 +67,7 @@ func (f *nodeFlags) fetchTopology(ctx context.Context, role topology.Role, known
 		if err != nil {
 			return nil, err
 		}
-		peers := transport.NewPeers(id, nil)
+		peers := transport.NewPeers(id, new(topology.Topology))
 		d, err := spread.Join(ctx, peers, id.Credentials, address)
 		peers.Close()
 		if err == nil && known != nil {
