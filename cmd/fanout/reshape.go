@@ -113,6 +113,16 @@ func editStores(t *topology.Topology, add, retire, remove []string) ([]topology.
 		}
 		nodes = slices.DeleteFunc(nodes, func(n topology.Node) bool { return n.Name == name })
 	}
+	for i := max(0, len(nodes)-len(add)); i < len(nodes); i++ {
+		for _, other := range nodes[:i] {
+			if other.Retired || other.RPC == "" { // A store may take the address of one that it replaces.
+				continue
+			}
+			if err := checkAddressesDiffer([]topology.Node{other, nodes[i]}); err != nil {
+				return nil, fmt.Errorf("--add: %w", err)
+			}
+		}
+	}
 	return nodes, nil
 }
 
@@ -122,6 +132,9 @@ func parseStore(spec string, t *topology.Topology) (topology.Node, error) {
 		return topology.Node{}, fmt.Errorf("--add %q is not NAME,ZONE,HOST[:PORT][,RPC]", spec)
 	}
 	n := topology.Node{Name: strings.TrimSpace(parts[0]), Role: topology.Store, Zone: strings.TrimSpace(parts[1])}
+	if strings.ContainsAny(n.Name, `"'`) {
+		return n, fmt.Errorf("--add: the name %s has a quote, so leave that out", n.Name)
+	}
 	if !slices.ContainsFunc(t.WithRole(topology.Store), func(s topology.Node) bool { return s.Zone == n.Zone }) {
 		return n, fmt.Errorf("--add: no store is in zone %q, and replicas move only within a zone", n.Zone)
 	}

@@ -83,6 +83,8 @@ func (f *limitFlags) addTo(params url.Values) error {
 	switch {
 	case f.tenant != "" && f.all, f.tenant == "" && !f.all && len(f.given) > 0:
 		return errors.New("give either --tenant NAME or --all-tenants, to say whose limits these are")
+	case f.tenant == "*":
+		return errors.New("--tenant takes a name, not a pattern: give --all-tenants for the limits of every tenant")
 	case len(params) == 0:
 	case f.all:
 		params.Set(api.OfAllTenants, "true")

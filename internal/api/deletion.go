@@ -8,6 +8,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -57,6 +59,8 @@ func (s *server) deletionParams(c *call) plan.Lookup {
 			c.reject("delete_series has no parameter %.100q, so nothing was deleted", name)
 		case len(c.Form[name]) > 1:
 			c.check(name, errors.New("it is given more than once"))
+		default:
+			c.check(name, checkBound(c.Form.Get(name), time.Now()))
 		}
 	}
 	if unread, _ := io.ReadAll(io.LimitReader(c.Body, 1)); len(unread) > 0 && c.MultipartForm == nil {
@@ -73,6 +77,21 @@ func (s *server) deletionParams(c *call) plan.Lookup {
 		c.check("end", errors.New("end timestamp must not be before start time"))
 	}
 	return l
+}
+
+// checkBound refuses a start or an end that looks like a bound but is none, since a deletion would then take too much or nothing.
+func checkBound(text string, now time.Time) error {
+	if text == "" {
+		return errors.New("it is empty, so nothing was deleted: give a time, or leave it out")
+	}
+	const longAgo = 1e9 // in 2001
+	value, _ := strconv.ParseFloat(text, 64)
+	for unit, perSecond := range map[string]float64{"milliseconds": 1e3, "microseconds": 1e6, "nanoseconds": 1e9} {
+		if seconds := value / perSecond; seconds > longAgo && seconds < float64(now.AddDate(1, 0, 0).Unix()) {
+			return fmt.Errorf("%.100s seems to be in %s, so nothing was deleted: give Unix seconds or RFC 3339", text, unit)
+		}
+	}
+	return nil
 }
 
 // blameSelector adds to the error of some selectors which of them is at fault.

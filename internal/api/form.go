@@ -27,7 +27,7 @@ func (c *call) mediaType() string {
 
 // parseForm fills c.Form from the URL, and from the body if that is a form.
 func (c *call) parseForm() error {
-	if c.mediaType() == "application/x-www-form-urlencoded" && (c.Method == http.MethodPost || c.Method == http.MethodPatch) {
+	if c.mediaType() == "application/x-www-form-urlencoded" && slices.Contains([]string{http.MethodPost, http.MethodPut, http.MethodPatch}, c.Method) {
 		body, err := io.ReadAll(c.Body)
 		if err != nil {
 			return blameBody(err)

@@ -158,7 +158,7 @@ func nameOf(group *yaml.Node) string {
 
 // checkName refuses a name that no path could give again.
 func checkName(of, name string) error {
-	unprintable := func(c rune) bool { return !unicode.IsGraphic(c) }
+	unprintable := func(c rune) bool { return !unicode.IsGraphic(c) && !unicode.Is(unicode.Join_Control, c) }
 	if len(name) > longestGroupName || name == "." || name == ".." || !utf8.ValidString(name) || strings.ContainsFunc(name, unprintable) {
 		return failure.New(failure.BadData, `%.300q cannot be the name of a %s, which is up to %d bytes of printable text, and is neither "." nor ".."`, name, of, longestGroupName)
 	}
@@ -174,13 +174,37 @@ func (c *call) parseYAML(text []byte) (*yaml.Node, error) {
 	}
 	var document yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	if err := decoder.Decode(&document); err != nil {
+	if err := decoder.Decode(&document); err == io.EOF {
+		return nil, failure.New(failure.BadData, "the body is not a rule group: it is empty")
+	} else if err != nil {
 		return nil, failure.New(failure.BadData, "the body is not a rule group in YAML: %w", err)
 	}
-	if decoder.Decode(new(yaml.Node)) != io.EOF {
-		return nil, failure.New(failure.BadData, "the body has more than one YAML document: send one group at a time")
+	for {
+		var next yaml.Node
+		if err := decoder.Decode(&next); err == io.EOF {
+			break
+		} else if err != nil || next.Content[0].ShortTag() != "!!null" { // A last "---" opens an empty document.
+			return nil, failure.New(failure.BadData, "the body has more than one YAML document: send one group at a time")
+		}
 	}
+	keepText(&document)
 	return document.Content[0], nil
+}
+
+// keepText gives each text a style that the encoder writes faithfully. It adds lines to a folded block,
+// and misplaces the white space at the start of any block.
+func keepText(n *yaml.Node) {
+	const blocks = yaml.LiteralStyle | yaml.FoldedStyle
+	if n.Style&blocks != 0 || strings.Contains(n.Value, "\n") {
+		if strings.TrimLeftFunc(n.Value, unicode.IsSpace) == n.Value && !strings.HasSuffix(n.Value, "\n\n") {
+			n.Style = yaml.LiteralStyle
+		} else {
+			n.Style = yaml.DoubleQuotedStyle
+		}
+	}
+	for _, child := range n.Content {
+		keepText(child)
+	}
 }
 
 // A boundedBuffer takes the YAML of one group. Indentation can make that far longer than it came.

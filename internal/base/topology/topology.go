@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -135,7 +136,9 @@ func Parse(text []byte) (*Topology, error) {
 	var t Topology
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&t); err != nil {
+	if err := decoder.Decode(&t); err == io.EOF {
+		return nil, errors.New("it is empty")
+	} else if err != nil {
 		return nil, err
 	}
 	return &t, cmp.Or(t.Validate(), t.readAddresses())

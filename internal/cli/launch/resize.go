@@ -44,6 +44,9 @@ func (r *resizer) begin(ctx context.Context, stores int) error {
 		return err
 	}
 	for _, n := range t.WithRole(topology.Store) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		if r.cluster.Node(n.Name) == nil && checkIdle(r.folder.Data(n.Name)) == nil { // or somebody has started it by hand
 			err = errors.Join(err, r.startStore(ctx, n))
 		}

@@ -99,7 +99,7 @@ func (f *fleet) propose(t *topology.Topology) []byte {
 }
 
 func (f *fleet) join(id transport.Identity, address string) (*Document, error) {
-	peers := transport.NewPeers(id, nil)
+	peers := transport.NewPeers(id, new(topology.Topology))
 	defer peers.Close()
 	peers.Dial = f.network.Dial
 	return Join(f.t.Context(), peers, id.Credentials, address)
