@@ -256,10 +256,10 @@ func (c *Selections) matching(v *samples.View, sel *selector, from samples.ID, a
 	return slices.Concat(known, newer), nil
 }
 
-// alike returns a kept selection that has a selector's matchers, or the zero value.
+// alike returns a kept selection that has a selector's matchers, or the zero value. A stand-in has looked at no series.
 func (c *Selections) alike(v *samples.View, sel *selector) selection {
 	if key := c.get(sel.matchKey.in(v)); key != nil {
-		if kept := c.get(valueOf[identity](key).in(v)); kept != nil && kept.selection().flood == 0 {
+		if kept := c.get(valueOf[identity](key).in(v)); kept != nil {
 			return kept.selection()
 		}
 	}

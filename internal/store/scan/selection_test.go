@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -207,6 +208,28 @@ func preparedAt(t *testing.T, text string, at int64, shards []Shard) *Scan {
 	_, err = s.prepare()
 	require.NoError(t, err)
 	return s
+}
+
+func TestTheCapOnCandidatesHoldsForAKeptSelection(t *testing.T) {
+	s := newSelectionShard(t)
+	p, err := plan.New(`sum(m)`, hour, hour, 0, plan.Options{})
+	require.NoError(t, err)
+	prepare := func(most int64) error {
+		f := plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil)
+		f.Cap.Candidates = most
+		scan := newScan(t.Context(), f, []Shard{{Samples: s.db, Selections: s.selections}}, nil)
+		defer scan.close()
+		_, err := scan.prepare()
+		return err
+	}
+	s.write(0, 100, hour)
+	s.flush()
+	require.NoError(t, prepare(100))
+	require.ErrorIs(t, prepare(99), budget.ErrOverQuota)
+	s.write(100, 150, hour)
+	s.flush()
+	require.ErrorIs(t, prepare(149), budget.ErrOverQuota, "series that are newer than the selection count too")
+	require.NoError(t, prepare(150))
 }
 
 func TestARuleIsPricedForAllItsShards(t *testing.T) {
