@@ -151,6 +151,9 @@ Add a line here for each new entry; a test checks that.
 | [222](222-sum-rises-in-32-bits.md) | Sum a counter's rises in 32 bits, and what still stands between a scan and its roofline |
 | [312](312-read-a-counters-tables-as-one.md) | Read all of a counter's tables into one list, and why a scan stays far from its roofline |
 | [313](313-overlap-a-readers-misses.md) | Overlap a reader's misses, hide pinned samples in the batch, and read ahead of a scan |
+| [372](372-read-tables-ahead-too.md) | Read directories, entries and checksums ahead, as data is |
+| [373](373-remember-labels-and-share-selections.md) | Remember where a segment has a label, and share selections between groupings |
+| [374](374-what-the-smallest-queries-cost.md) | Keep the round of polls before a small query, though it is most of its cost |
 | [236](236-read-labels-only-when-a-write-needs-them.md) | Read a series' labels only when a write needs them |
 | [237](237-hash-sixteen-keys-at-once.md) | Keep SHA-256, and hash sixteen keys at once |
 | [238](238-flush-full-slots-into-the-short-block.md) | Flush full slots, into the day's short block, at a quarter of a core |
