@@ -169,23 +169,12 @@ func (d *decoder) readSymbols(message []byte) error {
 
 func (d *decoder) labels2(series []byte) error {
 	d.series.reset()
-	flaw, err := d.resolve(series, false)
-	if flaw != "" {
-		d.series.flaw = flaw
-	}
-	return err
-}
-
-// resolve gathers the labels that a series or an exemplar of version 2.0 refers to, and says what is wrong with those references.
-func (d *decoder) resolve(message []byte, ofExemplar bool) (flaw string, _ error) {
 	var name string
 	var named bool
 	take := func(ref uint64) {
 		switch {
 		case ref >= uint64(len(d.symbols)):
-			flaw = "a label refers to a symbol that the request lacks"
-		case named && ofExemplar:
-			d.exemplarLabels.add(name, d.symbols[ref])
+			d.series.flaw = "a label refers to a symbol that the request lacks"
 		case named:
 			d.series.add(name, d.symbols[ref])
 		default:
@@ -193,7 +182,7 @@ func (d *decoder) resolve(message []byte, ofExemplar bool) (flaw string, _ error
 		}
 		named = !named
 	}
-	f := fields{message: message}
+	f := fields{message: series}
 	for f.next() {
 		switch f.tag {
 		case v2Ref:
@@ -207,9 +196,9 @@ func (d *decoder) resolve(message []byte, ofExemplar bool) (flaw string, _ error
 		}
 	}
 	if named {
-		flaw = "a label has no value"
+		d.series.flaw = "a label has no value"
 	}
-	return flaw, f.err()
+	return f.err()
 }
 
 // samples adds the samples of the series whose labels have just been read.

@@ -82,10 +82,15 @@ func (d *decoder) exemplar(message []byte, version2 bool) {
 				return
 			}
 			own.add(view(name), view(value))
-		}
-	}
-	if version2 {
-		if flaw, err := d.resolve(message, true); flaw != "" || err != nil {
+		case f.tag == v2Refs:
+			for refs := (fields{message: f.bytes()}); refs.more(); {
+				name, value := refs.varint(), refs.varint()
+				if refs.broken || max(name, value) >= uint64(len(d.symbols)) {
+					return
+				}
+				own.add(d.symbols[name], d.symbols[value])
+			}
+		case f.tag == v2Ref: // Every generated encoder packs them.
 			return
 		}
 	}
