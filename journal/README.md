@@ -266,6 +266,8 @@ Add a line here for each new entry; a test checks that.
 | [286](286-let-query-nodes-hold-tenants-to-their-limits.md) | Let query nodes hold tenants to their limits |
 | [287](287-hold-back-a-surge-by-the-other-tenants-latency.md) | Hold back a tenant's surge of reads by the other tenants' latency |
 | [288](288-keep-loaded-rule-groups-in-the-first-shard.md) | Keep loaded rule groups in the first shard |
+| [352](352-delete-whole-series-by-id.md) | Delete whole series by id, and keep the old layout for pins |
+| [353](353-keep-exemplars-on-the-query-nodes.md) | Keep exemplars on the query nodes |
 | [348](348-page-long-lists-in-the-browser.md) | Load a list whole, and search and page it in the browser |
 | [320](320-audit-censuses-splits-and-naps.md) | Audit censuses, splits and naps from outside |
 | [323](323-try-to-cross-between-tenants.md) | Try to cross between tenants, and check a tenant before it inherits |

@@ -5,10 +5,13 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/lab/faults"
@@ -103,6 +106,38 @@ func TestDeletedSeriesAreGoneForGood(t *testing.T) {
 		c.Post(cleanPath).OK()
 		require.Empty(t, faults.FilesWith(dir, secret))
 		c.Stop()
+	}
+}
+
+func TestSeriesAreDeletedWhileShardsSplitAndMove(t *testing.T) {
+	t.Parallel()
+	c, at := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now().Add(-3*time.Hour)
+	c.Backfill(flood(at, 200, "kept", "m")...).OK()
+	var resized atomic.Bool
+	var resizing sync.WaitGroup
+	defer resizing.Wait()
+	resizing.Go(func() {
+		defer resized.Store(true)
+		output, err := harness.Run(t, fanout("resize", "--dir", c.Dir, "--stores", "9")...)
+		assert.NoError(t, err, output)
+	})
+	requireCount := func(want int) {
+		for _, name := range []string{"query-0", "query-1"} {
+			harness.Eventually(t, func() error {
+				reply := c.Via(name).Query("m", at)
+				if reply.Err() == nil {
+					require.Len(t, reply.Vector(), want)
+				}
+				return reply.Err()
+			})
+		}
+	}
+	for last := false; !last; {
+		last = resized.Load()
+		harness.Eventually(t, func() error { return c.Backfill(flood(at, 200, "doomed", "m")...).Err() })
+		requireCount(400)
+		harness.Eventually(t, func() error { return c.Post(deletePath, "match[]", `{job="doomed"}`).Err() })
+		requireCount(200)
 	}
 }
 
