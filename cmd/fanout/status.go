@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/terminal"
 )
@@ -74,10 +75,8 @@ func (s statusAsker) awaitWhole(ctx context.Context, limit time.Duration) error 
 		case err != nil:
 			lastFailed = time.Now()
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, statusEvery) {
 			return ctx.Err()
-		case <-time.After(statusEvery):
 		}
 	}
 }

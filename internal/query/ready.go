@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -72,10 +73,7 @@ func (n *Node) watchReadiness(ctx context.Context) {
 			n.readiness.Store(&fault)
 		}
 		previous = fault
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, pause)
 	}
 }
 

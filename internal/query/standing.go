@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -156,13 +157,13 @@ func (s *standing) list() (panels []*panel) {
 // renewPanels returns when ctx ends.
 func (n *Node) renewPanels(ctx context.Context) {
 	places := make(chan struct{}, renewalsAtOnce)
-	for sleep(ctx, sweepEvery) {
+	for sleep.For(ctx, sweepEvery) {
 		for _, p := range n.standing.list() {
 			g, due := n.isDue(p)
 			if !due {
 				continue
 			}
-			if n.queue.FullWithin(roomFor) || !sleep(ctx, renewalGap) {
+			if n.queue.FullWithin(roomFor) || !sleep.For(ctx, renewalGap) {
 				break
 			}
 			places <- struct{}{} // Those that run end with ctx.
@@ -170,20 +171,11 @@ func (n *Node) renewPanels(ctx context.Context) {
 			go func() {
 				began := time.Now()
 				n.standing.end(p, n.renew(ctx, p, g))
-				sleep(ctx, min(restFactor*(time.Since(began)-slowRenewal), longestRest))
+				sleep.For(ctx, min(restFactor*(time.Since(began)-slowRenewal), longestRest))
 				<-places
 			}()
 		}
 	}
-}
-
-// sleep reports whether ctx has lasted for d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // isDue returns a panel's steps, and whether a few of them are missing or will soon be too stale.

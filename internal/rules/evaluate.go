@@ -21,6 +21,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/rules/templates"
@@ -459,7 +460,7 @@ func outOfReach(err error) bool {
 func retry(ctx context.Context, work func() error) error {
 	const patience = 4 * time.Second
 	for began, pause := time.Now(), 250*time.Millisecond; ; pause *= 2 {
-		if err := work(); !outOfReach(err) || time.Since(began)+pause > patience || !sleep(ctx, pause) {
+		if err := work(); !outOfReach(err) || time.Since(began)+pause > patience || !sleep.For(ctx, pause) {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -65,7 +66,7 @@ func (r *rule) lastMark() seriesSet {
 
 func (t retirement) run(ctx context.Context) {
 	// Time counts only while rules run, since the successor waits for the same things.
-	for waited := time.Duration(0); len(t.series) > 0 && sleep(ctx, helloPeriod); {
+	for waited := time.Duration(0); len(t.series) > 0 && sleep.For(ctx, helloPeriod); {
 		now, _ := t.ruler.cluster.Clocks()
 		if horizon, _ := t.ruler.horizon(0); horizon.Before(now) {
 			continue

@@ -58,6 +58,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
@@ -250,7 +251,7 @@ func (r *Ruler) keepTime(ctx context.Context) {
 			r.wokeAt.Store(new(time.Now()))
 		}
 		r.seenAt.Store(new(time.Now()))
-		sleep(ctx, helloPeriod)
+		sleep.For(ctx, helloPeriod)
 	}
 }
 
@@ -262,7 +263,7 @@ func (r *Ruler) awake() bool {
 
 // follow reads the files between two rounds of run. A large file takes seconds to parse, and groups must go on moving meanwhile.
 func (r *Ruler) follow(ctx context.Context) {
-	for wait := helloPeriod * 9 / 10; sleep(ctx, wait); wait = helloPeriod {
+	for wait := helloPeriod * 9 / 10; sleep.For(ctx, wait); wait = helloPeriod {
 		r.reload()
 	}
 }
@@ -330,15 +331,6 @@ func (s semaphore) do(ctx context.Context, work func() error) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// sleep reports whether ctx has outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func latest(a, b time.Time) time.Time {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/ingest"
@@ -33,7 +34,7 @@ type storedGroups struct {
 
 // followStored keeps the copy up to date.
 func (r *Ruler) followStored(ctx context.Context) {
-	for failed := false; sleep(ctx, helloPeriod/2); {
+	for failed := false; sleep.For(ctx, helloPeriod/2); {
 		_, err := r.updateStored(ctx)
 		if err != nil && !failed && ctx.Err() == nil {
 			r.config.Logger.Warn("cannot read the rule groups that were loaded by the API, and goes on with any that it had", "err", err)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 )
 
 var (
@@ -123,7 +125,7 @@ func TestAlertmanagerHearsOfEachChangeOnceAfterACorrection(t *testing.T) {
 		ctx, stop := context.WithCancel(w.Context())
 		defer stop()
 		go func(began time.Time) {
-			for after := -time.Minute; sleep(ctx, began.Add(after-time.Second).Sub(w.wall())); after += 10 * time.Second {
+			for after := -time.Minute; sleep.For(ctx, began.Add(after-time.Second).Sub(w.wall())); after += 10 * time.Second {
 				for n := range alerts {
 					w.put(began.Add(after), float64(min(max(after/time.Minute-time.Duration(n), 0), 1)), "step", "of", fmt.Sprint(n))
 				}

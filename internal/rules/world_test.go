@@ -31,6 +31,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -145,7 +146,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 		ctx, stop := context.WithCancel(t.Context())
 		var ticking sync.WaitGroup
 		ticking.Go(func() {
-			for sleep(ctx, tick) {
+			for sleep.For(ctx, tick) {
 				w.tick()
 			}
 		})
@@ -476,7 +477,7 @@ func (n fakeNode) query(ctx context.Context, r query.Request, account *budget.Ac
 	if n.panics != nil && n.panics(r.Text) {
 		panic("planted")
 	}
-	if n.takes != nil && !sleep(ctx, n.takes(ctx, r)) {
+	if n.takes != nil && !sleep.For(ctx, n.takes(ctx, r)) {
 		return nil, 0, ctx.Err()
 	}
 	if n.fails != nil {

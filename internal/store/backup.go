@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -44,9 +45,7 @@ func (n *Node) openSnapshot(ctx context.Context, request []byte) ([]byte, error)
 			offered.Mark = n.identity().Mark // after the offer, so that no file is newer
 			return snapshot.Encode(offered), err
 		}
-		select { // The replica has yet to apply the index, or to save it.
-		case <-time.After(200 * time.Millisecond):
-		case <-ctx.Done():
+		if !sleep.For(ctx, 200*time.Millisecond) { // The replica has yet to apply the index, or to save it.
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -128,9 +129,7 @@ func awaitRemoval(ctx context.Context, r *shard.Replica) error {
 		if s.Removing == "" {
 			return nil
 		}
-		select {
-		case <-time.After(removalWait / 100):
-		case <-ctx.Done():
+		if !sleep.For(ctx, removalWait/100) {
 			return failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it: let that store run with the current topology "+
 				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", s.Removing)
 		}

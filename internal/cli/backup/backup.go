@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
@@ -205,10 +206,7 @@ func (s source) call(ctx context.Context, method string, request any) ([]byte, e
 		if status, ok := errors.AsType[*client.StatusError](err); !ok || status.Code != http.StatusTooManyRequests || pause > time.Minute {
 			return reply, err
 		}
-		select { // A backup gives way to queries.
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, pause) // A backup gives way to queries.
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -103,9 +104,7 @@ func (j *Job) pointWith(ctx context.Context, shards []int, point api.BackupPoint
 		if time.Since(began) > pointPatience {
 			return point, errors.Join(fmt.Errorf("shard %d has split off, and the query node does not list it", shards[i]), problem)
 		}
-		select {
-		case <-time.After(200 * time.Millisecond):
-		case <-ctx.Done():
+		if !sleep.For(ctx, 200*time.Millisecond) {
 			return point, ctx.Err()
 		}
 		point, problem = j.pointAfter(ctx, point)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -45,9 +46,7 @@ func AwaitPlacement(ctx context.Context, t *topology.Topology, show func(progres
 			shownAt = time.Now()
 			show(progress)
 		}
-		select {
-		case <-time.After(placementPoll):
-		case <-ctx.Done():
+		if !sleep.For(ctx, placementPoll) {
 			return context.Cause(ctx)
 		}
 	}

@@ -27,6 +27,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/client"
@@ -151,10 +152,8 @@ func (n *Node) waitFor(ctx context.Context, path string) error {
 		if problem == nil || ctx.Err() == nil {
 			problem = err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return fmt.Errorf("%s is not ready: %w", n.Name, problem)
-		case <-time.After(pause):
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 )
 
 // `fanout resize` and `fanout up` talk through two files, so that only those who may write to the folder can resize its cluster.
@@ -69,19 +71,9 @@ func Resize(ctx context.Context, dir string, stores int, show func(progress stri
 		if a.Done {
 			return nil
 		}
-		if !pause(ctx) {
+		if !sleep.For(ctx, requestPoll) {
 			return errors.New("interrupted, but the cluster goes on with the change: run this command again to wait for it")
 		}
-	}
-}
-
-// pause waits for the next poll, and reports whether ctx still lasts.
-func pause(ctx context.Context) bool {
-	select {
-	case <-time.After(requestPoll):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -90,7 +82,7 @@ func (r *resizer) serve(ctx context.Context) {
 	folder := filepath.Join(r.folder.Path, resizeFolder)
 	// next waits for a request other than the last.
 	next := func(ctx context.Context, last request) (asked request, ok bool) {
-		for pause(ctx) {
+		for sleep.For(ctx, requestPoll) {
 			if readJSON(filepath.Join(folder, requestFile), &asked) == nil && asked != last {
 				return asked, true
 			}

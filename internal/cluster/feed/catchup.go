@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -69,7 +70,7 @@ func (w *Watcher) runRounds() {
 				due = earliest
 			}
 			if due = due.Add(RoundGap); monotonic.Since(due) < 0 {
-				sleep(w.ctx, -monotonic.Since(due))
+				sleep.For(w.ctx, -monotonic.Since(due))
 			}
 			w.mu.Lock()
 			w.nextRound = nil
@@ -122,7 +123,7 @@ func (w *Watcher) catchUp() Mark {
 			s.pollNow(nil)
 		}
 		w.mu.Unlock()
-		inTime := sleep(ctx, pause)
+		inTime := sleep.For(ctx, pause)
 		w.mu.Lock()
 		if !inTime {
 			w.impatientUntil = monotonic.Now().Add(restFactor * catchUpWithin)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -80,7 +81,7 @@ func (w *Watcher) ask(name string, own []memory, settle func()) {
 	defer settle()
 	ctx, cancel := context.WithTimeout(w.ctx, askFor)
 	defer cancel()
-	for first, ok := true, true; ok; first, ok = false, sleep(ctx, retryAfter) {
+	for first, ok := true, true; ok; first, ok = false, sleep.For(ctx, retryAfter) {
 		if reply, err := w.peers.Get(name).Call(ctx, MemoryMethod, nil); err == nil {
 			if theirs, err := decodeMemories(reply, w.cluster); err == nil {
 				w.takeOver(theirs, own)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -117,7 +118,7 @@ func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 // that each looked at every view would keep the node from taking in the reports that they wait for.
 func (w *Watcher) awaitView(ctx context.Context) bool {
 	defer w.covering.Add(-1)
-	return sleep(ctx, min(viewLife*time.Duration(1+w.covering.Add(1)/100), time.Second))
+	return sleep.For(ctx, min(viewLife*time.Duration(1+w.covering.Add(1)/100), time.Second))
 }
 
 // lost returns the error for some shards, of which no replica vouches.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed/feedpb"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -97,7 +98,7 @@ func (w *Watcher) letsNap(s *store) bool {
 // one in the topology, in order, so the first that runs does the polling.
 func (w *Watcher) followForwarders() {
 	taken := map[string]uint64{} // by query node: see feedpb.Forwarded
-	for sleep(w.ctx, untilNext(pollTime, monotonic.Now())+pollTime/2) {
+	for sleep.For(w.ctx, untilNext(pollTime, monotonic.Now())+pollTime/2) {
 		w.mu.Lock()
 		idle, names, since := w.isIdle(), w.forwarders, w.heard
 		w.mu.Unlock()

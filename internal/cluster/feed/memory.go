@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
@@ -153,7 +154,7 @@ func (w *Watcher) Loss() error {
 // logLosses logs each Loss that lasts. One may pass while the stores of a rollback are heard in turn.
 func (w *Watcher) logLosses() {
 	var seen, logged string
-	for sleep(w.ctx, Lease) {
+	for sleep.For(w.ctx, Lease) {
 		var now string
 		if err := w.Loss(); err != nil {
 			now = err.Error()
@@ -199,7 +200,7 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 	var savedAt time.Time
 	histories, failing := digestOf(nil), false
 	for running := true; running; {
-		running = sleep(w.ctx, w.pace(idleViewLife))
+		running = sleep.For(w.ctx, w.pace(idleViewLife))
 		all := w.memories()
 		var ids []uint64
 		for _, m := range all {

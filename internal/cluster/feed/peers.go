@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
@@ -31,7 +32,7 @@ func (w *Watcher) SilentQueryNodes() (names []string) {
 // followQueryPeer keeps the link to another query node open, and notes whether it answers pings.
 // It also relays refusals, while no store does.
 func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *transport.Peer) {
-	for ok := true; ok; ok = sleep(ctx, untilNext(w.pace(retryAfter), monotonic.Now())) {
+	for ok := true; ok; ok = sleep.For(ctx, untilNext(w.pace(retryAfter), monotonic.Now())) {
 		if peer.Probe() < transport.Silent && peer.Linked() {
 			w.mu.Lock()
 			s.heardAt = monotonic.Now()
@@ -39,7 +40,7 @@ func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *trans
 			w.mu.Unlock()
 			if apart {
 				w.relay(ctx, peer)
-				sleep(ctx, pollTime-retryAfter)
+				sleep.For(ctx, pollTime-retryAfter)
 			}
 		}
 	}
@@ -49,13 +50,4 @@ func (w *Watcher) followQueryPeer(ctx context.Context, s *queryPeer, peer *trans
 // waits for that falls together on all nodes, and waking a process costs more than most such work.
 func untilNext(period time.Duration, after time.Time) time.Duration {
 	return period - time.Duration(after.UnixNano())%period - monotonic.Since(after)
-}
-
-// sleep reports whether ctx has outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

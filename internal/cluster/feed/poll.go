@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
@@ -38,7 +39,7 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 		}
 		switch polled = nil; {
 		case err != nil:
-			sleep(ctx, retryAfter)
+			sleep.For(ctx, retryAfter)
 		case r.epoch != epoch: // the next poll acknowledges it
 			epoch, gap = r.epoch, leastGap
 		case w.isSplitting(s):

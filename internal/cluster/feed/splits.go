@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -34,7 +35,7 @@ func (w *Watcher) AwaitSplit(ctx context.Context, shard int, had topology.Range)
 		w.mu.Lock()
 		w.pollHolders(shard)
 		w.mu.Unlock()
-		if !sleep(ctx, gap) {
+		if !sleep.For(ctx, gap) {
 			return fmt.Errorf("shard %d has split, and none of its stores has told this node how: see `fanout status`", shard)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -121,7 +122,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	w.mu.Lock()
 	w.pollHolders(shard)
 	w.mu.Unlock()
-	for sleep(ctx, leastGap) && !heard() {
+	for sleep.For(ctx, leastGap) && !heard() {
 	}
 	return heard()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -146,7 +147,7 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	w.polls.Go(w.runRounds)
 	w.polls.Go(w.followForwarders)
 	w.polls.Go(func() {
-		for sleep(w.ctx, w.pace(idleViewLife)) {
+		for sleep.For(w.ctx, w.pace(idleViewLife)) {
 			w.View()
 			w.held.review()
 		}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
@@ -44,10 +45,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		if answered && answers >= firstAnswers {
 			pause = askEvery
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, pause)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

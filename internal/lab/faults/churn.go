@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
 )
@@ -69,7 +70,7 @@ func (s *podScraper) series(metric string, place int, le, pod string) []labels.L
 func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *rand.Rand) error {
 	var last [pods]string
 	for t := witness.Now()/podScrape*podScrape + podScrape + int64(s.index)*podScrape/2; ; t += podScrape {
-		if sleep(over, time.Until(time.UnixMilli(t))); over.Err() != nil {
+		if sleep.Until(over, time.UnixMilli(t)); over.Err() != nil {
 			return nil
 		}
 		if s.away.Load() {
@@ -90,7 +91,7 @@ func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *ra
 		for i := range batches {
 			body, delay := batches[i].Take(), time.Duration(random.Int64N(podScrape*3/4))*time.Millisecond
 			requests.Go(func() error {
-				sleep(ctx, delay)
+				sleep.For(ctx, delay)
 				return await(ctx, func(ctx context.Context) error {
 					reply, err := c.Write(ctx, body)
 					if err != nil {

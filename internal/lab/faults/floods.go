@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
@@ -62,7 +63,7 @@ func (t *trial) flood(meanwhile func() error, attacks ...attack) error {
 					}
 					mu.Unlock()
 					if reply.Status/100 != 2 {
-						sleep(ctx, 100*time.Millisecond)
+						sleep.For(ctx, 100*time.Millisecond)
 					}
 				}
 			})

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
 )
@@ -63,8 +64,8 @@ func (s *scraper) encode(times []int64) []byte {
 func (s *scraper) run(ctx, over context.Context, c *client.Client) error {
 	const mostScrapes = 6 // in one request
 	next, wasCutOff := witness.Now()/pairScrapeMillis*pairScrapeMillis+int64(s.index), false
-	for ; over.Err() == nil; sleep(over, time.Until(time.UnixMilli(next))) {
-		for ; s.cutOff.Load() && over.Err() == nil; sleep(over, 100*time.Millisecond) {
+	for ; over.Err() == nil; sleep.Until(over, time.UnixMilli(next)) {
+		for ; s.cutOff.Load() && over.Err() == nil; sleep.For(over, 100*time.Millisecond) {
 			wasCutOff = true
 		}
 		if over.Err() != nil {

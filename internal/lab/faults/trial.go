@@ -14,6 +14,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
 )
@@ -99,7 +100,7 @@ func Watch(ctx context.Context, topologyPath string, config witness.Config, leng
 	if err != nil {
 		return nil, err
 	}
-	sleep(ctx, length)
+	sleep.For(ctx, length)
 	if t, err = topology.Load(topologyPath); err == nil {
 		err = await(ctx, func(ctx context.Context) error { return whole(ctx, t) })
 	}
@@ -218,14 +219,7 @@ func (t *trial) heal() error {
 
 func (t *trial) upTo(d time.Duration) time.Duration { return time.Duration(t.random.Int64N(int64(d))) }
 
-func (t *trial) sleep(d time.Duration) { sleep(t.ctx, d) }
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}
+func (t *trial) sleep(d time.Duration) { sleep.For(t.ctx, d) }
 
 func (c *Config) say(format string, args ...any) {
 	fmt.Fprintf(c.Progress, "%s %s\n", time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, args...))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 )
 
@@ -68,10 +69,8 @@ func Cut(ctx context.Context, c *launch.Cluster, nodes ...*launch.Node) (err err
 			}
 			applied = connections
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, rescanPeriod) {
 			return nil
-		case <-time.After(rescanPeriod):
 		}
 	}
 }

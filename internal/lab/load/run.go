@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
@@ -217,13 +218,7 @@ func (r *run) prime(ctx context.Context) {
 
 // until sleeps until a time in the run, and reports whether the run still goes on.
 func (r *run) until(ctx context.Context, at time.Duration) bool {
-	if wait := at - time.Since(r.began); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return sleep.For(ctx, at-time.Since(r.began))
 }
 
 func (r *run) dispatch(ctx context.Context) {

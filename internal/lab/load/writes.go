@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
@@ -134,16 +135,10 @@ func (r *run) awaitWrites(ctx context.Context) {
 		return
 	}
 	// A history may be seeded a little past the present. Until its end there is nothing to write.
-	select {
-	case <-time.After(time.Until(time.UnixMilli(r.Fleet.Spec().End))):
-	case <-ctx.Done():
-	}
+	sleep.Until(ctx, time.UnixMilli(r.Fleet.Spec().End))
 	if r.Writes == "external" {
 		// The first answer that is checked is held to what was acknowledged some time before.
-		select {
-		case <-time.After(woundedFreshness - r.WarmUp):
-		case <-ctx.Done():
-		}
+		sleep.For(ctx, woundedFreshness-r.WarmUp)
 		return
 	}
 	for i := 0; r.writes.status().Lag > caughtUp && ctx.Err() == nil; i++ {

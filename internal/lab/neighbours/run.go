@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 )
@@ -73,7 +74,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	all.Go(func() { atRate(ordinary, c.QueryRate, math.MaxInt32, func(due time.Time) { r.ask(ordinary, due) }) })
 
-	sleepUntil(ctx, time.Now().Add(max(c.WarmUp, dataset.Interval*time.Millisecond)))
+	sleep.For(ctx, max(c.WarmUp, dataset.Interval*time.Millisecond))
 	for range c.Rounds {
 		r.measure(ctx, "none", 0, nil)
 		r.measure(ctx, "queries", c.FloodQueries, r.floodQueries)
@@ -109,9 +110,9 @@ func (r *run) measure(ctx context.Context, name string, rate float64, flood func
 			p.statuses[status]++
 		})
 	})
-	sleepUntil(ctx, time.Now().Add(onset))
+	sleep.For(ctx, onset)
 	r.setPhase(p)
-	sleepUntil(ctx, time.Now().Add(r.PhaseLength-onset))
+	sleep.For(ctx, r.PhaseLength-onset)
 	r.setPhase(nil)
 	first.pending.Wait()
 	p.pending.Wait() // under the flood still
@@ -121,7 +122,7 @@ func (r *run) measure(ctx context.Context, name string, rate float64, flood func
 		summary(slices.Concat(first.millis[reads], p.millis[reads])), summary(slices.Concat(first.millis[writes], p.millis[writes])), p.statuses)
 	if flood != nil {
 		fmt.Fprintf(r.Out, "  after %s     reads %s\n", onset, summary(p.millis[reads]))
-		sleepUntil(ctx, time.Now().Add(r.Recovery))
+		sleep.For(ctx, r.Recovery)
 	}
 }
 
@@ -168,7 +169,7 @@ func atRate(ctx context.Context, rate float64, most int, call func(due time.Time
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	running := make(chan struct{}, most)
-	for due := time.Now(); rate > 0 && sleepUntil(ctx, due); due = due.Add(time.Duration(float64(time.Second) / rate)) {
+	for due := time.Now(); rate > 0 && sleep.Until(ctx, due); due = due.Add(time.Duration(float64(time.Second) / rate)) {
 		select {
 		case running <- struct{}{}:
 			calls.Go(func() {
@@ -178,12 +179,4 @@ func atRate(ctx context.Context, rate float64, most int, call func(due time.Time
 		default:
 		}
 	}
-}
-
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

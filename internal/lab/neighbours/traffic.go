@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 )
@@ -19,7 +20,7 @@ import (
 func (r *run) send(ctx context.Context, tenant, slot int) (through int64) {
 	const period = dataset.Interval * time.Millisecond
 	through = r.From
-	for due := time.Now().Add(rand.N(period)); sleepUntil(ctx, due); due = due.Add(period) {
+	for due := time.Now().Add(rand.N(period)); sleep.Until(ctx, due); due = due.Add(period) {
 		var batch client.Batch
 		to := due.UnixMilli()
 		for s := range r.series(tenant, slot, through+1, to, dataset.Families...) {
@@ -98,7 +99,7 @@ func (r *run) check(ctx context.Context, through int64) error {
 			}
 		}
 		reply, err := r.clients[tenant].Query(ctx, q)
-		for err == nil && reply.Status == http.StatusTooManyRequests && sleepUntil(ctx, time.Now().Add(time.Second)) {
+		for err == nil && reply.Status == http.StatusTooManyRequests && sleep.For(ctx, time.Second) {
 			reply, err = r.clients[tenant].Query(ctx, q)
 		}
 		if err != nil {

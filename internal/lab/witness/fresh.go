@@ -61,7 +61,7 @@ func (w *Witness) stragglersDue(t int64) []Sample {
 // late samples. A cache that serves steps for too long is then asked while it does.
 func (w *Witness) refreshDashboards(ctx context.Context) {
 	const before, fixedFor = 30 * second, 2 * minute
-	for sleep(ctx, second) {
+	for sleepMillis(ctx, second) {
 		now := Now()
 		fixed := now - (now-w.record.Began)%fixedFor
 		for _, k := range []Kind{onTime, overdue, straggler} {
@@ -88,7 +88,7 @@ func (w *Witness) refreshDashboards(ctx context.Context) {
 func (w *Witness) Calm(ctx context.Context, length time.Duration) {
 	w.calm.Store(true)
 	from := Now()
-	sleep(ctx, length.Milliseconds())
+	sleepMillis(ctx, length.Milliseconds())
 	w.record.Calm = Span{from, Now()}
 	w.calm.Store(false)
 }

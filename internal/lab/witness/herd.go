@@ -184,7 +184,7 @@ func (w *Witness) repeatShortQuestions(ctx context.Context, random *rand.Rand, r
 		Question
 		until int64
 	}
-	for sleep(ctx, int64(float64(second)/rate)) {
+	for sleepMillis(ctx, int64(float64(second)/rate)) {
 		k := &kept[random.IntN(len(kept))]
 		if Now() > k.until {
 			k.Question, k.until = w.shortQuestion(random), Now()+freshHealthy+random.Int64N(burstCycle)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 )
 
@@ -102,7 +103,7 @@ const mostSlots = 10
 
 func (s *sender) run(ctx context.Context) {
 	s.held, s.used, s.sentTo = map[int64][]Sample{}, map[Cell]bool{}, map[int32]int64{}
-	for next := floor(Now(), slot) + slot; sleep(ctx, next-Now()+s.random.Int64N(slot/2)); {
+	for next := floor(Now(), slot) + slot; sleepMillis(ctx, next-Now()+s.random.Int64N(slot/2)); {
 		var samples []Sample
 		for n := 0; n < mostSlots && next <= Now(); n, next = n+1, next+slot {
 			samples = append(samples, s.due(ctx, next)...)
@@ -207,7 +208,7 @@ func (s *sender) probeCache(ctx context.Context, samples []Sample) {
 		s.read(node, q, false)
 		<-written
 		for i, wait := range c.andWhenDue(1, 0, 200, freshHealthy) {
-			if q.Strong = i == 0; sleep(ctx, wait) {
+			if q.Strong = i == 0; sleepMillis(ctx, wait) {
 				s.read(node, q, false)
 			}
 		}
@@ -217,7 +218,7 @@ func (s *sender) probeCache(ctx context.Context, samples []Sample) {
 	}
 	s.probePeerFill(ctx, c, written)
 	s.probeLookup(ctx, c, written)
-	sleep(ctx, 20)
+	sleepMillis(ctx, 20)
 	s.deliver(ctx, samples)
 	close(written)
 }
@@ -227,7 +228,7 @@ func (s *sender) probeCache(ctx context.Context, samples []Sample) {
 func (s *sender) probeSharing(ctx context.Context, node string, q Question, written <-chan struct{}) {
 	s.running.Go(func() { s.read(node, q, false) })
 	s.running.Go(func() {
-		if <-written; sleep(ctx, 1) {
+		if <-written; sleepMillis(ctx, 1) {
 			s.read(node, q, false)
 		}
 	})
@@ -256,7 +257,7 @@ func (s *sender) probePeerFill(ctx context.Context, c Cell, written <-chan struc
 		<-written
 		ask(early)
 		for _, wait := range c.andWhenDue(wait) {
-			if sleep(ctx, wait) {
+			if sleepMillis(ctx, wait) {
 				ask(after)
 			}
 		}
@@ -271,7 +272,7 @@ func (s *sender) probeLookup(ctx context.Context, c Cell, written <-chan struct{
 	s.running.Go(func() {
 		<-written
 		for i, wait := range c.andWhenDue(1, freshHealthy) {
-			if q.Strong = i == 0; sleep(ctx, wait) {
+			if q.Strong = i == 0; sleepMillis(ctx, wait) {
 				s.read(node, q, false)
 			}
 		}
@@ -282,17 +283,12 @@ func (s *sender) probeLookup(ctx context.Context, c Cell, written <-chan struct{
 func (s *sender) deliver(ctx context.Context, samples []Sample) *Write {
 	for ; ; s.node++ {
 		attempt := s.write(s.nodes[s.node%len(s.nodes)], samples, s.kind == backfilled, timeout)
-		if attempt.ok() || attempt.Status == http.StatusBadRequest || !sleep(ctx, 100) {
+		if attempt.ok() || attempt.Status == http.StatusBadRequest || !sleepMillis(ctx, 100) {
 			return attempt
 		}
 	}
 }
 
-// sleep reports whether ctx has outlasted the wait.
-func sleep(ctx context.Context, ms int64) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Duration(ms) * time.Millisecond):
-	}
-	return ctx.Err() == nil
+func sleepMillis(ctx context.Context, ms int64) bool {
+	return sleep.For(ctx, time.Duration(ms)*time.Millisecond)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
@@ -64,7 +65,7 @@ func (q *queue) run(ctx context.Context, phase time.Duration) error {
 				return err
 			}
 		}
-		if to == due && to < q.writer.Until && !sleep(ctx, time.Until(next)) {
+		if to == due && to < q.writer.Until && !sleep.Until(ctx, next) {
 			return ctx.Err()
 		}
 	}
@@ -149,7 +150,7 @@ func (q *queue) deliver(ctx context.Context, request []byte, samples int, receip
 			return nil
 		case status/100 == 4 && status != http.StatusTooManyRequests:
 			return fmt.Errorf("the server does not take these writes: %w", err)
-		case !sleep(ctx, backoff):
+		case !sleep.For(ctx, backoff):
 			return ctx.Err()
 		}
 		w.complain(&w.retries, 1, "a write failed and will be sent again", err)
@@ -172,14 +173,4 @@ func (w *Writer) attempt(ctx context.Context, request []byte) (status int, err e
 		return 0, err
 	}
 	return reply.Status, reply.Err()
-}
-
-// sleep reports whether it slept to the end.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

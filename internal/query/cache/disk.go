@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -71,10 +72,8 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, view func() *fe
 	heard, loaded := c.beginLoading()
 	defer loaded()
 	for view().Heard == math.MinInt64 {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			return
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 	heard()
@@ -82,10 +81,8 @@ func (c *Cache) Persist(ctx context.Context, dir, origin string, view func() *fe
 	loaded()
 	log.Info("loaded the cache", "entries", len(f.files), "dropped", dropped, "seconds", time.Since(started).Seconds())
 	for failing := false; ; {
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, saveEvery) {
 			return
-		case <-time.After(saveEvery):
 		}
 		err := f.save(ctx)
 		if err != nil && !failing {

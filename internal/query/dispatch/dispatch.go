@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -83,7 +84,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 		if failure.KindOf(err) == failure.Busy {
 			r.config.Queue.ShortOfMemory()
 			_, onStores := errors.AsType[scatter.StoresBusy](err)
-			if tries == 0 || onStores && r.Request.OutwaitsStores() && pause(ctx, memoryPause<<min(tries, 8)) {
+			if tries == 0 || onStores && r.Request.OutwaitsStores() && sleep.For(ctx, memoryPause<<min(tries, 8)) {
 				tries++
 				done(0)
 				continue
@@ -127,16 +128,6 @@ func fitZones(v *feed.View) (most int) {
 	return most
 }
 
-// pause reports whether ctx has lasted for d.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 const (
 	// memoryPause, doubled for each, spaces a job's tries at stores that have no memory. It keeps
 	// its place meanwhile, so that no other takes what comes free.
@@ -169,7 +160,7 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 		case time.Since(began) >= longRound && rounds < mostRounds:
 			rounds++
 		case r.Strong && time.Since(failedAt) < electionTime:
-			if !pause(ctx, longRound/2) {
+			if !sleep.For(ctx, longRound/2) {
 				return result, err
 			}
 		default:

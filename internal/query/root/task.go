@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -85,9 +86,7 @@ func (r *root) runHere(ctx context.Context, n *plan.Node, task shuffle.Task, sha
 		if failure.KindOf(err) != failure.Busy || pause > lastPause {
 			return out, err
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return nil, ctx.Err()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -50,10 +51,8 @@ func (db *DB) awaitEndOfBurst(ctx context.Context) {
 	const mostWaits = 3
 	for waits := 0; waits < mostWaits && db.inBurst.Load(); waits++ {
 		flushes := db.flushes.Load()
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, burstWait) {
 			return
-		case <-time.After(burstWait):
 		}
 		if db.flushes.Load() == flushes {
 			db.mergePacer.on.Store(true) // until the next cut, should the burst go on

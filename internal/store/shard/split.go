@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -48,9 +49,7 @@ func (r *Replica) await(ctx context.Context, holds func() bool) error {
 		if s := r.group.Status(); !s.Leader {
 			return &replica.NotLeaderError{Shard: r.ID, Leader: s.LeaderName}
 		}
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-ctx.Done():
+		if !sleep.For(ctx, 10*time.Millisecond) {
 			return ctx.Err()
 		}
 	}
