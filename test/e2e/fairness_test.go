@@ -18,7 +18,7 @@ import (
 )
 
 // One client keeps asking for far more than the stores can do. What is asserted is the order in which
-// queries end, and how they end, so the machine may be as slow as it likes.
+// queries end, and how they end, so the machine may be as slow or as quick as it likes.
 func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--stores", "3", "--queries", "2", "--client-header", "X-Team", "--slow-query", "0")
@@ -37,7 +37,7 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 		series = append(series, harness.Series(now.Add(-time.Hour), time.Minute, 59, func(int) float64 { return 1 }, "x", "n", strconv.Itoa(i)))
 	}
 	harness.Eventually(t, func() error { return c.Write(series...).Err() })
-	// Each takes a store about a tenth of a second. No two read the same selection, so none shares a pass.
+	// Each takes a store up to a tenth of a second. No two read the same selection, so none shares a pass.
 	expensive := func(i int) string { return fmt.Sprintf(`sum(max_over_time(x{other!="%d"}[1h:100ms]))`, i) }
 	right := func(r harness.Response) bool { return r.Code == 200 && r.Vector()[0].Value == count }
 	nodes := []harness.Client{c.Uncached(), c.Via("query-1").Uncached()}
@@ -54,7 +54,8 @@ func TestAGreedyClientHurtsOnlyItself(t *testing.T) {
 	var greedy sync.WaitGroup
 	stop := func() { over.Store(true); greedy.Wait() }
 	defer stop()
-	for i := range flood {
+	// Quick stores answer that many within the time that a read may wait, so more join until one is refused.
+	for i := 0; i < flood || refused.Load() == 0 && i < 8*flood; i++ {
 		greedy.Go(func() {
 			for !over.Load() {
 				sent := time.Now()
