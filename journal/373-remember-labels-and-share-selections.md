@@ -26,7 +26,7 @@ Milliseconds in the profile, as the range of all six runs. The changes ran toget
 | A kept selection bounds the candidates | `excessCandidates` | 110-270 | 20-80 |
 | A head's written series are one bitmap, and spans are prefetched in two stages | `finding.narrow`, under `day` | 940-1,390 | 720-830 |
 | The threads' scheduler statistics stay open | `worker.pace` | 200-450 | 30-70 |
-| A call's stack grows once, while it is shallow | `runtime.newstack` | 90-190 | 10-120 |
+| A call's stack grows once, while it is shallow (`25e5dd8e`; since removed) | `runtime.newstack` | 90-190 | 10-120 |
 | The codes of 64 series are fetched before any is used | `finding.with` | 1,180-1,610 | 1,200-1,630 |
 | Pricing goes in stages, for [the disk's sake](372-read-tables-ahead-too.md) | `priceProgram` | 290-440 | **330-510** |
 
@@ -44,6 +44,8 @@ The first row explains most of the second, so shared selections gained little he
 
 **Profile-guided optimisation** (`c581af7c`) was a third build in the same runs. Its profile merged those of 12 stores and two query nodes of `full`, from a somewhat older build.
 Reads took 0.94 to 1.01 of their CPU, and query nodes 1.01 to 1.04. The build takes 6.4 core-minutes, none of which tests or `fanout-lab` share. It was removed.
+
+Growing every call's stack to 16 KiB saved about 0.5% of reads, which the figures above include. But a call that waits is charged only 12 KiB, so it was removed.
 
 A list of the first 16 bytes of each block of a join's build side would spare most of its binary search, which is 1.3% of `day` on `full`. It added a fifth to a side's memory in a test, and so to its budget. It was neither timed nor committed.
 

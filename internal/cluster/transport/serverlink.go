@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -158,21 +157,9 @@ func (sl *serverLink) work(a *arrival) {
 		if first && taken < len(a.calls) {
 			sl.running.Go(func() { sl.work(a) })
 		}
-		growStack(false)
 		c := a.calls[taken-1]
 		a.calls[taken-1] = call{} // a slow call must not keep the bodies of the others
 		sl.answer(c, a)
-	}
-}
-
-// growStack gives a goroutine the stack that a small read needs. To grow it deep in a call, twice over, costs several times as much.
-// Its argument is false, so its frame is never touched.
-//
-//go:noinline
-func growStack(touch bool) {
-	if touch {
-		var frame [10 << 10]byte
-		runtime.KeepAlive(&frame)
 	}
 }
 
