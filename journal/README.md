@@ -164,6 +164,8 @@ Add a line here for each new entry; a test checks that.
 | [307](307-remember-what-the-last-scrape-showed.md) | Remember a late sender's series, and guess the next row |
 | [308](308-take-new-series-with-fewer-look-ups.md) | Take new series with fewer look-ups, and give their memory back |
 | [309](309-what-a-sample-costs-now.md) | What a sample costs now |
+| [357](357-hand-writes-off-from-a-starved-query-node.md) | Hand writes off from a query node that is short of cores |
+| [358](358-lead-where-the-loop-wakes-promptly.md) | Lead where the event loop wakes promptly |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
 | [089](089-merge-short-blocks-sooner.md) | Merge short blocks sooner; where the bytes of `standin` go |
