@@ -233,10 +233,12 @@ func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
 	if err := errors.Join(d.Err(), h.checkFlags(flags), err); err != nil {
 		return nil, failure.New(failure.BadData, "a write that was handed off: %w", err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, handOffPatience) // in case this node does not hear that the other has given up
+	defer cancel()
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header})
+	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, handedOff: ctx})
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

@@ -13,13 +13,16 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
@@ -233,6 +236,35 @@ func TestNoSampleIsRefusedForGoodWhileAHelperMayStoreIt(t *testing.T) {
 		}
 		requireStatus(t, 503, reply)
 	})
+}
+
+func TestAHelperThatComesBackUndoesNoDeletion(t *testing.T) {
+	all := []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "instance", "")}
+	var lookup wire.Encoder
+	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: [][]*labels.Matcher{all}, MaxT: 1 << 50}).Encode(&lookup)
+	for name, deaf := range map[string]bool{"cut from the stores": false, "and then from the other node": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				p := startPair(t, func(*Config) {})
+				p.strain(t)
+				p.helper.cutOff.Store(true)
+				time.AfterFunc(600*time.Millisecond, func() { p.helper.deaf.Store(deaf) })
+				p.run(t, time.Second, p.slow)
+				if deaf {
+					time.Sleep(handOffPatience)
+				}
+				deleted, err := p.slow.router.DeleteSeries(t.Context(), lookup.B)
+				require.NoError(t, err)
+				require.EqualValues(t, p.sent, deleted)
+
+				p.helper.cutOff.Store(false)
+				time.Sleep(time.Second)
+				deleted, err = p.slow.router.DeleteSeries(t.Context(), lookup.B)
+				require.NoError(t, err)
+				require.Zero(t, deleted)
+			})
+		})
+	}
 }
 
 func TestOnlyANodeThatTakesWritesInTheSameWayHelps(t *testing.T) {

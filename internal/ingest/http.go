@@ -138,6 +138,8 @@ type arrival struct {
 	backfill bool
 	account  *budget.Account
 	header   http.Header // of the reply
+
+	handedOff context.Context // as in request
 }
 
 // take decodes a request, and has its shards store the samples.
@@ -150,7 +152,7 @@ func (r *Router) take(in arrival) (status int, err error) {
 	var samples *request
 	err = in.read(in.body, in.account, func() *decoder {
 		samples = newRequest(r.splits.Layout(), in.account)
-		samples.tenant = in.tenant
+		samples.tenant, samples.handedOff = in.tenant, in.handedOff
 		return &decoder{out: samples, series: series{ha: r.ha, owner: in.tenant.Stored()}, metadata: r.metadata}
 	})
 	if samples != nil {

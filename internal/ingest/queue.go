@@ -137,8 +137,8 @@ func (l *shardQueue) fillBatch() (deadline time.Time) {
 	defer l.mu.Unlock()
 	now, closed, layout := time.Now(), l.router.ctx.Err(), l.router.splits.Layout()
 	expire := func(p *part) bool {
-		if closed != nil || !now.Before(p.request.deadline) {
-			l.finish(p, write.Receipt{}, cmp.Or(closed, l.problem, errBehind))
+		if ended := cmp.Or(closed, p.request.takenBack()); ended != nil || !now.Before(p.request.deadline) {
+			l.finish(p, write.Receipt{}, cmp.Or(ended, l.problem, errBehind))
 			return true
 		}
 		if !p.isIn(layout) {

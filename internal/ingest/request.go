@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type request struct {
 	used, reserved int64 // of account
 	limit          int64 // on used
 	deadline       time.Time
+	handedOff      context.Context // unless nil, it ends when the node that handed the request off takes it back
 	tenant         tenant.Scope
 	needsGrants    bool   // for its new series
 	overLimit      string // why some of those got none
@@ -117,6 +119,15 @@ func newRequest(layout *topology.Layout, account *budget.Account) *request {
 // cutBy closes the parts so far, and has later ones cut by a layout.
 func (r *request) cutBy(layout *topology.Layout) {
 	r.layout, r.open = layout, append(r.open[:0], make([]int32, layout.Span())...)
+}
+
+// takenBack returns an error once another node has done the request itself. It must not be sent again
+// then, since its sender may have had an answer, and deleted its series.
+func (r *request) takenBack() error {
+	if r.handedOff == nil {
+		return nil
+	}
+	return r.handedOff.Err()
 }
 
 func (r *request) release() {

@@ -8,8 +8,9 @@ var flawedHandoffs = map[string]edit{
 	"a refusal is final while a helper is silent": {"ingest/handoff.go", "status == http.StatusBadRequest { // The helper", "false { // The helper"},
 	"a silent helper is waited for":               {"ingest/handoff.go", "peer.Probe() < transport.Silent", "peer.Probe() <= transport.Lost"},
 	"a helper may have other flags":               {"ingest/handoff.go", "flags != h.flags", `flags == ""`},
+	"a helper goes on after it was given up":      {"ingest/request.go", "return r.handedOff.Err()", "return nil"},
 }
 
 func TestFlawedHandoffsAreCaught(t *testing.T) {
-	requireCaught(t, "ingest", "TakenBack|WhileAHelper|SameWayHelps", flawedHandoffs)
+	requireCaught(t, "ingest", "TakenBack|WhileAHelper|SameWayHelps|UndoesNoDeletion", flawedHandoffs)
 }
