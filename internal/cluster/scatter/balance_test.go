@@ -73,6 +73,8 @@ func onMachines(t *testing.T, seed uint64, machines, jobs int, load func(machine
 		all.Wait()
 		time.Sleep(time.Second) // for the last trials
 		took = slices.Sorted(slices.Values(took[jobs/3:]))
+		mu.Lock() // A call that was cancelled may still be on its way.
+		defer mu.Unlock()
 		result = tail{took[len(took)/2], took[len(took)*99/100], float64(calls)/float64(jobs*machines*storesEach/topology.Replicas) - 1}
 	})
 	return result
@@ -96,9 +98,9 @@ func TestAFullMachineShedsWhatTheOthersHaveRoomFor(t *testing.T) {
 			return 0.6
 		})
 		t.Logf("p50 %v, p99 %v, %.1f%% more calls", got.p50, got.p99, 100*got.extra)
-		mean = tail{mean.p50 + got.p50/seeds, mean.p99 + got.p99/seeds, mean.extra + got.extra/seeds}
+		require.Less(t, got.p99, time.Second)
+		mean = tail{p50: mean.p50 + got.p50/seeds, extra: mean.extra + got.extra/seeds}
 	}
 	require.Less(t, mean.p50, 120*time.Millisecond)
-	require.Less(t, mean.p99, time.Second)
 	require.Less(t, mean.extra, 0.06)
 }
