@@ -48,6 +48,7 @@ Add a line here for each new entry; a test checks that.
 | [253](253-notice-a-loss-in-time-on-a-busy-node.md) | Notice a loss in time on a busy node |
 | [260](260-run-full-on-machines.md) | Run `full` on machines |
 | [261](261-give-hogged-connections-its-cores.md) | Give the fault `hogged-connections` the cores of its peak |
+| [334](334-stock-the-next-head.md) | Allocate a large head's memory before its cut |
 | [335](335-flush-a-burst-in-pieces.md) | Flush a burst of series in pieces |
 | [336](336-refuse-at-once-what-is-lost-already.md) | Refuse at once a read whose shard is lost already |
 | [326](326-measure-the-slice-again.md) | Measure the slice again |

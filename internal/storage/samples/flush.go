@@ -49,7 +49,7 @@ func (db *DB) Due() bool {
 	case w.head.samples == 0 && w.expired:
 		return true // an idle shard has no other cut coming that would free the space
 	}
-	return w.head.due(int(w.spans.count.Load()))
+	return w.head.due(int(w.spans.count.Load())) && !db.awaitsStock()
 }
 
 // Cut marks the present state as checkpoint c, and starts a new head. It writes
@@ -58,13 +58,14 @@ func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
 	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
-	calm := time.Since(w.head.began) >= calmHeadAge
+	calm := w.head.calm()
 	db.mergePacer.on.Store(calm)
 	db.inBurst.Store(!calm && (w.head.recent.Len() >= burstSeries/4 || w.head.flooded(db.options.HeadBytes())))
 	db.flushPacer.on.Store(calm && w.head.slotsFilled()) // Any other cut was asked for, or memory is short.
 	v := db.View()
 	defer v.Close()
 	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.lease)))
+	pending.head.passStock(w.head)
 	w.expired, w.forgot = false, false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })
 	db.pending.Store(pending)

@@ -56,6 +56,7 @@ type head struct {
 	crowdedAt          time.Time
 	began              time.Time
 	limit              func() int64 // Options.HeadBytes; may be nil
+	stock              *stock       // for its successor; may be nil
 	encoder            native.Singles
 	reserved           uint32 // slots given out
 	used               int    // series written to
@@ -384,6 +385,7 @@ func (h *head) Retain() { h.refs.Add(1) }
 func (h *head) Release() {
 	if h.refs.Add(-1) == 0 {
 		h.slabs.Swap(nil).free()
+		h.stock.discard()
 		h.freed()
 	}
 }
