@@ -22,14 +22,13 @@ type applier struct {
 	stampedAt   position // the last entry with a stamp that was applied since the start
 	safeTime    int64
 
-	working    bool
-	jobs       []func() func() // waiting for their turn
 	machineErr error
 	retryAt    int // in ticks, like the next field
 	saveAt     int
 	replayAt   time.Duration // see paceReplay
 	lag        lagMeter
 
+	worker
 	catchUp
 }
 
@@ -42,25 +41,6 @@ func (g *Group) canReplay() bool {
 // sound reports whether the state machine needs no snapshot, and the replica's own log has the entries
 // that the machine needs next.
 func (g *Group) sound() bool { return g.canReplay() && g.applied >= g.log.base.index }
-
-func (g *Group) work(job func() (then func())) {
-	if g.working {
-		g.jobs = append(g.jobs, job)
-		return
-	}
-	g.working = true
-	g.core.host.run(func() func() {
-		then := job()
-		return func() {
-			then()
-			if g.working = false; len(g.jobs) > 0 {
-				next := g.jobs[0]
-				g.jobs = g.jobs[1:]
-				g.work(next)
-			}
-		}
-	})
-}
 
 func (g *Group) feedMachine() {
 	g.steerCatchUp()

@@ -193,12 +193,12 @@ func (g *Group) keepTime() {
 		}
 	}
 	g.clock.origin.Store(int64(origin))
-	g.passTime(max(g.log.baseAt(g.log.last().index).stamp, g.clock.confirmed.Load()))
+	g.clock.pass(max(g.log.baseAt(g.log.last().index).stamp, g.clock.confirmed.Load()), g.core.host.uptime())
 }
 
-// passTime makes the clock show at least t.
-func (g *Group) passTime(t int64) {
-	g.clock.origin.Store(int64(max(g.clock.get(), originOf(t, g.core.host.uptime()))))
+// pass makes the clock show at least t, at an uptime.
+func (c *shardClock) pass(t int64, uptime time.Duration) {
+	c.origin.Store(int64(max(c.get(), originOf(t, uptime))))
 }
 
 // firstOrigin returns the origin for a clock that is not set, or 0 if it must wait.
@@ -218,12 +218,12 @@ func (g *Group) firstOrigin() time.Duration {
 	if g.clock.waitingSince == 0 {
 		g.clock.waitingSince = g.core.ticks
 	}
-	walls, silentStores := g.wallOrigins()
+	walls, silentStores := g.core.wallOrigins(g.newestConfiguration().holders)
 	queries, silentQueries := g.core.queryClocks.of(g.core.topology)
 	byStores := agreedOrigin(walls)
 	origin := heldBack(byStores, walls, queries)
 	// A call that was held up makes a clock seem slow, so an objection too waits for the next.
-	if (len(silentStores)+silentQueries > 0 || origin != byStores) && g.awaitsWitnesses() {
+	if (len(silentStores)+silentQueries > 0 || origin != byStores) && g.clock.awaitsWitnesses(g.core.ticks) {
 		return 0
 	}
 	return origin
@@ -231,8 +231,8 @@ func (g *Group) firstOrigin() time.Duration {
 
 // awaitsWitnesses reports whether the clock is about to be set. Until then no replica is fit to lead, so
 // an election would go to any of them.
-func (g *Group) awaitsWitnesses() bool {
-	return !g.clock.set() && g.clock.waitingSince != 0 && g.core.ticks < g.clock.waitingSince+witnessTicks
+func (c *shardClock) awaitsWitnesses(ticks int) bool {
+	return !c.set() && c.waitingSince != 0 && ticks < c.waitingSince+witnessTicks
 }
 
 // heldBack returns origin, unless query nodes bear witness to an earlier time: by seconding a store's
@@ -264,9 +264,8 @@ func agreedOrigin(walls []time.Duration) time.Duration {
 }
 
 // wallOrigins returns the origins of the holders' wall clocks. Those of silent holders are as last heard, or else the latest possible.
-func (g *Group) wallOrigins() (origins, silent []time.Duration) {
-	c := g.core
-	for _, name := range g.newestConfiguration().holders {
+func (c *core) wallOrigins(holders []string) (origins, silent []time.Duration) {
+	for _, name := range holders {
 		switch i, met := findPeer(c.peers, name); {
 		case name == c.name:
 			origins = append(origins, originOf(c.host.now(), c.host.uptime()))
@@ -287,7 +286,7 @@ func (g *Group) wallOrigins() (origins, silent []time.Duration) {
 // one entry from a leader that hears nobody would move the seal to a shard's clock that is known to be ahead.
 func (g *Group) wallOffset() time.Duration {
 	own := g.clock.get()
-	origins, silent := g.wallOrigins()
+	origins, silent := g.core.wallOrigins(g.newestConfiguration().holders)
 	for _, last := range silent {
 		origins = append(origins, min(own, last))
 	}
@@ -300,7 +299,7 @@ func (g *Group) wallOffset() time.Duration {
 
 // stamp returns a proposal with its stamp and its wall clock offset. The replica must lead, and its clock must be set.
 func (g *Group) stamp() proposal {
-	g.passTime(g.lastStamp)
+	g.clock.pass(g.lastStamp, g.core.host.uptime())
 	stamp := max(g.lastStamp, (g.clock.get() + g.core.looked.uptime).Milliseconds()) // the reading that noticeLeap has checked
 	return proposal{stamp: stamp, previous: g.lastStamp, wallOffset: g.wallOffset().Milliseconds()}
 }

@@ -44,7 +44,7 @@ type election struct {
 	syncedAtTick      uint64         // the furthest that any store had, at a leader's last tick
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
 	returnAt          map[uint64]int // by heir: the value of led from which it may have the lead back
-	followers         map[uint64]follower
+	followers         followers
 	sluggishness      sluggishness
 }
 
@@ -88,7 +88,7 @@ func (g *Group) tickFollower() {
 	if g.campaignAt > g.quiet+2*silenceTicks && slices.ContainsFunc(g.log.configuration().voters, g.core.mayHaveLostAVote) {
 		g.campaignIn(silenceTicks)
 	}
-	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill && !g.awaitsWitnesses() {
+	if g.quiet >= g.campaignAt && g.core.ticks >= g.restsTill && !g.clock.awaitsWitnesses(g.core.ticks) {
 		_ = g.raft.Campaign() // a round of pre-votes, which disturbs no live leader
 		g.campaignIn(2)
 	} else {
@@ -169,7 +169,7 @@ func (g *Group) noteLeader() {
 	if s.Lead == s.ID {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
-		g.answeredAt, g.returnAt, g.followers = map[uint64]int{}, map[uint64]int{}, map[uint64]follower{}
+		g.answeredAt, g.returnAt, g.followers = map[uint64]int{}, map[uint64]int{}, followers{}
 		for _, p := range g.core.peers {
 			g.followers[p.id] = follower{run: runOf(p.incarnation)}
 		}
@@ -182,7 +182,7 @@ func (g *Group) noteLeader() {
 			g.raft.Tick() // so that all of the node's heartbeats fall on the same tick, and share envelopes
 		}
 	}
-	g.askReadIndexes()
+	g.waiters.askAgain(g.raft)
 }
 
 func (g *Group) tickLeader() {

@@ -17,6 +17,17 @@ type follower struct {
 	askedAt int    // the value of led when that was asked for
 }
 
+// followers are by their ids in Raft.
+type followers map[uint64]follower
+
+func (fs followers) confirm(read raft.ReadState) {
+	for id, f := range fs {
+		if f.awaits == binary.LittleEndian.Uint64(read.RequestCtx) {
+			fs[id] = follower{run: f.run}
+		}
+	}
+}
+
 // counts reports whether a leader takes a peer's answers. Of two voters, the other can elect nobody alone.
 func (g *Group) counts(p *peer) bool {
 	return g.followers[p.id] == follower{run: runOf(p.incarnation)} || len(g.log.configuration().voters) == 2
@@ -44,14 +55,6 @@ func (g *Group) endTermIfOverdue(from *peer) {
 	if g.leadsThisTerm() && g.led-g.followers[from.id].askedAt >= heartbeatTicks && g.log.configuration().votes(from.name) {
 		g.logger.Info("stepping down, since a follower has restarted, and the others do not answer")
 		g.stopRaft()
-	}
-}
-
-func (g *Group) confirmFollower(read raft.ReadState) {
-	for id, f := range g.followers {
-		if f.awaits == binary.LittleEndian.Uint64(read.RequestCtx) {
-			g.followers[id] = follower{run: f.run}
-		}
 	}
 }
 

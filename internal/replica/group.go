@@ -31,8 +31,8 @@ type Group struct {
 	panel            []string      // see core.panelOf
 	clock            shardClock
 	announced        summary
-	acked            position              // the term and index of the last acknowledgement sent
-	removalAcks      map[string]removalAck // the latest, by store
+	acked            position // the term and index of the last acknowledgement sent
+	removalAcks      removalAcks
 
 	logged   loggedState
 	recovery recovery
@@ -53,10 +53,11 @@ type Group struct {
 
 func newGroup(c *core, shard int, l *log, machine Machine) *Group {
 	g := &Group{shard: shard, machine: machine, core: c, logger: c.logger.With("shard", shard), log: l, found: l.last()}
+	g.worker = worker{host: c.host}
 	g.applied = machine.Durable()
 	g.nextID = c.rand.Uint64()
-	g.removalAcks = map[string]removalAck{}
-	g.proposals = map[uint64]*pending{}
+	g.removalAcks = removalAcks{}
+	g.proposals.byID = map[uint64]*pending{}
 	g.status.Store(&Status{Problem: "the store is starting"})
 	return g
 }
@@ -249,55 +250,6 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 	return g.stepRaft(m)
 }
 
-// queue puts some of the messages in the outboxes. If early is set, it takes those of a leader, which
-// need not wait for the disk. Otherwise it takes the rest, which must.
-func (g *Group) queue(messages []*raftpb.Message, early bool) {
-	for _, m := range messages {
-		if kind := m.GetType(); early != (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) {
-			continue
-		}
-		if p := g.core.peerByID(m.GetTo()); p != nil {
-			// A store that wakes finds many heartbeats waiting. Each answer would have the leader read and
-			// send the same entries again, and the last stands for all.
-			if m.GetType() == raftpb.MsgHeartbeatResp {
-				p.outbox = slices.DeleteFunc(p.outbox, func(o message) bool { return o.shard == g.shard && o.GetType() == raftpb.MsgHeartbeatResp })
-			}
-			if !p.extendAppend(g.shard, m) {
-				p.outbox = append(p.outbox, message{g.shard, m})
-			}
-			p.pressing = g.isNews(m) || p.pressing
-		}
-	}
-}
-
-// extendAppend adds a MsgApp to the shard's last message in the outbox, if it continues that one, and reports whether it did.
-// Raft makes a message for each proposal. Each would get its own answer, and each answer would move the commit index, which makes two more.
-func (p *peer) extendAppend(shard int, m *raftpb.Message) bool {
-	for _, last := range slices.Backward(p.outbox) {
-		if last.shard != shard {
-			continue
-		}
-		bothAppend := m.GetType() == raftpb.MsgApp && last.GetType() == raftpb.MsgApp && m.GetTerm() == last.GetTerm()
-		if !bothAppend || len(last.Entries) == 0 || m.GetIndex() != last.GetIndex()+uint64(len(last.Entries)) {
-			return false
-		}
-		last.Entries, last.Commit = slices.Concat(last.Entries, m.Entries), m.Commit
-		return true
-	}
-	return false
-}
-
-// isNews is false for an acknowledgement that repeats the last one, as the reply to a new commit index
-// does. One message in four is of that kind, and it can wait until another goes to the same peer.
-func (g *Group) isNews(m *raftpb.Message) bool {
-	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
-		return true
-	}
-	last := g.acked
-	g.acked = position{m.GetTerm(), m.GetIndex()}
-	return g.acked != last
-}
-
 // advance follows up a Ready that is now on disk.
 func (g *Group) advance(rd raft.Ready) {
 	g.queue(rd.Messages, false)
@@ -334,8 +286,8 @@ func (g *Group) advance(rd raft.Ready) {
 		}
 	}
 	for _, read := range rd.ReadStates {
-		g.confirmReadIndex(read)
-		g.confirmFollower(read)
+		g.waiters.confirm(read)
+		g.followers.confirm(read)
 	}
 	g.noteLeader()
 }
@@ -359,7 +311,9 @@ func (g *Group) publish() {
 		g.status.Store(&s)
 	}
 	g.logState(s.Serving, s.Problem)
-	g.wakeWaiters()
+	g.waiters.wake(func(index uint64) bool {
+		return g.sound() && g.applied >= index && max(g.log.commit, g.machine.Durable()) >= index
+	})
 	if h := g.summary(); h != g.announced {
 		g.announced = h
 		for _, p := range g.core.peers {
@@ -407,20 +361,3 @@ func (g *Group) whyNoWrites() string {
 	}
 	return g.whyStuck()
 }
-
-// raftLogger keeps Raft's panics and errors. The rest is routine here, or is
-// logged in our own words.
-type raftLogger struct{ to *slog.Logger }
-
-func (raftLogger) Debug(...any)                     {}
-func (raftLogger) Debugf(string, ...any)            {}
-func (raftLogger) Info(...any)                      {}
-func (raftLogger) Infof(string, ...any)             {}
-func (raftLogger) Warning(...any)                   {}
-func (raftLogger) Warningf(string, ...any)          {}
-func (l raftLogger) Error(v ...any)                 { l.to.Error(fmt.Sprint(v...)) }
-func (l raftLogger) Errorf(format string, v ...any) { l.Error(fmt.Sprintf(format, v...)) }
-func (l raftLogger) Fatal(v ...any)                 { l.Panic(v...) }
-func (l raftLogger) Fatalf(format string, v ...any) { l.Panicf(format, v...) }
-func (raftLogger) Panic(v ...any)                   { panic(fmt.Sprint(v...)) }
-func (raftLogger) Panicf(format string, v ...any)   { panic(fmt.Sprintf(format, v...)) }

@@ -386,7 +386,7 @@ func TestTheLastReplicaOfARevivedGroupIsSetAsideBeforeItHasAppliedAnything(t *te
 			c.process.do(func() {
 				leader.propose([]byte("first"), func(_ uint64, _ any, err error) { acknowledged = err == nil })
 			})
-			closelyUntil(func() bool { return len(leader.proposals) > 0 })
+			closelyUntil(func() bool { return len(leader.proposals.byID) > 0 })
 			closelyUntil(func() bool { return acknowledged })
 			if knows {
 				w.run(beat)

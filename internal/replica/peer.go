@@ -359,7 +359,7 @@ func (g *Group) receive(p *peer, v *envelope, age int) (err error) {
 		p.slowestSync = r.slowestSync
 		g.noteCommit(p, r)
 		g.noteLeaderGone(p, r)
-		g.noteRemovalAck(p, r)
+		g.removalAcks.note(p, r)
 	}
 	for _, m := range v.messages {
 		if m.shard == g.shard {

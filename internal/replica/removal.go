@@ -29,10 +29,13 @@ type removalAck struct {
 	heardAt       time.Duration
 }
 
-// noteRemovalAck remembers that report, since the store may stop as soon as it has sent it.
-func (g *Group) noteRemovalAck(p *peer, r *report) {
-	if !r.configuration.holds(p.name) && r.configuration.index > g.removalAcks[p.name].configuration {
-		g.removalAcks[p.name] = removalAck{r.configuration.index, p.heardAt}
+// removalAcks has the latest of each store.
+type removalAcks map[string]removalAck
+
+// note remembers such a report, since the store may stop as soon as it has sent it.
+func (acks removalAcks) note(p *peer, r *report) {
+	if !r.configuration.holds(p.name) && r.configuration.index > acks[p.name].configuration {
+		acks[p.name] = removalAck{r.configuration.index, p.heardAt}
 	}
 }
 

@@ -34,8 +34,11 @@
 //	election.go           when it campaigns or steps down; follower.go says whose answers a leader counts
 //	handover.go           when it passes the lead on, and to whom
 //	damage.go             what it does when its log or its machine cannot be read
-//	propose.go            writes, and read indexes for strong reads
-//	apply.go              feeding and saving its machine
+//	outbox.go             how its messages are queued for its peers
+//	propose.go            writes
+//	waiters.go            read indexes for strong reads
+//	callers.go            who waits for either, and when they are given up
+//	apply.go              feeding and saving its machine; worker.go runs those jobs in turn
 //	catchup.go            fetching what the leader's log no longer has; measure.go says how fast
 //	archive.go            cutting the log, and keeping what other replicas lack
 //	configuration.go      who is in its group
