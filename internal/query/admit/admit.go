@@ -193,10 +193,10 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	case r.Unwanted():
 		ticket.Admitted += int64(unwantedDelay)
 	}
-	r.addOnStores(1)
+	r.onStores.Add(1)
 	return ticket, func(delay time.Duration) {
 		q.leave(l, g, r, delay)
-		r.addOnStores(-1)
+		r.onStores.Add(-1)
 	}, nil
 }
 
@@ -288,7 +288,7 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
 		l.enter(g, r.Unwanted())
 	}
-	g.members = append(g.members, r.each()...)
+	g.members = append(g.members, r)
 	g.fragments++
 	for _, key := range keys {
 		// One that follows a group brings no others: they have not waited, and share no pass with it.
@@ -371,10 +371,8 @@ func (g *group) decide(err error) {
 func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, member := range r.each() {
-		i := slices.Index(g.members, member)
-		g.members = slices.Delete(g.members, i, i+1)
-	}
+	i := slices.Index(g.members, r)
+	g.members = slices.Delete(g.members, i, i+1)
 	g.delay = max(g.delay, delay)
 	g.fragments--
 	if g.fragments > 0 {

@@ -2,7 +2,6 @@ package admit
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,22 +21,8 @@ type Request struct {
 
 	onStores  atomic.Int32 // its fragments that have left and not ended
 	heldUpIn  *lane        // the last that kept one for longer than its short bound. Queue.mu guards it
-	parts     []*Request   // see Together
 	followers atomic.Int32
 	revived   atomic.Pointer[time.Time] // when a follower last found it unwanted
-}
-
-// Together returns what to admit for a fragment that serves several requests. It takes one place, in the turn of the
-// request that came first. It is a rule's if any is, is unwanted only if all are, and is refused for all of them or none.
-func Together(requests ...*Request) *Request {
-	all := new(Request)
-	for _, r := range requests {
-		all.Rule = all.Rule || r.Rule
-		all.parts = append(all.parts, r.each()...)
-	}
-	slices.SortStableFunc(all.parts, func(a, b *Request) int { return a.Arrived.Compare(b.Arrived) })
-	all.Tenants, all.Client, all.Arrived = all.parts[0].Tenants, all.parts[0].Client, all.parts[0].Arrived
-	return all
 }
 
 // A party takes turns with others. It is a tenant, or one of a tenant's clients.
@@ -51,20 +36,6 @@ func (r *Request) client() party { return party{r.Tenants, r.Client} }
 
 // culprit names who is blamed if r is refused. That is its tenant if it has one, since a tenant can invent clients.
 func (r *Request) culprit() string { return cmp.Or(r.Tenants.Key(), r.Client) }
-
-// each returns the queries that r stands for.
-func (r *Request) each() []*Request {
-	if r.parts != nil {
-		return r.parts
-	}
-	return []*Request{r}
-}
-
-func (r *Request) addOnStores(fragments int32) {
-	for _, part := range r.each() {
-		part.onStores.Add(fragments)
-	}
-}
 
 func (r *Request) asks() int64 {
 	if r.Asks == nil {
@@ -84,7 +55,7 @@ func (r *Request) Follow() (leave func()) {
 
 // Unwanted reports whether nobody waits for r's work, which then only fills the cache.
 func (r *Request) Unwanted() bool {
-	return !slices.ContainsFunc(r.each(), func(r *Request) bool { return r.Rule || !r.Gone.Load() || r.followers.Load() > 0 })
+	return !r.Rule && r.Gone.Load() && r.followers.Load() <= 0
 }
 
 // wantedSince returns when the wait for r's work began.

@@ -94,19 +94,3 @@ func TestNobodyIsRefusedForAnothersDeadline(t *testing.T) {
 		require.Len(t, n.refused(alone), 1)
 	})
 }
-
-func TestAFragmentOfSeveralRequestsTakesOnePlaceAndIsWantedWhileAnyIs(t *testing.T) {
-	onNode(t, func(t *testing.T, n *node) {
-		rule := &Request{Rule: true, Arrived: time.Now().Add(-ms)}
-		var panels []*Request
-		for i := range 2 * scatter.LargestPass {
-			panels = append(panels, &Request{Client: "a", Arrived: time.Now()})
-			panels[i].Gone.Store(i != 7)
-		}
-		reads := n.sendMany(2, func(i int) *read { return from(fmt.Sprint(i), 200*ms) })
-		unwanted := n.send(&read{Request: Together(panels[0], panels[1]), cost: 200 * ms})
-		shared := n.send(&read{Request: Together(panels...), cost: 200 * ms})
-		withRule := n.send(&read{Request: Together(panels[2], rule), cost: 200 * ms})
-		require.Equal(t, []int{0, 1, 2, 3, 4}, n.places(reads[0], withRule, shared, reads[1], unwanted))
-	})
-}
