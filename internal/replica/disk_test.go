@@ -18,11 +18,11 @@ func TestALeaderWithASlowDiskGivesWayUntilItIsMended(t *testing.T) {
 			b.syncsIn(450 * time.Millisecond)
 		}
 		w.until("the leader finds its disk slow", 6*time.Second, func() bool { return a.status(0).SlowDisk })
-		heir := []*store{b, c}[seed%2]
-		w.until("a quick store leads", 8*time.Second, func() bool { return heir.status(0).Leader })
-		term := heir.process.group(0).log.term
+		claimant := []*store{b, c}[seed%2]
+		w.until("a quick store leads", 8*time.Second, func() bool { return claimant.status(0).Leader })
+		term := claimant.process.group(0).log.term
 		w.run(2 * time.Minute)
-		require.Equal(t, term, heir.process.group(0).log.term)
+		require.Equal(t, term, claimant.process.group(0).log.term)
 		require.Contains(t, a.status(0).Problem, "disk is slow")
 
 		a.syncTime, b.syncTime = nil, nil

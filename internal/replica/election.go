@@ -43,7 +43,7 @@ type election struct {
 	commitAtHeartbeat uint64
 	syncedAtTick      uint64         // the furthest that any store had, at a leader's last tick
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
-	returnAt          map[uint64]int // by heir: the value of led from which it may have the lead back
+	returnAt          map[uint64]int // by claimant: the value of led from which it may have the lead back
 	followers         followers
 	sluggishness      sluggishness
 }
@@ -202,7 +202,7 @@ func (g *Group) tickLeader() {
 		}
 		g.commitAtHeartbeat = g.log.commit
 	}
-	g.watchHeirs()
+	g.watchClaimants()
 	g.handOver()
 	g.syncedAtTick = 0
 	g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { g.syncedAtTick = max(g.syncedAtTick, p.Match) })

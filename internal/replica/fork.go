@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// Terms are counted in eras of forkTerms each, and every fork begins in a later era than the history that it ends.
+// Terms are counted in bands of forkTerms each, and every fork begins in a later band than the history that it ends.
 const forkTerms = 1 << 20
 
-func eraOf(term uint64) uint64 { return term / forkTerms }
+func bandOf(term uint64) uint64 { return term / forkTerms }
 
-// forkTerm returns the first term of a history that goes on from one that has reached a term. It skips an era, so as to
-// pass the term of any replica that is out of reach, and more by salt, so that no two forks share an era.
-func forkTerm(after, salt uint64) uint64 { return (eraOf(after) + 2 + salt%forkTerms) * forkTerms }
+// forkTerm returns the first term of a history that goes on from one that has reached a term. It skips a band, so as to
+// pass the term of any replica that is out of reach, and more by salt, so that no two forks share a band.
+func forkTerm(after, salt uint64) uint64 { return (bandOf(after) + 2 + salt%forkTerms) * forkTerms }
 
 // A fork is where an operator began a new history of a shard, by `fanout recover` (recover.go) or by
 // restoring all of its stores (restore.go).
@@ -41,7 +41,7 @@ func (l *log) endsAtFork() bool {
 // mayLackFork reports whether the replica has saved a fork's term, as a pledge does, and does not know what came of it.
 func (s survey) mayLackFork() bool {
 	l := s.log
-	return l.exists() && eraOf(l.term) > eraOf(max(l.last().term, s.newest.fork.term))
+	return l.exists() && bandOf(l.term) > bandOf(max(l.last().term, s.newest.fork.term))
 }
 
 // mayHaveBeenLeftOut reports whether the topology has changed twice since the newest configuration. One change may have removed a voter for

@@ -1093,7 +1093,7 @@ func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
 			w.run(3 * time.Second)
 			c.recoverAll()
 			c.requireRefused("no answer from d")
-			require.Zero(t, eraOf(b.process.group(0).log.term), "b gave no pledge")
+			require.Zero(t, bandOf(b.process.group(0).log.term), "b gave no pledge")
 			d.start()
 			c.recoverAll()
 			c.requireRecovered()

@@ -60,7 +60,7 @@ func (g *Group) handOver() {
 		if own == rankLagging && !surplus && !g.wouldNotLag(name, rep) {
 			continue
 		}
-		if urgent || g.mayReturnLead(name) && g.isHeir(name) || g.relieves(name, rep) {
+		if urgent || g.mayReturnLead(name) && g.isClaimant(name) || g.relieves(name, rep) {
 			g.logger.Info("handing over the lead", "to", name, "lagging", own == rankLagging, "sluggish", g.sluggish())
 			g.raft.TransferLeader(idOf(name))
 			// Writes pause during a handover, so a failed one is not repeated at once.
@@ -82,8 +82,8 @@ func (g *Group) isReady(name string) bool {
 	return r != nil && r.caughtUp && r.rank >= rankCalm && !r.sluggish && g.keepsUp(name)
 }
 
-// watchHeirs is called on each of a leader's ticks. Its heirs are the stores with a better claim to lead.
-func (g *Group) watchHeirs() {
+// watchClaimants is called on each of a leader's ticks. Its claimants are the stores with a better claim to lead.
+func (g *Group) watchClaimants() {
 	for _, name := range g.preferredLeaders {
 		if name == g.core.name {
 			return
@@ -94,7 +94,7 @@ func (g *Group) watchHeirs() {
 	}
 }
 
-func (g *Group) isHeir(name string) bool {
+func (g *Group) isClaimant(name string) bool {
 	own := slices.Index(g.preferredLeaders, g.core.name)
 	return own < 0 || slices.Contains(g.preferredLeaders[:own], name)
 }

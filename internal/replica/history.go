@@ -79,7 +79,7 @@ func follows(r, forked *report) bool {
 		return true
 	case r.last.term > f.term: // the old history has gone on
 		return false
-	case r.term >= f.term && eraOf(r.term) == eraOf(f.term): // it gave a pledge: no other recovery has this era
+	case r.term >= f.term && bandOf(r.term) == bandOf(f.term): // it gave a pledge: no other recovery has this band
 		return true
 	case r.backs == f.term: // it gave one as a replica of another history
 		return false

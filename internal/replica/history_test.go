@@ -370,7 +370,7 @@ func TestRecoverIsRefusedOnAStoreThatTheShardHasYetToReach(t *testing.T) {
 	d := w.store("d")
 	d.recoverAll()
 	d.requireRefused("has yet to move to this store")
-	require.Zero(t, eraOf(b.process.group(0).log.term), "b gave no pledge")
+	require.Zero(t, bandOf(b.process.group(0).log.term), "b gave no pledge")
 }
 
 // c has no data, and the snapshot that it needs never comes.

@@ -28,15 +28,15 @@ func TestALeaderOnAFullMachineLeavesTheLeadUntilThatHasRoom(t *testing.T) {
 	for seed := range uint64(2) {
 		w, a, b, c := busyWorld(t, seed)
 		late := map[*store]time.Duration{a: 20 * time.Millisecond, b: time.Millisecond, c: time.Millisecond}
-		heir := []*store{b, c}[seed]
-		if heir == c { // the next in line is no better
+		claimant := []*store{b, c}[seed]
+		if claimant == c { // the next in line is no better
 			late[b] = late[a]
 		}
 		w.wakeLate(2*leastWriteRate, func(s *store) time.Duration { return late[s] })
-		w.until("a prompt store leads", 8*time.Second, func() bool { return heir.status(0).Leader })
-		term := heir.process.group(0).log.term
+		w.until("a prompt store leads", 8*time.Second, func() bool { return claimant.status(0).Leader })
+		term := claimant.process.group(0).log.term
 		w.run(70 * time.Second)
-		require.Equal(t, term, heir.process.group(0).log.term)
+		require.Equal(t, term, claimant.process.group(0).log.term)
 		require.Empty(t, a.status(0).Problem)
 
 		clear(late)

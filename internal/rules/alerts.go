@@ -163,7 +163,7 @@ func (g *group) tell(ctx context.Context, r *rule, chosen func(*alert) bool) {
 	if r.alerting == nil || !g.ruler.awake() {
 		return
 	}
-	g.bequeath(ctx, r)
+	g.leaveCopy(ctx, r)
 	var batch []*prom.Alert
 	var told []*alert
 	for _, a := range r.alerts() {

@@ -26,7 +26,7 @@ import (
 // copyFormat is the version of a copy's file.
 const copyFormat = 1
 
-// copies are those that this node holds, as an owner or as an heir. Each has a file, whose time says when it was last given.
+// copies are those that this node holds, as an owner or as a deputy. Each has a file, whose time says when it was last given.
 // They matter only while the stores cannot be read, so a disk that fails or hangs costs no more than the files.
 type copies struct {
 	account *budget.Account
@@ -229,7 +229,7 @@ func (c *copies) of(group uint64) (found []alertsCopy) {
 }
 
 // outdate is for a group of which this node gets no more copies. Those that it has expire once the owner, whose
-// next evaluation is given, has made one and so has left a copy with its new heir. They would miss the end of an alert.
+// next evaluation is given, has made one and so has left a copy with its new deputy. They would miss the end of an alert.
 func (c *copies) outdate(group uint64, due int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -24,7 +24,7 @@ func (w *world) regainShard() {
 	w.unheard.Store(false)
 }
 
-// One of a and b is the owner, and the other its heir.
+// One of a and b is the owner, and the other its deputy.
 func TestAlertsOutlastAllQueryNodesAndAShard(t *testing.T) {
 	for name, nodes := range map[string][2][]string{
 		"the only one": {{"a"}, {"a"}}, "a of two": {{"a", "b"}, {"a"}}, "b of two": {{"a", "b"}, {"b"}}, "both": {{"a", "b"}, {"a", "b"}},
@@ -68,8 +68,8 @@ func TestAResolveStandsThoughAllQueryNodesDieWithTheQuorum(t *testing.T) {
 	})
 }
 
-// In a rolling restart each node is the heir for a while. The alerts end afterwards, which the third does not hear.
-func TestAFormerHeirRepeatsNoResolvedAlert(t *testing.T) {
+// In a rolling restart each node is the deputy for a while. The alerts end afterwards, which the third does not hear.
+func TestAFormerDeputyRepeatsNoResolvedAlert(t *testing.T) {
 	nodes := []string{"a", "b", "c"}
 	for _, first := range nodes {
 		inWorld(t, func(w *world) {

@@ -45,15 +45,15 @@ type rule struct {
 
 	labelTemplates, annotationTemplates []templates.Template
 
-	inForce bool                   // its definition is known to hold from the evaluation that is due
-	resumed bool                   // its state is from a strong read, or its own evaluations
-	at      time.Time              // the evaluation that its state is of
-	offset  time.Duration          // the query offset that its state goes by
-	stored  time.Time              // its last mark that is known
-	shown   atomic.Pointer[alerts] // each evaluation makes new ones
-	series  seriesSet              // to be marked as stale if they vanish
-	marked  labels.Labels          // the series of its last mark
-	bequest bequest
+	inForce  bool                   // its definition is known to hold from the evaluation that is due
+	resumed  bool                   // its state is from a strong read, or its own evaluations
+	at       time.Time              // the evaluation that its state is of
+	offset   time.Duration          // the query offset that its state goes by
+	stored   time.Time              // its last mark that is known
+	shown    atomic.Pointer[alerts] // each evaluation makes new ones
+	series   seriesSet              // to be marked as stale if they vanish
+	marked   labels.Labels          // the series of its last mark
+	leftCopy leftCopy
 
 	meanwhileAt  time.Time // if its state is from a wait for the wall clock, it owes the evaluations after this
 	lookedAt     time.Time // when it last found out samplesAhead
@@ -94,7 +94,7 @@ func (r *rule) common() labels.Labels {
 
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
-	r.resumed, r.at, r.stored, r.series, r.marked, r.bequest, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.bequest, old.bytes
+	r.resumed, r.at, r.stored, r.series, r.marked, r.leftCopy, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.leftCopy, old.bytes
 	r.offset, r.meanwhileAt = old.offset, old.meanwhileAt
 	r.inForce = old.inForce && r.text.Definition == old.text.Definition
 	r.shown.Store(old.shown.Load())

@@ -37,7 +37,7 @@ type group struct {
 	changes chan *rulefile.Group // holds at most the latest
 	shown   atomic.Pointer[snapshot]
 	standby atomic.Bool            // another node has its state, and speaks for it
-	heir    atomic.Pointer[string] // the node that would take it over, or ""
+	deputy  atomic.Pointer[string] // the node that would take it over, or ""
 
 	spec      *rulefile.Group
 	interval  time.Duration

@@ -196,7 +196,7 @@ func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
 		standby = standby || m.GetProgress()[id].GetResumed() && (rank(id, name) < rank(id, r.config.Name) || !resumed)
 	}
 	g.standby.Store(standby)
-	g.heir.Store(new(r.owner(id, live, false)))
+	g.deputy.Store(new(r.owner(id, live, false)))
 }
 
 // rank orders the nodes for a group.
@@ -260,7 +260,7 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 	return owner
 }
 
-// isThird reports whether this node is neither a group's owner nor its heir.
+// isThird reports whether this node is neither a group's owner nor its deputy.
 func (r *Ruler) isThird(id uint64, live map[string]member) bool {
 	var above int
 	for name, m := range live {

@@ -34,7 +34,7 @@
 //	batches.go   which rules read which, and so may run at once
 //	state.go     how a group's state is stored
 //	resume.go    taking over from another node
-//	heir.go      the copy of firing alerts that the next owner holds
+//	deputy.go    the copy of firing alerts that the next owner holds
 //	copies.go    such copies, in memory and on disk
 //	retire.go    the end of series whose rule is gone
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls

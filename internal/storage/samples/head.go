@@ -74,9 +74,9 @@ type headPage struct {
 
 // A spill has what did not fit in a series' slots.
 type spill struct {
-	floats     timeline[float64]
-	histograms timeline[native.Run] // of one each
-	bytes      int                  // in both
+	floats     sortedSamples[float64]
+	histograms sortedSamples[native.Run] // of one each
+	bytes      int                       // in both
 }
 
 // newHead starts with a random fill, so that shards which start together are

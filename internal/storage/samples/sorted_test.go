@@ -26,11 +26,11 @@ func inOrder(n int, nth func(int) int) []int {
 	return all
 }
 
-func TestATimelineIsASortedListWhoseInsertionsMoveLittle(t *testing.T) {
+func TestSortedSamplesAreAListWhoseInsertionsMoveLittle(t *testing.T) {
 	const n = 10 * leafSamples
 	random := rand.New(rand.NewPCG(3, 4))
 	for name, order := range orders {
-		var l timeline[int64]
+		var l sortedSamples[int64]
 		var twin []int64
 		for _, i := range order(n) {
 			at := 2 * int64(i)

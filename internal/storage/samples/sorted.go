@@ -9,9 +9,9 @@ import (
 // leafSamples is the most samples that an insertion moves.
 const leafSamples = 512
 
-// A timeline keeps samples in time order, at about the same cost in whatever order they come. It is
+// sortedSamples keeps samples in time order, at about the same cost in whatever order they come. It is
 // a B-tree of two levels, which is enough for what one head can hold. No leaf is empty.
-type timeline[V any] struct {
+type sortedSamples[V any] struct {
 	leaves []leaf[V]
 	len    int
 }
@@ -22,7 +22,7 @@ type leaf[V any] struct {
 }
 
 // search returns the place that follows all samples up to t. i is 0 only if there are none.
-func (l *timeline[V]) search(t int64) (n, i int) {
+func (l *sortedSamples[V]) search(t int64) (n, i int) {
 	n = sort.Search(len(l.leaves), func(n int) bool { return l.leaves[n].ts[0] > t }) - 1
 	if n < 0 {
 		return 0, 0
@@ -35,7 +35,7 @@ func (l *timeline[V]) search(t int64) (n, i int) {
 }
 
 // insert adds a sample at a time that has none.
-func (l *timeline[V]) insert(t int64, v V) {
+func (l *sortedSamples[V]) insert(t int64, v V) {
 	n, i := l.search(t)
 	switch {
 	case n == len(l.leaves):
@@ -52,7 +52,7 @@ func (l *timeline[V]) insert(t int64, v V) {
 }
 
 // split copies both halves, so that a half that gets no more samples holds no spare room.
-func (l *timeline[V]) split(n int) {
+func (l *sortedSamples[V]) split(n int) {
 	const half = leafSamples / 2
 	full := l.leaves[n]
 	l.leaves = slices.Replace(l.leaves, n, n+1,
@@ -61,7 +61,7 @@ func (l *timeline[V]) split(n int) {
 }
 
 // between yields the samples in [mint, maxt] in order, some at a time.
-func (l *timeline[V]) between(mint, maxt int64) iter.Seq2[[]int64, []V] {
+func (l *sortedSamples[V]) between(mint, maxt int64) iter.Seq2[[]int64, []V] {
 	return func(yield func([]int64, []V) bool) {
 		first, from := l.search(mint)
 		if from > 0 && l.leaves[first].ts[from-1] == mint {
@@ -82,7 +82,7 @@ func (l *timeline[V]) between(mint, maxt int64) iter.Seq2[[]int64, []V] {
 }
 
 // count returns how many samples are in [mint, maxt].
-func (l *timeline[V]) count(mint, maxt int64) (n int) {
+func (l *sortedSamples[V]) count(mint, maxt int64) (n int) {
 	for ts := range l.between(mint, maxt) {
 		n += len(ts)
 	}
@@ -90,7 +90,7 @@ func (l *timeline[V]) count(mint, maxt int64) (n int) {
 }
 
 // backFrom yields the samples up to t, newest first.
-func (l *timeline[V]) backFrom(t int64) iter.Seq2[int64, *V] {
+func (l *sortedSamples[V]) backFrom(t int64) iter.Seq2[int64, *V] {
 	return func(yield func(int64, *V) bool) {
 		for n, i := l.search(t); i > 0; {
 			if i--; !yield(l.leaves[n].ts[i], &l.leaves[n].vs[i]) {

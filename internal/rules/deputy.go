@@ -13,13 +13,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
-// A group's *heir* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
+// A group's *deputy* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
 // Alertmanager hears of a change. So if the group moves while the stores cannot be read, or the only replica in
 // reach is behind, no alert ends and none that has ended fires again. The owner keeps one too, and both have theirs on
 // disk, in case both stop. Nothing is evaluated from a copy.
 const (
 	methodKeepCopy, methodCopies = "rules/keep-copy", "rules/copies"
-	// copyTime is how long notifications wait for an heir.
+	// copyTime is how long notifications wait for a deputy.
 	copyTime = 500 * time.Millisecond
 	// copyShare is the part of a node's pool, one in so many, that copies may take.
 	copyShare = 16
@@ -39,16 +39,16 @@ type copiedAlert struct {
 	ActiveAt, FiredAt   int64
 }
 
-// A bequest is what a rule last left with an heir.
-type bequest struct {
-	heir   string
+// A leftCopy is what a rule last left with a deputy.
+type leftCopy struct {
+	deputy string
 	firing uint64 // the sum of the alerts' hashes
 	at     time.Time
 }
 
-// bequeath gives this node and the heir a copy, if the alerts have changed or its last is getting old.
-func (g *group) bequeath(ctx context.Context, r *rule) {
-	now := bequest{heir: *g.heir.Load(), at: time.Now()}
+// leaveCopy gives this node and the deputy a copy, if the alerts have changed or its last is getting old.
+func (g *group) leaveCopy(ctx context.Context, r *rule) {
+	now := leftCopy{deputy: *g.deputy.Load(), at: time.Now()}
 	fires := func(a *alert) bool { return a.State == prom.StateFiring || r.untold(a) }
 	var size int64
 	for hash, a := range r.alerts() {
@@ -56,15 +56,15 @@ func (g *group) bequeath(ctx context.Context, r *rule) {
 			now.firing, size = now.firing+hash, size+int64(128+a.Labels.ByteSize()+a.Annotations.ByteSize())
 		}
 	}
-	last := r.bequest
-	if len(r.alerts()) == 0 && last.firing == 0 || now.heir == last.heir && now.firing == last.firing && time.Since(last.at) < resendDelay {
+	last := r.leftCopy
+	if len(r.alerts()) == 0 && last.firing == 0 || now.deputy == last.deputy && now.firing == last.firing && time.Since(last.at) < resendDelay {
 		return
 	}
 	const copies = 6 // as a list, as JSON twice, and on the link
 	account := g.ruler.config.Pool.Open()
 	defer account.Close()
 	if size > g.ruler.config.Pool.Size()/copyShare || account.Reserve(copies*size) != nil {
-		return // The heir goes by the stores.
+		return // The deputy goes by the stores.
 	}
 	var firing []copiedAlert
 	for _, a := range r.alerts() {
@@ -76,16 +76,16 @@ func (g *group) bequeath(ctx context.Context, r *rule) {
 	own := alertsCopy{g.spec.ID, r.key, r.at, g.validity(), list}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
-	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the heir or the stores.
+	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.
 	var err error
-	if now.heir != "" {
+	if now.deputy != "" {
 		ctx, cancel := context.WithTimeout(ctx, copyTime)
 		defer cancel()
 		request, _ := json.Marshal(own)
-		_, err = g.ruler.cluster.call(ctx, now.heir, methodKeepCopy, request)
+		_, err = g.ruler.cluster.call(ctx, now.deputy, methodKeepCopy, request)
 	}
 	if err == nil || failure.KindOf(err) == failure.Execution {
-		r.bequest = now
+		r.leftCopy = now
 	}
 }
 
