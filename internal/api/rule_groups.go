@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 )
 
@@ -172,20 +173,14 @@ func (c *call) parseYAML(text []byte) (*yaml.Node, error) {
 	if err := c.account.Reserve(yamlCopies * int64(len(text))); err != nil {
 		return nil, err
 	}
+	if typed.HasLaterDocuments(text) {
+		return nil, failure.New(failure.BadData, "the body has more than one YAML document: send one group at a time")
+	}
 	var document yaml.Node
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	if err := decoder.Decode(&document); err == io.EOF {
+	if err := yaml.NewDecoder(bytes.NewReader(text)).Decode(&document); err == io.EOF {
 		return nil, failure.New(failure.BadData, "the body is not a rule group: it is empty")
 	} else if err != nil {
 		return nil, failure.New(failure.BadData, "the body is not a rule group in YAML: %w", err)
-	}
-	for {
-		var next yaml.Node
-		if err := decoder.Decode(&next); err == io.EOF {
-			break
-		} else if err != nil || next.Content[0].ShortTag() != "!!null" { // A last "---" opens an empty document.
-			return nil, failure.New(failure.BadData, "the body has more than one YAML document: send one group at a time")
-		}
 	}
 	keepText(&document)
 	return document.Content[0], nil

@@ -14,6 +14,8 @@ import (
 
 	toolkit "github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
 const hashLength = 60
@@ -79,6 +81,8 @@ func parse(text []byte) (*toolkit.Config, error) {
 		return present && (!isMap || len(members) > 0)
 	}
 	switch {
+	case typed.HasLaterDocuments(text):
+		return nil, errors.New(`the file has more than one YAML document: remove each "---" between its sections`)
 	case len(sections) == 0:
 		return nil, errors.New("the file is empty")
 	case inUse("basic_auth_users") && len(config.Users) == 0:

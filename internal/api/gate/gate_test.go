@@ -102,6 +102,12 @@ func TestAFileThatIsBeingRewrittenOpensNothing(t *testing.T) {
 	}
 }
 
+func TestPasswordsInALaterDocumentAreNotIgnored(t *testing.T) {
+	_, err := open(t, "http_server_config: {}\n---\n"+withUser("admin"))
+	require.ErrorContains(t, err, "more than one YAML document")
+	require.True(t, mustOpen(t, "---\n"+withUser("admin")+"\n---\n").Knows("admin"))
+}
+
 // Ansible's role for Prometheus writes {} for each section that is not in use.
 func TestASectionMayBeEmptyOnPurpose(t *testing.T) {
 	const unused = "tls_server_config: {}\nhttp_server_config: {}\nrate_limit: {}\n"

@@ -133,6 +133,9 @@ func Load(path string) (*Topology, error) {
 
 // Parse is Load for the text of a file.
 func Parse(text []byte) (*Topology, error) {
+	if typed.HasLaterDocuments(text) {
+		return nil, errors.New(`it has more than one YAML document: keep only the newest topology, with no "---" inside it`)
+	}
 	var t Topology
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)

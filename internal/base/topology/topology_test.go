@@ -31,6 +31,13 @@ func TestTwoReplicasInOneZoneAreRefused(t *testing.T) {
 	require.ErrorContains(t, made.Validate(), "shard 1")
 }
 
+func TestATopologyThatWasAppendedToAnotherIsNotIgnored(t *testing.T) {
+	made, err := New(3, 1)
+	require.NoError(t, err)
+	_, err = Parse(fmt.Appendf(nil, "%s---\n%s", made.Text(), made.WithNodes(made.Nodes).Text()))
+	require.ErrorContains(t, err, "more than one YAML document")
+}
+
 func TestSeriesThatPromQLMatchesShareAShard(t *testing.T) {
 	bucket := labels.FromStrings("__name__", "a_bucket", "__unit__", "seconds", "job", "api", "le", "1")
 	count := labels.FromStrings("__name__", "a_count", "job", "api")

@@ -169,8 +169,15 @@ func (f *Loader) read(path string, others int64) file {
 		}
 		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, room: l.room}
 	}
-	return file{content: content, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
+	now := file{content: content, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
+	if l.hasLaterDocuments {
+		now.problem = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, errLaterDocuments)}
+		f.Logger.Error("a part of a rule file is refused", "err", now.problem)
+	}
+	return now
 }
+
+var errLaterDocuments = errors.New(`only its first YAML document is loaded, as in Prometheus: split the file at each "---"`)
 
 // A Refusal is why a file is not loaded.
 type Refusal struct {

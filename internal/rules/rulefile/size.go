@@ -17,6 +17,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
@@ -81,6 +82,8 @@ type loading struct {
 	longName  int64                  // the longest name of an alert, if it is long
 	parsed    map[string]parser.Expr // by their text
 	refusal   error                  // of an expression, which the library would only report as one problem of many
+
+	hasLaterDocuments bool
 }
 
 func (f *Loader) newLoading(room int64) *loading {
@@ -143,6 +146,7 @@ func (l *loading) measure(text []byte) error {
 	if err := l.hold(copies + nodeBytes*mostNodes(text)); err != nil {
 		return err
 	}
+	l.hasLaterDocuments = typed.HasLaterDocuments(text) // while the room for all its nodes is held
 	var size int64
 	decoder, anchors := yaml.NewDecoder(bytes.NewReader(text)), map[*yaml.Node]int64{}
 	for range 2 { // The library decodes a second document, to warn of it.
