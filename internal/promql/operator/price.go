@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -237,14 +235,4 @@ func priceWindows(n *plan.Node, g steps.Grid, load Load, span float64) float64 {
 }
 
 // nameOf returns the name of n's function or operator, if it has one.
-func nameOf(n *plan.Node) string {
-	switch e := n.Expr.(type) {
-	case *parser.Call:
-		return e.Func.Name
-	case *parser.AggregateExpr:
-		return e.Op.String()
-	case *parser.BinaryExpr:
-		return e.Op.String()
-	}
-	return ""
-}
+func nameOf(n *plan.Node) string { return plan.OperatorName(n.Expr) }

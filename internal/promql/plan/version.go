@@ -35,12 +35,13 @@ func (p *Program) unchangedSince() int {
 
 func (p *Program) uses(operators []string) (found bool) {
 	p.Root.Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
-		found = found || contains(n.Expr, func(node parser.Node) bool { return slices.Contains(operators, operatorName(node)) })
+		found = found || contains(n.Expr, func(node parser.Node) bool { return slices.Contains(operators, OperatorName(node)) })
 	})
 	return found
 }
 
-func operatorName(node parser.Node) string {
+// OperatorName returns the name of a node's function, aggregation or binary operator, if it has one.
+func OperatorName(node parser.Node) string {
 	switch e := node.(type) {
 	case *parser.Call:
 		return e.Func.Name
