@@ -207,10 +207,14 @@ func TestAStoreSelectsNothingBeyondTheCapOnCandidates(t *testing.T) {
 	p, err := plan.New(`load{job="large",host!~".+"}`, 0, 0, 0, c.Options)
 	require.NoError(t, err)
 	f := plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil)
-	for candidates, declined := range map[int64]bool{100: true, 20_000: false} {
+	declines := func(candidates int64) bool {
 		f.Cap.Candidates = candidates
 		result, err := c.Stores().Scatter(t.Context(), f)
 		require.NoError(t, err)
-		require.Equal(t, declined, result.Count != nil)
+		return result.Count != nil
 	}
+	require.True(t, declines(100))
+	require.True(t, declines(100), "it has selected nothing, and so kept nothing")
+	require.False(t, declines(20_000))
+	require.False(t, declines(100), "a small selection that is kept needs no look at the index")
 }
