@@ -167,6 +167,7 @@ Add a line here for each new entry; a test checks that.
 | [309](309-what-a-sample-costs-now.md) | What a sample costs now |
 | [357](357-hand-writes-off-from-a-starved-query-node.md) | Hand writes off from a query node that is short of cores |
 | [358](358-lead-where-the-loop-wakes-promptly.md) | Lead where the event loop wakes promptly |
+| [380](380-repeat-a-handover.md) | Repeat a handover whose messages are dropped |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
 | [089](089-merge-short-blocks-sooner.md) | Merge short blocks sooner; where the bytes of `standin` go |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -136,6 +137,20 @@ func (g *Group) notePreVote() {
 // mayHaveLostAVote reports whether the link to a store that is running has just broken.
 func (c *core) mayHaveLostAVote(name string) bool {
 	return name != c.name && c.ticks < c.peer(name).brokenTill && c.inTouch(name)
+}
+
+// noteLostVotes is given messages that are dropped, since they were meant for an earlier incarnation. A store draws a new one
+// whenever it deletes a replica, so that happens amid the handovers of a move. A candidate asks again, and does not wait out its election.
+func (c *core) noteLostVotes(dropped []message) {
+	for _, m := range dropped {
+		g := c.group(m.shard)
+		if g == nil || g.raft == nil || m.GetType() != raftpb.MsgVoteResp || m.GetReject() {
+			continue
+		}
+		if s := g.raft.BasicStatus(); s.RaftState == raft.StateCandidate && s.GetTerm() == m.GetTerm() {
+			g.campaignAt = g.quiet + 1
+		}
+	}
 }
 
 // noteLeaderGone brings the campaign forward when the leader itself reports that it no longer leads.

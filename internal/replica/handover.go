@@ -43,6 +43,7 @@ func (g *Group) handOver() {
 		g.raft.TransferLeader(idOf(g.core.name)) // calls off the last handover
 	}
 	if g.led < g.handOverAt {
+		g.repeatHandover()
 		return
 	}
 	for _, name := range slices.Concat(g.preferredLeaders, r.voters) {
@@ -67,6 +68,15 @@ func (g *Group) handOver() {
 			g.handOverAt = g.led + silenceTicks + steadyTicks
 			return
 		}
+	}
+}
+
+// repeatHandover tells the store that is to take over once more, since writes pause until it does. Raft tells it only once,
+// and a store drops the messages that are on their way whenever it deletes a replica.
+func (g *Group) repeatHandover() {
+	if to := g.raft.BasicStatus().LeadTransferee; to != raft.None {
+		g.raft.TransferLeader(idOf(g.core.name)) // or else Raft would ignore the next
+		g.raft.TransferLeader(to)
 	}
 }
 

@@ -308,6 +308,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	p.clock.hear(v.clocks, now)
 	c.hearIdleness(v.idleFor, now)
 	if v.echo != c.incarnation {
+		c.noteLostVotes(v.messages)
 		p.owed = true
 		return nil
 	}
