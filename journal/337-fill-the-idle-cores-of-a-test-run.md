@@ -22,6 +22,9 @@ No test gets fewer cores. Faults also start less in step, so fewer of them recov
 Lint and the release's build now run beside the compiling and the first tests, and end before any cluster starts. About twenty more long simulations run without the race detector:
 `TestAgainstPrometheus` fell from 204 to 33 s, and `TestPrometheusSuite` from 116 to 14. Shorter tests of the same worlds keep it.
 
+A later run of 1,933 tests took 21:00 from an empty build cache, beside other work at idle priority: about 1:35 to download and compile, 2:30 for the tests that only compute, and 16:50 for the clusters.
+Nearly all cores were given out until the last half minute, so no other order reaches 20 minutes.
+
 ## Not done
 
 | Option | Why not |

@@ -12,6 +12,9 @@ Now a job that does not end is charged the time that its hedge ran, and a hedge 
 
 A job also asked each store only once. If the two sound stores refused because they were a millisecond behind, it waited for the hung one until its timeout (AZ3). It now asks them again each time that its age has doubled. The fault `hung-reads` once had two such timeouts on a starved machine, but its logs are gone, so we cannot show that this was their cause.
 
+Later, a store's workers began to read the kernel's scheduler statistics with `pread`, which `hung-reads` holds for every file. They hung between two slices, the store did not say so, and 23 queries of one run timed out: each of their fragments waited 5 s for its hedge.
+No disk can hang that read, but a store should report whichever read hangs, so it now counts too. The slowest answers of two runs then took 1.1 and 1.2 s.
+
 ## A store that flickers
 
 Each answer to a ping cancelled the hedge, however much it had done. A query of 2 s had no answer after 31 s and 60 hedges (Q4). An attempt's hedges are now recalled only once.

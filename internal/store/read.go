@@ -32,7 +32,7 @@ func (n *Node) serveReads() {
 	n.selections = scan.NewSelections(quarter)
 	n.queue = sched.New(sched.Config[*scan.Scan]{
 		Name: n.config.Name, Cores: runtime.GOMAXPROCS(0), Run: scan.Morsel,
-		Delay: sched.KernelDelay(), ProcessorTime: monotonic.ProcessorTime, Registerer: n.config.Registerer,
+		Delay: mapped.Watched(sched.KernelDelay()), ProcessorTime: monotonic.ProcessorTime, Registerer: n.config.Registerer,
 	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
 	n.feed.SetAside = func() []string { return copiesSetAside(n.config.Dir) }

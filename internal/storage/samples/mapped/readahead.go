@@ -123,6 +123,19 @@ func (w *wait) renew() *wait {
 	return w
 }
 
+// Watched returns read, made to count for LongestWait. It is for any other read of a file that holds up a query. Nil stays nil.
+func Watched[T any](read func() T) func() T {
+	if read == nil {
+		return nil
+	}
+	return func() T {
+		var w wait
+		waits.Store(w.renew(), nil)
+		defer waits.Delete(&w)
+		return read()
+	}
+}
+
 // LongestWait returns the longest that any reader has now been waiting for one answer from the disk.
 func LongestWait() (longest time.Duration) {
 	for w := range waits.Range {
