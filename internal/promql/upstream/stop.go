@@ -7,7 +7,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/facette/natsort"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -184,7 +183,7 @@ func ByLabels(function string, names []string, account *budget.Account) func(a, 
 			return 0
 		}
 		for _, name := range names {
-			if x, y := a.Get(name), b.Get(name); x != y && natsort.Compare(x, y) {
+			if x, y := a.Get(name), b.Get(name); x != y && precedes(x, y) {
 				return -sign
 			} else if x != y {
 				return sign

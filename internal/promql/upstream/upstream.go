@@ -11,6 +11,7 @@
 //   - an iterator is asked for its error in each window after its last sample (stop.go);
 //   - where a subquery starts and ends, and which operators keep an order (subquery.go);
 //   - a function's other arguments are evaluated after its subquery, and before its windows (order.go);
+//   - how it compares values to sort by label (natural.go);
 //   - how much the engine allocates for a series and a point (memory.go).
 //
 // Other packages use only Prometheus's parser and its types for values. The
