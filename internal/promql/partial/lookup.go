@@ -1,7 +1,10 @@
 package partial
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -25,18 +28,23 @@ func AppendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account
 	head := wire.Encoder{B: record}
 	head.Labels(l)
 	record = head.B
-	var e wire.Encoder // one sample
+	var e wire.Encoder // one histogram
 	var h *histogram.FloatHistogram
 	for kind, last := it.Next(), int64(0); kind != chunkenc.ValNone; kind = it.Next() {
-		e.Varint(it.AtT() - last)
-		last = it.AtT()
-		if e.Bool(kind == chunkenc.ValFloat); kind == chunkenc.ValFloat {
-			_, v := it.At()
-			e.Float(v)
-		} else {
-			_, h = it.AtFloatHistogram(h)
-			e.Histogram(h)
+		if kind == chunkenc.ValFloat {
+			if cap(record)-len(record) < mostFloatBytes {
+				if record, err = budget.Grow(account, record, mostFloatBytes); err != nil {
+					return nil, err
+				}
+			}
+			t, v := it.At()
+			record, last = appendFloat(record, t-last, v), t
+			continue
 		}
+		e.Varint(it.AtT() - last)
+		e.Bool(false)
+		last, h = it.AtFloatHistogram(h)
+		e.Histogram(h)
 		if record, err = budget.Grow(account, record, len(e.B)); err != nil {
 			return nil, err
 		}
@@ -46,6 +54,49 @@ func AppendSamples(record []byte, l labels.Labels, it chunkenc.Iterator, account
 		record = record[:start]
 	}
 	return record, it.Err()
+}
+
+// A sample is the time since the one before, whether it is a float, and its value.
+const (
+	afterFloatTime = 1 + 8
+	mostFloatBytes = binary.MaxVarintLen64 + afterFloatTime
+)
+
+func appendFloat(b []byte, since int64, v float64) []byte {
+	return binary.LittleEndian.AppendUint64(append(binary.AppendVarint(b, since), 1), math.Float64bits(v))
+}
+
+// countFloats returns how many whole floats b begins with.
+func countFloats(b []byte) (n int) {
+	for at := 0; at+afterFloatTime < len(b); at++ {
+		if b[at] >= 0x80 { // the time goes on
+			continue
+		}
+		if b[at+1] == 0 {
+			break
+		}
+		at += afterFloatTime
+		n++
+	}
+	return n
+}
+
+// decodeFloats appends the floats that d begins with. It takes the time of the sample before them, and returns that of the last.
+func decodeFloats(floats []promql.FPoint, d *wire.Decoder, t int64) ([]promql.FPoint, int64) {
+	b, count := d.B, countFloats(d.B)
+	floats = slices.Grow(floats, count)
+	for range count {
+		since, n := binary.Uvarint(b)
+		if n <= 0 {
+			d.Fail(wire.ErrMalformed)
+			return floats, t
+		}
+		t += int64(since>>1) ^ -int64(since&1)
+		floats = append(floats, promql.FPoint{T: t, F: math.Float64frombits(binary.LittleEndian.Uint64(b[n+1:]))})
+		b = b[n+afterFloatTime:]
+	}
+	d.B = b
+	return floats, t
 }
 
 // Samples decodes the records that AppendSamples made, sorted by labels.
@@ -64,11 +115,13 @@ func decodeSamples(record []byte) (promql.Series, error) {
 	d := wire.NewDecoder(record)
 	s := promql.Series{Metric: d.Labels()}
 	for t := int64(0); len(d.B) > 0; {
-		if t += d.Varint(); d.Bool() {
-			s.Floats = append(s.Floats, promql.FPoint{T: t, F: d.Float()})
-		} else {
-			s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: d.Histogram()})
+		if s.Floats, t = decodeFloats(s.Floats, d, t); len(d.B) == 0 {
+			break
 		}
+		if t += d.Varint(); d.Bool() { // a float that is cut short
+			d.Fail(wire.ErrMalformed)
+		}
+		s.Histograms = append(s.Histograms, promql.HPoint{T: t, H: d.Histogram()})
 	}
 	return s, d.Finish()
 }
