@@ -102,8 +102,7 @@ func (h *heights) at(row unsafe.Pointer, lane int) int64 {
 	return int64(*(*uint64)(unsafe.Add(row, h.bits[lane]/8)) >> (h.bits[lane] % 8) & h.masks[lane])
 }
 
-// appendGroups appends n columns from the one at first on. It reports whether none has a height that
-// needs a byte to start on.
+// appendGroups appends n columns from the one at first on. It reports whether vector code can read them.
 func (l *bucketLists) appendGroups(groups []group, first, n int, used *rowBits) (_ []group, narrow bool) {
 	start := len(groups)
 	groups = slices.Grow(groups, groupCount(n))[:start+groupCount(n)]
@@ -115,7 +114,7 @@ func (l *bucketLists) appendGroups(groups []group, first, n int, used *rowBits) 
 		l.depths.read(first+i, g.depths[:some])
 		widest = max(widest, g.keys.place(l.keyWidths, first+i, some, &used.key), g.between.place(l.widths, first+i, some, &used.between))
 	}
-	return groups, widest <= widestUnaligned
+	return groups, isNarrow(widest)
 }
 
 func groupCount(n int) int { return (n + lanes - 1) / lanes }

@@ -24,8 +24,8 @@
 	VPSRLVQ Z1, to, to          \
 	VPANDQ  Z2, to, to
 
-// func readGroupsVector(out []float64, groups []group, r *rowRef)
-TEXT ·readGroupsVector(SB), NOSPLIT, $0-56
+// func readGroupsAVX512(out []float64, groups []group, r *rowRef)
+TEXT ·readGroupsAVX512(SB), NOSPLIT, $0-56
 	MOVQ  out_base+0(FP), DI
 	MOVQ  out_len+8(FP), CX
 	MOVQ  groups_base+24(FP), SI
@@ -94,4 +94,129 @@ last:
 	VZEROUPPER
 
 done:
+	RET
+
+// The code for AVX2 takes half a group at a time, with SI at that half's first lane.
+
+DATA wide<>+0(SB)/8, $0x8000000000000000  // the sign
+DATA wide<>+8(SB)/8, $0x0000000100000000  // 1, in a lane's upper word
+DATA wide<>+16(SB)/8, $0x4330000000000000 // 2^52
+DATA wide<>+24(SB)/8, $0x4530000080000000 // 2^84 + 2^63
+DATA wide<>+32(SB)/8, $0x4530000080100000 // all three
+GLOBL wide<>(SB), RODATA|NOPTR, $40
+
+// LOCATE4 is LOCATE, but leaves in Y0 the two words of 32 bits that each lane loads.
+#define LOCATE4(offset) \
+	MOVQ         (offset+heights_bits)(SI), AX  \
+	VPBROADCASTQ (offset+heights_bits)(SI), Y3  \
+	VMOVDQU      (offset+heights_bits)(SI), Y1  \
+	VMOVDQU      (offset+heights_masks)(SI), Y2 \
+	SHRQ         $3, AX                         \
+	VPSRLQ       $3, Y3, Y3                     \
+	VPSLLQ       $3, Y3, Y3                     \
+	VPSUBQ       Y3, Y1, Y1                     \
+	VPSRLQ       $5, Y1, Y0                     \
+	VPSLLQ       $5, Y0, Y3                     \
+	VPSUBQ       Y3, Y1, Y1                     \
+	VPSHUFD      $0xa0, Y0, Y0                  \
+	VPADDD       Y11, Y0, Y0
+
+#define EXTRACT4(row, to) \
+	VPERMD  (row)(AX*1), Y0, to \
+	VPSRLVQ Y1, to, to          \
+	VPAND   Y2, to, to
+
+// TIMES multiplies by a number of 32 bits.
+#define TIMES(by, x, to) \
+	VPSRLQ   $32, x, Y3  \
+	VPMULUDQ by, Y3, Y3  \
+	VPMULUDQ by, x, to   \
+	VPSLLQ   $32, Y3, Y3 \
+	VPADDQ   Y3, to, to
+
+// SCALE is a signed shift by keyShift.
+#define SCALE(x, to) \
+	VPXOR  Y10, x, to              \
+	VPSRLQ $const_keyShift, to, to \
+	VPSUBQ Y12, to, to
+
+// func readGroupsAVX2(out []float64, groups []group, r *rowRef)
+TEXT ·readGroupsAVX2(SB), NOSPLIT, $0-56
+	MOVQ  out_base+0(FP), DI
+	MOVQ  out_len+8(FP), CX
+	MOVQ  groups_base+24(FP), SI
+	MOVQ  r+48(FP), DX
+	TESTQ CX, CX
+	JZ    done
+
+	MOVQ         rowRef_key(DX), R8
+	MOVQ         rowRef_nextKey(DX), R9
+	MOVQ         rowRef_row(DX), R10
+	VPBROADCASTQ rowRef_k(DX), Y13
+	VPBROADCASTQ rowRef_j(DX), Y14
+	MOVQ         rowRef_j(DX), R11
+	MOVBLZX      rowRef_raw(DX), R12
+	VPBROADCASTQ wide<>+0(SB), Y10
+	VPSRLQ       $const_keyShift, Y10, Y12
+	VPBROADCASTQ wide<>+8(SB), Y11
+	VPBROADCASTQ wide<>+16(SB), Y8
+	VPBROADCASTQ wide<>+24(SB), Y9
+	MOVQ         $32, BX                   // to the next half
+
+half:
+	LOCATE4(group_keys)
+	EXTRACT4(R8, Y4)
+	VMOVDQU group_slopes(SI), Y7
+	TIMES(Y13, Y7, Y6)
+	SCALE(Y6, Y3)
+	VPADDQ  Y3, Y4, Y4           // the key, less the anchor
+	TESTQ   R11, R11
+	JZ      convert
+
+	EXTRACT4(R9, Y5)
+	VPADDQ Y7, Y6, Y6
+	SCALE(Y6, Y6)
+	VPADDQ Y6, Y5, Y5               // and the next
+	VPSUBQ Y4, Y5, Y5
+	TIMES(Y14, Y5, Y5)
+	SCALE(Y5, Y5)
+	VPADDQ Y5, Y4, Y4
+	LOCATE4(group_between)
+	EXTRACT4(R10, Y5)
+	VPSUBQ group_depths(SI), Y5, Y5
+	VPADDQ Y5, Y4, Y4
+
+convert:
+	VPADDQ group_anchors(SI), Y4, Y4
+	TESTQ  R12, R12
+	JNZ    store
+
+	// Each word becomes the end of a float's mantissa. Only the last addition rounds.
+	VPBLENDD     $0xaa, Y8, Y4, Y5
+	VPSRLQ       $32, Y4, Y4
+	VPXOR        Y9, Y4, Y4
+	VPBROADCASTQ wide<>+32(SB), Y3
+	VSUBPD       Y3, Y4, Y4
+	VADDPD       Y5, Y4, Y4
+
+store:
+	CMPQ    CX, $4
+	JL      last
+	VMOVUPD Y4, (DI)
+	ADDQ    $32, DI
+	ADDQ    BX, SI
+	XORQ    $(32^(group__size-32)), BX
+	SUBQ    $4, CX
+	JNZ     half
+	JMP     done
+
+last:
+	VMOVQ  X4, (DI)
+	VPERMQ $0x39, Y4, Y4
+	ADDQ   $8, DI
+	DECQ   CX
+	JNZ    last
+
+done:
+	VZEROUPPER
 	RET
