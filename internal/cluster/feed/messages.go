@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -106,6 +107,7 @@ func (r *Replica) proto() *feedpb.Replica {
 		},
 		Uptime: &feedpb.Uptime{Through: r.Uptime.Through, Began: r.Uptime.Began, Ended: r.Uptime.Ended, Since: r.Uptime.Since},
 	}
+	m.EraIds, m.EraEntries = make([]uint64, 0, len(r.Timeline)), make([]uint64, 0, len(r.Timeline))
 	for _, era := range r.Timeline {
 		m.EraIds, m.EraEntries = append(m.EraIds, era.ID), append(m.EraEntries, era.Entries)
 	}
@@ -143,6 +145,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		},
 		Uptime: Uptime{Through: u.Through, Began: u.Began, Ended: u.Ended, Since: u.Since},
 	}
+	r.Timeline = slices.Grow(r.Timeline, len(m.EraIds))
 	for i, id := range m.EraIds {
 		r.Timeline = append(r.Timeline, Era{id, m.EraEntries[i]})
 	}
