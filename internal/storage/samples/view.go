@@ -306,16 +306,16 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 	return min(most, int(v.next-min(from, v.next)))
 }
 
-// MostStrings bounds the values on disk that it takes to select some series, and to list one label of theirs.
-func (v *View) MostStrings(ms []*labels.Matcher, label string) (tested, listed int) {
+// MostStrings is MostMatches, and also bounds the values on disk that it takes to select those series, and to list one label of theirs.
+func (v *View) MostStrings(ms []*labels.Matcher, label string) (series, tested, listed int) {
 	ms, label = v.tenants.Select(ms), v.tenants.StoredName(label)
 	for _, p := range v.index() {
 		if s, ok := p.(*index.Segment); ok {
-			rows := s.MostMatches(ms)
-			tested, listed = tested+s.MostTests(ms, rows), listed+min(s.Values(label), rows)
+			rows, tests := s.MostWork(ms)
+			series, tested, listed = series+rows, tested+tests, listed+min(s.Values(label), rows)
 		}
 	}
-	return tested, listed
+	return min(series, int(v.next)), tested, listed
 }
 
 // Exists reports whether a series has not been forgotten.

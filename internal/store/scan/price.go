@@ -49,15 +49,16 @@ func (s *Scan) priceLookup() {
 	case out == plan.SendLabelNames:
 		each = readSeries
 	}
-	price := operator.FragmentTime + time.Duration(s.mostMatches(selectors))*each
+	price, matches := operator.FragmentTime, 0
 	for _, p := range s.parts {
 		for _, matchers := range selectors {
-			tested, listed := p.view.MostStrings(matchers, l.Name)
-			price += time.Duration(tested)*testValue + time.Duration(listed)*listValue
+			series, tested, listed := p.view.MostStrings(matchers, l.Name)
+			matches += series
+			price += time.Duration(series)*each + time.Duration(tested)*testValue + time.Duration(listed)*listValue
 		}
 	}
-	if s.price.CPU = price.Seconds(); s.fragment.Output == plan.SendSamples {
-		s.price.CPU += s.priceSamples(float64(s.mostMatches(l.Matchers)))
+	if s.price.CPU = price.Seconds(); s.fragment.Output == plan.SendSamples && len(l.Matchers) > 0 {
+		s.price.CPU += s.priceSamples(float64(matches))
 	}
 }
 

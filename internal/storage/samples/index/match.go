@@ -147,27 +147,29 @@ func (s *Segment) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budg
 	return append(dst, s.toIDs(rows)...), nil
 }
 
-// MostMatches bounds the rows that a selection would look at, by the matchers that
-// spell out their values. It costs a few binary searches.
-func (s *Segment) MostMatches(ms []*labels.Matcher) int {
-	most := s.ids.Len()
+// MostWork bounds the rows that a selection would look at, by the matchers that spell out their values,
+// and the values that it would match against regular expressions. It costs a few binary searches.
+func (s *Segment) MostWork(ms []*labels.Matcher) (rows, tests int) {
 	var space [16]uint32
+	rows = s.ids.Len()
+	columns := make([]column, 0, 8)
 	for _, m := range ms {
 		t, _ := s.resolve(space[:0], m)
-		most = min(most, t.rows)
-	}
-	return most
-}
-
-// MostTests bounds the values that a selection of at most so many rows would match against regular expressions.
-func (s *Segment) MostTests(ms []*labels.Matcher, rows int) (most int) {
-	var space [16]uint32
-	for _, m := range ms {
-		if t, _ := s.resolve(space[:0], m); t.kind == tested {
-			most += min(t.values(), rows)
+		rows = min(rows, t.rows)
+		if t.kind == tested {
+			columns = append(columns, t.column)
 		}
 	}
-	return most
+	for _, c := range columns {
+		tests += min(c.values(), rows)
+	}
+	return rows, tests
+}
+
+// MostMatches returns the rows of MostWork.
+func (s *Segment) MostMatches(ms []*labels.Matcher) int {
+	rows, _ := s.MostWork(ms)
+	return rows
 }
 
 // Values returns how many values a label has.
