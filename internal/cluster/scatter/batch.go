@@ -45,12 +45,6 @@ func (r *batcher) join(calls int, linger time.Duration, begin func(*transport.Ba
 	r.mu.Lock()
 	now := time.Now()
 	wait := max(r.wait(calls, now), linger)
-	if wait <= 0 && len(r.jobs) == 0 { // A timer would wake another thread.
-		r.left = now
-		r.mu.Unlock()
-		r.sendWithOthers([]func(*transport.Batch){begin}, nil)
-		return
-	}
 	if r.jobs = append(r.jobs, begin); len(r.jobs) == 1 {
 		r.due, r.timer, r.gone = now.Add(wait), time.AfterFunc(wait, r.send), make(chan struct{})
 	} else if now.Add(wait).Before(r.due) {
@@ -87,10 +81,6 @@ func (r *batcher) send() {
 	if len(jobs) == 0 { // another batch took them, or a timer was reset as it fired
 		return
 	}
-	r.sendWithOthers(jobs, gone)
-}
-
-func (r *batcher) sendWithOthers(jobs []func(*transport.Batch), gone []chan struct{}) {
 	for i := range r.all {
 		jobs, gone = r.all[i].take(jobs, gone)
 	}
