@@ -82,7 +82,7 @@ type Cap struct {
 	CPU    float64 // seconds
 	Bytes  int64   // of its partial
 	// Candidates bounds the series that the index may have to go through. A store that
-	// has more selects none, and its size has only their number.
+	// has more selects none. If this bound is set, a size has only a rough number of series, whichever bound was passed.
 	Candidates int64
 }
 

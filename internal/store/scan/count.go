@@ -2,10 +2,13 @@ package scan
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
@@ -17,11 +20,11 @@ import (
 // for that price, so its number of series is exact: those of each selector that overlap one of its windows.
 func (s *Scan) count() (cardinality.Answer, error) {
 	f, c := s.fragment, &cardinality.Count{Stores: 1}
-	if series := s.excessCandidates(); series > 0 {
+	if s.isOptional() {
 		for _, shard := range s.shards {
 			c.Shards.Add(shard.ID)
 		}
-		return cardinality.Answer{Count: c, Price: cardinality.Price{Series: float64(series)}}, nil
+		return cardinality.Answer{Count: c, Price: cardinality.Price{Series: max(s.price.Series, float64(s.excessCandidates()))}}, nil
 	}
 	loads := map[*plan.Node]operator.Load{}
 	var selected float64
@@ -70,6 +73,20 @@ func (s *Scan) count() (cardinality.Answer, error) {
 	}
 	return cardinality.Answer{Count: c, Price: price}, nil
 }
+
+// isOptional reports whether the fragment is only tried as a short cut. Its query has another way if it is over its
+// cap, so that must cost little to find out, and a rough number of series is all that the answer needs.
+func (s *Scan) isOptional() bool { return s.fragment.Cap.Candidates > 0 }
+
+// mostSeries returns how many series one shard may have before the scan stops without reading their labels, or 0 for any number.
+func (s *Scan) mostSeries() int {
+	if !s.isOptional() {
+		return 0
+	}
+	return int(min(s.fragment.Cap.Series, math.MaxInt32)) * len(s.shards)
+}
+
+var errTooManySeries = fmt.Errorf("too many series: %w", budget.ErrOverQuota)
 
 // excessCandidates returns how many series the index may have to go through, if that is over the fragment's cap, or else 0.
 func (s *Scan) excessCandidates() (series int64) {

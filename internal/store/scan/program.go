@@ -40,6 +40,7 @@ type program struct {
 type reading struct {
 	selector
 	mint, maxt int64
+	mostSeries int             // see Scan.mostSeries
 	classes    []labels.Labels // of its series that are alive, in all shards
 }
 
@@ -113,7 +114,7 @@ func (s *Scan) guessIsBad() bool {
 func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 	i := slices.IndexFunc(s.readings, func(r reading) bool { return r.key == sel.key })
 	if i < 0 {
-		i, s.readings = len(s.readings), append(s.readings, reading{sel, math.MaxInt64, math.MinInt64, s.space.labels.take(fewClasses)[:0]})
+		i, s.readings = len(s.readings), append(s.readings, reading{sel, math.MaxInt64, math.MinInt64, s.mostSeries(), s.space.labels.take(fewClasses)[:0]})
 	}
 	r := &s.readings[i]
 	mint, maxt := n.Window(g, s.fragment.Lookback)
@@ -126,6 +127,9 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 	selections, mixed, series := make([]finding, 0, 2), false, 0
 	for i := range s.readings {
 		found, err := shard.Selections.find(p.view, &s.readings[i], &s.space.numbers, s.selected)
+		if err == errTooManySeries {
+			s.price.Series = float64(len(found.live) * len(s.shards)) // The other shards have about as many.
+		}
 		if err != nil {
 			return err
 		}

@@ -133,6 +133,9 @@ func (c *Selections) find(v *samples.View, r *reading, numbers *arena[int32], ac
 	if err != nil {
 		return f, err
 	}
+	if r.mostSeries > 0 && len(f.live) > r.mostSeries {
+		return f, errTooManySeries
+	}
 	if f.record == nil || len(added)+missing > 0 {
 		if f.selection, err = f.with(v, &r.selector, added, missing, account); err != nil {
 			return f, err

@@ -232,6 +232,24 @@ func TestTheCapOnCandidatesHoldsForAKeptSelection(t *testing.T) {
 	require.NoError(t, prepare(150))
 }
 
+func TestAnOptionalFragmentOverItsCapReadsNoLabels(t *testing.T) {
+	s := newSelectionShard(t)
+	s.write(0, 100, hour)
+	s.flush()
+	p, err := plan.New(`m`, hour, hour, 0, plan.Options{})
+	require.NoError(t, err)
+	for _, most := range []int64{99, 100} {
+		f := plan.NewFragment(p.Root.Program(p.Lookback), p.Grid, nil)
+		f.Cap = plan.Cap{Candidates: 1000, Series: most}
+		answer, err := Answer(t.Context(), f, []Shard{{Samples: s.db, Selections: s.selections}}, nil, Inline)
+		require.NoError(t, err)
+		require.Equal(t, 100.0, answer.Price.Series)
+		declined := most < 100
+		require.Equal(t, declined, answer.Count != nil)
+		require.Equal(t, declined, len(s.selections.records) == 0)
+	}
+}
+
 func TestARuleIsPricedForAllItsShards(t *testing.T) {
 	var shards []Shard
 	for id, series := range []int{0, 5, 2} {
