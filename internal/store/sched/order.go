@@ -43,16 +43,37 @@ func (c *class[S]) Pop() any {
 //
 // Bulk tasks go by their tickets. Those that left their query node together have the same one, and are all
 // prepared before any runs, so that they find each other's pass. In the other classes a small task may pass a
-// large one that came a little earlier. Prices count only by powers of four, on which stores mostly agree.
+// large one that came earlier.
 func (t *task[S]) due() int64 {
-	const patience = 8 // times its price
 	switch {
 	case t.prepare != nil:
 		return t.ticket.Admitted
 	case isBulk(t.ticket.Class):
 		return t.ticket.Admitted + 1
 	}
-	return t.ticket.Admitted + patience<<(bits.Len64(uint64(t.Cost))&^1)
+	return t.ticket.Admitted + int64(patience(t.Cost))
+}
+
+// patience returns for how long a task lets smaller ones pass. Prices count only by powers of four, on which stores mostly agree.
+//
+// Large tasks come by the dashboard, and on a crowded machine each takes several times its price. Once they are overdue, every small task
+// waits for them all. So their patience must outlast the whole dashboard, but not by so much that a stream of small tasks starves them.
+func patience(cost time.Duration) time.Duration {
+	const own, dashboard, longestDashboard = 8, 128, time.Second // the first two are multiples of the price
+	cost = 1 << (bits.Len64(uint64(cost)) &^ 1)
+	if cost < sliceTime {
+		return 0
+	}
+	return own*cost + dashboard*min(cost, longestDashboard/dashboard)
+}
+
+// share returns the share at which a task's class pays for its slices. A new range of a few series costs no more than its
+// refresh will, so it counts as one. Otherwise it would get only a fifth of a store that is at work on large refreshes.
+func (t *task[S]) share() float64 {
+	if t.ticket.Class == scatter.Light && t.Cost <= 2*sliceTime {
+		return scatter.Refresh.Share()
+	}
+	return t.ticket.Class.Share()
 }
 
 // reorder is called whenever a pass has changed.
@@ -88,8 +109,9 @@ func (q *Queue[S]) next() *pass[S] {
 	return least.ready[0]
 }
 
-// charge counts a slice against its class.
-func (q *Queue[S]) charge(c scatter.Class, took time.Duration) {
+// charge counts a slice of a task against its class.
+func (q *Queue[S]) charge(t *task[S], took time.Duration) {
+	c := t.ticket.Class
 	q.virtualTime = max(q.virtualTime, q.classes[c].virtualTime)
-	q.classes[c].virtualTime += took.Seconds() / c.Share()
+	q.classes[c].virtualTime += took.Seconds() / t.share()
 }

@@ -362,7 +362,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	w.tasks = nil
 	w.spent.Add(took.Seconds())
 	w.unyielded += took
-	w.charge(p.class, took)
+	w.charge(s.tasks[0], took)
 	for _, t := range s.tasks {
 		w.release(t, err)
 	}

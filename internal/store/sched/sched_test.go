@@ -166,6 +166,31 @@ func TestASmallReadPassesLargeOnesOfItsClass(t *testing.T) {
 	})
 }
 
+// As on a crowded machine, each large read takes several times its price.
+func TestSmallReadsPassAWholeDashboardOfLargeRefreshes(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		large := s.sendMany(25, func(int) *read { return &read{class: scatter.Refresh, cost: 8 * ms, really: 40 * ms} })
+		time.Sleep(200 * ms)
+		for _, class := range []scatter.Class{scatter.Refresh, scatter.Light} {
+			small := s.sendMany(20, func(int) *read { return &read{class: class, cost: ms / 2, really: 2 * ms} })
+			require.Less(t, s.succeeded(small...), 50*ms, class)
+		}
+		s.succeeded(large...)
+	})
+}
+
+func TestAStreamOfSmallReadsDoesNotStarveALargeOneOfItsClass(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		large := s.send(&read{class: scatter.Refresh, cost: 50 * ms})
+		small := s.sendMany(600, func(int) *read {
+			time.Sleep(4 * ms)
+			return &read{class: scatter.Refresh, cost: ms / 2, really: 9 * ms}
+		})
+		require.Less(t, s.succeeded(large), 2*time.Second)
+		s.succeeded(small...)
+	})
+}
+
 func TestAnExpensiveSelectionLeavesAWorkerForCheapReads(t *testing.T) {
 	onStore(t, 3, func(t *testing.T, s store) {
 		expensive := s.sendMany(10, func(int) *read { return &read{class: scatter.Heavy, setup: time.Second, cost: ms} })
