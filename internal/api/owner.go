@@ -17,6 +17,10 @@ import (
 // findOwner returns whose series a cluster has, when neither its settings nor a flag has told this node. It returns "" to a reader
 // if there are no series, and an error if their owner is unknown. A stray reader thus claims nothing, and so locks no sender out.
 func (s *server) findOwner(ctx context.Context, tenant string, writes bool) (string, error) {
+	if known := s.Query.Settings(); known.HasTenants && tenant != known.Heir() {
+		return "", failure.New(failure.BadData, "a header names the tenant %q, but this cluster has run with --tenants, and a node without that flag has only the series of %q: "+
+			"start it with --tenants, or run `fanout settings --single-tenant=%[1]s` to give those series away", tenant, known.Heir())
+	}
 	records, err := s.lookUpOne(ctx, plan.SendSeries, samples.ImportsWith(labels.EmptyLabels()))
 	if err != nil {
 		return "", err

@@ -74,6 +74,21 @@ type tenantClaims struct {
 	flight  singleflight.Group
 	decided atomic.Pointer[settings.Settings]
 	vetted  atomic.Value // the name that last passed vet
+	// recording is set while recordTenants is at work.
+	recording atomic.Bool
+}
+
+// recordTenants has the settings say that the cluster has tenants, in the background. If that fails, the next write tries again.
+func (s *server) recordTenants() {
+	if s.Query.Settings().HasTenants || !s.claims.recording.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer s.claims.recording.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+		defer cancel()
+		_ = s.Ingest.RecordTenants(ctx, s.Query.Watcher)
+	}()
 }
 
 // vet is checkHeir for a cluster that has recorded no tenant, since it may have run with --tenants. That

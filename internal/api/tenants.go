@@ -62,6 +62,9 @@ func (s *server) forAudience(audience Audience, needs permission, h http.Handler
 		w.Header().Add("Vary", tenant.Header)
 		switch status, err := s.checkAudience(audience, r); {
 		case err == nil:
+			if audience == OneTenant && r.Method != http.MethodGet {
+				s.recordTenants()
+			}
 			h(w, r)
 		case needs == writing && status == http.StatusServiceUnavailable:
 			s.Query.TurnedAway()

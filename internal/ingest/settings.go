@@ -68,6 +68,15 @@ func (r *Router) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string
 	return decided, err
 }
 
+// RecordTenants sets HasTenants.
+func (r *Router) RecordTenants(ctx context.Context, w *feed.Watcher) error {
+	_, _, err := r.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+		s.HasTenants = true
+		return s
+	})
+	return err
+}
+
 // decideSettings has the deciding shard commit an edit of the settings.
 //
 // A change is a compare-and-swap on the version. If another change gets in first, the edit

@@ -367,6 +367,7 @@ func TestSwitchingTenantsOffGivesNoTenantAnothersSeries(t *testing.T) {
 		{"--single-tenant=a", "a", "series of its own"},
 		{"--single-tenant", "a", "series of its own"},
 		{"--single-tenant", "b", "rule groups of its own"},
+		{"--single-tenant", "newcomer", "has run with --tenants"},
 	} {
 		c = harness.UpIn(t, dir, try.flag)
 		requireRefusal(t, of(c.Client, try.tenant).Query("x", at), http.StatusBadRequest, try.has)

@@ -22,6 +22,7 @@ func (s Settings) Proto() *settingspb.Settings {
 		ClusterVersion:       uint32(s.ClusterVersion),
 		Tenant:               []byte(s.Tenant),
 		StoresRules:          s.StoresRules,
+		HasTenants:           s.HasTenants,
 		TenantLimits:         []byte(s.TenantLimits),
 	}
 }
@@ -41,6 +42,7 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		ClusterVersion:     version.Cluster(p.GetClusterVersion()),
 		Tenant:             string(p.GetTenant()),
 		StoresRules:        p.GetStoresRules(),
+		HasTenants:         p.GetHasTenants(),
 		TenantLimits:       EncodedLimits(p.GetTenantLimits()),
 	}
 	if s == (Settings{}) {

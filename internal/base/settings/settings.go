@@ -49,6 +49,8 @@ type Settings struct {
 
 	// StoresRules says that a rule group has been loaded by the API. Until then, query nodes do not ask for any.
 	StoresRules bool
+	// HasTenants says that a node with --tenants has taken a write. The series under no name then belong to the Heir.
+	HasTenants bool
 
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.

@@ -36,6 +36,7 @@ type Settings struct {
 	Tenant               []byte                 `protobuf:"bytes,10,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantLimits         []byte                 `protobuf:"bytes,11,opt,name=tenant_limits,json=tenantLimits,proto3" json:"tenant_limits,omitempty"` // a LimitTable, or in a poll or its report a zero byte and a hash of one
 	StoresRules          bool                   `protobuf:"varint,14,opt,name=stores_rules,json=storesRules,proto3" json:"stores_rules,omitempty"`
+	HasTenants           bool                   `protobuf:"varint,16,opt,name=has_tenants,json=hasTenants,proto3" json:"has_tenants,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -154,6 +155,13 @@ func (x *Settings) GetStoresRules() bool {
 	return false
 }
 
+func (x *Settings) GetHasTenants() bool {
+	if x != nil {
+		return x.HasTenants
+	}
+	return false
+}
+
 type LimitTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenants       []*TenantLimits        `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"` // by name
@@ -254,7 +262,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xe5\x03\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x86\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -269,7 +277,9 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\x06tenant\x18\n" +
 	" \x01(\fR\x06tenant\x12#\n" +
 	"\rtenant_limits\x18\v \x01(\fR\ftenantLimits\x12!\n" +
-	"\fstores_rules\x18\x0e \x01(\bR\vstoresRules\"E\n" +
+	"\fstores_rules\x18\x0e \x01(\bR\vstoresRules\x12\x1f\n" +
+	"\vhas_tenants\x18\x10 \x01(\bR\n" +
+	"hasTenants\"E\n" +
 	"\n" +
 	"LimitTable\x127\n" +
 	"\atenants\x18\x01 \x03(\v2\x1d.fanout.settings.TenantLimitsR\atenants\":\n" +
