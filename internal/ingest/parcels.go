@@ -34,6 +34,10 @@ func (r *request) pack(pieces []*piece) error {
 		if p == nil || p.packing != toPack || p.taken[ha.SeriesHash(key)].Has(s.t) {
 			continue
 		}
+		if r.account.Spare() < r.account.Held() { // or the copies could make the request too large for this node
+			p.samples, p.packing = nil, packed
+			continue
+		}
 		series := encodeSeries(key, s, r.at(s.histogram))
 		if err := r.account.Reserve(2 * int64(len(series))); err != nil { // with the slack of a growing slice
 			return err

@@ -80,6 +80,29 @@ func TestAnUnrelatedSendersFirstScrapesAreStoredHoweverFewOrLarge(t *testing.T) 
 	}
 }
 
+// A parcel repeats the labels for each sample, so it can be many times as large as its request. A sender drops a request that is too large.
+func TestParcelsMakeNoRequestTooLarge(t *testing.T) {
+	f := newFleet(t)
+	f.memory = 4 << 20
+	own := numbered("own%d job=node instance=1 text="+strings.Repeat("x", 1000), 200)
+	for at := int64(0); at < 300; at += 15 {
+		f.write("a", at, 1, "up job=node instance=1", "x job=node instance=1")
+	}
+	var request []prompb.TimeSeries
+	for _, name := range append(slices.Clip(own), "x job=node instance=1") {
+		series := prompb.TimeSeries{Labels: prompb.FromLabels(fleetLabels(name, "__replica__", "c"), nil)}
+		for at := range int64(20) {
+			series.Samples = append(series.Samples, prompb.Sample{Timestamp: f.start + (260+at)*second, Value: 3})
+		}
+		request = append(request, series)
+	}
+	for f.send(request) == http.StatusServiceUnavailable {
+		f.wait(second)
+	}
+	f.wait(2 * minute)
+	f.requireAll(20, 3, own...)
+}
+
 func TestASlowUnrelatedSenderKeepsTheSeriesThatWereSetAside(t *testing.T) {
 	f := newFleet(t)
 	for at := int64(0); at < 660; at += 15 {

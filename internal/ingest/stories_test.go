@@ -32,6 +32,7 @@ var haStories = flag.Uint64("ha.stories", 1, "how many stories of each kind HA g
 type quickStage struct {
 	t              *testing.T
 	clock, room    int64
+	memory         int64 // for one request
 	book, follower ha.Book
 	news           []*ha.Report
 	nameOf         func(labels.Labels) string
@@ -43,7 +44,7 @@ type quickStage struct {
 
 func newQuickStage(t *testing.T) *quickStage {
 	s := &quickStage{t: t, clock: 1_700_000_000_000, room: 1 << 30, nameOf: nameOf, series: map[string]labels.Labels{}, samples: map[string]history{}}
-	s.names = map[samples.Digest]string{}
+	s.names, s.memory = map[samples.Digest]string{}, 1<<30
 	s.book.Load(nil)
 	s.follower.Load(nil)
 	s.commit(&ha.Request{})
@@ -105,7 +106,7 @@ func (s *quickStage) store(name string, p timedValue) bool {
 func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 	require.NoError(s.t, err)
-	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())
+	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", s.memory).Open())
 	defer r.release()
 	d := &decoder{out: r}
 	d.series.ha = defaultHALabels

@@ -136,6 +136,21 @@ func TestStrangersAreToldByTheLeastThatTheyMaySend(t *testing.T) {
 	}
 }
 
+func TestStrangersKeepToTheRoomOfTheirShard(t *testing.T) {
+	f := newFleet(t)
+	f.room = 400 << 10
+	for at := int64(0); at < 300; at += 15 {
+		for _, sender := range []string{"a", "c"} {
+			f.write(sender, at, 1, append(numbered(sender+"%d job=self instance=localhost", 600), "up job=self instance=localhost", "up job=node instance="+sender)...)
+			require.LessOrEqual(t, f.book.Bytes(), f.room)
+		}
+	}
+	f.requireAll(20, 1, "a0 job=self instance=localhost")
+	require.NotEmpty(t, f.history("c0 job=self instance=localhost"))
+	f.wait(200 * minute)
+	require.Zero(t, f.book.Bytes())
+}
+
 // A pair with few targets is the likeliest to be taken for strangers.
 func TestASmallPairWhosePodsChurnReadsAsOneSender(t *testing.T) {
 	forStories(t, []int64{5 * second, 30 * second}, senderFaults, func(t *testing.T, seed uint64, interval int64, fault string) {

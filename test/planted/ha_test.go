@@ -33,3 +33,14 @@ func TestTheFaultCheckerCatchesFlawedHandovers(t *testing.T) {
 		})
 	}
 }
+
+func TestFlawsAboutUnrelatedSendersAreCaught(t *testing.T) {
+	requireCaught(t, "ingest", "StrangersThat|TwoPairs|SmallPair|OnlyVersions", map[string]edit{
+		"no senders are strangers":     {"cluster/ha/strangers.go", "case areMany(own):", "case false:"},
+		"any senders are strangers":    {"cluster/ha/strangers.go", "case areMany(own):", "case true:"},
+		"nothing is kept in doubt":     {"cluster/ha/doubted.go", "|| !p.isDoubted() ||", "|| true ||"},
+		"any state divides a target":   {"cluster/ha/watch.go", ">= 2*pace.reach()", ">= 0"},
+		"a large claim is not divided": {"ingest/parcels.go", "len(p.hashes) > 1", "false"},
+		"a first up makes no standby":  {"cluster/ha/parcel.go", "h.now.Stamp < h.sender.RoundEnds", "false"},
+	})
+}

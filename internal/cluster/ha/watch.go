@@ -107,6 +107,9 @@ func (b *Book) divide(f *Family, tg *Target) {
 	if tg.isDivided() && len(strangers) > 0 && !(hasIt(holder) && slices.ContainsFunc(strangers, hasIt)) {
 		return
 	}
+	if !tg.isDivided() && (!b.roomy() || len(f.Targets) >= mostTargets) {
+		return
+	}
 	for _, m := range strangers {
 		if hash := cmp.Or(tg.lastingBeside(m, holder), tg.lastingBeside(holder, m)); hash != 0 {
 			if !tg.isDivided() {
