@@ -9,12 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // In this file, unrelated senders share an up.
@@ -136,6 +138,26 @@ func TestStrangersAreToldByTheLeastThatTheyMaySend(t *testing.T) {
 	}
 }
 
+// Two sites probe the same list of addresses.
+func TestStrangersThatShareManyUpsLoseNoFirstScrapes(t *testing.T) {
+	for _, from := range []int64{0, 150} {
+		t.Run(fmt.Sprint("from=", from), func(t *testing.T) {
+			f, probes := newFleet(t), numbered("up job=probe instance=%d", 256)
+			own := func(site string) []string {
+				return append(numbered("up job=node instance=%d"+site, 128), "x:sum site="+site, "x job=probe instance=0 site="+site)
+			}
+			for at := int64(0); at < from+300; at += 15 {
+				f.write("a", at, 1, slices.Concat(probes, own("a"))...)
+				if at >= from {
+					f.write("c", at+7, 3, slices.Concat(probes, own("c"))...)
+				}
+			}
+			f.requireAll(int(from/15+20), 1, slices.Concat(probes, own("a"))...)
+			f.requireAll(20, 3, own("c")...)
+		})
+	}
+}
+
 func TestStrangersKeepToTheRoomOfTheirShard(t *testing.T) {
 	f := newFleet(t)
 	f.room = 400 << 10
@@ -169,6 +191,53 @@ func TestASmallPairWhosePodsChurnReadsAsOneSender(t *testing.T) {
 		}
 		s.requireNoFlaws(t, newQuickStage(t))
 	})
+}
+
+// Each scrapes itself and its machine under its own name, so by their targets they are strangers.
+func TestASmallPairWithTargetsOfItsOwnCountsNothingTwice(t *testing.T) {
+	forStories(t, []int64{5 * second, 15 * second, minute}, []string{"none", "dies", "restart", "cut off", "failed scrapes", "lags for good"}, func(t *testing.T, seed uint64, interval int64, fault string) {
+		s := newStory(seed, interval, 2, fault)
+		for i := range 4 {
+			s.addFor(s.senders[i%2:][:1], 0, fmt.Sprint(exporter, "/own", i), func(int64) []string { return []string{"x"} })
+		}
+		s.add(exporter+"/0", s.states())
+		s.add(rule+"/0", s.states())
+		s.add(bare+"/0", s.states())
+		s.addFor(s.senders, 10*s.unit(), rule+"/later", s.states())
+		s.addFor(s.senders, 10*s.unit(), bare+"/later", s.states())
+		s.addFor(s.senders, 10*s.unit(), exporter+"/later", s.states())
+		s.requireOneAtATime(t, s.tell(t, newQuickStage(t)), func(r reading) bool { return !strings.Contains(r.target, "own") })
+	})
+}
+
+// requireOneVersionOfASmallPair has two senders scrape themselves and one common target. The standby's rule changes its result first.
+func requireOneVersionOfASmallPair(t require.TestingT, f fleet, own ...string) {
+	for at := int64(0); at < 600; at += 15 {
+		for i, sender := range []string{"a", "b"} {
+			series, changes := []string{"up job=node instance=1", "up job=self instance=" + sender, "top:pod job=node v=old"}, 315-15*int64(i)
+			if at == changes {
+				f.write(sender, at, math.Float64frombits(value.StaleNaN), series[2])
+			}
+			if at >= changes {
+				series[2] = "top:pod job=node v=new"
+			}
+			for _, name := range own {
+				series = append(series, name+sender)
+			}
+			f.write(sender, at, 1, series...)
+		}
+	}
+	for at := range int64(600) {
+		require.Equal(t, 1.0, f.reads("top:pod job=node v=old", at)+f.reads("top:pod job=node v=new", at), "at %d", at)
+	}
+}
+
+func TestASmallPairsRuleHasOneResult(t *testing.T) { requireOneVersionOfASmallPair(t, newFleet(t)) }
+
+// Two unrelated sites send just the same.
+func TestKnownASmallPairThatDiffersInACommonTargetCountsNothingTwice(t *testing.T) {
+	f := newFleet(t)
+	known.Bug(t, "IX4", func(t known.T) { requireOneVersionOfASmallPair(t, f, "memory:sum job=self host=") })
 }
 
 // A splittingStage is a troubledStage whose senders are a tenant's, and whose shards all split at some time.

@@ -41,6 +41,7 @@ func TestFlawsAboutUnrelatedSendersAreCaught(t *testing.T) {
 		"nothing is kept in doubt":     {"cluster/ha/doubted.go", "|| !p.isDoubted() ||", "|| true ||"},
 		"any state divides a target":   {"cluster/ha/watch.go", ">= 2*pace.reach()", ">= 0"},
 		"a large claim is not divided": {"ingest/parcels.go", "len(p.hashes) > 1", "false"},
+		"no strangers may be a pair":   {"cluster/ha/strangers.go", "t.OwnTargets <= fewOwn", "false"},
 		"a first up makes no standby":  {"cluster/ha/parcel.go", "h.now.Stamp < h.sender.RoundEnds", "false"},
 	})
 }

@@ -151,5 +151,5 @@ func (b *Book) isStrangers(tg *Target, parcel *Parcel) bool {
 	if before, _ := around(tg.Live, t); before.rivals(parcel.Sender) && !b.areStrangers(parcel.Sender, before.Sender) {
 		return false
 	}
-	return !tg.HasUp || tg.isDivided()
+	return tg.isDivided() || !tg.HasUp && b.areStrangers(parcel.Sender, h.strangerIn(tg, t))
 }

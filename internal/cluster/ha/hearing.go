@@ -118,6 +118,9 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	}
 	p.record(kept)
 	h.review(tg)
+	if (c.Up || !tg.HasUp) && h.isWatched(tg) {
+		h.partStrangers(tg)
+	}
 	if c.Up && (h.isWatched(tg) || tg.isDivided()) {
 		h.divide(f, tg)
 	}

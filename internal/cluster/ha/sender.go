@@ -112,7 +112,7 @@ func (s *Sender) addTwin(other uint64, until int64, byUp bool) *Twin {
 // expects reports whether a sender's twin, which may be nil, is expected to find the same new targets at t. Two senders that both send
 // up series must have shared one. The shards of one Prometheus have different targets, but share the results of some rules.
 func (b *Book) expects(s *Sender, twin *Twin, t int64) bool {
-	if twin == nil || t > twin.Until || b.isStranger(twin) {
+	if twin == nil || t > twin.Until || b.isSureStranger(twin) {
 		return false
 	}
 	return t <= twin.UpUntil || t > twin.ApartUntil && (s.LastUp == 0 || b.state.Senders[twin.Sender].GetLastUp() == 0)
@@ -131,6 +131,8 @@ func (h *hearing) kinship(other uint64, t int64) kinship {
 	twin := h.sender.twin(other)
 	bothUp := min(h.sender.GetLastUp(), h.state.Senders[other].GetLastUp())
 	switch until := twin.GetUpUntil(); {
+	case h.mayBeSmallPair(twin):
+		return sharesUp
 	case h.isStranger(twin):
 		return unrelated
 	case until != 0 && bothUp <= until-twinsLast+partAfter:

@@ -9,9 +9,11 @@ import "slices"
 // Until that shows they are ruled as a pair, and doubted.go keeps what that would lose.
 
 const (
-	// fewUps is how many ups two senders may share, and still be doubted.
+	// fewUps is how many ups two senders may share, and still be doubted. The bound spares a large new pair that cost (journal 340).
 	// While they are, or have new targets, they are compared every compareEvery. Others are each minute.
-	fewUps, compareEvery = 16, 5 * second
+	fewUps, compareEvery = 256, 5 * second
+	// fewOwn is how many targets a sender of a pair may have on its own machine.
+	fewOwn = 8
 	// firstDoubt is for how long senders that have just met are doubted, even if they differ in nothing.
 	firstDoubt = 30 * second
 	// doubtAhead is for how long a comparison keeps up a doubt. It outlasts a change of leader.
@@ -43,8 +45,16 @@ func (t *Twin) sharesFewUps() bool { return t.GetUpUntil() != 0 && t.CommonUps <
 
 func (b *Book) isStranger(t *Twin) bool { return b.state.Stamp < t.GetStrangersUntil() }
 
+// mayBeSmallPair reports whether two strangers may as well be a pair whose senders each scrape themselves and their machines.
+// All that lasts is stored of both, but a brief series or target is taken for a version until they differ in a common target.
+func (b *Book) mayBeSmallPair(t *Twin) bool {
+	return b.isStranger(t) && t.OwnTargets <= fewOwn && t.ApartUntil == 0
+}
+
+func (b *Book) isSureStranger(t *Twin) bool { return b.isStranger(t) && !b.mayBeSmallPair(t) }
+
 func (b *Book) areStrangers(sender, other uint64) bool {
-	return b.isStranger(b.state.Senders[sender].twin(other))
+	return b.isSureStranger(b.state.Senders[sender].twin(other))
 }
 
 // mayBeStranger reports whether a twin, which may be nil, is a stranger or may soon prove one.

@@ -98,6 +98,27 @@ func (tg *Target) isTwoTargets(m, other *Member) (is, lasts bool) {
 	return true, tg.lastingBeside(m, other) != 0
 }
 
+// partStrangers makes all strangers in a target unrelated, once the sender and another differ in a lasting series of it.
+func (h *hearing) partStrangers(tg *Target) {
+	own := tg.member(h.report.Sender)
+	inStep := func(m *Member) bool { // The queues of a sender that has just returned each deliver at their own pace.
+		return h.now.Stamp > h.state.Senders[m.Sender].GetReturned()+minute
+	}
+	differs := func(m *Member) bool {
+		return h.mayBeSmallPair(h.sender.twin(m.Sender)) && inStep(own) && inStep(m) && cmp.Or(tg.lastingBeside(own, m), tg.lastingBeside(m, own)) != 0
+	}
+	if !slices.ContainsFunc(tg.Members, differs) {
+		return
+	}
+	for _, m := range tg.Members {
+		for _, other := range tg.Members {
+			if twin := h.state.Senders[m.Sender].twin(other.Sender); h.isStranger(twin) {
+				twin.ApartUntil = max(twin.ApartUntil, own.Heard.Through)
+			}
+		}
+	}
+}
+
 // divide divides a target with an up, if that is due. It undoes that if its senders are no longer strangers,
 // or if both had the series after all, as in a queue that was stuck.
 func (b *Book) divide(f *Family, tg *Target) {
