@@ -115,7 +115,7 @@ func (tg *Target) join(sender uint64, stamp int64) *Member {
 //
 // Steps are measured within one series, since the series of a target may each have timestamps of their own. The series with
 // the least hashes are followed, so the same ones come up again however a scrape is divided among requests.
-func (m *Member) witness(hash uint64, t, patience int64) (step int64) {
+func (m *Member) witness(hash uint64, t int64, tg *Target) (step int64) {
 	for _, w := range m.Witnesses {
 		if w.Hash == hash {
 			end := max(t, w.Time)
@@ -128,6 +128,7 @@ func (m *Member) witness(hash uint64, t, patience int64) (step int64) {
 		}
 	}
 	if len(m.Witnesses) == mostWitnesses {
+		patience := tg.cadence(t).patience()
 		m.Witnesses = slices.DeleteFunc(m.Witnesses, func(w *Witness) bool { return t-w.Time > 4*patience })
 	}
 	at, _ := slices.BinarySearchFunc(m.Witnesses, hash, func(w *Witness, hash uint64) int { return cmp.Compare(hash, w.Hash) })

@@ -196,7 +196,7 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	}
 	var step int64
 	if c.Up || !tg.HasUp {
-		step = m.witness(c.Witnesses[i], s.t, tg.cadence(s.t).patience())
+		step = m.witness(c.Witnesses[i], s.t, tg)
 		h.sender.followRound(s.t, c.Up, step > 0)
 		s.backwards = step < 0
 	}

@@ -111,7 +111,7 @@ func (h *hearing) awaitsUp(f *Family, s scrape) bool {
 // If the holder then stays silent, it has died as the target went, and no handover will sweep its series.
 func (h *hearing) review(tg *Target) {
 	held := lastOf(tg.Live)
-	if held == nil || held.Ended > held.Last {
+	if held == nil || held.Ended > held.Last || !slices.ContainsFunc(tg.Members, func(m *Member) bool { return m.Heard.Through > m.Alive.Through }) {
 		tg.Doubt = 0
 		return
 	}
