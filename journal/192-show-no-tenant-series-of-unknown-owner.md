@@ -24,4 +24,4 @@ Only the last was built.
 An import's record counts as a claim, and each read is checked again before its reply leaves. While the cluster has no tenant, each check costs two strong look-ups and a question to shard 0. Afterwards it costs none.
 A cluster of 0.1.0 whose readers name a tenant, and whose senders do not, needs a step in the upgrade.
 
-The first tenant that *writes* still gets the series that were stored under no name. To refuse it would stop the senders of every cluster of 0.1.0 that has the flag, whose operator has said that there is only one tenant.
+The first tenant that *writes* still gets the series that were stored under no name. To refuse it would stop the senders of every cluster of 0.1.0 that has the flag, whose operator has said that there is only one tenant. [342](342-remember-that-a-cluster-has-had-tenants.md) narrows this.

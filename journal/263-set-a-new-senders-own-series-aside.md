@@ -29,7 +29,7 @@ Its series are not listed as stored until then. Otherwise the elected sender's n
 181 rejected a 202 for samples that may be stored later. But a 204 would promise that they show at once, and a 202 acknowledges nothing.
 
 A sender that has shared no series is stored after the hold, with a 204, as before. Else every unrelated sender would start late. So a standby whose first request has only versions, and that sends nothing else for the hold, still counts twice.
-Parcels are also skipped when they are over 512 KiB, near the seal, or without room. Each of those errs towards storing.
+Parcels are also skipped when they are over 512 KiB, near the seal, or without room. Each of those errs towards storing. [340](340-tell-ha-senders-apart-by-their-other-targets.md) sets more aside.
 
 ## Checks
 

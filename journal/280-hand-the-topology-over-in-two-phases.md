@@ -34,7 +34,7 @@ That is with no shard to move. From a single node, as when the one that leads a 
 ## What it costs
 
 Two hand-overs on two sides of a partition can both succeed. Nodes then log that two topologies have one version, and a higher version mends it, unless the two made different splits.
-Copied files had the same flaw.
+Copied files had the same flaw. [341](341-split-only-with-most-stores.md) narrows this.
 
 ## What the design had missed
 

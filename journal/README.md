@@ -41,6 +41,7 @@ Add a line here for each new entry; a test checks that.
 | [263](263-set-a-new-senders-own-series-aside.md) | Set a new HA sender's own series aside until it shows what it is |
 | [264](264-end-the-long-takeovers.md) | End the rare takeovers that outlasted the promise |
 | [265](265-take-no-pause-for-evidence-of-a-pair.md) | Take no pause for evidence of an HA pair |
+| [340](340-tell-ha-senders-apart-by-their-other-targets.md) | Tell HA senders that share an `up` apart by their other targets |
 | [022](022-depose-a-leader-that-limps.md) | Depose a leader that limps, and test the checker with planted bugs |
 | [128](128-sweep-with-fresh-seeds.md) | Sweep with fresh seeds: the runs of the fault checker from before the fixes |
 | [178](178-check-the-promises-from-a-record.md) | Check each promise from a record, and keep the verdicts out of the manual |
@@ -80,6 +81,7 @@ Add a line here for each new entry; a test checks that.
 | [201](201-split-by-a-change-of-configuration.md) | Split a Raft group by a change of its configuration |
 | [202](202-what-remains-of-splits.md) | What remains of splits, and of a topology that spreads itself |
 | [280](280-hand-the-topology-over-in-two-phases.md) | Hand the topology over in two phases, signed by the authority |
+| [341](341-split-only-with-most-stores.md) | Split shards only with the promises of most stores |
 | [270](270-split-samples-by-hard-links.md) | Split a shard's samples by hard links, and announce the split first |
 | [271](271-split-as-little-as-evens-the-stores.md) | Split as little as evens the stores, and split before moving |
 | [272](272-move-through-a-joint-configuration.md) | Move a replica through a joint configuration |
@@ -266,6 +268,7 @@ Add a line here for each new entry; a test checks that.
 | [160](160-keep-a-misconfigured-senders-samples.md) | A misconfigured sender gets 503 where its protocol allows, and is counted |
 | [161](161-record-the-one-tenant.md) | The cluster records its one tenant |
 | [192](192-show-no-tenant-series-of-unknown-owner.md) | Show no tenant the series of an unknown owner |
+| [342](342-remember-that-a-cluster-has-had-tenants.md) | Remember that a cluster has run with tenants |
 | [285](285-a-tenant-is-a-hidden-label-and-a-scope.md) | A tenant is a hidden label in storage, and a scope everywhere else |
 | [286](286-let-query-nodes-hold-tenants-to-their-limits.md) | Let query nodes hold tenants to their limits |
 | [287](287-hold-back-a-surge-by-the-other-tenants-latency.md) | Hold back a tenant's surge of reads by the other tenants' latency |
