@@ -36,8 +36,6 @@ type Thresholds struct {
 	BatchPoints int
 	// KernelSamples bounds the samples of one series that are evaluated between looks at a query's context.
 	KernelSamples int
-	// HistogramMillis is how much time of a series' native histograms is copied at once, so that they stay in the processor's cache.
-	HistogramMillis int64
 	// NarrowBytes is the size from which a join's build side is filtered before it is sent.
 	NarrowBytes int64
 	// BracketWidth is how far, in standard errors, a quantile's brackets reach.
@@ -55,11 +53,10 @@ func (a *Account) Limits() Limits {
 		*limit = cmp.Or(*limit, unlimited)
 	}
 	l.Thresholds = Thresholds{
-		BatchPoints:     cmp.Or(l.BatchPoints, 1<<10),
-		KernelSamples:   cmp.Or(l.KernelSamples, 1<<22), // under half a second of the slowest function
-		HistogramMillis: cmp.Or(l.HistogramMillis, 12*3600_000),
-		NarrowBytes:     cmp.Or(l.NarrowBytes, 8<<10),
-		BracketWidth:    cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
+		BatchPoints:   cmp.Or(l.BatchPoints, 1<<10),
+		KernelSamples: cmp.Or(l.KernelSamples, 1<<22), // under half a second of the slowest function
+		NarrowBytes:   cmp.Or(l.NarrowBytes, 8<<10),
+		BracketWidth:  cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
 	}
 	return l
 }

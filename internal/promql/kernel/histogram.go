@@ -114,28 +114,13 @@ func (w *Histograms) Recycle() { w.used, w.pointers = 0, w.pointers[:0] }
 // steps that it leaves to Prometheus's engine: those that raise an annotation, or whose window mixes
 // floats with histograms or has histograms of different shapes. They are valid until the next call.
 func (w *Histograms) Evaluate(f HistogramFunc, s *native.Series, floats *chunk.Series, at *Windows, row *steps.Row) ([]Stretch, error) {
-	return w.EvaluateSome(f, s, floats, at, Stretch{0, at.Len}, row)
-}
-
-// StepsAtOnce returns how many steps to give EvaluateSome, so that their histograms span about so many milliseconds.
-func (f HistogramFunc) StepsAtOnce(at *Windows, millis int64) int {
-	const leastWindows = 16 // since a window at either end is read twice
-	if f.window == nil || f.hints || f.newest || at.Width > millis/leastWindows {
-		return at.Len
-	}
-	return int(min(1+millis/max(at.Step, 1), int64(at.Len)))
-}
-
-// EvaluateSome is Evaluate for some steps. s needs only the histograms in their windows.
-func (w *Histograms) EvaluateSome(f HistogramFunc, s *native.Series, floats *chunk.Series, at *Windows, some Stretch, row *steps.Row) ([]Stretch, error) {
 	w.series, w.left, w.changes.counts, w.err = s, w.left[:0], w.changes.counts[:0], nil
 	w.cursors[0].Reset(s)
 	w.cursors[1].Reset(s)
-	part := at.Slice(some.From, some.To)
-	floatTs := w.floatTimes(floats, &part, f.newest)
+	floatTs := w.floatTimes(floats, at, f.newest)
 
 	var first, end, floatEnd int // the histograms in the window, and the floats up to its end
-	for step := some.From; step < some.To && w.err == nil; step++ {
+	for step := 0; step < at.Len && w.err == nil; step++ {
 		w.start, w.end = at.At(step)-at.Width, at.At(step)
 		first, end = after(s.T, first, w.start), after(s.T, end, w.end)
 		if first == end {

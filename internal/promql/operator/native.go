@@ -26,25 +26,13 @@ func (s *selector) readNative(id samples.ID, r *row) (done bool, err error) {
 			return false, err
 		}
 	}
-	r.whole()
-	r.from, r.to = 0, s.grid.Len
-	done, atOnce := true, s.nativeFunc().StepsAtOnce(&s.at, s.thresholds.HistogramMillis)
-	for from := 0; from < s.grid.Len && err == nil; from += atOnce {
-		var all bool
-		all, err = s.readNativeAt(id, r, kernel.Stretch{From: from, To: min(from+atOnce, s.grid.Len)})
-		done = done && all
-	}
-	return done, err
-}
-
-// readNativeAt is readNative for some steps.
-func (s *selector) readNativeAt(id samples.ID, r *row, some kernel.Stretch) (done bool, err error) {
-	mint, maxt := s.node.Window(s.grid.Slice(some.From, some.To), s.lookback)
-	histograms, err := s.reader.ReadHistogramsIn(id, mint, maxt)
+	histograms, err := s.reader.ReadHistograms(id)
 	if err != nil {
 		return false, err
 	}
-	left, err := s.native.EvaluateSome(s.nativeFunc(), histograms, &s.reader.Series, &s.at, some, &r.Row)
+	r.whole()
+	r.from, r.to = 0, s.grid.Len
+	left, err := s.native.Evaluate(s.nativeFunc(), histograms, &s.reader.Series, &s.at, &r.Row)
 	for i := 0; i < len(left) && err == nil; i++ {
 		err = s.slideOver(id, r, left[i].From, left[i].To)
 	}

@@ -32,29 +32,19 @@ func (r *Reader) histograms() *native.Series {
 // ReadHistograms returns a series' native histograms in the window, and before those the ones that
 // their counter reset hints depend on. They are valid until it is next called, and no longer than the View.
 func (r *Reader) ReadHistograms(id ID) (*native.Series, error) {
-	return r.ReadHistogramsIn(id, r.MinT, r.MaxT)
-}
-
-// ReadHistogramsIn is ReadHistograms for the part of the window that is in [mint, maxt].
-func (r *Reader) ReadHistogramsIn(id ID, mint, maxt int64) (*native.Series, error) {
-	mint, maxt = max(mint, r.MinT), min(maxt, r.MaxT)
-	if mint > maxt {
-		r.series.Reset(nil)
-		return &r.series, nil
-	}
 	if r.wider == nil {
 		r.wider = &Reader{account: r.account, wantsRuns: true}
 	}
 	// The first hint depends on the sample before it in its period, which is nearly always recent.
 	const recent = 5 * 60_000
-	period := native.HintsFrom(mint)
-	from := max(mint, period+recent) - recent
-	read := func(from int64) error {
-		r.wider.Reset(r.view, from, maxt)
+	period := native.HintsFrom(r.MinT)
+	from := max(r.MinT, period+recent) - recent
+	read := func(mint int64) error {
+		r.wider.Reset(r.view, mint, r.MaxT)
 		return r.wider.Read(id)
 	}
 	err := read(from)
-	if runs := r.wider.runs; err == nil && from > period && len(runs) > 0 && runs[0].MinT >= mint && native.HintsFrom(runs[0].MinT) < from {
+	if runs := r.wider.runs; err == nil && from > period && len(runs) > 0 && runs[0].MinT >= r.MinT && native.HintsFrom(runs[0].MinT) < from {
 		err = read(period)
 	}
 	if err != nil {
@@ -62,7 +52,7 @@ func (r *Reader) ReadHistogramsIn(id ID, mint, maxt int64) (*native.Series, erro
 	}
 	series := r.wider.histograms()
 	for _, c := range r.wider.Chunks {
-		r.decodedT, r.decodedV = chunk.Decode(c.Data, r.wider.MinT, maxt, r.decodedT[:0], r.decodedV[:0])
+		r.decodedT, r.decodedV = chunk.Decode(c.Data, r.wider.MinT, r.MaxT, r.decodedT[:0], r.decodedV[:0])
 		series.Interleave(r.decodedT)
 	}
 	series.Interleave(r.wider.T)
