@@ -1,5 +1,7 @@
 # Keep the round of polls before a small query, though it is most of its cost
 
+[375](375-the-floor-of-a-small-query.md) has the floor, and more options.
+
 ## Problem, and how we knew
 
 In [327](327-compare-every-shape-with-peers.md), look-ups and single series took three to four times the CPU of VictoriaMetrics.
