@@ -2,6 +2,7 @@ package tenancy
 
 import (
 	"context"
+	"github.com/fanoutdb/fanout/internal/base/exp"
 	"math"
 	"slices"
 	"sync"
@@ -56,7 +57,7 @@ func (h *habit) note(now time.Time, heldBack bool) bool {
 		return true
 	}
 	h.excess++
-	return false
+	return exp.K.Load().Strict > 0 && now.Sub(h.surgedAt) < time.Second
 }
 
 // A surgeGate is the window that surges share. It is safe for concurrent use.
@@ -109,7 +110,10 @@ func (g *surgeGate) release(now time.Time) {
 	if len(g.turns) > 0 && g.running+1 >= int(g.window) && g.slowAt.IsZero() && now.Sub(g.doubledAt) >= doublingTime {
 		g.window, g.doubledAt = max(2*g.window, 2), now
 	}
-	for len(g.turns) > 0 && g.running < max(int(g.window), 1) {
+	if w := exp.K.Load().Window; w != 0 {
+		g.window, g.slowAt = max(w, 1), now
+	}
+	for len(g.turns) > 0 && exp.K.Load().Window >= 0 && g.running < max(int(g.window), 1) {
 		next := g.turns[0]
 		close(next.waiting[0])
 		g.running++
@@ -150,10 +154,11 @@ func (g *surgeGate) enter(ctx context.Context, m *meter) (leave func(), _ error)
 	if err != nil && g.withdraw(own, placed) {
 		return nil, err
 	}
+	began := time.Now()
 	timer := time.AfterFunc(longestTurn, g.leave)
 	return func() {
 		if timer.Stop() {
-			g.leave()
+			time.AfterFunc(time.Duration(exp.K.Load().Rest*float64(time.Since(began))), g.leave)
 		}
 	}, nil
 }
