@@ -2,7 +2,6 @@ package tenancy
 
 import (
 	"context"
-	"github.com/fanoutdb/fanout/internal/base/exp"
 	"math"
 	"slices"
 	"sync"
@@ -57,7 +56,7 @@ func (h *habit) note(now time.Time, heldBack bool) bool {
 		return true
 	}
 	h.excess++
-	return exp.K.Load().Strict > 0 && now.Sub(h.surgedAt) < time.Second
+	return false
 }
 
 // A surgeGate is the window that surges share. It is safe for concurrent use.
@@ -110,10 +109,7 @@ func (g *surgeGate) release(now time.Time) {
 	if len(g.turns) > 0 && g.running+1 >= int(g.window) && g.slowAt.IsZero() && now.Sub(g.doubledAt) >= doublingTime {
 		g.window, g.doubledAt = max(2*g.window, 2), now
 	}
-	if w := exp.K.Load().Window; w != 0 {
-		g.window, g.slowAt = max(w, 1), now
-	}
-	for len(g.turns) > 0 && exp.K.Load().Window >= 0 && g.running < max(int(g.window), 1) {
+	for len(g.turns) > 0 && g.running < max(int(g.window), 1) {
 		next := g.turns[0]
 		close(next.waiting[0])
 		g.running++
@@ -154,11 +150,10 @@ func (g *surgeGate) enter(ctx context.Context, m *meter) (leave func(), _ error)
 	if err != nil && g.withdraw(own, placed) {
 		return nil, err
 	}
-	began := time.Now()
 	timer := time.AfterFunc(longestTurn, g.leave)
 	return func() {
 		if timer.Stop() {
-			time.AfterFunc(time.Duration(exp.K.Load().Rest*float64(time.Since(began))), g.leave)
+			g.leave()
 		}
 	}, nil
 }

@@ -3,12 +3,9 @@ package neighbours
 import (
 	"context"
 	"fmt"
-	"github.com/fanoutdb/fanout/internal/base/exp"
 	"io"
 	"math"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -80,12 +77,7 @@ func Run(ctx context.Context, c Config) error {
 	sleep.For(ctx, max(c.WarmUp, dataset.Interval*time.Millisecond))
 	for range c.Rounds {
 		r.measure(ctx, "none", 0, nil)
-		for _, k := range strings.Fields(os.Getenv("KNOBS")) {
-			os.WriteFile(exp.File, []byte(k), 0o644)
-			time.Sleep(400 * time.Millisecond)
-			r.measure(ctx, k, c.FloodQueries, r.floodQueries)
-		}
-		os.Remove(exp.File)
+		r.measure(ctx, "queries", c.FloodQueries, r.floodQueries)
 		r.measure(ctx, "series", c.FloodSeries/floodBatch, r.floodSeries)
 	}
 	stop()
@@ -126,11 +118,10 @@ func (r *run) measure(ctx context.Context, name string, rate float64, flood func
 	p.pending.Wait() // under the flood still
 	stop()
 	floods.Wait()
-	fmt.Fprintf(r.Out, "%s %s ok %v", p.name,
-		summary(slices.Concat(first.millis[reads], p.millis[reads])), p.statuses[200])
-	defer fmt.Fprintln(r.Out)
+	fmt.Fprintf(r.Out, "flood %-7s  reads %s  writes %s  flood's statuses %v\n", p.name,
+		summary(slices.Concat(first.millis[reads], p.millis[reads])), summary(slices.Concat(first.millis[writes], p.millis[writes])), p.statuses)
 	if flood != nil {
-		fmt.Fprintf(r.Out, " | %s", summary(p.millis[reads]))
+		fmt.Fprintf(r.Out, "  after %s     reads %s\n", onset, summary(p.millis[reads]))
 		sleep.For(ctx, r.Recovery)
 	}
 }
@@ -170,7 +161,7 @@ func summary(millis []float64) string {
 	slices.Sort(millis)
 	at := func(q float64) float64 { return millis[int(math.Ceil(q*float64(len(millis))))-1] }
 	succeeded, _ := slices.BinarySearch(millis, math.Inf(1))
-	return fmt.Sprintf("%.1f %.1f %.1f %d/%d", at(0.5), at(0.9), at(0.99), len(millis)-succeeded, len(millis))
+	return fmt.Sprintf("p50 %.1f p99 %.1f ms, %d of %d failed", at(0.5), at(0.99), len(millis)-succeeded, len(millis))
 }
 
 // atRate starts so many calls a second until ctx ends, but none while most are running. It waits for them.

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"github.com/fanoutdb/fanout/internal/base/exp"
 	"math"
 	"slices"
 	"time"
@@ -126,20 +125,9 @@ const (
 // the size that the partials have so far, whichever is more. A partial that exists is already paid for, so
 // the number never falls below theirs.
 func (s *Scan) Workers() int {
-	if w := exp.K.Load().Workers; w > 0 && s.fragment.Tenants.String() == "team-000" {
-		return int(w)
-	}
 	jobs := 1 + s.extraJobs.Load()
 	each := workerTime.Seconds() + max(s.groupsCPU*groupsShare, float64(s.jobBytes()/jobs)*partialByte.Seconds())
 	return max(int(jobs), 1+int(min(s.price.CPU*workersShare/each, math.MaxInt16)))
-}
-
-// Nap is the rest after a slice, for each second of it.
-func (s *Scan) Nap() float64 {
-	if s.fragment.Tenants.String() != "team-000" {
-		return 0
-	}
-	return exp.K.Load().Nap
 }
 
 // groups guesses how many groups the scan's partial has: as many as one shard has classes of series.

@@ -16,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -394,9 +393,6 @@ func (w *worker[S]) scan(s slice[S]) (took time.Duration, err error) {
 		}
 	}
 	took = w.unlocked(func() { err = w.safely(func() error { w.config.Run(s.from, s.to, scans...); return nil }) })
-	if n, ok := any(scans[0]).(interface{ Nap() float64 }); ok && n.Nap() > 0 && s.tasks[0].left > 0 {
-		w.unlocked(func() { time.Sleep(time.Duration(2 * rand.Float64() * n.Nap() * float64(took))) })
-	}
 	for i, t := range s.tasks {
 		t.slices++
 		price := t.Cost.Seconds() * float64(s.to-s.from) / float64(t.Units)
