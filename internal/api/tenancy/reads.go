@@ -16,6 +16,7 @@ type Read struct {
 	meters    []*meter
 	surging   *meter // one of those that is beyond its usual rate, if any
 	leaveGate func()
+	began     time.Time // zero if it was refused
 }
 
 // BeginRead counts a read against each of its tenants, or fails with failure.Shed. It may wait. The caller must end the read.
@@ -37,6 +38,7 @@ func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Rea
 		r.End(query.Stats{})
 		return nil, err
 	}
+	r.began = time.Now()
 	return r, nil
 }
 
@@ -73,6 +75,9 @@ func (r *Read) End(stats query.Stats) {
 		m.usage.Running--
 		m.usage.CPUSeconds += stats.CPUSeconds / float64(len(r.meters))
 		m.mu.Unlock()
+	}
+	if !isProbe && !r.began.IsZero() {
+		r.gate.rest(r.meters, time.Since(r.began))
 	}
 	if r.leaveGate != nil {
 		r.leaveGate()

@@ -62,12 +62,13 @@ func (h *habit) note(now time.Time, heldBack bool) bool {
 // A surgeGate is the window that surges share. It is safe for concurrent use.
 type surgeGate struct {
 	mu      sync.Mutex
-	window  float64 // at least 1 counts
+	window  float64 // below 1 it still has one place: see flood.go
 	running int
 	turns   []*surge // the tenants that wait, the next first
 
 	probes int
 	usual  float64 // seconds that nine probes in ten stay under
+	tail   float64 // and 99 in 100
 
 	prober *meter // of the last probe
 	// probedAt is the time of that probe, and otherProbedAt that of the last by another tenant.
@@ -86,8 +87,9 @@ func (g *surgeGate) lastProbeBeside(m *meter) time.Time {
 
 // A surge is one tenant's waiting reads, the oldest first. Each has a place once its channel is closed.
 type surge struct {
-	of      *meter
-	waiting []chan struct{}
+	of         *meter
+	waiting    []chan struct{}
+	restsUntil time.Time
 }
 
 // isHolding reports whether what reads meet just now says nothing of what is usual. The caller holds mu, as for release.
@@ -110,10 +112,14 @@ func (g *surgeGate) release(now time.Time) {
 		g.window, g.doubledAt = max(2*g.window, 2), now
 	}
 	for len(g.turns) > 0 && g.running < max(int(g.window), 1) {
-		next := g.turns[0]
+		i := slices.IndexFunc(g.turns, func(s *surge) bool { return !s.isResting(now) })
+		if i < 0 {
+			break
+		}
+		next := g.turns[i]
 		close(next.waiting[0])
 		g.running++
-		if g.turns, next.waiting = g.turns[1:], next.waiting[1:]; len(next.waiting) > 0 {
+		if g.turns, next.waiting = slices.Delete(g.turns, i, i+1), next.waiting[1:]; len(next.waiting) > 0 {
 			g.turns = append(g.turns, next)
 		}
 	}
@@ -208,7 +214,14 @@ func (g *surgeGate) noteProbe(by *meter, seconds float64) {
 
 // adjust closes the window once for each round trip: a probe that left before it last closed says nothing new.
 func (g *surgeGate) adjust(seconds float64, now time.Time) {
-	switch slow := slowFactor*g.usual + slowSlack.Seconds(); {
+	slow, flooded := slowFactor*g.usual+slowSlack.Seconds(), slices.ContainsFunc(g.turns, (*surge).isFlood)
+	if !flooded {
+		g.window = max(g.window, 1)
+	}
+	harmed := seconds > max(slow, harmFactor*g.tail)
+	switch {
+	case g.window < 1, g.window < 2 && flooded && harmed:
+		g.adjustRests(seconds, harmed, now)
 	case seconds <= slow && len(g.turns) > 0:
 		g.window *= opening
 	case seconds > slow && now.Sub(g.slowAt).Seconds() >= seconds:
@@ -216,15 +229,23 @@ func (g *surgeGate) adjust(seconds float64, now time.Time) {
 	}
 }
 
-// learn moves usual towards the ninth decile: up by nine steps or down by one, which shrink as probes add up.
+// learn moves usual and tail by steps that shrink as probes add up.
 func (g *surgeGate) learn(seconds float64) {
 	g.probes++
-	switch step := max(0.3/math.Sqrt(float64(g.probes)), 0.005); {
-	case g.probes == 1:
+	if g.probes == 1 {
 		g.usual = max(seconds, slowSlack.Seconds())
-	case seconds > g.usual:
-		g.usual = min(g.usual*math.Exp(9*step), seconds)
-	default:
-		g.usual *= math.Exp(-step)
+		g.tail = g.usual
+		return
 	}
+	step := max(0.3/math.Sqrt(float64(g.probes)), 0.005)
+	g.usual = towardsQuantile(g.usual, seconds, step, 9)
+	g.tail = towardsQuantile(g.tail, seconds, step/5, 99)
+}
+
+// towardsQuantile moves an estimate down by one step, or up by odds steps. It settles where odds times as many samples are below it as above.
+func towardsQuantile(estimate, sample, step, odds float64) float64 {
+	if sample > estimate {
+		return min(estimate*math.Exp(odds*step), sample)
+	}
+	return estimate * math.Exp(-step)
 }

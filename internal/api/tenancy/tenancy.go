@@ -7,7 +7,8 @@
 //	meter.go    what each tenant has used on this node
 //	rates.go    the limits on samples and queries, which nodes share
 //	reads.go    a read's way in
-//	surge.go    holds back a flood of reads, whatever the limits
+//	surge.go    holds back a surge of reads, whatever the limits
+//	flood.go    has the largest surges rest between their reads
 //	series.go   the limit on series, by counts from the stores
 package tenancy
 

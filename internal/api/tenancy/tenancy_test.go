@@ -30,6 +30,8 @@ type world struct {
 	cores    chan struct{}
 	series   atomic.Int64
 	counts   atomic.Int64
+	// lag, unless it is nil, is added to each read.
+	lag func() time.Duration
 }
 
 type view struct {
@@ -87,6 +89,9 @@ func (w *world) reads(name string, every, cost, length time.Duration) (took []ti
 				w.cores <- struct{}{}
 				time.Sleep(cost)
 				<-w.cores
+				if w.lag != nil {
+					time.Sleep(w.lag())
+				}
 				var stats query.Stats
 				stats.Stages = slices.Grow(stats.Stages, 1)[:1]
 				stats.Stages[0].Fragments, stats.Stages[0].Seconds = 1, time.Since(sent).Seconds()
