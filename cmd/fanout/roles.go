@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/api/web"
+	"github.com/fanoutdb/fanout/internal/base/fdtable"
 	"github.com/fanoutdb/fanout/internal/base/hugepages"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -80,6 +81,7 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	collectAbove(min(int64(n.memory)/3, 1<<30))
+	go fdtable.Grow()
 	n.pool.Limits, f.access.Users = f.limits, n.users
 	if err := query.ResumeVersion(n.data, n.peers.Version()); err != nil {
 		return nil, err

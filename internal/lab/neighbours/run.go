@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/fdtable"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
@@ -55,6 +56,7 @@ type run struct {
 
 // Run prints a line for each phase: one without a flood, one for each flood, and so on for every round. It then checks every tenant's samples.
 func Run(ctx context.Context, c Config) error {
+	fdtable.Grow()
 	r := &run{Config: c}
 	for tenant := range c.ends {
 		r.clients = append(r.clients, c.Client.As(name(tenant)))
