@@ -1,5 +1,7 @@
 # Hold back a tenant's surge of reads by the other tenants' latency
 
+[349](349-have-a-flood-rest-between-its-reads.md) later met the goal for a flood of queries too.
+
 ## Problem, and how we knew
 
 One tenant's flood should at most double the others' p99. `fanout-lab neighbours` measures that on `medium`, divided among 1,000 tenants of Zipf sizes, with 30 stores and the load on one machine of 32 cores.

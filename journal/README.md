@@ -276,6 +276,8 @@ Add a line here for each new entry; a test checks that.
 | [285](285-a-tenant-is-a-hidden-label-and-a-scope.md) | A tenant is a hidden label in storage, and a scope everywhere else |
 | [286](286-let-query-nodes-hold-tenants-to-their-limits.md) | Let query nodes hold tenants to their limits |
 | [287](287-hold-back-a-surge-by-the-other-tenants-latency.md) | Hold back a tenant's surge of reads by the other tenants' latency |
+| [349](349-have-a-flood-rest-between-its-reads.md) | Have a tenant's flood rest between its reads |
+| [350](350-time-week-before-and-after-tenants.md) | Time `week` before and after tenants |
 | [288](288-keep-loaded-rule-groups-in-the-first-shard.md) | Keep loaded rule groups in the first shard |
 | [352](352-delete-whole-series-by-id.md) | Delete whole series by id, and keep the old layout for pins |
 | [353](353-keep-exemplars-on-the-query-nodes.md) | Keep exemplars on the query nodes |
