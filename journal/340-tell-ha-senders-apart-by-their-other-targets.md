@@ -61,6 +61,7 @@ Taking the verdict back once the backlog is in could mend it. We did not build t
 
 - A parcel repeats the labels for each sample. A backlog of 200 series and 20 samples each then passed a request's budget of 3.5 MiB, and could never be stored. Packing now stops at half of the budget.
 - The queues of a sender that has been cut off come back one by one, which passed for a lasting difference in 1 of 30 such stories. A small pair is not parted for a minute after a return.
+- While the interval was unknown, a parcel waited only 10 s. So in 1 of 540 stories, a pair that started together at a minute counted a first version twice, in a target without an `up`. It now waits 70 s, if the seal allows.
 
 ## Checks
 

@@ -118,6 +118,19 @@ func TestASlowUnrelatedSenderKeepsTheSeriesThatWereSetAside(t *testing.T) {
 	f.requireAll(12, 3, "own job=node instance=1")
 }
 
+// Both have made one scrape, so nothing has shown how long the standby's up may take.
+func TestAVersionWaitsForAMinuteWhileTheIntervalIsUnknown(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 60 {
+		f.write("a", at+8, 1, "up job=node instance=1")
+		f.write("a", at+12, 1, "x job=push instance=1", "y job=push instance=1", "state job=push instance=1 v=a")
+		f.write("b", at+30, 2, "x job=push instance=1", "y job=push instance=1", fmt.Sprint("state job=push instance=1 v=", at))
+		f.wait(20 * second)
+		f.write("b", at+53, 1, "up job=node instance=1")
+	}
+	require.Len(t, f.stored(), 4)
+}
+
 func TestAnyTargetsUpEndsTheDoubtAboutAStandby(t *testing.T) {
 	f := newFleet(t)
 	for at := int64(0); at < 300; at += 15 {

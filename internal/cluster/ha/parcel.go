@@ -68,7 +68,11 @@ func (p placement) setAside(doubt *trial, ruling *Ruling) {
 		}
 	}
 	p.home.Parcels = p.addParcel(p.home.Parcels, parcel)
-	p.home.ParcelsDue = p.now.Stamp + doubt.reach()
+	wait := doubt.reach()
+	if usual := (cadence{interval: usualInterval}).reach(); doubt.interval == 0 && p.home.firstTurn().GetFrom() > p.now.Seal+usual+2*comebackWait {
+		wait = usual
+	}
+	p.home.ParcelsDue = p.now.Stamp + wait
 }
 
 // addParcel adds a new parcel to a list, unless its request has only been sent again.
