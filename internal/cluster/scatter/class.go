@@ -55,6 +55,7 @@ func (c Class) Takes(size Class) bool {
 type Ticket struct {
 	Class    Class
 	Admitted int64 // when its query node let it go, in Unix nanoseconds
+	Cold     bool  // that node's cache was cold
 }
 
 // NextAdmitted returns the Admitted that follows last. It is now, to a few nanoseconds, but its remainder

@@ -23,6 +23,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 	e.Bytes(job.Fragment)
 	e.Byte(byte(job.Ticket.Class))
 	e.Varint(job.Ticket.Admitted)
+	e.Bool(job.Ticket.Cold)
 	e.Count(len(a.shards))
 	for _, t := range a.shards {
 		e.Int(t.ID)
@@ -48,7 +49,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), QuietSince: d.Varint(), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
-	job.Ticket = Ticket{decodeClass(d), d.Varint()}
+	job.Ticket = Ticket{decodeClass(d), d.Varint(), d.Bool()}
 	routes := make([]route, d.CountUpTo(topology.MaxShards))
 	var seen topology.ShardSet
 	for i := range routes {

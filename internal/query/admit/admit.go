@@ -10,6 +10,7 @@
 //	review.go    what is done every few milliseconds while work waits
 //	order.go     who goes next
 //	refuse.go    who is refused
+//	cold.go      how a cold cache differs from a surge
 //	unwanted.go  work whose clients have gone
 //	pause.go     a pause of this node is no overload
 package admit
@@ -40,6 +41,7 @@ type Queue struct {
 
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
+	inflow    inflow
 	reviewing bool // review is due
 	// In the latest spell between these, some request was always being held up by others.
 	fullFrom, fullTill time.Time
@@ -186,7 +188,7 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 	if err != nil {
 		return scatter.Ticket{}, nil, err
 	}
-	ticket := scatter.Ticket{Class: class, Admitted: g.ticket}
+	ticket := scatter.Ticket{Class: class, Admitted: g.ticket, Cold: q.isCold()}
 	switch { // Neither changes its zone.
 	case r.Rule:
 		ticket.Admitted -= int64(ruleHeadStart)
@@ -287,6 +289,9 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	if g == nil {
 		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
 		l.enter(g, r.Unwanted())
+		if l.isNewWork() && q.isCold() {
+			q.inflow.note(g.entered)
+		}
 	}
 	g.members = append(g.members, r)
 	g.fragments++

@@ -67,13 +67,18 @@ func patience(cost time.Duration) time.Duration {
 	return own*cost + dashboard*min(cost, longestDashboard/dashboard)
 }
 
-// share returns the share at which a task's class pays for its slices. A new range of a few series costs no more than its
-// refresh will, so it counts as one. Otherwise it would get only a fifth of a store that is at work on large refreshes.
+// share returns the share at which a task's class pays for its slices.
 func (t *task[S]) share() float64 {
-	if t.ticket.Class == scatter.Light && t.Cost <= 2*sliceTime {
+	switch class := t.ticket.Class; {
+	case class == scatter.Light && t.Cost <= 2*sliceTime:
+		// It costs no more than its refresh will. Otherwise it would get only a fifth of a store that is at work on large refreshes.
 		return scatter.Refresh.Share()
+	case isBulk(class) && t.ticket.Cold:
+		// A cold cache's heavy reads are few, and many wait for each. Otherwise they would end last, after their clients have left.
+		return scatter.Light.Share()
+	default:
+		return class.Share()
 	}
-	return t.ticket.Class.Share()
 }
 
 // reorder is called whenever a pass has changed.

@@ -25,6 +25,7 @@ const ms = time.Millisecond
 type read struct {
 	class  scatter.Class
 	ticket int64 // if not the time at which it is sent
+	cold   bool
 	setup  time.Duration
 	cost   time.Duration
 	really time.Duration // what it takes, if not its cost
@@ -92,7 +93,7 @@ func (s store) send(r *read) *read {
 	go func() {
 		defer close(r.done)
 		began := time.Now()
-		r.ran, r.err = s.DoOrStop(ctx, stop, scatter.Ticket{Class: r.class, Admitted: cmp.Or(r.ticket, began.UnixNano())}, func() (Work[*read], error) {
+		r.ran, r.err = s.DoOrStop(ctx, stop, scatter.Ticket{Class: r.class, Admitted: cmp.Or(r.ticket, began.UnixNano()), Cold: r.cold}, func() (Work[*read], error) {
 			if r.stuck {
 				<-ctx.Done()
 				return Work[*read]{}, ctx.Err()
@@ -189,6 +190,16 @@ func TestAStreamOfSmallReadsDoesNotStarveALargeOneOfItsClass(t *testing.T) {
 		require.Less(t, s.succeeded(large), 2*time.Second)
 		s.succeeded(small...)
 	})
+}
+
+func TestAColdCachesHeavyReadGetsAsMuchAsItsLightOnes(t *testing.T) {
+	for cold, takes := range map[bool]time.Duration{false: 500 * ms, true: 200 * ms} {
+		onStore(t, 1, func(t *testing.T, s store) {
+			light := s.sendMany(400, func(int) *read { return costing(4 * ms) })
+			require.InEpsilon(t, takes, s.succeeded(s.send(&read{class: scatter.Heavier, cost: 200 * ms, cold: cold})), 0.1)
+			s.succeeded(light...)
+		})
+	}
 }
 
 func TestAnExpensiveSelectionLeavesAWorkerForCheapReads(t *testing.T) {
