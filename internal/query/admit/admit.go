@@ -10,7 +10,6 @@
 //	review.go    what is done every few milliseconds while work waits
 //	order.go     who goes next
 //	refuse.go    who is refused
-//	cold.go      how a cold cache differs from a surge
 //	unwanted.go  work whose clients have gone
 //	pause.go     a pause of this node is no overload
 package admit
@@ -41,7 +40,6 @@ type Queue struct {
 
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
-	inflow    inflow
 	reviewing bool // review is due
 	// In the latest spell between these, some request was always being held up by others.
 	fullFrom, fullTill time.Time
@@ -289,9 +287,6 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 	if g == nil {
 		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
 		l.enter(g, r.Unwanted())
-		if l.isNewWork() && q.isCold() {
-			q.inflow.note(g.entered)
-		}
 	}
 	g.members = append(g.members, r)
 	g.fragments++

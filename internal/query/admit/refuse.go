@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
 // There is one rule: a new read is refused if it is expected to wait for longer than its bound. That is
@@ -27,15 +28,47 @@ const (
 )
 
 // bound returns how long a client's read may be expected to wait behind so many others.
-func (l *lane) bound(client string, ahead int, cold *backlog, now time.Time) time.Duration {
+func (l *lane) bound(client string, ahead int, cold bool, now time.Time) time.Duration {
 	overloaded := l.overload.affects(client, now)
 	switch {
-	case overloaded && cold == nil:
+	case overloaded && !cold:
 		return l.short
-	case !overloaded && (cold != nil || ahead < dashboardPanels), cold != nil && cold.ebbing:
+	case !overloaded && (cold || ahead < dashboardPanels):
 		return longBound
 	}
 	return usualBound
+}
+
+// A backlog has, by class, how long the new work for a cold cache would take at its present pace. It is nil for a warm one.
+type backlog map[scatter.Class]time.Duration
+
+// isCold takes more than one crowd, since one slow panel draws a crowd too.
+func (q *Queue) isCold() bool { return q.crowd() > 1 }
+
+func (q *Queue) backlog(now time.Time) backlog {
+	if !q.isCold() {
+		return nil
+	}
+	b := backlog{}
+	for class := scatter.Light; class < scatter.Classes; class++ {
+		if l := &q.lanes[class]; len(l.waiting) > 0 {
+			b[class] = l.wait(len(l.waiting), l.rate(now))
+		}
+	}
+	return b
+}
+
+// hasten corrects a wait in one of those classes. Unlike a surge, each one's work comes to an end, and the others then get its share of the stores.
+func (b backlog) hasten(wait time.Duration) time.Duration {
+	if len(b) < 2 {
+		return wait
+	}
+	var work, shares float64
+	for class, left := range b {
+		work += class.Share() * float64(min(left, wait))
+		shares += class.Share()
+	}
+	return time.Duration(work / shares)
 }
 
 // An overload is a client's own if only its reads are refused, and otherwise everybody's.
@@ -67,12 +100,12 @@ func (l *lane) overloadEnd(now time.Time) time.Time {
 }
 
 // refuse applies the rule to the groups of a lane, in their order, and reports whether it has refused any.
-func (l *lane) refuse(now time.Time, cold *backlog) bool {
-	rate, kept := cold.rate(l, now), l.waiting[:0]
+func (l *lane) refuse(now time.Time, cold backlog) bool {
+	rate, kept := l.rate(now), l.waiting[:0]
 	var refused []*group
 	for _, g := range l.waiting {
 		client, wait := g.members[0].Client, cold.hasten(l.wait(len(kept), rate))
-		bound := min(l.bound(g.members[0].culprit(), len(kept), cold, now), g.timeLeft(now))
+		bound := min(l.bound(g.members[0].culprit(), len(kept), cold != nil, now), g.timeLeft(now))
 		tooLong := wait > bound
 		if g.isExempt() || !(g.isNew(now) && tooLong || g.isOverdue(now)) {
 			kept = append(kept, g)

@@ -25,33 +25,6 @@ func TestAColdCacheWaitsForABacklogThatWillClearInTime(t *testing.T) {
 	}
 }
 
-// In both cases a first rush fills the queue, and has some of its reads refused.
-func TestAColdCacheKeepsItsLongBoundOnlyWhileItsNewWorkEbbs(t *testing.T) {
-	const cost = 50 * ms
-	for every, ebbs := range map[time.Duration]bool{4 * ms: false, 2 * cost: true} {
-		onNode(t, func(t *testing.T, n *node) {
-			n.crowd.Store(12)
-			each := func(i int) *read { return from(fmt.Sprint(i), cost) }
-			rush := n.flood(4*ms, 3*time.Second, each)
-			n.flood(every, 2*time.Second, each)
-			later := n.flood(every, 2*time.Second, each)
-			require.NotEmpty(t, n.refused(rush...))
-			require.Equal(t, ebbs, len(n.refused(later...)) == 0)
-			for _, r := range later {
-				require.True(t, ebbs || r.waited < usualBound+time.Second)
-			}
-		})
-	}
-}
-
-func TestAColdCacheDoesNotJudgeLightReadsByTheStoresFirstSeconds(t *testing.T) {
-	onNode(t, func(t *testing.T, n *node) {
-		n.crowd.Store(12)
-		n.send(from("first", 2*time.Second).in(scatter.Light))
-		require.Empty(t, n.refused(n.flood(10*ms, 2*time.Second, func(i int) *read { return from(fmt.Sprint(i), 5*ms).in(scatter.Light) })...))
-	})
-}
-
 func TestATicketSaysWhetherTheCacheIsCold(t *testing.T) {
 	for crowd, cold := range map[int64]bool{1: false, 2: true} {
 		onNode(t, func(t *testing.T, n *node) {

@@ -49,7 +49,7 @@ func (q *Queue) reviewLane(l *lane, now time.Time) {
 	if !l.stands(now) {
 		return
 	}
-	var cold *backlog
+	var cold backlog
 	if l.isNewWork() {
 		cold = q.backlog(now)
 	}

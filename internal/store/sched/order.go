@@ -51,34 +51,35 @@ func (t *task[S]) due() int64 {
 	case isBulk(t.ticket.Class):
 		return t.ticket.Admitted + 1
 	}
-	return t.ticket.Admitted + int64(patience(t.Cost))
+	return t.ticket.Admitted + int64(t.patience())
 }
 
 // patience returns for how long a task lets smaller ones pass. Prices count only by powers of four, on which stores mostly agree.
 //
 // Large tasks come by the dashboard, and on a crowded machine each takes several times its price. Once they are overdue, every small task
 // waits for them all. So their patience must outlast the whole dashboard, but not by so much that a stream of small tasks starves them.
-func patience(cost time.Duration) time.Duration {
+//
+// A cold cache's tasks have little. Each has already queued on its query node, and the large ones have the most clients.
+func (t *task[S]) patience() time.Duration {
 	const own, dashboard, longestDashboard = 8, 128, time.Second // the first two are multiples of the price
-	cost = 1 << (bits.Len64(uint64(cost)) &^ 1)
-	if cost < sliceTime {
+	cost := time.Duration(1) << (bits.Len64(uint64(t.Cost)) &^ 1)
+	switch {
+	case t.ticket.Cold:
+		return own * cost
+	case cost < sliceTime:
 		return 0
 	}
 	return own*cost + dashboard*min(cost, longestDashboard/dashboard)
 }
 
-// share returns the share at which a task's class pays for its slices.
+// share returns the share at which a task's class pays for its slices. A new range of a few series costs no more than its
+// refresh will, so it counts as one. Otherwise it would get only a fifth of a store that is at work on large refreshes.
+// But a cold cache has so many of those that they would starve its heavy reads.
 func (t *task[S]) share() float64 {
-	switch class := t.ticket.Class; {
-	case class == scatter.Light && t.Cost <= 2*sliceTime:
-		// It costs no more than its refresh will. Otherwise it would get only a fifth of a store that is at work on large refreshes.
+	if t.ticket.Class == scatter.Light && t.Cost <= 2*sliceTime && !t.ticket.Cold {
 		return scatter.Refresh.Share()
-	case isBulk(class) && t.ticket.Cold:
-		// A cold cache's heavy reads are few, and many wait for each. Otherwise they would end last, after their clients have left.
-		return scatter.Light.Share()
-	default:
-		return class.Share()
 	}
+	return t.ticket.Class.Share()
 }
 
 // reorder is called whenever a pass has changed.

@@ -192,14 +192,12 @@ func TestAStreamOfSmallReadsDoesNotStarveALargeOneOfItsClass(t *testing.T) {
 	})
 }
 
-func TestAColdCachesHeavyReadGetsAsMuchAsItsLightOnes(t *testing.T) {
-	for cold, takes := range map[bool]time.Duration{false: 500 * ms, true: 200 * ms} {
-		onStore(t, 1, func(t *testing.T, s store) {
-			light := s.sendMany(400, func(int) *read { return costing(4 * ms) })
-			require.InEpsilon(t, takes, s.succeeded(s.send(&read{class: scatter.Heavier, cost: 200 * ms, cold: cold})), 0.1)
-			s.succeeded(light...)
-		})
-	}
+func TestAColdCachesSmallReadsLeaveItsHeavyOnesTheirShare(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		small := s.sendMany(1000, func(int) *read { return &read{class: scatter.Light, cost: 2 * ms, cold: true} })
+		require.InEpsilon(t, 250*ms, s.succeeded(s.send(&read{class: scatter.Heavier, cost: 100 * ms, cold: true})), 0.1)
+		s.succeeded(small...)
+	})
 }
 
 func TestAnExpensiveSelectionLeavesAWorkerForCheapReads(t *testing.T) {
