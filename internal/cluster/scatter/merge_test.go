@@ -65,6 +65,21 @@ func TestABulkyJobGoesThroughMergersWhicheverShardsItSkips(t *testing.T) {
 	})
 }
 
+func TestASpreadRefreshHasTheCoresOfAllZones(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var read byZone
+		c := start(t, mergedStores, read.working)
+		for _, spread := range []bool{false, true} {
+			job := c.job(false)
+			job.Ticket, job.Spread = Ticket{Class: Refresh}, spread
+			_, err := c.root.Run(t.Context(), job, c.view, nil)
+			require.NoError(t, err)
+			shards := read.take()
+			require.Equal(t, spread, min(shards[0], shards[1], shards[2]) > mergedStores/6, shards)
+		}
+	})
+}
+
 func TestMergersAskTheReplicasThatTheQueryNodeChose(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var read byZone

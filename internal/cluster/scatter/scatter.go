@@ -53,6 +53,7 @@ type Job struct {
 	Skip     topology.ShardSet // shards that would add nothing. They are not asked, and the result does not cover them
 	SizeOnly bool              // it reads only indexes, so the metrics leave it out
 	Bulky    bool              // its partials are large, and merged they are little larger than one
+	Spread   bool              // it costs each store far more than a message does, so it has the cores of all zones, as a heavy job has
 	Linger   time.Duration     // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 

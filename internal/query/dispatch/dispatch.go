@@ -35,16 +35,29 @@ type Config struct {
 // A Dispatcher is what all of a query node's reads share.
 type Dispatcher struct {
 	config Config
-	// sizes has the shapes of fragment that have been heavy. Otherwise each read in a surge of heavy
+	// sizes has the shapes of fragment that have been large. Otherwise each read in a surge of heavy
 	// ones would have all stores select its series, only to be refused.
-	sizes *lru.Cache[uint64, scatter.Class]
+	sizes *lru.Cache[uint64, knownSize]
+}
+
+// A knownSize is what the stores last said of a shape.
+type knownSize struct {
+	class      scatter.Class
+	shardPrice float64 // in seconds; 0 if it was not run
+}
+
+// isLarge reports whether such a fragment is worth the cores of all zones. A dashboard sends dozens of
+// large refreshes at once, and most have one owner, so they would all wait for that node's zone.
+func (s knownSize) isLarge() bool {
+	const largePrice = 500 * time.Microsecond
+	return s.class >= scatter.Heavy || s.shardPrice > largePrice.Seconds()
 }
 
 const sizesKept = 10_000
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
-	return &Dispatcher{config, lru.New[uint64, scatter.Class](sizesKept)}
+	return &Dispatcher{config, lru.New[uint64, knownSize](sizesKept)}
 }
 
 // classOf returns the most urgent class for a fragment of some size.
@@ -69,9 +82,10 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 // if it finds no memory, since fewer fragments are then let in.
 func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
 	shape, rows := f.Shape(), f.Rows()
-	size, wasHeavy := r.sizes.Get(shape)
+	size, known := r.sizes.Get(shape)
 	for tries := 0; ; {
-		class := r.classOf(f, size)
+		class := r.classOf(f, size.class)
+		job.Spread = size.isLarge() && class != scatter.Light // which would gain nothing (journal 368)
 		if class >= scatter.Heavy {
 			r.config.Queue.Spread(fitZones(r.config.View()))
 		}
@@ -104,11 +118,14 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 			}
 			return scatter.Result{}, sent, failure.New(failure.Unavailable, "a shard was recovered or restored during the query: try again")
 		}
-		size = result.Size
-		if wasHeavy || size >= scatter.Heavy {
+		size = knownSize{class: result.Size}
+		if result.Count == nil {
+			size.shardPrice = result.Price.CPU / float64(r.Shards())
+		}
+		if known || size.isLarge() {
 			r.sizes.Put(shape, size, 1)
 		}
-		if ticket.Class.Takes(size) {
+		if ticket.Class.Takes(size.class) {
 			return result, sent, nil
 		}
 	}
