@@ -79,9 +79,6 @@ func (q *Queue[S]) needsPlace(c scatter.Class) bool { return c != scatter.Rule &
 
 // hasPlace is always true once slices that have overrun fill all threads. Places would then only slow the way past more of them.
 func (q *Queue[S]) hasPlace(c scatter.Class) bool {
-	if !isBulk(c) && q.classes[c].Len() > 0 && q.classes[c].ready[0].tasks[0].Cost <= sliceTime && q.placesTaken <= int(q.places.Load()) {
-		return true
-	}
 	return !q.needsPlace(c) || q.placesTaken < int(q.places.Load()) || len(q.overruns) >= q.config.Cores
 }
 
