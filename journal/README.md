@@ -199,6 +199,9 @@ Add a line here for each new entry; a test checks that.
 | [364](364-merge-long-aggregations-on-stores.md) | Merge the partials of long aggregations on stores |
 | [365](365-renew-standing-panels.md) | Renew standing panels before anybody asks |
 | [366](366-relieve-a-slow-query-node.md) | Relieve a query node that is short of cores |
+| [367](367-let-small-reads-pass-a-dashboard.md) | Let small reads pass a whole dashboard of large refreshes |
+| [368](368-spread-large-refreshes.md) | Spread large refreshes over all zones |
+| [369](369-leave-a-cold-caches-bounds.md) | Leave a cold cache's bounds and shares as they are |
 | [085](085-keep-the-cache-on-disk-with-its-timestamps.md) | Keep the cache on disk with its timestamps, and let the feed judge it |
 | [086](086-ask-the-owner-for-gaps.md) | Ask a query's owner for the missing steps only, and stop widening gaps |
 | [087](087-bound-a-sliding-look-up.md) | Answer a sliding look-up from two rounded windows that agree |
