@@ -32,7 +32,7 @@ func sharesOfZones(t *testing.T, class Class, stores, jobs int, crowding [topolo
 		var admitted int64
 		for range jobs {
 			admitted = NextAdmitted(admitted, time.Now())
-			_, err := c.root.Run(t.Context(), Job{Fragment: []byte{0}, Ticket: Ticket{class, admitted}}, c.view, nil)
+			_, err := c.root.Run(t.Context(), Job{Fragment: []byte{0}, Ticket: Ticket{Class: class, Admitted: admitted}}, c.view, nil)
 			require.NoError(t, err)
 			time.Sleep(10 * time.Millisecond)
 		}
