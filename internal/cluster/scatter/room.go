@@ -29,7 +29,7 @@ func (g *gather) firstChoice(t *shardJob) int {
 		return 0
 	}
 	usual, slot := 0, g.slot()
-	if ticket := g.job.Ticket; ticket.Class >= Heavy || g.job.Spread {
+	if ticket := g.job.Ticket; g.job.Spread || ticket.Class >= Heavy {
 		// A shard's replicas take these in turn, and those with one ticket meet, to share a pass.
 		// Each triple begins its turns elsewhere, so that one job has the cores of all zones.
 		slot = uint64(ticket.Admitted)
