@@ -47,6 +47,8 @@ An overload of `day`, on 12 busy cores, says nothing clear. Its failures went fr
 
 - **The same for a cold cache.** Side by side, a cold `week` held after 30, 9 and 15 s before, and 29, 12 and 16 s with all three. Its failures rose from 1,297, 0 and 14 to 1,367, 12 and 42, and the added ones were heavy reads.
   So a ticket now says whether its node's cache is cold, and then has the old patience and share. Declining alone took a cold start from 10 to 8 s, in one pair.
+  Three more pairs, in turn on 7 cores, did not bear that out. The final build, with [368](368-spread-large-refreshes.md), held after **10**, 13 and **13** s against 9, 13 and 12, and refused **39** requests in one run, against none.
+  Its warm p99, in each 10 s from 30 s on, was 19 to 90 ms against 24 to 78.
 - **One more place for small reads** ("Try one more place for small reads", which the next commit removes). In the run of [368](368-spread-large-refreshes.md) it took their p99 from 91 to 72 ms, but that of rules from 35 to 42.
   On full stores, the writes' p99 rose by 16 to 20% in three pairs of three. Beside spreading, the dashboards' p99 gained nothing by it.
 
