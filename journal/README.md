@@ -161,6 +161,7 @@ Add a line here for each new entry; a test checks that.
 | [374](374-what-the-smallest-queries-cost.md) | Keep the round of polls before a small query, though it is most of its cost |
 | [375](375-the-floor-of-a-small-query.md) | Leave the smallest queries behind one process's, since their messages alone cost more |
 | [376](376-decode-buckets-with-avx2.md) | Decode the buckets of native histograms with AVX2, and go on reading a series whole |
+| [377](377-the-aims-for-uncached-queries.md) | Where the aims for uncached queries and for bytes stand |
 | [236](236-read-labels-only-when-a-write-needs-them.md) | Read a series' labels only when a write needs them |
 | [237](237-hash-sixteen-keys-at-once.md) | Keep SHA-256, and hash sixteen keys at once |
 | [238](238-flush-full-slots-into-the-short-block.md) | Flush full slots, into the day's short block, at a quarter of a core |
