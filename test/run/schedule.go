@@ -20,12 +20,14 @@ const (
 // Rules do that while they catch up.
 var floods = map[string]float64{"series-burst": 14, "huge-samples": 8, "hogged-connections": 8, "runaway": 7, "rules": 9, "rules-behind": 7}
 
-// share is the number of cores that are counted as taken while the job runs.
+// share is the number of cores that are counted as taken while the job runs. It is
+// a binary fraction, so that shares have the same sum in any order.
 func (j *job) share() float64 {
+	cores := max(1, j.expected.cores)
 	if j.cluster {
-		return max(1, headroom*j.expected.cores, floods[path.Base(j.test)])
+		cores = max(1, headroom*j.expected.cores, floods[path.Base(j.test)])
 	}
-	return max(1, j.expected.cores)
+	return math.Ceil(cores*1024) / 1024
 }
 
 // urgency puts long jobs first. One that needs a third of the machine comes before all, since cores would stand idle while it waited for more.
