@@ -288,6 +288,7 @@ Add a line here for each new entry; a test checks that.
 | [348](348-page-long-lists-in-the-browser.md) | Load a list whole, and search and page it in the browser |
 | [320](320-audit-censuses-splits-and-naps.md) | Audit censuses, splits and naps from outside |
 | [323](323-try-to-cross-between-tenants.md) | Try to cross between tenants, and check a tenant before it inherits |
+| [345](345-audit-the-release-after-its-last-fix.md) | Audit release 0.2.0 after its last fix |
 | [162](162-notice-otlp-senders-by-their-resource.md) | Two OTLP senders of one series are noticed by their resource |
 | [165](165-follow-people-through-grafana.md) | Follow people through Grafana |
 
