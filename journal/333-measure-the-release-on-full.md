@@ -25,5 +25,5 @@ The second led to [334](334-stock-the-next-head.md), [338](338-find-what-slows-a
 - **Cores, once a zone is gone.** Under `day`'s incident, the third cluster's query nodes were 23% idle before the cut, and its stores' machines 36%. A cut takes a third of both. About a third of the busy time was the kernel's, with the tunnels.
 - **A new fleet-wide week whose window misses the cells** reads chunks. By hand on the second cluster, `[5m]` and `[10m15s]` took 0.29 to 0.46 s, and `[7m]` 1.5 to 1.8. A third of the mix's new weeks have such a window.
 - **An upgrade is a cold start, and that broke L2.** We restarted a query node every 8 s, and each dropped its 41,000 to 56,000 cached entries, since the next version changes a function. 32 fleet-wide queries got 429, and 77 took over 20 s.
-  The stores' three restarts failed nothing. We did not try longer waits. Asking a peer for its standing panels, and computing those before taking requests, might mend it. Finishing the upgrade took 23 s, and put senders 12 s behind.
+  All were asked between the first of those restarts and 15 s after the last. We did not try longer waits. Asking a peer for its standing panels, and computing those before taking requests, might mend it. Finishing the upgrade took 23 s, and put senders 12 s behind.
 - **A write waits for every shard.** With 1% of the stores paused, some leader nearly always is, and the write waits for its successor.
