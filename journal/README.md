@@ -59,6 +59,7 @@ Add a line here for each new entry; a test checks that.
 | [332](332-cut-the-power.md) | Cut the power under load, in a split and in an upgrade |
 | [333](333-measure-the-release-on-full.md) | Measure the release on `full` |
 | [338](338-find-what-slows-a-zones-return.md) | A zone that catches up does not slow reads by itself |
+| [339](339-ask-again-on-a-new-link.md) | Repeat a roll call on a new link |
 | [252](252-measure-the-slice-against-the-target.md) | Measure the slice against the target |
 | [250](250-audit-the-faster-paths.md) | Audit the faster paths against Prometheus, and read every changed test |
 | [023](023-hedge-writes-and-give-way-sooner.md) | Hedge writes, and have a leader on bad links give way sooner |

@@ -261,7 +261,11 @@ func (r *Router) backfill(samples *request) error {
 // rollCall fails unless all replicas of some shards are in reach. what names the work that needs them.
 func (r *Router) rollCall(what string, shards []int) error {
 	return r.everyReplica(what, shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		if _, err := write.Leader(ctx, holder, id); err != nil {
+		_, err := write.Leader(ctx, holder, id)
+		if err != nil && ctx.Err() == nil { // A link may be given up only after its cut has healed, so a new one has the last word.
+			_, err = write.Leader(ctx, holder, id)
+		}
+		if err != nil {
 			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
 		}
 		return nil
