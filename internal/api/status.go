@@ -114,6 +114,8 @@ type ReplicaStatus struct {
 	Leader  bool `json:"leader"`
 	// History changes with each `restore` or `recover`. It is set while the replica serves.
 	History string `json:"history,omitempty"`
+	// DeletedAt is when series were last deleted from it, in Unix milliseconds. It is set while the replica serves.
+	DeletedAt int64 `json:"deletedAt,omitempty"`
 	// LagSeconds is how far its safe time trails the clock, if it has one.
 	LagSeconds *float64 `json:"lagSeconds,omitempty"`
 	Problem    string   `json:"problem,omitempty"` // in the replica's own words
@@ -230,7 +232,7 @@ func storeStatus(heard feed.StoreStatus, t *topology.Topology) StoreStatus {
 			status.Stalled = r.Leader && (r.SyncTime >= replica.SlowSync || r.Lag > stalledLag.Milliseconds())
 		}
 		if status.Serving {
-			status.History = fmt.Sprintf("%x", r.History)
+			status.History, status.DeletedAt = fmt.Sprintf("%x", r.History), r.DeletedAt
 		}
 		if r.SafeTime > 0 {
 			status.LagSeconds = new(float64(r.Lag+heard.Age.Milliseconds()) / 1000)

@@ -23,7 +23,9 @@ type Cluster struct {
 	Send   func(ctx context.Context, body []byte) error // to /api/v1/backfill
 	Stored *remoteread.Server
 	// Target names the cluster and its shards' histories, in the state file.
-	Target    string
+	Target string
+	// Removals changes whenever the cluster may have given up samples: with a deletion of series, or a change of its settings.
+	Removals  string
 	Retention time.Duration // 0 if it is not known
 	// LiveTenant is the one tenant that senders have named, if any has.
 	LiveTenant string
@@ -36,10 +38,15 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	cluster := Cluster{Send: c.Backfill, Stored: remoteread.New(*c), HAGroups: map[string][]string{}}
 	var flags map[string]string
 	var settings api.Settings
-	var err error
-	if cluster.Target, err = Target(ctx, c); err != nil {
+	var status api.ClusterStatus
+	_, err := c.Get(ctx, "status/cluster", nil, &status)
+	if err != nil {
 		return cluster, err
 	}
+	if cluster.Target, err = targetOf(status, c); err != nil {
+		return cluster, err
+	}
+	cluster.Removals = removalsOf(status)
 	if _, err := c.Get(ctx, "status/flags", nil, &flags); err != nil {
 		return cluster, err
 	}
@@ -75,6 +82,20 @@ func Target(ctx context.Context, c *client.Client) (string, error) {
 	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
 		return "", err
 	}
+	return targetOf(status, c)
+}
+
+func removalsOf(status api.ClusterStatus) string {
+	deletions := map[int]int64{}
+	for _, store := range status.Stores {
+		for _, r := range store.Replicas {
+			deletions[r.Shard] = max(deletions[r.Shard], r.DeletedAt)
+		}
+	}
+	return digest(deletions, status.Settings.Version)
+}
+
+func targetOf(status api.ClusterStatus, c *client.Client) (string, error) {
 	histories := make([]string, max(status.Shards, 0))
 	for _, store := range status.Stores {
 		for _, r := range store.Replicas {

@@ -89,10 +89,14 @@ func (r *run) resumably(key string, work func(began time.Time) error) error {
 	set(r.state, &r.state.Began, key, began)
 	err := work(time.UnixMilli(began))
 	if err == nil {
-		set(r.state, &r.state.Began, key, 0)
+		r.state.finish(key)
 	}
 	return err
 }
+
+// attempt is part of the key of all progress. So none outlasts its import, after which the source and the cluster
+// may both change, and none outlasts a removal of samples. What the cluster still has is then compared, and not sent.
+func (r *run) attempt(began time.Time) string { return digest(began.UnixMilli(), r.Removals) }
 
 func (r *run) advance(share float64) {
 	r.mu.Lock()

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/ingest"
 )
@@ -101,7 +102,7 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 
 	sent, err = Run(t.Context(), cfg, []string{dir})
 	require.NoError(t, err)
-	require.Zero(t, sent.Sent)
+	require.EqualValues(t, testSeries*testSamples, sent.Sent, "the cluster shows none of them, as after a deletion")
 
 	cfg.Target, cfg.Since = "b", testSamples-10
 	sent, err = Run(t.Context(), cfg, []string{dir})
@@ -175,8 +176,33 @@ func TestABlockWithoutStatisticsIsImported(t *testing.T) {
 
 	c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return 0 }}
 	cfg := Config{Cluster: Cluster{Stored: emptyServer(t), Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64, Progress: func(float64) {}, Logger: quiet}
-	for _, want := range []int64{10, 0} {
-		done, err := Run(t.Context(), cfg, []string{block})
+	done, err := Run(t.Context(), cfg, []string{block})
+	require.NoError(t, err)
+	require.EqualValues(t, 10, done.Sent)
+}
+
+func TestADeletionVoidsTheProgressOfAnInterruptedImport(t *testing.T) {
+	dir := t.TempDir()
+	for _, start := range []int{0, int(day)} {
+		_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(start, 10))}, dir, 0, quiet)
+		require.NoError(t, err)
+	}
+	removals := func(deletedAt int64) string {
+		return removalsOf(api.ClusterStatus{Stores: []api.StoreStatus{{Replicas: []api.ReplicaStatus{{DeletedAt: deletedAt}}}}})
+	}
+	for deletedAt, want := range map[int64]int64{0: 10, 7: 20} {
+		requests := 0
+		failSecond := func(context.Context, []byte) error {
+			if requests++; requests == 2 {
+				return &client.StatusError{Code: http.StatusForbidden}
+			}
+			return nil
+		}
+		cfg := Config{Cluster: Cluster{Stored: emptyServer(t), Send: failSecond, Removals: removals(0)}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Progress: func(float64) {}, Logger: quiet}
+		_, err := Run(t.Context(), cfg, []string{dir})
+		require.Error(t, err)
+		cfg.Removals = removals(deletedAt)
+		done, err := Run(t.Context(), cfg, []string{dir})
 		require.NoError(t, err)
 		require.Equal(t, want, done.Sent)
 	}

@@ -39,8 +39,7 @@ func (r *run) copyServer(ctx context.Context, from source, began time.Time) erro
 	if err != nil {
 		return err
 	}
-	// A server's history can change, so an import that follows a finished one reads it all again.
-	from.version = fmt.Sprint(began.UnixMilli())
+	from.version = r.attempt(began)
 	since := span{max(first.start, first.end), min(r.Until, time.Now().Add(ahead).UnixMilli())}
 	emptyKey := digest(from.id, from.version, first.start)
 	for _, d := range slices.Concat(first.days(), since.days()) {

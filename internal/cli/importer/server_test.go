@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -124,4 +125,37 @@ func TestAServerIsReadWholeWhateverItsLimits(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A proxy ends some replies cleanly after so many frames, as if the server had died there.
+func TestAReplyThatIsCutBetweenFramesIsNeverTakenForWhole(t *testing.T) {
+	prometheus := prometheusHandler(t, 0)
+	read := func(frames int, isCut func(request int32) bool) ([]storage.Series, error) {
+		var requests atomic.Int32
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			reply := httptest.NewRecorder()
+			prometheus.ServeHTTP(reply, r)
+			body, end, cut := reply.Body.Bytes(), 0, isCut(requests.Add(1))
+			for i := 0; end < len(body) && (i < frames || !cut); i++ {
+				size, n := binary.Uvarint(body[end:])
+				end += n + 4 + int(size)
+			}
+			w.Header().Set("Content-Type", "application/x-streamed-protobuf")
+			w.Write(body[:end])
+		}))
+		defer proxy.Close()
+		u, _ := url.Parse(proxy.URL)
+		return remoteread.New(client.Client{URL: u, HTTP: proxy.Client()}).Read(t.Context(), nil, 0, day)
+	}
+	whole, err := read(0, func(int32) bool { return false })
+	require.NoError(t, err)
+	for _, frames := range []int{0, 1, len(whole) - 1} {
+		for cut := range int32(4) {
+			if got, err := read(frames, func(request int32) bool { return request == cut }); err == nil {
+				require.Equal(t, len(whole), len(got), "reply %d had %d frames", cut, frames)
+			}
+		}
+	}
+	_, err = read(5, func(int32) bool { return true })
+	require.ErrorContains(t, err, "cut short", "even if every reply ends at the same series")
 }

@@ -92,6 +92,16 @@ func set[V comparable](s *state, table *map[string]V, key string, value V) {
 	}
 }
 
+// finish forgets an import. The keys of progress do not say whose they are, so they go with the last unfinished one.
+func (s *state) finish(key string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.Began, key)
+	if len(s.Began) == 0 {
+		s.Series, s.Halved, s.EmptyUntil = nil, nil, nil
+	}
+}
+
 func (s *state) save() error {
 	b, err := json.MarshalIndent(s, "", "  ")
 	if err == nil {

@@ -51,7 +51,7 @@ func Run(ctx context.Context, cfg Config, places []string) (Tally, error) {
 			}
 			total := weigh(found, span{r.Since, r.Until})
 			for _, s := range streams {
-				if err := s.copyAll(ctx, total); err != nil {
+				if err := s.copyAll(ctx, began, total); err != nil {
 					return err
 				}
 			}
@@ -174,7 +174,7 @@ func (s *stream) whole() span {
 }
 
 // copyAll copies the stream day by day. total is the weight of all streams.
-func (s *stream) copyAll(ctx context.Context, total float64) error {
+func (s *stream) copyAll(ctx context.Context, began time.Time, total float64) error {
 	defer s.closeBefore(math.MaxInt64)
 	s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks), "replicas", len(slices.Compact(slices.Sorted(maps.Values(s.replicas)))))
 	for _, d := range s.whole().days() {
@@ -185,7 +185,7 @@ func (s *stream) copyAll(ctx context.Context, total float64) error {
 		if len(ids) == 0 {
 			continue
 		}
-		from := source{id: s.id(), version: digest(ids, s.replicaLabels, s.Overlap == Merge), copy: s.copyBlocks, checkDay: s.checkDay}
+		from := source{id: s.id(), version: digest(s.attempt(began), ids, s.replicaLabels, s.Overlap == Merge), copy: s.copyBlocks, checkDay: s.checkDay}
 		if err := s.copyDay(ctx, from, part{span: d, share: weigh(s.blocks, d) / total}); err != nil {
 			return fmt.Errorf("copy the samples of %s from %s on: %w", s.blocks[0].Folder, formatTime(d.start), err)
 		}

@@ -20,6 +20,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -41,6 +42,7 @@ type Server struct {
 
 	api      *client.Client
 	endpoint *url.URL
+	trailer  atomic.Pointer[prompb.Query] // see whole.go; nil until a stream has had a series
 }
 
 // New takes a client whose URL is that of a server, or of its endpoint for remote read.
@@ -70,7 +72,7 @@ func (s *Server) Tenant() string { return s.api.Header.Get("X-Scope-OrgID") }
 // Check makes a read of next to nothing, which finds a wrong URL or password at once. A server that is only busy passes.
 func (s *Server) Check(ctx context.Context) error {
 	now := time.Now().UnixMilli()
-	_, err := s.Read(ctx, Selector{labels.MustNewMatcher(labels.MatchEqual, "__name__", "fanout_import_check")}, now-1000, now)
+	_, err := s.ask(ctx, queryOf(nothing, now-1000, now), nil)
 	status, answered := errors.AsType[*client.StatusError](err)
 	switch {
 	case !answered:
@@ -87,36 +89,53 @@ var ErrTooLarge = errors.New("too much for one read")
 // overLimit matches how Prometheus, Cortex, Mimir and Fanout word their limits. They do not agree on a status.
 var overLimit = regexp.MustCompile(`(?i)exceed|limit|too (many|large|long)|timed out|ran out`)
 
-// Read returns the series that match, from start until before end. They may have samples
-// outside that time, and one series may come in several pieces.
-func (s *Server) Read(ctx context.Context, selector Selector, start, end int64) ([]storage.Series, error) {
+// nothing selects a metric that no server has.
+var nothing = Selector{labels.MustNewMatcher(labels.MatchEqual, "__name__", "fanout_import_check")}
+
+func queryOf(selector Selector, start, end int64) *prompb.Query {
 	query := &prompb.Query{StartTimestampMs: start, EndTimestampMs: end - 1}
 	for _, m := range selector.withName() {
 		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: matchTypes[m.Type], Name: m.Name, Value: m.Value})
 	}
+	return query
+}
+
+// A reply has the series of a request's first query.
+type reply struct {
+	series []storage.Series
+	whole  bool // it shows that none is missing
+}
+
+// ask makes one request. The trailer may be nil.
+func (s *Server) ask(ctx context.Context, query, trailer *prompb.Query) (reply, error) {
+	queries := []*prompb.Query{query}
+	if trailer != nil {
+		queries = append(queries, trailer)
+	}
 	body, err := (&prompb.ReadRequest{
-		Queries:               []*prompb.Query{query},
+		Queries:               queries,
 		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
 	}).Marshal()
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	resp, err := s.api.Open(ctx, http.MethodPost, s.endpoint, snappy.Encode(nil, body))
 	if status, ok := errors.AsType[*client.StatusError](err); ok && isTooLarge(status) {
-		return nil, fmt.Errorf("%w: %w", ErrTooLarge, err)
+		return reply{}, fmt.Errorf("%w: %w", ErrTooLarge, err)
 	} else if err != nil {
-		return nil, err
+		return reply{}, err
 	}
 	defer resp.Body.Close()
 	switch media, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type")); {
 	case media == "application/x-streamed-protobuf":
 		return readFrames(bufio.NewReaderSize(resp.Body, 64<<10), s.MaxBytes)
 	case media == "application/x-protobuf" || resp.Header.Get("Content-Encoding") == "snappy":
-		return readSamples(resp.Body, s.MaxBytes/samplesGrowth)
+		series, err := readSamples(resp.Body, s.MaxBytes/samplesGrowth, len(queries))
+		return reply{series, true}, err // Snappy states its length.
 	default:
-		return nil, s.api.Misdirected(fmt.Errorf("its reply to a remote read is of type %q", media))
+		return reply{}, s.api.Misdirected(fmt.Errorf("its reply to a remote read is of type %q", media))
 	}
 }
 
@@ -142,7 +161,7 @@ func isTooLarge(status *client.StatusError) bool {
 const seriesBytes = 200
 
 // readFrames reads streamed chunks. Prometheus's own reader comes with all of its service discovery, and takes a damaged chunk for a short one.
-func readFrames(r *bufio.Reader, room int) (all []storage.Series, err error) {
+func readFrames(r *bufio.Reader, room int) (all reply, err error) {
 	var frame []byte
 	var builder labels.ScratchBuilder
 	for {
@@ -151,31 +170,35 @@ func readFrames(r *bufio.Reader, room int) (all []storage.Series, err error) {
 		case err == io.EOF:
 			return all, nil
 		case err != nil:
-			return nil, err
+			return reply{}, err
 		case room < 0 || size > uint64(room):
-			return nil, ErrTooLarge
+			return reply{}, ErrTooLarge
 		}
 		frame = slices.Grow(frame[:0], crc32.Size+int(size))[:crc32.Size+size]
 		if _, err := io.ReadFull(r, frame); err != nil {
-			return nil, fmt.Errorf("the reply is cut short: %w", err)
+			return reply{}, fmt.Errorf("the reply is cut short: %w", err)
 		}
 		if binary.BigEndian.Uint32(frame) != crc32.Checksum(frame[crc32.Size:], crc32.MakeTable(crc32.Castagnoli)) {
-			return nil, errors.New("the reply fails its checksum")
+			return reply{}, errors.New("the reply fails its checksum")
 		}
 		var response prompb.ChunkedReadResponse
 		if err := response.Unmarshal(frame[crc32.Size:]); err != nil {
-			return nil, err
+			return reply{}, err
 		}
 		room -= int(size) + seriesBytes*len(response.ChunkedSeries)
+		if response.QueryIndex > 0 {
+			all.whole = true
+			continue
+		}
 		for _, s := range response.ChunkedSeries {
 			if len(s.Chunks) == 0 {
 				continue
 			}
 			series, err := fromChunks(s.ToLabels(&builder, nil), s.Chunks)
 			if err != nil {
-				return nil, err
+				return reply{}, err
 			}
-			all = append(all, series)
+			all.series = append(all.series, series)
 		}
 	}
 }
@@ -198,7 +221,7 @@ func fromChunks(name labels.Labels, encoded []prompb.Chunk) (_ storage.Series, e
 // samplesGrowth is about how much more memory plain samples take once they are decoded.
 const samplesGrowth = 2
 
-func readSamples(r io.Reader, room int) (all []storage.Series, err error) {
+func readSamples(r io.Reader, room, queries int) (all []storage.Series, err error) {
 	body, err := io.ReadAll(io.LimitReader(r, int64(room)+1))
 	if err != nil {
 		return nil, err
@@ -213,8 +236,8 @@ func readSamples(r io.Reader, room int) (all []storage.Series, err error) {
 	if err := response.Unmarshal(body); err != nil {
 		return nil, err
 	}
-	if len(response.Results) != 1 {
-		return nil, fmt.Errorf("the reply has %d results for one query", len(response.Results))
+	if len(response.Results) != queries {
+		return nil, fmt.Errorf("the reply has %d results for %d queries", len(response.Results), queries)
 	}
 	var builder labels.ScratchBuilder
 	for _, s := range response.Results[0].Timeseries {
