@@ -179,11 +179,13 @@ func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error
 }
 
 // decidedFor returns the cluster's settings, in a version that a shard which goes by own will adopt. If own is from
-// another history, the deciding shard first commits its values again under a higher version.
+// another history, the deciding shard first commits its values again under a higher version, with those of own that protect samples.
 func (n *Node) decidedFor(ctx context.Context, own settings.Settings) (settings.Settings, error) {
 	return n.decide(ctx, func(s settings.Settings) settings.Settings {
 		if s != own && s.Version <= own.Version {
-			s.Version = own.Version + 1
+			n.config.Logger.Warn("shard 0 has gone back to earlier settings than another shard has: the longer retention and late window hold; check the others with `fanout settings`",
+				"earlier", s.Values().Text(), "later", own.Values().Text())
+			return s.Succeeding(own)
 		}
 		return s
 	})

@@ -5,11 +5,12 @@
 // flags. The log of shard 0 decides which settings get each version number.
 // Query nodes spread word of a change, and the leader of every other shard then fetches
 // it from shard 0, and adopts it through its own log. So a change is made once shard
-// 0 has committed it, and it reaches all shards whatever becomes of its author. Nothing
-// flows the other way, so no disk or query node can bring back settings that were given up.
+// 0 has committed it, and it reaches all shards whatever becomes of its author. Only a
+// running shard's word flows the other way (Succeeding), so no disk or query node can bring back settings that were given up.
 package settings
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -186,6 +187,15 @@ func (s Settings) With(values Values) Settings {
 			*f.in(&s) = value
 		}
 	}
+	return s
+}
+
+// Succeeding returns s in a version that follows other, which a shard has from before the deciding shard was restored or
+// recovered. That shard has lost nothing, so its samples must not expire, be sealed or change their owner because of that.
+func (s Settings) Succeeding(other Settings) Settings {
+	s.Version = other.Version + 1
+	s.Retention, s.LateWindow = max(s.Retention, other.Retention), max(s.LateWindow, other.LateWindow)
+	s.Tenant, s.HasTenants = cmp.Or(other.Tenant, s.Tenant), s.HasTenants || other.HasTenants
 	return s
 }
 
