@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/query"
 )
@@ -29,6 +31,21 @@ type ShardPoint struct {
 	Stores []string `json:"stores"`      // those that answer now
 }
 
+// BackupVersionHeader has the newest cluster version that the command which takes a backup knows.
+const BackupVersionHeader = "X-Fanout-Cluster-Version"
+
+// checkBackupCommand refuses a command that might leave out of its catalogue what a restore needs. Releases 0.1.0 and 0.2.0
+// state no version, so they cannot be told apart. The first leaves out the splits, and neither leaves out anything else.
+func checkBackupCommand(stated string, cluster version.Cluster, hasSplits bool) error {
+	if stated == "" && (!hasSplits || cluster <= version.V2) {
+		return nil
+	}
+	if known, _ := strconv.Atoi(stated); known < int(cluster) {
+		return failure.New(failure.BadData, "this `fanout backup` is older than the cluster, whose version is %d, so its backup might not restore: take backups with the release that the cluster runs", cluster)
+	}
+	return nil
+}
+
 func (s *server) beginBackup(c *call) error {
 	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
 		t := s.Topology()
@@ -36,6 +53,9 @@ func (s *server) beginBackup(c *call) error {
 		anybody, _ := tenant.Parse(tenant.Anonymous, "") // It reads no series.
 		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), query.Options{Tenants: anybody, Strong: true, Client: c.client}, c.account)
 		if err != nil {
+			return query.Stats{}, err
+		}
+		if err := checkBackupCommand(c.Header.Get(BackupVersionHeader), s.Peers.Version().Get(), len(t.Splits) > 0); err != nil {
 			return query.Stats{}, err
 		}
 		view := s.Query.View() // The pin may have children that were born since the read began.

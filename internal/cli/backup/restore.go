@@ -16,6 +16,9 @@ import (
 
 // RestoreStore makes the data folder of one store of a topology.
 func (c *Catalogue) RestoreStore(ctx context.Context, from place.Place, dir string, t *topology.Topology, name string) error {
+	if err := c.recoverSplits(); err != nil {
+		return err
+	}
 	if err := c.checkFits(t); err != nil {
 		return err
 	}
@@ -30,11 +33,14 @@ func (c *Catalogue) RestoreCluster(ctx context.Context, from place.Place, dir st
 	if err := c.checkPresent(ctx, from); err != nil {
 		return err
 	}
-	t, err := topology.New(len(c.Shards), launch.DefaultQueries)
+	if err := c.recoverSplits(); err != nil {
+		return err
+	}
+	t, err := topology.New(max(len(c.Shards), topology.Replicas), launch.DefaultQueries)
 	if err != nil {
 		return err
 	}
-	t.Splits = c.Splits
+	t.Shards, t.Splits = t.Shards[:len(c.Shards)], c.Splits
 	t.Record(nil)
 	scratch := filepath.Join(dir, "restoring")
 	fetchedTo := func(shard int) string { return store.SamplesDir(scratch, shard) }

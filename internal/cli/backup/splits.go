@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 // Shards split and move while they are copied. A snapshot names the children that it has given series to, and a
@@ -23,7 +27,10 @@ const pointPatience = 30 * time.Second
 
 // takePoint asks the cluster which shards it has now, where they are, and how far they have got.
 func (j *Job) takePoint(ctx context.Context) (point api.BackupPoint, err error) {
-	if err := j.Client.Post(ctx, "backup", &point); err != nil {
+	stating := *j.Client
+	stating.Header = http.Header{api.BackupVersionHeader: {fmt.Sprint(int(version.Newest))}}
+	maps.Copy(stating.Header, j.Client.Header)
+	if err := stating.Post(ctx, "backup", &point); err != nil {
 		return point, err
 	}
 	if _, err := layoutOf(len(point.Shards), point.Splits).Ranges(); err != nil {
@@ -144,6 +151,28 @@ func (c *Catalogue) nearestTo(id int, point api.BackupPoint) Shard {
 		return c.nearestTo(split.Parent, point)
 	}
 	return Shard{}
+}
+
+// recoverSplits takes the splits from the snapshots if the catalogue has none, as when the command of release 0.1.0 wrote it.
+func (c *Catalogue) recoverSplits() error {
+	if len(c.Splits) > 0 {
+		return nil
+	}
+	made := map[int]topology.Split{}
+	for id, s := range c.Shards {
+		splits, err := replica.SplitsIn(s.Base)
+		if err != nil {
+			return fmt.Errorf("%w: shard %d: %w", errDamaged, id, err)
+		}
+		maps.Copy(made, splits)
+	}
+	for _, child := range slices.Sorted(maps.Keys(made)) {
+		if !c.has(child) {
+			return fmt.Errorf("%w: it lacks shard %d, which split off while an old `fanout backup` ran", errDamaged, child)
+		}
+		c.Splits = append(c.Splits, made[child])
+	}
+	return nil
 }
 
 // checkFits refuses a topology whose shards would own other series than those of the backup. It may have later splits.
