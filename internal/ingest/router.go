@@ -21,15 +21,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
-	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
@@ -47,7 +44,7 @@ const (
 type Config struct {
 	Shards int    // how many there are, if Splits is nil
 	Splits Splits // may be nil
-	// Holders names the stores that have a shard or should. While it moves, there are over three.
+	// Holders names the stores that were heard to have a shard, or should have it. That is a guess: see topology.Committed.
 	Holders    func(shard int) []string
 	Histories  Histories // may be nil
 	Seal       Seal      // may be nil
@@ -258,27 +255,6 @@ func (r *Router) backfill(samples *request) error {
 	return r.awaitShown("backfill", samples.lastEntries())
 }
 
-// rollCall fails unless all replicas of some shards are in reach. what names the work that needs them.
-func (r *Router) rollCall(what string, shards []int) error {
-	return r.everyReplica(what, shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		_, err := write.Leader(ctx, holder, id)
-		if err != nil && ctx.Err() == nil { // A link may be given up only after its cut has healed, so a new one has the last word.
-			_, err = write.Leader(ctx, holder, id)
-		}
-		if err != nil {
-			return fmt.Errorf("%w (if it has stopped for good, retire it and run `fanout rebalance --remove %s`)", err, holder.Name())
-		}
-		return nil
-	})
-}
-
-// awaitShown returns once every query on every node sees some entry of each of some shards.
-func (r *Router) awaitShown(what string, entries map[int]uint64) error {
-	return r.everyReplica(what, slices.Sorted(maps.Keys(entries)), backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) error {
-		return write.Applied(ctx, holder, id, entries[id])
-	})
-}
-
 // lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name. It also has the splits
 // that led to those shards: a replica that has yet to make one still answers for the child's series, and would lack the backfill.
 func (r *request) lastEntries() map[int]uint64 {
@@ -291,26 +267,4 @@ func (r *request) lastEntries() map[int]uint64 {
 		}
 	}
 	return last
-}
-
-func (r *Router) everyReplica(what string, shards []int, timeout time.Duration, call func(context.Context, *transport.Peer, int) error) error {
-	for _, id := range shards {
-		if name := r.histories.Outvoted(id); name != "" { // it can confirm nothing, and another query node may still read it
-			return failure.New(failure.Unavailable, "%s needs all three replicas of shard %d, and %s has another history of it: see `fanout status`", what, id, name)
-		}
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
-	defer cancel()
-	calls, ctx := errgroup.WithContext(ctx)
-	for _, id := range shards {
-		for _, name := range r.holders(id) {
-			calls.Go(func() error {
-				if err := call(ctx, r.peers.Apart(name), id); err != nil {
-					return fmt.Errorf("%s needs all three replicas of shard %d, so send it again when %s can confirm it: %w", what, id, name, err)
-				}
-				return nil
-			})
-		}
-	}
-	return calls.Wait()
 }

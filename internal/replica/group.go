@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A Group is this node's replica of one shard. Its exported methods are safe
@@ -296,6 +298,10 @@ func (g *Group) publish() {
 	s := Status{Applied: g.applied, SafeTime: g.safeTime, Problem: g.whyNotServing(), Removing: g.removing(), Voters: len(g.log.configuration().voters), CatchUp: g.progress}
 	history := g.log.history(g.heardOf)
 	s.Serving, s.History, s.Root, s.Ancestors = s.Problem == "", history.identity, history.root(), history.packedAncestors()
+	s.Holders = g.status.Load().Holders
+	if holders := g.log.configuration().holders; !s.Holders.Is(holders) {
+		s.Holders = topology.CommittedTo(holders)
+	}
 	s.Risk, s.ErasedThrough = g.whyAtRisk(), g.erasedThrough
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term

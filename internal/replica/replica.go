@@ -52,6 +52,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
 )
 
@@ -158,6 +159,8 @@ type Status struct {
 	Root    uint64 // the History that `fanout init` began, and from which this one descends
 	// Ancestors has each History from which this one descends, in 8 bytes, little-endian.
 	Ancestors string
+	// Holders may answer for the shard, by the last configuration that this replica knows to be committed.
+	Holders topology.Committed
 	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
 	Removing string

@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -70,8 +71,13 @@ func (n *Node) handlePurged(ctx context.Context, request []byte) ([]byte, error)
 		return nil, err
 	}
 	for began := time.Now(); time.Since(began) < purgeWait && ctx.Err() == nil; time.Sleep(purgeWait / 40) {
-		if r, err := n.serving(id); err != nil || !r.Purging() {
+		r, err := n.serving(id)
+		if err != nil {
 			return nil, err
+		}
+		if !r.Purging() {
+			holders, err := awaitRemoval(ctx, &r)
+			return write.Confirm(holders), err
 		}
 	}
 	return nil, failure.New(failure.Unavailable, "it is still purging")

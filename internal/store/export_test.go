@@ -71,3 +71,5 @@ func (n *Node) ReadSnapshot(ctx context.Context, read snapshot.Read) ([]byte, er
 }
 
 func (n *Node) RelativeWidth(shard int) float64 { return n.relativeWidth(shard) }
+
+var Partners = partners

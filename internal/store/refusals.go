@@ -17,17 +17,21 @@ func (n *Node) gossipRefusals() {
 	})
 }
 
+// sendToPeers tells those that share a shard with this store now, and those that should.
 func (n *Node) sendToPeers(message []byte) {
-	told := map[string]bool{n.config.Name: true}
-	for _, holders := range n.topology.Load().Shards {
-		if !slices.Contains(holders, n.config.Name) {
-			continue
+	var peers []string
+	for _, r := range n.Shards() {
+		peers = append(peers, r.Status().Holders.Stores()...)
+	}
+	for _, wanted := range n.topology.Load().Shards {
+		if slices.Contains(wanted, n.config.Name) {
+			peers = append(peers, wanted...)
 		}
-		for _, name := range holders {
-			if !told[name] {
-				told[name] = true
-				n.config.Peers.Get(name).Send(feed.GossipMethod, message)
-			}
+	}
+	slices.Sort(peers)
+	for _, name := range slices.Compact(peers) {
+		if name != n.config.Name {
+			n.config.Peers.Get(name).Send(feed.GossipMethod, message)
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	methodDecided = "decided"
 	// checkTimeout bounds one round of asking and adopting. Another begins with the next poll.
 	checkTimeout = 2 * time.Second
+	// widenAfter is how long the question waits for the stores that should have the deciding shard.
+	widenAfter = checkTimeout / 4
 )
 
 // settingsKeeper is the state of a store's part in keeping the cluster's settings.
@@ -93,8 +95,8 @@ type decision struct {
 	leader   string
 }
 
-// askDecided returns the cluster's settings, for a shard that goes by own. It asks the deciding shard's holders, and
-// whoever they say leads it, which is another store while the shard moves. To ask all would link each store to each.
+// askDecided returns the cluster's settings, for a shard that goes by own. It asks the stores that should have the deciding
+// shard, and whoever they say leads it. While the shard moves they may know nothing, or be silent, so it then asks all that may have it.
 func (n *Node) askDecided(ctx context.Context, own settings.Settings) (settings.Settings, error) {
 	if r := n.Shard(settings.DecidingShard); r != nil && r.Status().Leader {
 		return n.decidedFor(ctx, own)
@@ -118,16 +120,29 @@ func (n *Node) askDecided(ctx context.Context, own settings.Settings) (settings.
 		})
 	}
 	ask(n.decidingLeader())
-	for _, store := range n.topology.Load().Shards[settings.DecidingShard] {
+	t := n.topology.Load()
+	for _, store := range t.Shards[settings.DecidingShard] {
 		ask(store)
 	}
-	for answered := 0; answered < len(asked); answered++ {
+	widen := sync.OnceFunc(func() {
+		for _, store := range t.Candidates(settings.DecidingShard) {
+			ask(store)
+		}
+	})
+	overdue := time.After(widenAfter)
+	for answered := 0; answered < len(asked); {
 		select {
+		case <-overdue:
+			widen()
 		case answer := <-answers:
 			if answer.settings.Version > 0 {
 				return answer.settings, nil
 			}
 			ask(answer.leader)
+			answered++
+			if answered == len(asked) {
+				widen()
+			}
 		case <-ctx.Done():
 			return settings.Settings{}, ctx.Err()
 		}

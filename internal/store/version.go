@@ -35,12 +35,17 @@ func (id identity) resumeVersion(config Config) error {
 	return nil
 }
 
-// partners returns the stores that share a shard with the named one.
+// partners returns the stores that may share a shard with the named one.
 func partners(t *topology.Topology, name string) []topology.Node {
-	held := t.ShardsOn(name)
-	return slices.DeleteFunc(t.WithRole(topology.Store), func(other topology.Node) bool {
-		return other.Name == name || !slices.ContainsFunc(held, func(shard int) bool { return slices.Contains(t.Shards[shard], other.Name) })
-	})
+	shares := map[string]bool{}
+	for shard := range t.Shards {
+		if stores := t.Candidates(shard); slices.Contains(stores, name) {
+			for _, other := range stores {
+				shares[other] = other != name
+			}
+		}
+	}
+	return slices.DeleteFunc(t.WithRole(topology.Store), func(other topology.Node) bool { return !shares[other.Name] })
 }
 
 // identity returns that of the store's data folder as it is now.

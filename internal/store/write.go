@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -108,29 +109,30 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	if err := r.WaitApplied(ctx, index); err != nil {
 		return nil, err
 	}
-	if err := awaitRemoval(ctx, &r); err != nil {
+	holders, err := awaitRemoval(ctx, &r)
+	if err != nil {
 		return nil, err
 	}
-	return nil, n.feed.Announce(ctx)
+	return write.Confirm(holders), n.feed.Announce(ctx)
 }
 
 // removalWait is ample for a store that is in reach to hear that it was dropped, and say so.
 const removalWait = 5 * time.Second
 
-// awaitRemoval returns once r is one of just three replicas that can answer for the shard.
-func awaitRemoval(ctx context.Context, r *shard.Replica) error {
+// awaitRemoval returns once r is one of just three replicas that can answer for the shard, and names them.
+func awaitRemoval(ctx context.Context, r *shard.Replica) (topology.Committed, error) {
 	ctx, cancel := context.WithTimeout(ctx, removalWait)
 	defer cancel()
 	for {
 		s := r.Status()
 		if !s.Serving {
-			return failure.New(failure.Unavailable, "it has stopped serving the shard: %s", s.Problem)
+			return topology.Committed{}, failure.New(failure.Unavailable, "it has stopped serving the shard: %s", s.Problem)
 		}
 		if s.Removing == "" {
-			return nil
+			return s.Holders, nil
 		}
 		if !sleep.For(ctx, removalWait/100) {
-			return failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it: let that store run with the current topology "+
+			return topology.Committed{}, failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it: let that store run with the current topology "+
 				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", s.Removing)
 		}
 	}

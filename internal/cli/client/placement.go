@@ -19,6 +19,15 @@ const (
 // AwaitPlacement returns once the shards have split and moved as a topology says, and each has a leader. It has no deadline, and shows
 // a line of progress every few seconds. If a query node fails, it asks the next.
 func AwaitPlacement(ctx context.Context, t *topology.Topology, show func(progress string), nodes ...*Client) error {
+	return await(ctx, t, placement.isDone, show, nodes)
+}
+
+// AwaitDeparture is AwaitPlacement, but also waits until each retired store has itself said that it holds nothing.
+func AwaitDeparture(ctx context.Context, t *topology.Topology, show func(progress string), nodes ...*Client) error {
+	return await(ctx, t, func(p placement) bool { return p.isDone() && p.away == "" }, show, nodes)
+}
+
+func await(ctx context.Context, t *topology.Topology, done func(placement) bool, show func(progress string), nodes []*Client) error {
 	ranges, err := t.Ranges()
 	if err != nil {
 		return err
@@ -37,7 +46,10 @@ func AwaitPlacement(ctx context.Context, t *topology.Topology, show func(progres
 			return fmt.Errorf("the cluster has gone on from version %d of the topology to %d", t.Version, status.TopologyVersion)
 		case status.TopologyVersion < t.Version:
 			progress = fmt.Sprintf("%s has yet to take version %d of the topology", status.Node, t.Version)
-		case p.isDone():
+		case done(p):
+			if p.away != "" {
+				show(p.String() + ", and may still have replicas that it should not")
+			}
 			return nil
 		default:
 			progress = p.String() + pace.timeLeft(p.missing, time.Now())
@@ -57,20 +69,21 @@ type placement struct {
 	shards, born, led int
 	placed, surplus   int     // replicas that serve where they should, and those that should not be where they are
 	missing           float64 // the shares of all hashes that the other wanted replicas have
-	away              string  // a store that is wanted, and does not answer
+	away              string  // a store that does not answer, so that nobody knows what it holds
 }
 
 func placementOf(t *topology.Topology, ranges []topology.Range, status api.ClusterStatus) placement {
 	p := placement{shards: len(t.Shards), born: status.Shards, missing: topology.Replicas}
 	for _, s := range status.Stores {
+		if !s.Reachable {
+			p.away = s.Name
+		}
 		for _, r := range s.Replicas {
 			switch {
 			case r.Shard < 0 || r.Shard >= len(t.Shards) || !slices.Contains(t.Shards[r.Shard], s.Name):
 				p.surplus++
 			case r.Serving:
 				p.placed, p.missing = p.placed+1, p.missing-ranges[r.Shard].Share()
-			case !s.Reachable:
-				p.away = s.Name
 			}
 			if r.Leader {
 				p.led++

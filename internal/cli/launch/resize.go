@@ -128,7 +128,7 @@ func (r *resizer) finish(ctx context.Context, show func(progress string)) error 
 		queries = append(queries, n.Client())
 	}
 	t := r.folder.Topology
-	if err := client.AwaitPlacement(ctx, t, show, queries...); err != nil {
+	if err := client.AwaitDeparture(ctx, t, show, queries...); err != nil {
 		return err
 	}
 	r.cluster.Shards = t.Shards

@@ -8,8 +8,10 @@ package deletion
 import (
 	"context"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
 // The methods that a store serves.
@@ -20,9 +22,8 @@ const (
 )
 
 // Purged returns once no file of a replica has anything of the series that have been deleted from it.
-func Purged(ctx context.Context, holder *transport.Peer, shard int) error {
+func Purged(ctx context.Context, holder *transport.Peer, shard int) (topology.Committed, error) {
 	var e wire.Encoder
 	e.Int(shard)
-	_, err := holder.Call(ctx, MethodPurged, e.B)
-	return err
+	return write.AskToConfirm(ctx, holder, MethodPurged, e.B)
 }

@@ -119,12 +119,11 @@ func Leader(ctx context.Context, holder *transport.Peer, shard int) (string, err
 }
 
 // Applied returns once a replica has the entry of a receipt on its disk, and shows it to every query.
-func Applied(ctx context.Context, holder *transport.Peer, shard int, index uint64) error {
+func Applied(ctx context.Context, holder *transport.Peer, shard int, index uint64) (topology.Committed, error) {
 	var e wire.Encoder
 	e.Int(shard)
 	e.Uvarint(index)
-	_, err := holder.Call(ctx, MethodApplied, e.B)
-	return err
+	return AskToConfirm(ctx, holder, MethodApplied, e.B)
 }
 
 // ProposeSettings asks the leader of the deciding shard to commit s, and returns
