@@ -145,6 +145,7 @@ func (m *simMachine) save(state simState) error {
 	if d.log.Full {
 		return syscall.ENOSPC
 	}
+	m.auditLoss(state)
 	m.simState, d.machines[m.shard] = state, state
 	delete(m.process.store.unloaded, m.shard)
 	return nil
@@ -205,6 +206,7 @@ func (m *simMachine) Shows(trace []byte, lead, index uint64) bool {
 func (m *simMachine) Unloaded() bool { return m.Durable() == 0 && m.process.store.unloaded[m.shard] }
 
 func (m *simMachine) Wipe() error {
+	m.auditLoss(simState{})
 	delete(m.process.store.unloaded, m.shard)
 	delete(m.process.store.disk.machines, m.shard)
 	return nil
@@ -221,6 +223,7 @@ func (m *simMachine) Close() error              { return nil }
 func (p *process) audit() {
 	w := p.store
 	for _, g := range p.held() {
+		w.noteBearers(g.log)
 		s := g.Status()
 		if !s.Serving || w.manyHistories {
 			continue

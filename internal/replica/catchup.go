@@ -185,6 +185,8 @@ func (g *Group) fetchSnapshot(sources []string) {
 		} else if err == nil && g.wouldDropWrites(dir, at) {
 			err = errors.New(notShown)
 			g.giveWay(notShown, configuration{})
+		} else if err == nil && !g.sparesChildren(at.configuration.births) {
+			err = errChildNotShown
 		}
 		if err != nil {
 			finish(from, err)

@@ -121,6 +121,7 @@ type core struct {
 	unborn        []int // the shards that it wants here, and that await their birth
 	unlisted      bool  // it lacks this store. Each round asks, and would have to go through all nodes
 	unplaced      bool  // a shard that it wants here could not be opened
+	cramped       bool  // see roomToSplit
 
 	marks replicapb.Marks
 
@@ -276,6 +277,7 @@ func (c *core) missesAny() bool {
 func (c *core) place(t *topology.Topology) (err error) {
 	c.topology, c.listing, c.recorded, c.unborn = t, listingOf(t), t.Recorded(), nil
 	c.unlisted = !c.lists(c.name)
+	c.measureRoom()
 	preferredLeaders := preferredLeadersOf(t.Shards)
 	for shard, stores := range t.Shards {
 		lacking := c.group(shard) == nil && slices.Contains(stores, c.name)
@@ -325,6 +327,7 @@ func (c *core) tick() {
 	}
 	if c.ticks%heartbeatTicks == 0 {
 		c.forgetStrangers()
+		c.measureRoom()
 	}
 	c.compact()
 }

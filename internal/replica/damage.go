@@ -53,6 +53,9 @@ func (g *Group) retryRead() {
 // unless the replica has been found to have others. One that the shard has left is for retire to judge.
 func (g *Group) mayGiveUpLog() bool {
 	newest := g.newestConfiguration()
+	if !g.sparesChildren(newest.births) {
+		return false
+	}
 	others := without(newest.electorate(), g.core.name)
 	return len(others) > 0 && !g.yields() && (newest.needs(g.core.name) || slices.Contains(g.wanted, g.core.name)) && !slices.ContainsFunc(others, func(name string) bool {
 		r := g.recentReport(name)
@@ -82,7 +85,7 @@ func (s *state) machineUnfit() bool { return s.machineCorrupt || s.machineDamage
 // dependsOnOwnFiles reports whether all that is wrong with the machine is its files, and no peer in reach can replace them.
 func (g *Group) dependsOnOwnFiles() bool {
 	return g.log.exists() && !g.log.machineCorrupt && (g.log.machineDamaged || g.applied == 0) &&
-		!slices.ContainsFunc(g.core.peers, func(p *peer) bool { r := g.recentReport(p.name); return r != nil && r.sound })
+		(!slices.ContainsFunc(g.core.peers, func(p *peer) bool { r := g.recentReport(p.name); return r != nil && r.sound }) || !g.sparesChildren(g.newestConfiguration().births))
 }
 
 // distrustOwnFiles keeps a machine from being reloaded once its history may have been forked. While it

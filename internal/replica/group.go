@@ -119,6 +119,9 @@ func (g *Group) meetPeers() {
 	for _, name := range with(g.survey().witnesses(), g.log.backs.store) {
 		g.core.peer(name)
 	}
+	for _, name := range g.mayHaveChild {
+		g.core.peer(name)
+	}
 }
 
 // steer starts whatever the group is now ready for.
@@ -342,6 +345,8 @@ func (g *Group) whyNotServing() string {
 		return g.survey().whyNotPolled()
 	case !g.sound() && g.noSoundCopy():
 		return g.whyNoSoundCopy()
+	case g.whyKept() != "":
+		return g.whyKept()
 	case !g.sound():
 		return "fetching its data from a peer"
 	case !g.clock.set():

@@ -67,7 +67,7 @@ func (c *core) peerMark(name string) *replicapb.PeerMark {
 }
 
 func (c *core) witnessFor(name string) *replicapb.Witness {
-	return &replicapb.Witness{Id: c.marks.Id, Changes: c.peerMark(name).Changes, Topology: c.recorded}
+	return &replicapb.Witness{Id: c.marks.Id, Changes: c.peerMark(name).Changes, Topology: c.recorded, Cramped: c.cramped}
 }
 
 // hearWitness takes in what an envelope says of marks, before anything is sent in reply. A peer that

@@ -186,6 +186,7 @@ type peer struct {
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
 	recorded    uint64          // its core's, when it wrote those
+	cramped     bool            // the same
 	heardAt     time.Duration
 	excusedTill time.Duration // it may be napping until then
 	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
@@ -334,6 +335,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	}
 	if v.reports != nil {
 		p.reports, p.foreign, p.recorded = v.reports, nil, v.witness.GetTopology()
+		p.cramped = v.witness.GetCramped()
 		for shard, l := range c.tombstones {
 			p.sortReport(shard, l, configuration{})
 		}
@@ -413,6 +415,9 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 		if reports[shard] == nil && (r.seed.term != 0 || r.configuration.isFounding() || r.recovers != 0 || r.backs != 0) && c.asked(p, shard) { // see awaitsWordOf
 			reports[shard] = &report{summary: summary{lost: true, gone: true}}
 		}
+	}
+	for _, g := range c.held() {
+		g.askAboutChildren(p, reports)
 	}
 	for shard, r := range reports {
 		if g := c.group(shard); g == nil || g.leader == 0 {

@@ -80,6 +80,9 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	case x.start.index > after && (g.isAwaited() || held > l.commit) && !g.peersShowLog(min(held, x.start.index)):
 		g.askAt = g.core.ticks + 1
 		return nil
+	case x.start.index > after && g.isAwaited() && !g.sparesChildren(x.start.configuration.births):
+		g.askAt = g.core.ticks + 1
+		return nil
 	case x.start.index > after && g.isAwaited() && !g.hasUnjudgedFiles():
 		// It goes on as one whose machine is damaged: the log votes and acknowledges while the machine is fetched.
 		l.machineCorrupt, l.seed = l.machineCorrupt || !l.exists(), seed{}

@@ -24,6 +24,7 @@
 //	witness.go            whom it must ask before it founds or forks
 //	statelog.go           what it tells the operator of its state
 //	split.go, birth.go    how a new shard splits off, and what a fork must keep of that
+//	unborn.go             what a child's replicas must show before files from before its split are deleted
 //	history.go            which of two histories gives way, if either does
 //	aside.go              the copy that it then keeps
 //	trace.go              what a peer must show before anything is deleted without a copy

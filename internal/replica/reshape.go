@@ -255,6 +255,8 @@ func (g *Group) retire(reporter string) {
 		return
 	case g.sound() && g.applied < g.log.commit && g.machineErr == nil && g.log.damage == nil:
 		return // the machine's trace does not show all of the log yet
+	case !g.sparesChildren(g.newestConfiguration().births):
+		return
 	case hasData && (!g.isSuccessor(reporter) || g.mayYetShow(g.reportOf(reporter))):
 		g.awaitsSuccessor = true
 		return
@@ -266,6 +268,7 @@ func (g *Group) retire(reporter string) {
 	if g.recovery.term != 0 {
 		g.endRecovery(errors.New("the shard has moved to another store"))
 	}
+	g.noteMissedBirths()
 	g.forget()
 	g.phase = retired
 	g.publish()

@@ -58,6 +58,9 @@ func (w *world) proposeSplits() {
 
 func (m *simMachine) Bear(s Split, child Machine) error {
 	w, first := m.process.store, simState{s.Index, m.hash, m.stamp}
+	if w.failsAt == bearing {
+		return syscall.ENOSPC
+	}
 	if want, born := w.books[s.Child].states[s.Index]; born || len(w.books[s.Child].states) > 0 {
 		w.check(first == want, "%s/%d is born otherwise than its peers", w.name, s.Child)
 	}
@@ -68,7 +71,7 @@ func (m *simMachine) Bear(s Split, child Machine) error {
 
 func (m *simMachine) Shed(s Split) error {
 	w := m.process.store
-	if w.disk.log.Full && w.chance(0.1) {
+	if w.failsAt == shedding || w.disk.log.Full && w.chance(0.1) {
 		return syscall.ENOSPC
 	}
 	m.index = s.Index

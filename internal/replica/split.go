@@ -104,7 +104,30 @@ func (g *Group) whyNoSplit(r configuration) string {
 			return name + " has another topology"
 		}
 	}
+	for _, name := range r.holders {
+		if g.core.isCramped(name) && !slices.Contains(g.wanted, name) {
+			return "it has yet to move off " + name + ", whose disk is nearly full"
+		}
+	}
 	return ""
+}
+
+// roomToSplit is the free space below which a store is cramped, unless that is over a tenth of its disk. A split that
+// finds no room stops both halves until there is some, whereas a move needs none on the store that it leaves.
+const roomToSplit = 1 << 30
+
+func (c *core) measureRoom() {
+	if len(c.topology.Splits) > 0 {
+		free, total := c.host.diskSpace()
+		c.cramped = free < min(total/10, roomToSplit)
+	}
+}
+
+func (c *core) isCramped(store string) bool {
+	if store == c.name {
+		return c.cramped
+	}
+	return c.peer(store).cramped
 }
 
 // splitFirstTicks is how long a leader puts off a move for its shard's next split. A move must not wait for ever, since it may be what makes the split possible.
@@ -164,7 +187,7 @@ func (g *Group) owesBirth(e *raftpb.Entry, b birth) bool {
 		copying := child.activity != idle && slices.Contains(child.newestConfiguration().births, b)
 		return !copying && !slices.Contains(child.log.births(), b)
 	}
-	return c.tombstones[b.Child] == nil || !slices.Contains(c.tombstones[b.Child].births(), b)
+	return !c.hasHandedOn(b)
 }
 
 // bear gives the child its machine and its log.
@@ -270,6 +293,16 @@ func (c *core) neverHad(shard int) bool {
 		b, born := parent.newestConfiguration().births.of(shard)
 		return born && b.parent == parent.shard && !parent.log.mayHaveLost(b.Index)
 	})
+}
+
+// noteMissedBirths leaves an empty log for each child that this store has never had, since only the parent's log, which is about to go, shows that.
+func (g *Group) noteMissedBirths() {
+	c := g.core
+	for _, child := range g.newestConfiguration().births.childrenOf(g.shard) {
+		if c.group(child) == nil && c.tombstones[child] == nil && c.neverHad(child) {
+			c.tombstones[child] = &log{file: c.file}
+		}
+	}
 }
 
 // noteBirths raises each replica's bornThrough, for the shards that descend from it and have a log here.

@@ -114,6 +114,10 @@ func (g *Group) makeRoom(done func(error)) {
 		done(errors.New("the disk is too full for two copies of the shard, and no peer has shown that it has all of this one"))
 		return
 	}
+	if !g.sparesChildren(g.newestConfiguration().births) {
+		done(errChildNotShown)
+		return
+	}
 	if g.applied > 0 {
 		g.logger.Warn("the disk is too full for two copies of the shard; deleting the outdated one first")
 	}

@@ -63,8 +63,9 @@ type world struct {
 	// manyHistories turns off the checks of the books, which follow one history of each shard.
 	manyHistories bool
 
-	splitting bool         // a simulation has shards split
-	midSplit  func(*store) // follows each step of a split
+	splitting bool               // a simulation has shards split
+	midSplit  func(*store)       // follows each step of a split
+	bearers   map[birth][]string // the holders at each split that has been committed
 
 	timeMoved time.Duration // how far a test has rightly moved the shards' clocks
 }
@@ -93,7 +94,7 @@ func (h *events) Pop() any {
 
 // newWorld founds three shards on a, b and c. The spare stores start empty.
 func newWorld(t *testing.T, seed uint64, spares ...string) *world {
-	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, broken: map[[2]string]bool{}, steps: map[uint64]step{}, diskBytes: 1 << 30}
+	w := &world{T: t, seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]string]bool{}, broken: map[[2]string]bool{}, steps: map[uint64]step{}, bearers: map[birth][]string{}, diskBytes: 1 << 30}
 	w.trace.SetSeed(traceSeed)
 	for range 3 {
 		w.shards = append(w.shards, []string{"a", "b", "c"})
@@ -205,6 +206,8 @@ type store struct {
 	layout       *topology.Topology // its copy
 	skew         time.Duration
 	spoilt       bool                 // its machines' files fail their checksums when they are reloaded
+	failsAt      splitStep            // if set, that step of every split fails
+	nearlyFull   bool                 // its disk has room for the log, and little else
 	unloaded     map[int]bool         // by shard: it keeps the files of a machine that cannot load
 	aside        map[int][]disk       // by shard, the copies that it has set aside on any of its disks
 	excuses      []int                // the shards for which an operator has run `fanout recover`
@@ -259,7 +262,7 @@ func (s *store) start() {
 		}
 	}
 	if err := p.core.start(s.disk.log, cmp.Or(s.logBytes, simLogBytes), s.marks, s.layout); err != nil {
-		s.check(s.disk.log.FailSync, "%s cannot start: %v", s.name, err)
+		s.check(s.disk.log.FailSync || s.failsAt == opening, "%s cannot start: %v", s.name, err)
 		return
 	}
 	s.process = p
@@ -336,7 +339,13 @@ func (p *process) uptime() time.Duration { return p.store.time + p.syncing - p.s
 func (p *process) discard(int)           {}
 
 func (p *process) copyOf(int) (transfer.Copy, bool) { return transfer.Copy{}, false }
-func (p *process) diskSpace() (free, total int64)   { return p.store.diskBytes, p.store.diskBytes }
+
+func (p *process) diskSpace() (free, total int64) {
+	if p.store.nearlyFull {
+		return p.store.diskBytes / 100, p.store.diskBytes
+	}
+	return p.store.diskBytes, p.store.diskBytes
+}
 
 func (p *process) postInRound(ctx context.Context, f func(func(error))) error { return p.post(ctx, f) }
 
@@ -388,6 +397,9 @@ func (p *process) muteFor(peer string) time.Duration {
 func (p *process) broke(to string) bool { return p.store.broken[[2]string{p.name, to}] }
 
 func (p *process) open(shard int) (Machine, error) {
+	if p.store.failsAt == opening && p.store.layout.SplitOf(shard) != nil {
+		return nil, syscall.EMFILE
+	}
 	return &simMachine{process: p, shard: shard, simState: p.store.disk.machines[shard]}, nil
 }
 

@@ -258,6 +258,7 @@ type Witness struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`             // of the sender's marks
 	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`    // how often the sender has seen the id of the receiver's marks change
 	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"` // the checksum of the sender's topology, or 0 if that has been edited by hand
+	Cramped       bool                   `protobuf:"varint,4,opt,name=cramped,proto3" json:"cramped,omitempty"`    // the sender's disk may have no room for a split
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +314,13 @@ func (x *Witness) GetTopology() uint64 {
 	return 0
 }
 
+func (x *Witness) GetCramped() bool {
+	if x != nil {
+		return x.Cramped
+	}
+	return false
+}
+
 var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
@@ -337,11 +345,12 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x1f\n" +
 	"\vown_changes\x18\x04 \x01(\x04R\n" +
-	"ownChanges\"O\n" +
+	"ownChanges\"i\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
-	"\btopology\x18\x03 \x01(\x06R\btopologyB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
+	"\btopology\x18\x03 \x01(\x06R\btopology\x12\x18\n" +
+	"\acramped\x18\x04 \x01(\bR\acrampedB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_marks_proto_rawDescOnce sync.Once
