@@ -124,6 +124,9 @@ func (f *importFlags) run(ctx context.Context, c *client.Client) (err error) {
 	if tally.Duplicates > 0 {
 		fmt.Printf("%s samples were not needed, since the cluster or another HA replica covers their time.\n", humanize.Comma(tally.Duplicates))
 	}
+	if tally.Recent > 0 {
+		fmt.Printf("%s of the newest samples were left out, since a live sender writes their series. If that sender has stopped, run the same command again in ten minutes.\n", humanize.Comma(tally.Recent))
+	}
 	if tally.Conflicts > 0 {
 		fmt.Printf("%s samples are not stored, since the cluster has other values for them. If they are another server's, import them with a --label of their own.\n", humanize.Comma(tally.Conflicts))
 	}

@@ -27,6 +27,8 @@ type Cluster struct {
 	// Removals changes whenever the cluster may have given up samples: with a deletion of series, or a change of its settings.
 	Removals  string
 	Retention time.Duration // 0 if it is not known
+	// SendersLag is how late the samples of an HA sender may still come: the late window, or 0 if no such sender writes.
+	SendersLag time.Duration
 	// LiveTenant is the one tenant that senders have named, if any has.
 	LiveTenant string
 	// HAGroups has, for each replica label that the cluster drops from live series, the labels of which they must also have one.
@@ -65,7 +67,16 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if cluster.Retention, err = typed.Duration(settings.Values["retention"], 0); err != nil {
 		return cluster, errors.New("the query node does not know the cluster's retention yet: run the same command again once `fanout status` succeeds")
 	}
-	return cluster, nil
+	var pairs []api.HAGroup
+	if _, err := c.Get(ctx, "status/ha", nil, &pairs); err != nil {
+		return cluster, err
+	}
+	for _, group := range pairs {
+		if slices.ContainsFunc(group.Senders, func(s api.HASender) bool { return s.Role != "silent" }) {
+			cluster.SendersLag, err = typed.Duration(settings.Values["late-window"], 0)
+		}
+	}
+	return cluster, err
 }
 
 // horizon is the time of the oldest sample that the cluster keeps.

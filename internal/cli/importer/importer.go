@@ -44,6 +44,7 @@ type Tally struct {
 	Sent, Skipped int64    // samples, and those of them that were refused and skipped
 	Duplicates    int64    // samples that were not sent, since another replica or the cluster covers their time
 	Conflicts     int64    // samples that were not sent, since the cluster has another value at their very time
+	Recent        int64    // samples that were not sent, since a live sender may have yet to deliver their time
 	Gaps          []string // sentences on the history that was left out
 }
 
@@ -112,6 +113,7 @@ func (r *run) count(t Tally) {
 	r.tally.Skipped += t.Skipped
 	r.tally.Duplicates += t.Duplicates
 	r.tally.Conflicts += t.Conflicts
+	r.tally.Recent += t.Recent
 }
 
 // checkRetention refuses an import whose oldest samples the cluster would refuse.
@@ -141,8 +143,4 @@ func (s span) days() (days []span) {
 	return days
 }
 
-// widened adds the margin in which a replica's samples bear on those of another inside s.
-func (s span) widened() span {
-	margin := min(maxInterval, s.end-s.start)
-	return span{s.start - margin, s.end + margin}
-}
+func (s span) widenedBy(margin int64) span { return span{s.start - margin, s.end + margin} }

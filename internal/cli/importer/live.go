@@ -166,7 +166,7 @@ func (s *stream) compareBlock(ctx context.Context, b *blocks.Block, within span,
 		chosen, err = spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")))
 	}
 	for i := 0; i < len(chosen) && err == nil; i++ {
-		err = s.compareSeries(ctx, s.newPiece(chosen[i], s.external, ""), within, t)
+		err = s.compareSeries(ctx, s.newPiece(chosen[i], s.external, origin{}), within, t)
 	}
 	return err
 }

@@ -102,7 +102,7 @@ func (m *merge) add(ctx context.Context, b *blocks.Block) error {
 			m.values[name] = append(append(m.values[name], values...), m.Labels[name])
 		}
 	}
-	m.replicated = m.replicated || m.replicas[b] != "" || len(selectors) > 1
+	m.replicated = m.replicated || m.replicas[b] != origin{} || len(selectors) > 1
 	for _, selector := range selectors {
 		if len(selector) == 0 {
 			selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, "", "")) // The index's name for every series.
@@ -128,7 +128,7 @@ func (m *merge) walk(ctx context.Context, w *writer, done uint64, stored storedS
 	for ; set.Next(); w.series++ {
 		pieces := set.At().(*group).pieces
 		if w.series >= done {
-			if err := w.addPieces(ctx, pieces, m.part.span, stored); err != nil {
+			if err := w.addPieces(ctx, pieces, m.part, stored); err != nil {
 				return err
 			}
 		}
@@ -137,7 +137,10 @@ func (m *merge) walk(ctx context.Context, w *writer, done uint64, stored storedS
 		m.advance(share)
 	}
 	m.advance(left)
-	return set.Err()
+	if err := set.Err(); err != nil {
+		return err
+	}
+	return w.endOthers(ctx, m.part, stored)
 }
 
 func (m *merge) close() {
@@ -167,7 +170,7 @@ func joinGroups(groups ...storage.Series) storage.Series {
 type pieceSet struct {
 	storage.SeriesSet
 	stream  *stream
-	replica string
+	replica origin
 	current *group
 }
 

@@ -3,7 +3,6 @@ package importer
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -24,23 +23,32 @@ const (
 const overlapAdvice = "If the source is another server or tenant, import it with a --label of its own. " +
 	"If it is the other replica of an HA pair, or ran the same rules, give --overlap=fill"
 
-// reconcile returns the samples of a series that are to be sent, and counts the others. stored is what
+// reconcile returns the samples of a series outside HA groups that are to be sent, and counts the others. stored is what
 // the cluster has. Both lists may reach beyond the span.
-func (r *run) reconcile(name labels.Labels, offered, stored []sample, within span, ofReplica bool) ([]sample, error) {
+func (r *run) reconcile(name labels.Labels, offered, stored []sample, within span) ([]sample, error) {
 	inSpan := within.of(offered)
+	if len(stored) == 0 {
+		return inSpan, nil
+	}
 	lacking, conflicting := compare(inSpan, stored)
-	switch at, alternate := takeTurns(offered, stored); {
-	case r.Overlap == Fill || ofReplica:
-		lacking = within.of(slices.DeleteFunc(fill(stored, offered), func(s sample) bool { return s.stored }))
-	case len(conflicting) > 0 && !r.SkipRefused:
-		return nil, fmt.Errorf("%s at %s is in conflict with a stored sample. %s. To leave out only the samples in conflict, give --skip-refused",
-			name, formatTime(conflicting[0].time), overlapAdvice)
-	case alternate && len(lacking) > 0 && r.Overlap != Merge:
-		return nil, fmt.Errorf("the cluster has %s from another sender around %s, and the two would be mixed. %s. To store both in one series, give --overlap=merge",
-			name, formatTime(at), overlapAdvice)
+	if err := r.checkSender(name, offered, stored, lacking, conflicting); err != nil {
+		return nil, err
 	}
 	r.count(Tally{Duplicates: int64(len(inSpan) - len(lacking) - len(conflicting)), Conflicts: int64(len(conflicting))})
 	return lacking, nil
+}
+
+// checkSender refuses a series that the cluster has from another sender. lacking and conflicting are those of compare.
+func (r *run) checkSender(name labels.Labels, offered, stored, lacking, conflicting []sample) error {
+	switch at, alternate := takeTurns(span{r.Since, r.Until}.of(offered), stored); {
+	case len(conflicting) > 0 && !r.SkipRefused:
+		return fmt.Errorf("%s at %s is in conflict with a stored sample. %s. To leave out only the samples in conflict, give --skip-refused",
+			name, formatTime(conflicting[0].time), overlapAdvice)
+	case alternate && len(lacking) > 0 && r.Overlap != Merge:
+		return fmt.Errorf("the cluster has %s from another sender around %s, and the two would be mixed. %s. To store both in one series, give --overlap=merge",
+			name, formatTime(at), overlapAdvice)
+	}
+	return nil
 }
 
 // compare returns the offered samples at whose times nothing is stored, and those at whose times another value is.
@@ -62,6 +70,7 @@ func compare(offered, stored []sample) (lacking, conflicting []sample) {
 // takeTurns finds a time at which two lists alternate, as the scrapes of two senders do: they change places three
 // times within two scrapes, with no time in common. One list that continues the other, or fills its holes, does not.
 func takeTurns(a, b []sample) (at int64, found bool) {
+	interval := max(lookback, min(usualStep(a), usualStep(b)))
 	var changes []int64
 	var last *[]sample // the list that had the previous sample to itself
 	for len(a) > 0 || len(b) > 0 {
@@ -77,7 +86,7 @@ func takeTurns(a, b []sample) (at int64, found bool) {
 		at = (*next)[0].time
 		if last != nil && last != next {
 			changes = append(changes, at)
-			if n := len(changes); n >= 3 && at-changes[n-3] < 2*maxInterval {
+			if n := len(changes); n >= 3 && at-changes[n-3] < 2*interval {
 				return at, true
 			}
 		}

@@ -20,7 +20,17 @@ import (
 type part struct {
 	span
 	selector remoteread.Selector
-	share    float64 // of the whole import's work
+	share    float64  // of the whole import's work
+	targets  *targets // of its day
+	halvings int      // how often it has been cut in time
+}
+
+// dayMargin is how far beyond a day a replica's samples are read, since they bear on those of another inside it.
+const dayMargin = day / 24
+
+// widened adds that margin, which shrinks with the part.
+func (p part) widened() span {
+	return p.widenedBy(max(dayMargin>>p.halvings, min(lookback, p.end-p.start)))
 }
 
 // A source is one day's samples of a server, or of blocks that have the same external labels.
@@ -29,6 +39,8 @@ type source struct {
 	version string // changes with what the source has for this day
 	// copy sends a part, and reports whether the cluster has all of it. It may record its progress under key.
 	copy func(ctx context.Context, p part, key string) (whole bool, err error)
+	// read returns the series of a part, with no margin. They are valid until done is called.
+	read func(context.Context, part) (_ []piece, done func(), _ error)
 	// checkDay refuses a day whose samples would count twice; see twice.go.
 	checkDay func(context.Context, span) error
 }
@@ -42,13 +54,20 @@ type tooLarge struct {
 	pivot remoteread.Pivot
 }
 
-func (r *run) copyDay(ctx context.Context, from source, day part) error {
-	if !r.ExactLabels && get(r.state, &r.state.Series, from.keyOf(day)) != allSeries {
+func (r *run) copyDay(ctx context.Context, from source, day part) (err error) {
+	if get(r.state, &r.state.Series, from.keyOf(day)) == allSeries {
+		r.advance(day.share)
+		return nil
+	}
+	if !r.ExactLabels {
 		if err := from.checkDay(ctx, day.span); err != nil {
 			return err
 		}
 	}
-	_, err := r.copyPart(ctx, from, day)
+	if day.targets, err = r.readTargets(ctx, from, day.span); err != nil {
+		return err
+	}
+	_, err = r.copyPart(ctx, from, day)
 	return err
 }
 
@@ -93,6 +112,8 @@ func (p part) divide(pivot remoteread.Pivot, inTime bool) [2]part {
 	if inTime {
 		middle := p.start + (p.end-p.start)/2
 		halves[0].end, halves[1].start = middle, middle
+		halves[0].halvings++
+		halves[1].halvings++
 	} else {
 		selectors := p.selector.Divide(pivot)
 		halves[0].selector, halves[1].selector = selectors[0], selectors[1]

@@ -18,12 +18,19 @@ import (
 // A piece has samples of one series, from one replica.
 type piece struct {
 	storage.Series
-	name    labels.Labels // in the cluster
-	replica string        // empty outside HA groups; the one that sorts first is preferred, as it is among live senders
+	name labels.Labels // in the cluster
+	origin
 }
 
-// newPiece names a series of the source. external and replica are those of its block.
-func (r *run) newPiece(s storage.Series, external labels.Labels, replica string) piece {
+// An origin has the values of a piece's replica labels. All are empty outside HA groups.
+type origin struct {
+	replica  string // who scraped it; the one that sorts first is preferred, as it is among live senders
+	relay    string // the replica whose block has it, if the series names a replica itself
+	received bool   // the block is that of one of several receivers, each of which has a part of what was sent
+}
+
+// newPiece names a series of the source. external and from are those of its block.
+func (r *run) newPiece(s storage.Series, external labels.Labels, from origin) piece {
 	b := labels.NewBuilder(s.Labels())
 	// A block's label wins, as in Thanos. The series' own is renamed, as in a scrape, so that no two series become one.
 	external.Range(func(l labels.Label) {
@@ -40,13 +47,21 @@ func (r *run) newPiece(s storage.Series, external labels.Labels, replica string)
 		b.Set(name, cmp.Or(b.Get(name), value))
 	}
 	has := func(name string) bool { return b.Get(name) != "" }
+	var own string
 	for _, name := range r.replicaLabels {
 		if value := b.Get(name); value != "" && (slices.Contains(r.ReplicaLabels, name) || slices.ContainsFunc(r.HAGroups[name], has)) {
-			replica += value + "\x00"
+			if s.Labels().Has(name) {
+				own += value + "\x00"
+			} else {
+				from.replica += value + "\x00"
+			}
 			b.Del(name)
 		}
 	}
-	return piece{s, b.Labels(), replica}
+	if own != "" {
+		from.replica, from.relay = own, from.replica
+	}
+	return piece{s, b.Labels(), from}
 }
 
 // runs yields the stretches of equal neighbours in a list.
@@ -64,32 +79,67 @@ func runs[T any](list []T, equal func(a, b T) bool) iter.Seq[[]T] {
 	}
 }
 
-// addPieces sends the samples that some series have in a span. It must be given all pieces of each.
-func (w *writer) addPieces(ctx context.Context, pieces []piece, within span, stored storedSeries) error {
-	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Or(labels.Compare(a.name, b.name), cmp.Compare(a.replica, b.replica)) })
-	for series := range runs(pieces, func(a, b piece) bool { return labels.Equal(a.name, b.name) }) {
-		var merged []sample
-		offered := 0
-		w.decoded = w.decoded[:0]
-		for replica := range runs(series, func(a, b piece) bool { return a.replica == b.replica }) {
-			samples, err := w.decode(replica, false)
+// bySeries sorts pieces, and yields those of each series.
+func bySeries(pieces []piece) iter.Seq[[]piece] {
+	slices.SortStableFunc(pieces, func(a, b piece) int {
+		return cmp.Or(labels.Compare(a.name, b.name), cmp.Compare(a.replica, b.replica), cmp.Compare(a.relay, b.relay))
+	})
+	return runs(pieces, func(a, b piece) bool { return labels.Equal(a.name, b.name) })
+}
+
+// An offer is what one replica has of a series.
+type offer struct {
+	replica string
+	samples []sample
+}
+
+// offersOf decodes the pieces of a series, the preferred replica's first.
+func (w *writer) offersOf(series []piece) (offers []offer, _ error) {
+	for pieces := range runs(series, func(a, b piece) bool { return a.replica == b.replica }) {
+		o := offer{replica: pieces[0].replica}
+		for relayed := range runs(pieces, func(a, b piece) bool { return a.relay == b.relay }) {
+			samples, err := w.decode(relayed, false)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			offered += len(within.of(samples))
-			merged = fill(merged, samples)
+			o.samples = fill(o.samples, samples)
 		}
-		name, needed := series[0].name, within.of(merged)
-		w.count(Tally{Duplicates: int64(offered - len(needed))})
-		if has := stored[string(name.Bytes(nil))]; has != nil {
-			samples, err := w.decode(has, true)
-			if err != nil {
-				return err
-			}
-			ofReplica := series[len(series)-1].replica != ""
-			if needed, err = w.reconcile(name, merged, samples, within, ofReplica); err != nil {
-				return err
-			}
+		offers = append(offers, o)
+	}
+	return offers, nil
+}
+
+// united returns the first offer, with the others in its holes.
+func united(offers []offer) (samples []sample) {
+	for _, o := range offers {
+		samples = fill(samples, o.samples)
+	}
+	return samples
+}
+
+// isOfReplica reports whether a series may only fill the cluster's holes.
+func (r *run) isOfReplica(series []piece) bool {
+	return r.Overlap == Fill || slices.ContainsFunc(series, func(p piece) bool { return p.origin != origin{} })
+}
+
+// addPieces sends the samples that some series have in a part. It must be given all pieces of each, and takes those series out of stored.
+func (w *writer) addPieces(ctx context.Context, pieces []piece, p part, stored storedSeries) error {
+	for series := range bySeries(pieces) {
+		w.decoded = w.decoded[:0]
+		name := series[0].name
+		offers, offersErr := w.offersOf(series)
+		has, err := w.decode(stored.take(name), true)
+		if err := cmp.Or(offersErr, err); err != nil {
+			return err
+		}
+		var needed []sample
+		if w.isOfReplica(series) {
+			needed = p.targets.choose(name, offers, has, p.span)
+		} else {
+			needed, err = w.reconcile(name, offers[0].samples, has, p.span)
+		}
+		if err != nil {
+			return err
 		}
 		w.add(ctx, name, needed)
 		if err := cmp.Or(w.err, ctx.Err()); err != nil {
@@ -97,6 +147,28 @@ func (w *writer) addPieces(ctx context.Context, pieces []piece, within span, sto
 		}
 	}
 	return nil
+}
+
+// endOthers sends the stale markers of those series that only the cluster has, where a replica that lacks them takes over.
+func (w *writer) endOthers(ctx context.Context, p part, stored storedSeries) error {
+	for _, pieces := range stored {
+		name := pieces[0].Labels()
+		t := p.targets.of(name)
+		if t == nil || !t.replicated || len(t.turns) < 2 {
+			continue
+		}
+		w.decoded = w.decoded[:0]
+		has, err := w.decode(pieces, true)
+		if err != nil {
+			return err
+		}
+		w.add(ctx, name, unstored(p.of(t.endAtHandovers(has))))
+	}
+	return nil
+}
+
+func unstored(samples []sample) []sample {
+	return slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.stored })
 }
 
 // of returns those of some samples that lie in the span.
@@ -109,6 +181,9 @@ func (s span) of(samples []sample) []sample {
 
 // decode returns the samples of one replica in order, with each time once. They are valid until w.decoded is cut.
 func (w *writer) decode(pieces []piece, stored bool) ([]sample, error) {
+	if len(pieces) == 0 {
+		return nil, nil
+	}
 	series := pieces[0].Series
 	if len(pieces) > 1 {
 		all := make([]storage.Series, len(pieces))
@@ -135,5 +210,5 @@ func (w *writer) decode(pieces []piece, stored bool) ([]sample, error) {
 	if err := it.Err(); err != nil {
 		return nil, fmt.Errorf("read %s: %w", series.Labels(), err)
 	}
-	return w.decoded[first:], nil
+	return slices.Clip(w.decoded[first:]), nil
 }

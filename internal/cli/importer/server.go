@@ -26,6 +26,10 @@ func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, e
 		claim := sync.OnceValue(func() error { return r.claim(ctx, from.Tenant()) })
 		id := digest(r.Target, from.Identity(), labels.FromMap(r.Labels), r.replicaLabels)
 		s := source{id: id, copy: func(ctx context.Context, p part, _ string) (bool, error) { return r.copyRead(ctx, from, p, claim) }}
+		s.read = func(ctx context.Context, p part) ([]piece, func(), error) {
+			pieces, err := inTimeSlices(p, func(p part) ([]piece, error) { return r.readServer(ctx, from, p) })
+			return pieces, func() {}, err
+		}
 		s.checkDay = func(ctx context.Context, day span) error {
 			return r.checkServersDay(ctx, from, part{span: day, selector: remoteread.Selector{isWitness}})
 		}
@@ -70,24 +74,32 @@ func (r *run) spanFrom(began time.Time) (span, error) {
 	return whole, r.checkRetention(min(whole.start, whole.end), began)
 }
 
+func (r *run) readServer(ctx context.Context, from *remoteread.Server, p part) ([]piece, error) {
+	series, err := r.read(ctx, from, p, labels.EmptyLabels())
+	pieces := make([]piece, len(series))
+	for i, s := range series {
+		pieces[i] = r.newPiece(s, labels.EmptyLabels(), origin{})
+	}
+	return pieces, err
+}
+
 func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part, claim func() error) (bool, error) {
-	series, err := r.read(ctx, from, part{span: p.widened(), selector: p.selector}, labels.EmptyLabels())
-	if err != nil || len(series) == 0 {
+	pieces, err := r.readServer(ctx, from, part{span: p.widened(), selector: p.selector})
+	if err != nil || len(pieces) == 0 {
 		return err == nil, err
 	}
 	if err := claim(); err != nil {
 		return false, err
-	}
-	pieces := make([]piece, len(series))
-	for i, s := range series {
-		pieces[i] = r.newPiece(s, labels.EmptyLabels(), "")
 	}
 	stored, err := r.readStored(ctx, p, outlineOf(pieces))
 	if err != nil {
 		return false, err
 	}
 	w := &writer{run: r, stored: func(uint64) {}}
-	whole, err := w.close(ctx, w.addPieces(ctx, pieces, p.span, stored))
+	if err = w.addPieces(ctx, pieces, p, stored); err == nil {
+		err = w.endOthers(ctx, p, stored)
+	}
+	whole, err := w.close(ctx, err)
 	r.advance(p.share)
 	return whole, err
 }

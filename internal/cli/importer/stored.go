@@ -45,10 +45,31 @@ func outlineOf(all []piece) outline {
 // storedSeries is what the cluster already has of a part, by the bytes of its labels.
 type storedSeries map[string][]piece
 
+// take removes a series, and returns its pieces.
+func (s storedSeries) take(name labels.Labels) []piece {
+	key := string(name.Bytes(nil))
+	defer delete(s, key)
+	return s[key]
+}
+
+func storedOf(pieces []piece) storedSeries {
+	stored := storedSeries{}
+	for _, p := range pieces {
+		key := string(p.Labels().Bytes(nil))
+		stored[key] = append(stored[key], p)
+	}
+	return stored
+}
+
 // readStored fetches what the cluster has of a part. That may be another
 // replica's scrapes of the same targets, from live writes or an earlier import.
 func (r *run) readStored(ctx context.Context, p part, o outline) (storedSeries, error) {
 	p.span = p.widened()
+	pieces, err := r.readOutlined(ctx, p, o)
+	return storedOf(pieces), err
+}
+
+func (r *run) readOutlined(ctx context.Context, p part, o outline) ([]piece, error) {
 	p.selector = slices.DeleteFunc(slices.Clone(p.selector), func(m *labels.Matcher) bool { return o.shared.Has(m.Name) })
 	o.shared.Range(func(l labels.Label) {
 		p.selector = append(p.selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
@@ -69,10 +90,9 @@ func (r *run) readStored(ctx context.Context, p part, o outline) (storedSeries, 
 	if err != nil {
 		return nil, fmt.Errorf("read what the cluster already has: %w", err)
 	}
-	stored := storedSeries{}
-	for _, s := range series {
-		key := string(s.Labels().Bytes(nil))
-		stored[key] = append(stored[key], piece{Series: s})
+	pieces := make([]piece, len(series))
+	for i, s := range series {
+		pieces[i] = piece{Series: s}
 	}
-	return stored, nil
+	return pieces, nil
 }

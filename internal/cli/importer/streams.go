@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"regexp"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/blocks"
@@ -85,7 +85,7 @@ type stream struct {
 	*run
 	external labels.Labels
 	blocks   []*blocks.Block // oldest first
-	replicas map[*blocks.Block]string
+	replicas map[*blocks.Block]origin
 	scratch  string
 
 	opening sync.Mutex
@@ -95,13 +95,18 @@ type stream struct {
 // usualReplicaLabel matches the external labels that Thanos's manual, Mimir's and the operators give to replicas.
 var usualReplicaLabel = regexp.MustCompile(`^(__replica__|(thanos_)?((prometheus|rule|ruler|receive|receiver)_)?replica)$`)
 
-// externalLabels returns the labels that a block's series get, and the block's replica.
-func (r *run) externalLabels(b *blocks.Block) (_ labels.Labels, replica string) {
+// externalLabels returns the labels that a block's series get, their origin, and the values of all the block's replica labels.
+func (r *run) externalLabels(b *blocks.Block) (_ labels.Labels, from origin, replica string) {
 	external := labels.NewBuilder(labels.EmptyLabels())
 	labels.FromMap(b.Thanos.Labels).Range(func(l labels.Label) {
 		switch {
 		case usualReplicaLabel.MatchString(l.Name) || slices.Contains(r.replicaLabels, l.Name):
 			replica += l.Value + "\x00"
+			if strings.Contains(l.Name, "receive") {
+				from.received = true
+			} else {
+				from.replica += l.Value + "\x00"
+			}
 		case !strings.HasPrefix(l.Name, "__"): // Those name a tenant, an ingester or a compactor's shard.
 			external.Set(l.Name, l.Value)
 		}
@@ -109,23 +114,23 @@ func (r *run) externalLabels(b *blocks.Block) (_ labels.Labels, replica string) 
 	if r.TenantLabel != "" {
 		external.Set(r.TenantLabel, cmp.Or(external.Get(r.TenantLabel), b.Tenant))
 	}
-	return external.Labels(), replica
+	return external.Labels(), from, replica
 }
 
 // sortIntoStreams refuses blocks of different tenants or servers that no label would tell apart.
 func (r *run) sortIntoStreams(found []*blocks.Block, scratch string) (streams []*stream, err error) {
 	byLabels, firstOfReplica := map[string]*stream{}, map[[2]string]*blocks.Block{}
 	for _, b := range found {
-		external, replica := r.externalLabels(b)
+		external, from, replica := r.externalLabels(b)
 		name := external.String()
 		s := byLabels[name]
 		if s == nil {
-			s = &stream{run: r, external: external, scratch: scratch, replicas: map[*blocks.Block]string{}, open: map[*blocks.Block]blocks.Open{}}
+			s = &stream{run: r, external: external, scratch: scratch, replicas: map[*blocks.Block]origin{}, open: map[*blocks.Block]blocks.Open{}}
 			byLabels[name] = s
 			streams = append(streams, s)
 		}
 		s.blocks = append(s.blocks, b)
-		s.replicas[b] = replica
+		s.replicas[b] = from
 
 		first := cmp.Or(firstOfReplica[[2]string{name, replica}], b)
 		firstOfReplica[[2]string{name, replica}] = first
@@ -147,7 +152,7 @@ func (s *stream) id() string { return digest(s.Target, s.external, labels.FromMa
 
 // tenant is empty unless the blocks are as Cortex and Mimir upload them, with no label that says whose they are.
 func (s *stream) tenant() string {
-	if b := s.blocks[0]; b.Thanos.Source != "" && s.external.IsEmpty() && s.replicas[b] == "" {
+	if b := s.blocks[0]; b.Thanos.Source != "" && s.external.IsEmpty() && s.replicas[b] == (origin{}) {
 		return b.Tenant
 	}
 	return ""
@@ -176,7 +181,7 @@ func (s *stream) whole() span {
 // copyAll copies the stream day by day. total is the weight of all streams.
 func (s *stream) copyAll(ctx context.Context, began time.Time, total float64) error {
 	defer s.closeBefore(math.MaxInt64)
-	s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks), "replicas", len(slices.Compact(slices.Sorted(maps.Values(s.replicas)))))
+	s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks))
 	for _, d := range s.whole().days() {
 		var ids []string
 		for _, b := range s.overlapping(d) {
@@ -185,13 +190,37 @@ func (s *stream) copyAll(ctx context.Context, began time.Time, total float64) er
 		if len(ids) == 0 {
 			continue
 		}
-		from := source{id: s.id(), version: digest(s.attempt(began), ids, s.replicaLabels, s.Overlap == Merge), copy: s.copyBlocks, checkDay: s.checkDay}
+		from := source{id: s.id(), version: digest(s.attempt(began), ids, s.replicaLabels, s.Overlap == Merge), copy: s.copyBlocks, read: s.readBlocks, checkDay: s.checkDay}
 		if err := s.copyDay(ctx, from, part{span: d, share: weigh(s.blocks, d) / total}); err != nil {
 			return fmt.Errorf("copy the samples of %s from %s on: %w", s.blocks[0].Folder, formatTime(d.start), err)
 		}
-		s.closeBefore(d.end - maxInterval)
+		s.closeBefore(d.end - dayMargin)
 	}
 	return nil
+}
+
+func (s *stream) readBlocks(ctx context.Context, p part) (pieces []piece, done func(), _ error) {
+	var queriers []storage.Querier
+	done = func() {
+		for _, q := range queriers {
+			q.Close()
+		}
+	}
+	for _, b := range s.overlapping(p.span) {
+		q, err := s.querier(ctx, b, p.span)
+		if err != nil {
+			return nil, done, err
+		}
+		queriers = append(queriers, q)
+		set := q.Select(ctx, false, nil, slices.Clone(p.selector)...)
+		for set.Next() {
+			pieces = append(pieces, s.newPiece(set.At(), s.external, s.replicas[b]))
+		}
+		if err := set.Err(); err != nil {
+			return nil, done, err
+		}
+	}
+	return pieces, done, nil
 }
 
 // opened returns a block, which stays open for later days.

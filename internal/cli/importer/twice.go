@@ -76,7 +76,7 @@ func (s *stream) checkDayOf(ctx context.Context, b *blocks.Block, day span) erro
 	defer q.Close()
 	chosen, err := spread(q.Select(ctx, false, nil, isWitness))
 	for i := 0; i < len(chosen) && err == nil; i++ {
-		err = s.checkNotTwice(ctx, s.newPiece(chosen[i], s.external, ""), day)
+		err = s.checkNotTwice(ctx, s.newPiece(chosen[i], s.external, origin{}), day)
 	}
 	return err
 }
@@ -88,7 +88,7 @@ func (r *run) checkServersDay(ctx context.Context, from *remoteread.Server, p pa
 		return r.checkServersDay(ctx, from, p.divide(large.pivot, large.pivot.Value == "")[0])
 	}
 	for i := 0; i < len(series) && err == nil; i += 1 + len(series)/witnesses {
-		err = r.checkNotTwice(ctx, r.newPiece(series[i], labels.EmptyLabels(), ""), p.span)
+		err = r.checkNotTwice(ctx, r.newPiece(series[i], labels.EmptyLabels(), origin{}), p.span)
 	}
 	return err
 }
