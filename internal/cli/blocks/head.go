@@ -105,7 +105,7 @@ func (s *Survey) replay(ctx context.Context, dir string, since int64) (damaged b
 		}
 	}
 	head := db.Head()
-	if err := errors.Join(err, db.CompactOOOHead(ctx)); err != nil || head.MaxTime() < max(since, head.MinTime()) {
+	if err := errors.Join(err, compactLate(ctx, db)); err != nil || head.MaxTime() < max(since, head.MinTime()) {
 		return damaged, err
 	}
 	return damaged, db.CompactHead(tsdb.NewRangeHead(head, max(since, head.MinTime()), head.MaxTime()))
