@@ -131,16 +131,38 @@ func TestTheChartIsValidWithEveryValueSet(t *testing.T) {
 	})
 }
 
+func TestTheChartPutsRuleFilesIntoTheirTenantsFolders(t *testing.T) {
+	t.Parallel()
+	all := render(t, topologyFile(t, "--kubernetes", helmRelease), "--set", "query.extraArgs={--tenants},rules.tenants.a.files.api=first,rules.tenants.Team_B.files.api=second")
+	pod := every[*apps.StatefulSet](all)["metrics-query"].Spec.Template.Spec
+	require.Contains(t, pod.Containers[0].Args, "--rule-files=/tenants/*/*.y*ml")
+	files := map[string]string{}
+	for _, mount := range pod.Containers[0].VolumeMounts {
+		i := slices.IndexFunc(pod.Volumes, func(v core.Volume) bool { return v.Name == mount.Name && v.Projected != nil })
+		if i < 0 {
+			continue
+		}
+		for _, source := range pod.Volumes[i].Projected.Sources {
+			for name, text := range every[*core.ConfigMap](all)[source.ConfigMap.Name].Data {
+				files[mount.MountPath+"/"+name] = text
+			}
+		}
+	}
+	require.Equal(t, map[string]string{"/tenants/a/api.yaml": "first", "/tenants/Team_B/api.yaml": "second"}, files)
+}
+
 func TestTheChartRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	good := topologyFile(t, "--kubernetes", helmRelease)
 	for cause, argv := range map[string][]string{
-		"--set-file topology=FILE":  helm(t, file(t, "")),
-		"has no node metrics-query": helm(t, topologyFile(t, "--kubernetes", "another")),
-		"--kubernetes metrics":      helm(t, topologyFile(t, "--store", "m1,m2,m3", "--query", "m1")),
-		"set zones.c":               helm(t, good, "--set", "zones.c="),
-		"the same value":            helm(t, good, "--set", "zones.c=east"),
-		"alertManager":              helm(t, good, "--set", "alertManager.urls={http://am}"),
+		"--set-file topology=FILE":      helm(t, file(t, "")),
+		"has no node metrics-query":     helm(t, topologyFile(t, "--kubernetes", "another")),
+		"--kubernetes metrics":          helm(t, topologyFile(t, "--store", "m1,m2,m3", "--query", "m1")),
+		"each rule file needs a tenant": helm(t, good, "--set", "query.extraArgs={--tenants},rules.configMaps={ours}"),
+		"rules.tenants needs --tenants": helm(t, good, "--set", "rules.tenants.a.configMaps={ours}"),
+		"set zones.c":                   helm(t, good, "--set", "zones.c="),
+		"the same value":                helm(t, good, "--set", "zones.c=east"),
+		"alertManager":                  helm(t, good, "--set", "alertManager.urls={http://am}"),
 	} {
 		output, err := harness.Run(t, argv...)
 		require.Error(t, err, cause)

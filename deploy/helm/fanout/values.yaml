@@ -46,6 +46,8 @@ rules:
   files: {}
   # Your own ConfigMaps. Their keys that end in .yaml or .yml are rule files, and no two may have the same name.
   configMaps: []
+  # With --tenants, in place of those two: the same for each tenant, as in {team-a: {files: {}, configMaps: []}}.
+  tenants: {}
 
 alertmanager:
   urls: [] # one for each Alertmanager

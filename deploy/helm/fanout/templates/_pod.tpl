@@ -84,6 +84,9 @@ containers:
       {{- end }}
       {{- if eq .set.role "query" }}
       - {name: rules, mountPath: /rules}
+      {{- range $tenant, $_ := .root.Values.rules.tenants }}
+      - {name: {{ include "fanout.rulesMap" (list "tenant" $tenant) }}, mountPath: {{ print "/tenants/" $tenant | quote }}}
+      {{- end }}
       {{- end }}
 volumes:
   - {name: tmp, emptyDir: {}}
@@ -96,13 +99,24 @@ volumes:
   - name: rules
     projected:
       sources:
-        {{- range $name, $_ := $values.rules.files }}
-        - configMap: {name: {{ include "fanout.rulesMap" (list $.root.Release.Name $name) }}}
-        {{- end }}
-        {{- range $values.rules.configMaps }}
-        - configMap: {name: {{ quote . }}}
-        {{- end }}
+        {{- include "fanout.ruleSources" (list .root.Release.Name "" $values.rules) | indent 8 }}
+  {{- range $tenant, $rules := $values.rules.tenants }}
+  - name: {{ include "fanout.rulesMap" (list "tenant" $tenant) }}
+    projected:
+      sources:
+        {{- include "fanout.ruleSources" (list $.root.Release.Name (print $tenant "/") $rules) | indent 8 }}
   {{- end }}
+  {{- end }}
+{{- end }}
+
+{{/* The ConfigMaps of one folder of rules. It takes the release's name, a prefix for the files' names, and the files and configMaps. */}}
+{{- define "fanout.ruleSources" }}
+{{- range $name, $_ := (last .).files }}
+- configMap: {name: {{ include "fanout.rulesMap" (list (first $) (print (index $ 1) $name)) }}}
+{{- end }}
+{{- range (last .).configMaps }}
+- configMap: {name: {{ quote . }}}
+{{- end }}
 {{- end }}
 
 {{- define "fanout.container" -}}
@@ -119,7 +133,13 @@ env:
 
 {{/* This takes the chart's context. */}}
 {{- define "fanout.queryArgs" -}}
-- --rule-files=/rules/*.y*ml
+{{- $hasTenants := has "--tenants" .Values.query.extraArgs }}
+{{- if and $hasTenants (or .Values.rules.files .Values.rules.configMaps) }}
+  {{- fail "with --tenants, each rule file needs a tenant: move rules.files and rules.configMaps under rules.tenants.NAME" }}
+{{- else if and .Values.rules.tenants (not $hasTenants) }}
+  {{- fail "rules.tenants needs --tenants in query.extraArgs" }}
+{{- end -}}
+- --rule-files={{ ternary "/tenants/*" "/rules" $hasTenants }}/*.y*ml
 {{- if .Values.query.enableSettings }}
 - --enable-settings
 {{- end }}

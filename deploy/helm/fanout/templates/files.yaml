@@ -8,12 +8,16 @@ data:
   {{- if .Values.founding }}
   founding: ""
   {{- end }}
-{{- range $name, $text := .Values.rules.files }}
+{{- $files := deepCopy .Values.rules.files }}
+{{- range $tenant, $rules := .Values.rules.tenants }}
+  {{- range $name, $text := $rules.files }}{{ $_ := set $files (print $tenant "/" $name) $text }}{{ end }}
+{{- end }}
+{{- range $name, $text := $files }}
 ---
 apiVersion: v1
 kind: ConfigMap
 metadata:
   name: {{ include "fanout.rulesMap" (list $.Release.Name $name) }}
 data:
-  {{ print $name ".yaml" | quote }}: {{ toJson $text }}
+  {{ print (base $name) ".yaml" | quote }}: {{ toJson $text }}
 {{- end }}
