@@ -77,6 +77,7 @@ type writer struct {
 	forgot    bool  // Forget has been called since the last cut
 	cramped   bool  // HeadBytes has been too few for the series, and the log says so
 	reader    Reader
+	ahead     lookahead
 	lines     []uintptr // see Prefetch
 }
 
@@ -212,7 +213,7 @@ func (db *DB) check(id ID, t int64, v value) (Outcome, error) {
 	case t > last || t < first:
 		return Stored, nil
 	}
-	return db.compare(id, t, v)
+	return db.compareAhead(id, t, last, v)
 }
 
 // compare reads what a series has at t. Only resends and gap fillers get here.
@@ -258,6 +259,7 @@ func (db *DB) Expire(hideBefore, deleteBefore int64) {
 // Until then their ids are harmless in a cached selection: they read as empty.
 func (db *DB) deleteExpired() {
 	w := &db.writer
+	w.ahead = lookahead{}
 	forgotten := int64(w.spans.forget(w.deleted))
 	w.forgotten += forgotten
 	db.publish(func(l *layout) {
