@@ -35,12 +35,30 @@ type settingsKeeper struct {
 
 	mu     sync.Mutex
 	logged settings.Settings
+	// A shard that this store leads has awaited a floor since awaitedSince, and may ask for it again from askAgain on.
+	awaitedSince, askAgain time.Time
 }
 
 func (k *settingsKeeper) check() {
 	select {
 	case k.doubt <- struct{}{}:
 	default:
+	}
+}
+
+// awaitFloor asks for the next floor, and ever more rarely, since a deciding shard that has been down may take long over it.
+func (k *settingsKeeper) awaitFloor(awaited bool, now time.Time) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case !awaited:
+		k.awaitedSince, k.askAgain = time.Time{}, time.Time{}
+	case !now.Before(k.askAgain):
+		if k.awaitedSince.IsZero() {
+			k.awaitedSince = now
+		}
+		k.askAgain = now.Add(min(now.Sub(k.awaitedSince)/2, time.Minute))
+		k.check()
 	}
 }
 
@@ -69,6 +87,7 @@ func (n *Node) ledShards() []*shard.Replica {
 // hearOfSettings takes those of a query node as a hint.
 func (n *Node) hearOfSettings(s settings.Settings) {
 	n.hearOfVersion(s.ClusterVersion)
+	n.settings.awaitFloor(slices.ContainsFunc(n.Shards(), func(r *shard.Replica) bool { return r.AwaitsFloor() && r.Status().Leader }), time.Now())
 	if s.Version > 0 && slices.ContainsFunc(n.ledShards(), func(r *shard.Replica) bool { return r.Settings().Brief() != s }) {
 		n.settings.check()
 	}
@@ -197,7 +216,7 @@ func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error
 // another history, the deciding shard first commits its values again under a higher version, with those of own that protect samples.
 func (n *Node) decidedFor(ctx context.Context, own settings.Settings) (settings.Settings, error) {
 	return n.decide(ctx, func(s settings.Settings) settings.Settings {
-		if s != own && s.Version <= own.Version {
+		if s.Brief() != own.Brief() && s.Version <= own.Version {
 			n.config.Logger.Warn("shard 0 has gone back to earlier settings than another shard has: the longer retention and late window hold; check the others with `fanout settings`",
 				"earlier", s.Values().Text(), "later", own.Values().Text())
 			return s.Succeeding(own)
@@ -281,6 +300,7 @@ func (n *Node) settingsInForce() settings.Settings {
 	n.settings.mu.Lock()
 	defer n.settings.mu.Unlock()
 	s := replicas[i].Settings()
+	s.Floors = settings.Floors{} // Only shards go by them.
 	if s.Version > 0 && s != n.settings.logged {
 		n.settings.logged = s
 		n.config.Logger.Info("the cluster's settings", "version", s.Version, "values", s.Values().Text())

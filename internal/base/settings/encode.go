@@ -22,6 +22,7 @@ func (s Settings) Proto() *settingspb.Settings {
 		ClusterVersion:       uint32(s.ClusterVersion),
 		Tenant:               []byte(s.Tenant),
 		StoresRules:          s.StoresRules,
+		Floors:               s.Floors.proto(),
 		HasTenants:           s.HasTenants,
 		TenantLimits:         []byte(s.TenantLimits),
 	}
@@ -42,6 +43,7 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		ClusterVersion:     version.Cluster(p.GetClusterVersion()),
 		Tenant:             string(p.GetTenant()),
 		StoresRules:        p.GetStoresRules(),
+		Floors:             floorsOf(p.GetFloors()),
 		HasTenants:         p.GetHasTenants(),
 		TenantLimits:       EncodedLimits(p.GetTenantLimits()),
 	}

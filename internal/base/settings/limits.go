@@ -153,6 +153,7 @@ const briefMark = "\x00"
 
 // Brief returns s with a hash in place of the tenants' limits, for a node that is likely to have those already.
 func (s Settings) Brief() Settings {
+	s.Floors = Floors{}
 	if s.TenantLimits != "" && !s.IsBrief() {
 		s.TenantLimits = EncodedLimits(fmt.Sprintf("%s%x", briefMark, xxhash.Sum64String(string(s.TenantLimits))))
 	}

@@ -57,6 +57,9 @@ type Settings struct {
 	// that the gaps in the shards' logs which had ended by then were real.
 	ConfirmedThrough int64
 
+	// Floors move on within one Version, and only the deciding shard moves them. They are empty before cluster version 3.
+	Floors Floors
+
 	// ClusterVersion is the one that the cluster was founded at, or that an upgrade has raised it to. It is 0 in settings from version 1.
 	ClusterVersion version.Cluster
 }

@@ -153,6 +153,7 @@ func (m *Machine) wouldAdopt(offered settings.Settings) bool {
 
 // adopt puts the settings of an entry in force, if they are newer.
 func (m *Machine) adopt(offered settings.Settings) {
+	offered.Floors = m.followFloors(offered)
 	if m.wouldAdopt(offered) {
 		m.settings = offered
 		m.makeRoom()

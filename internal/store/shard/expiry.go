@@ -25,7 +25,8 @@ const (
 // expiry decides which samples are hidden, and which are deleted.
 //
 // Samples older than retention are hidden, and show again if retention is raised.
-// They are deleted once they have been hidden for a whole day without a break.
+// They are deleted once they have been hidden for a whole day without a break. From
+// cluster version 3 on, only the deciding shard judges that; see settings.Floor.
 //
 // A running shard has an entry every second, so a gap of over a day between two
 // stamps means that it was down, and that only the wall clocks can say for how
@@ -75,8 +76,28 @@ type hiddenRange struct{ before, since int64 }
 
 func newExpiry() expiry { return expiry{deleted: math.MinInt64} }
 
-// advance moves to an entry's stamp and wall time. Repeating it changes nothing.
+// advance is age for a shard that decides by itself what to delete.
 func (x *expiry) advance(stamp, wall int64, s settings.Settings) {
+	x.age(stamp, wall, s)
+	for x.isDue() {
+		x.deleteBefore(x.pending[0].before)
+	}
+}
+
+// isDue reports whether some samples have been hidden for a whole day.
+func (x *expiry) isDue() bool {
+	return len(x.pending) > 0 && x.uptime-x.pending[0].since >= deletionDelayMillis
+}
+
+func (x *expiry) deleteBefore(t int64) {
+	x.deleted = max(x.deleted, t)
+	for len(x.pending) > 0 && x.pending[0].before <= t {
+		x.pending = x.pending[1:]
+	}
+}
+
+// age moves to an entry's stamp and wall time, and deletes nothing. Repeating it changes nothing.
+func (x *expiry) age(stamp, wall int64, s settings.Settings) {
 	if s.ConfirmedThrough != x.claimed {
 		x.claimed, x.confirmed = s.ConfirmedThrough, min(s.ConfirmedThrough, max(stamp, wall))
 	}
@@ -98,9 +119,6 @@ func (x *expiry) advance(stamp, wall int64, s settings.Settings) {
 
 	oldest := x.oldest(s)
 	x.hide(oldest - (oldest%expiryStepMillis+expiryStepMillis)%expiryStepMillis)
-	for len(x.pending) > 0 && x.uptime-x.pending[0].since >= deletionDelayMillis {
-		x.deleted, x.pending = x.pending[0].before, x.pending[1:]
-	}
 }
 
 // oldest returns the earliest sample time that is inside retention.

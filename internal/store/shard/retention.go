@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -12,8 +14,45 @@ import (
 // expire hides, shows again and deletes samples, as of an entry. That is no change for the
 // feed to report, since reads and caches go by a bound of their own (feed.Demand).
 func (m *Machine) expire(e replica.Entry) {
+	switch deleted := m.expiry.deleted; {
+	case m.reached < version.V3:
+		m.expiry.advance(e.Stamp, e.Wall, m.settings)
+	case m.config.Shard == settings.DecidingShard:
+		m.expiry.advance(e.Stamp, e.Wall, m.settings)
+		if m.expiry.deleted > deleted && m.settings.Version > 0 {
+			m.settings.Floors = m.settings.Floors.With(settings.Floor{Version: m.settings.Version, Before: m.expiry.deleted})
+		}
+	default:
+		m.expiry.age(e.Stamp, e.Wall, m.settings)
+	}
+	m.expireSamples()
+}
+
+// followFloors deletes what the floors of an entry's settings say, before those settings can raise retention.
+// It returns the floors that the shard then has.
+func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
+	own := m.settings
+	isNews := offered.Version > own.Version || offered.Version == own.Version && offered.Floors[0].Follows(own.Floors[0])
+	if !isNews || m.config.Shard == settings.DecidingShard {
+		return own.Floors
+	}
+	for _, f := range offered.Floors {
+		// The shard's settings came with every floor of an earlier version. Any other is that of a restored deciding
+		// shard, which may have gone by a retention that had long been raised.
+		if f.Follows(own.Floors[0]) && f.Version >= own.Version {
+			m.expiry.deleteBefore(f.Before)
+			m.expireSamples()
+		}
+	}
+	m.settings.Floors = offered.Floors
+	return offered.Floors
+}
+
+// AwaitsFloor reports whether the shard has samples that only lack the deciding shard's word to be deleted.
+func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
+
+func (m *Machine) expireSamples() {
 	stored := m.db.Count(samples.StoredSeries)
-	m.expiry.advance(e.Stamp, e.Wall, m.settings)
 	m.limiter.beforeExpiry(m.expiry.deleted)
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
 	if m.db.Count(samples.StoredSeries) < stored {
@@ -53,13 +92,14 @@ type Policy struct {
 	DeletedBefore   int64 // and these cannot be brought back
 	Gap             Gap
 	confirmed       int64 // see expiry
+	awaitsFloor     bool
 }
 
 func (m *Machine) showPolicy() {
 	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
 		m.shownSettings.Store(new(m.settings))
 	}
-	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed, m.expiry.isDue()}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

@@ -37,6 +37,7 @@ type Settings struct {
 	TenantLimits         []byte                 `protobuf:"bytes,11,opt,name=tenant_limits,json=tenantLimits,proto3" json:"tenant_limits,omitempty"` // a LimitTable, or in a poll or its report a zero byte and a hash of one
 	StoresRules          bool                   `protobuf:"varint,14,opt,name=stores_rules,json=storesRules,proto3" json:"stores_rules,omitempty"`
 	HasTenants           bool                   `protobuf:"varint,16,opt,name=has_tenants,json=hasTenants,proto3" json:"has_tenants,omitempty"`
+	Floors               []*Floor               `protobuf:"bytes,20,rep,name=floors,proto3" json:"floors,omitempty"` // from cluster version 3 on; newest first
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -162,6 +163,65 @@ func (x *Settings) GetHasTenants() bool {
 	return false
 }
 
+func (x *Settings) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Before        int64                  `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Floor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Floor) GetBefore() int64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type LimitTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenants       []*TenantLimits        `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"` // by name
@@ -171,7 +231,7 @@ type LimitTable struct {
 
 func (x *LimitTable) Reset() {
 	*x = LimitTable{}
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +243,7 @@ func (x *LimitTable) String() string {
 func (*LimitTable) ProtoMessage() {}
 
 func (x *LimitTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +256,7 @@ func (x *LimitTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTable.ProtoReflect.Descriptor instead.
 func (*LimitTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LimitTable) GetTenants() []*TenantLimits {
@@ -216,7 +276,7 @@ type TenantLimits struct {
 
 func (x *TenantLimits) Reset() {
 	*x = TenantLimits{}
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +288,7 @@ func (x *TenantLimits) String() string {
 func (*TenantLimits) ProtoMessage() {}
 
 func (x *TenantLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +301,7 @@ func (x *TenantLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
 func (*TenantLimits) Descriptor() ([]byte, []int) {
-	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TenantLimits) GetName() string {
@@ -262,7 +322,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x86\x04\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xb6\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -279,7 +339,11 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\rtenant_limits\x18\v \x01(\fR\ftenantLimits\x12!\n" +
 	"\fstores_rules\x18\x0e \x01(\bR\vstoresRules\x12\x1f\n" +
 	"\vhas_tenants\x18\x10 \x01(\bR\n" +
-	"hasTenants\"E\n" +
+	"hasTenants\x12.\n" +
+	"\x06floors\x18\x14 \x03(\v2\x16.fanout.settings.FloorR\x06floors\"9\n" +
+	"\x05Floor\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +
 	"\n" +
 	"LimitTable\x127\n" +
 	"\atenants\x18\x01 \x03(\v2\x1d.fanout.settings.TenantLimitsR\atenants\":\n" +
@@ -299,19 +363,21 @@ func file_internal_base_settings_settingspb_settings_proto_rawDescGZIP() []byte 
 	return file_internal_base_settings_settingspb_settings_proto_rawDescData
 }
 
-var file_internal_base_settings_settingspb_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_base_settings_settingspb_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_base_settings_settingspb_settings_proto_goTypes = []any{
 	(*Settings)(nil),     // 0: fanout.settings.Settings
-	(*LimitTable)(nil),   // 1: fanout.settings.LimitTable
-	(*TenantLimits)(nil), // 2: fanout.settings.TenantLimits
+	(*Floor)(nil),        // 1: fanout.settings.Floor
+	(*LimitTable)(nil),   // 2: fanout.settings.LimitTable
+	(*TenantLimits)(nil), // 3: fanout.settings.TenantLimits
 }
 var file_internal_base_settings_settingspb_settings_proto_depIdxs = []int32{
-	2, // 0: fanout.settings.LimitTable.tenants:type_name -> fanout.settings.TenantLimits
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: fanout.settings.Settings.floors:type_name -> fanout.settings.Floor
+	3, // 1: fanout.settings.LimitTable.tenants:type_name -> fanout.settings.TenantLimits
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_settings_settingspb_settings_proto_init() }
@@ -325,7 +391,7 @@ func file_internal_base_settings_settingspb_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_settings_settingspb_settings_proto_rawDesc), len(file_internal_base_settings_settingspb_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,60 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
+)
+
+// twoShards returns the deciding shard and another, with the same samples.
+func twoShards(t *testing.T) (deciding, other *leader) {
+	deciding, _ = withHistory(t)
+	other, _ = withHistory(t)
+	other.config.Shard = 1
+	deciding.change(func(s *settings.Settings) { s.ClusterVersion = version.V3 })
+	other.follow(deciding)
+	return deciding, other
+}
+
+func (l *leader) follow(deciding *leader) { l.commit(l.tickOffering(deciding.settings)) }
+
+// The shards' days of grace end up to two hours apart, and the other may hear of no floor before the raise.
+func TestARaisedRetentionBringsSamplesBackOnAllShardsOrNone(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 9))
+		deciding, other := twoShards(t)
+		deciding.retain(30 * time.Hour)
+		other.follow(deciding)
+		deciding.idle(23 + random.IntN(3))
+		other.idle(23 + random.IntN(3))
+		if random.IntN(2) == 0 {
+			other.follow(deciding)
+		}
+		deciding.retain(1000 * time.Hour)
+		deciding.idle(30 * random.IntN(2)) // after which there is a lower floor
+		other.follow(deciding)
+		require.Equal(t, contents(t, deciding.Machine), contents(t, other.Machine), "seed %d", seed)
+
+		require.Empty(t, other.backfill(float("refilled", epoch-41*hour, 1)))
+		refilled := contents(t, other.Machine)
+		deciding.retain(2000 * time.Hour)
+		other.follow(deciding)
+		require.Equal(t, refilled, contents(t, other.Machine), "no floor counts twice; seed %d", seed)
+	}
+}
+
+func TestTheFloorOfARestoredDecidingShardDeletesNothingElsewhere(t *testing.T) {
+	restored, other := twoShards(t)
+	other.retain(1000 * time.Hour)
+	history := contents(t, other.Machine)
+	restored.idle(40)
+	require.Greater(t, restored.settings.Floors[0].Before, epoch-40*hour)
+	restored.commit(restored.tickOffering(restored.settings.Succeeding(other.settings)))
+	other.follow(restored)
+	require.Equal(t, history, contents(t, other.Machine))
+}
