@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"slices"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,10 +13,12 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
@@ -27,6 +28,10 @@ const maxRead = plan.LongestText + 1<<10
 // remoteRead serves Prometheus's remote read, so that raw samples can leave again.
 func (s *server) remoteRead(c *call) error {
 	request, err := c.decodeRead()
+	if err != nil {
+		return err
+	}
+	streams, err := wantsChunks(request.AcceptedResponseTypes)
 	if err != nil {
 		return err
 	}
@@ -47,18 +52,43 @@ func (s *server) remoteRead(c *call) error {
 			if i == 0 { // The seal does not move back, so this one holds for all.
 				c.setSealed(read.SealedThrough())
 			}
-			results[i], err = root.Samples(ctx, l, read, c.account)
+			if q.Hints.GetFunc() == "series" && !streams { // Prometheus too sends only labels then. A frame needs a chunk.
+				results[i], err = s.readLabels(ctx, l, read, c.account)
+			} else {
+				results[i], err = root.Samples(ctx, l, read, c.account)
+			}
 			if stats = read.Stats(); err != nil {
 				return stats, err
 			}
 			results[i] = s.Ingest.HALabels().Rejoin(selector, results[i])
 		}
-		// The client lists what it accepts in the order that it prefers.
-		if slices.Index(request.AcceptedResponseTypes, prompb.ReadRequest_STREAMED_XOR_CHUNKS) == 0 {
+		if streams {
 			return stats, c.replyChunks(results, maxFrame)
 		}
 		return stats, c.replySamples(results)
 	})
+}
+
+// readLabels returns the series of a look-up without their samples.
+func (s *server) readLabels(ctx context.Context, l plan.Lookup, read *dispatch.Read, account *budget.Account) (series promql.Matrix, err error) {
+	found, err := root.LookUp(ctx, plan.SendSeries, l, s.Query.Sources(read), account)
+	for _, row := range found.Rows {
+		series = append(series, promql.Series{Metric: row.Labels})
+	}
+	return series, err
+}
+
+// wantsChunks goes by the first known type of those that a client accepts.
+func wantsChunks(accepted []prompb.ReadRequest_ResponseType) (bool, error) {
+	for _, kind := range accepted {
+		if kind == prompb.ReadRequest_SAMPLES || kind == prompb.ReadRequest_STREAMED_XOR_CHUNKS {
+			return kind == prompb.ReadRequest_STREAMED_XOR_CHUNKS, nil
+		}
+	}
+	if len(accepted) > 0 {
+		return false, failure.New(failure.BadData, "the remote read request accepts neither SAMPLES nor STREAMED_XOR_CHUNKS")
+	}
+	return false, nil
 }
 
 func (c *call) decodeRead() (*prompb.ReadRequest, error) {
@@ -114,8 +144,16 @@ func readLookup(q *prompb.Query) (plan.Lookup, error) {
 		}
 		selector = append(selector, matcher)
 	}
+	// Prometheus sends the range of its whole query, and that of the selector as a hint. Other clients leave a hint's bounds at zero.
+	start, end := q.StartTimestampMs, q.EndTimestampMs
+	if hint := q.Hints.GetStartMs(); hint != 0 {
+		start = max(start, hint)
+	}
+	if hint := q.Hints.GetEndMs(); hint != 0 {
+		end = min(end, hint)
+	}
 	bound := func(t int64) int64 { return max(minTime, min(t, maxTime)) }
-	return plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: bound(q.StartTimestampMs), MaxT: bound(q.EndTimestampMs)}, nil
+	return plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: bound(start), MaxT: bound(end)}, nil
 }
 
 // replySamples makes one message of everything.

@@ -73,3 +73,26 @@ func TestAFrameIsReserved(t *testing.T) {
 	err := callWith(t, 100_000).replyChunks([]promql.Matrix{{noise(20_000)}}, maxFrame)
 	require.Equal(t, failure.Execution, failure.KindOf(err))
 }
+
+func TestHintsNarrowARemoteRead(t *testing.T) {
+	for hints, want := range map[*prompb.ReadHints][2]int64{
+		nil:                        {100, 900},
+		{Func: "rate"}:             {100, 900},
+		{StartMs: 200, EndMs: 300}: {200, 300},
+		{StartMs: 200}:             {200, 900},
+		{StartMs: 50, EndMs: 950}:  {100, 900},
+	} {
+		l, err := readLookup(&prompb.Query{StartTimestampMs: 100, EndTimestampMs: 900, Hints: hints})
+		require.NoError(t, err)
+		require.Equal(t, want, [2]int64{l.MinT, l.MaxT}, hints)
+	}
+}
+
+func TestARemoteReadSkipsTypesOfReplyThatAreUnknown(t *testing.T) {
+	type types = []prompb.ReadRequest_ResponseType
+	streams, err := wantsChunks(types{7, prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES})
+	require.NoError(t, err)
+	require.True(t, streams)
+	_, err = wantsChunks(types{7})
+	require.Equal(t, failure.BadData, failure.KindOf(err))
+}

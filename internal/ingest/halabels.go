@@ -2,14 +2,8 @@ package ingest
 
 import (
 	"fmt"
-	"math"
 	"slices"
-	"sort"
 	"strings"
-
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/typed"
 )
@@ -73,83 +67,4 @@ func (h HALabels) pairsOf(name string) (replicaOf, clusterOf pairSet) {
 		}
 	}
 	return replicaOf, clusterOf
-}
-
-// Selectors returns selectors that together find what a sender means by one. Prometheus adds its external labels
-// to each remote read, and so asks for a replica label that was dropped from its series.
-func (h HALabels) Selectors(selector []*labels.Matcher) [][]*labels.Matcher {
-	all := [][]*labels.Matcher{selector}
-	for _, pair := range h {
-		needsReplica := func(m *labels.Matcher) bool { return m.Name == pair.Replica && !m.Matches("") }
-		for _, s := range all {
-			if slices.ContainsFunc(s, needsReplica) {
-				inGroup := labels.MustNewMatcher(labels.MatchNotEqual, pair.Cluster, "")
-				dropped := labels.MustNewMatcher(labels.MatchEqual, pair.Replica, "")
-				all = append(all, append(slices.DeleteFunc(slices.Clone(s), needsReplica), inGroup, dropped))
-			}
-		}
-	}
-	return all
-}
-
-// Rejoin returns what Selectors found, with one series for each of the sender's. A series that was stored with its replica
-// label, before that named an HA sender, is joined to its successor. The sender drops the label, and would get it twice.
-func (h HALabels) Rejoin(selector []*labels.Matcher, found promql.Matrix) promql.Matrix {
-	for _, pair := range h {
-		namesReplica := func(m *labels.Matcher) bool { return m.Name == pair.Replica && m.Type == labels.MatchEqual }
-		hasReplica := func(s promql.Series) bool { return s.Metric.Has(pair.Replica) }
-		if !slices.ContainsFunc(selector, namesReplica) || !slices.ContainsFunc(found, hasReplica) {
-			continue
-		}
-		var joined promql.Matrix
-		places := map[string]int{}
-		for _, s := range found {
-			key := string(s.Metric.BytesWithoutLabels(nil, pair.Replica))
-			switch i, seen := places[key]; {
-			case !seen:
-				places[key], joined = len(joined), append(joined, s)
-			case hasReplica(s):
-				joined[i] = splice(s, joined[i], joined[i].Metric)
-			default:
-				joined[i] = splice(joined[i], s, joined[i].Metric)
-			}
-		}
-		found = joined
-	}
-	return found
-}
-
-// splice returns a sender's own samples, and its group's from before and after those.
-func splice(own, group promql.Series, metric labels.Labels) promql.Series {
-	first, last := int64(math.MaxInt64), int64(math.MinInt64)
-	for _, p := range own.Floats {
-		if !value.IsStaleNaN(p.F) {
-			first, last = min(first, p.T), max(last, p.T)
-		}
-	}
-	for _, p := range own.Histograms {
-		if !value.IsStaleNaN(p.H.Sum) {
-			first, last = min(first, p.T), max(last, p.T)
-		}
-	}
-	return promql.Series{
-		Metric:     metric,
-		Floats:     splicePoints(own.Floats, group.Floats, first, last, func(p promql.FPoint) int64 { return p.T }),
-		Histograms: splicePoints(own.Histograms, group.Histograms, first, last, func(p promql.HPoint) int64 { return p.T }),
-	}
-}
-
-// splicePoints returns the outer points before first and after last, and the inner points from first until those resume.
-func splicePoints[P any](inner, outer []P, first, last int64, timeOf func(P) int64) []P {
-	if first > last {
-		return outer
-	}
-	from := func(points []P, t int64) int {
-		return sort.Search(len(points), func(i int) bool { return timeOf(points[i]) >= t })
-	}
-	after := outer[from(outer, last+1):]
-	if len(after) > 0 {
-		inner = inner[:from(inner, timeOf(after[0]))]
-	}
-	return slices.Concat(outer[:from(outer, first)], inner[from(inner, first):], after)
 }

@@ -77,7 +77,21 @@ func TestASenderReadsOneSeriesAcrossTheUpgrade(t *testing.T) {
 		series("both", "a", at(1, 1), at(3, 1), at(5, math.Float64frombits(value.StaleNaN))), series("both", "", at(2, 2), at(4, 2), at(6, 2)),
 		series("new", "", at(4, 2)), series("old", "a", at(1, 1)),
 	}
-	want := promql.Matrix{series("both", "a", at(1, 1), at(3, 1), at(4, 2), at(6, 2)), found[2], found[3]}
+	want := promql.Matrix{series("both", "", at(1, 1), at(3, 1), at(4, 2), at(6, 2)), found[2], series("old", "", at(1, 1))}
 	require.Equal(t, want, defaultHALabels.Rejoin([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "prometheus_replica", "a")}, found))
 	require.Len(t, defaultHALabels.Rejoin([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "prometheus_replica", ".*")}, found), 4)
+}
+
+func TestASenderReadsItsSeriesInOrder(t *testing.T) {
+	series := func(replica string, services ...string) (all promql.Matrix) {
+		for _, service := range services {
+			own := labels.NewBuilder(labels.FromStrings("__name__", "x", "prometheus", "k8s", "service", service))
+			all = append(all, promql.Series{Metric: own.Set("prometheus_replica", replica).Labels()})
+		}
+		return all
+	}
+	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "prometheus_replica", "a")}
+	old, all := series("a", "billing", "gone", "search"), series("", "billing", "checkout", "gone", "search")
+	require.Equal(t, all, defaultHALabels.Rejoin(selector, append(old, series("", "billing", "checkout", "search")...)))
+	require.Equal(t, old, defaultHALabels.Rejoin(selector, old))
 }
