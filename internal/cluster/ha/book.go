@@ -36,9 +36,12 @@ type Book struct {
 	state *State
 	now   Now
 	// These follow from the state.
-	joined map[uint64]int64 // by group, the stamp at which its newest sender joined
-	bytes  int64
-	busy   map[uint64]*Family // those with a sweep, a doubt or any parcel
+	joined  map[uint64]int64 // by group, the stamp at which its newest sender joined
+	bytes   int64
+	busy    map[uint64]*Family // those with a sweep, a doubt or any parcel
+	indexes map[*Family]*index
+
+	tab tab // of the family that is being changed
 }
 
 // Now describes the log entry that is being applied.
@@ -67,7 +70,10 @@ func (b *Book) Load(s *State) {
 	if s.Groups == nil {
 		s.Groups = map[uint64]*Group{}
 	}
-	b.state = s
+	b.state, b.indexes = s, map[*Family]*index{}
+	for _, f := range s.Families {
+		b.reindex(f)
+	}
 	b.recount()
 }
 
@@ -245,6 +251,7 @@ func (b *Book) forget() {
 		f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return old(tg.Written) })
 		if len(f.Targets) < before {
 			f.tellApart()
+			b.reindex(f)
 		}
 		for _, tg := range f.Targets {
 			tg.Census.prune(b.now.Seal)
@@ -272,40 +279,9 @@ func (b *Book) recount() {
 		}
 	}
 	for hash, f := range b.state.Families {
-		b.account(hash, f, 0)
+		b.account(hash, f)
 	}
 }
-
-// account takes in the changes to a family that had so many bytes.
-func (b *Book) account(hash uint64, f *Family, had int64) {
-	b.bytes += f.bytes() - had
-	if len(f.Released) > 0 || slices.ContainsFunc(f.Targets, func(tg *Target) bool { return tg.Doubt != 0 || len(tg.Sweeps)+len(tg.Parcels)+len(tg.Doubted) > 0 }) {
-		b.busy[hash] = f
-	} else {
-		delete(b.busy, hash)
-	}
-}
-
-// What each part of a book takes in bytes, with its copies while a checkpoint is cut.
-const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 3584, 288, 448, 576, 160, 3
-
-func (f *Family) bytes() int64 {
-	n := familyBytes + copies*len(f.Key) + bytesOf(f.Released)
-	for _, name := range f.Inner {
-		n += itemBytes/2 + copies*len(name)
-	}
-	for _, tg := range f.Targets {
-		n += targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)) + tg.Census.bytes() + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
-		n += bytesOf(tg.Parcels) + bytesOf(tg.Doubted)
-		for _, m := range tg.Members {
-			n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred)) + m.Sent.bytes()
-		}
-	}
-	return int64(n)
-}
-
-// roomy reports whether targets may grow. The last eighth of the room is kept for senders, without which nothing can be ruled.
-func (b *Book) roomy() bool { return b.bytes < b.now.Room/8*7 }
 
 // newest returns a list without its first elements, if it has more than n.
 func newest[T any](list []T, n int) []T { return slices.Delete(list, 0, max(len(list)-n, 0)) }

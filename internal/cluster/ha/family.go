@@ -18,7 +18,7 @@ import (
 // A target is also only for senders that are known to scrape the same thing. See rivals.go for the others.
 
 const (
-	// mostTargets bounds a family, since a claim is compared with each of its targets.
+	// mostTargets bounds a family, since a sweep, and a claim that fits no up, are compared with each of its targets.
 	mostTargets = 1024
 	// AlertsPrefix begins the names of the series of alerting rules.
 	AlertsPrefix = "ALERTS"
@@ -43,7 +43,7 @@ func (c *Claim) last() int64 { return c.Times[len(c.Times)-1] }
 // Unless settled, the family must first learn from the claim: see hearing.identify.
 func (h *hearing) find(f *Family, c *Claim) (tg *Target, split, settled bool) {
 	if c.Target != 0 {
-		tg = f.target(func(tg *Target) bool { return tg.Id == c.Target })
+		tg = f.withID(c.Target)
 		return tg, false, tg != nil
 	}
 	if slices.ContainsFunc(c.Varying, func(name []byte) bool { return named(f.Apart, string(name)) }) {
@@ -61,24 +61,26 @@ func (h *hearing) homes(f *Family, c *Claim) []*Target {
 	var up *Target
 	upLabels := c.Labels
 	if c.Up {
-		up = f.target(func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Labels, c.Labels) })
-	} else if up = f.nearestUp(c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
+		up = firstOf(h.withLabels(f, c.Labels), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Labels, c.Labels) })
+	} else if up = h.nearestUp(f, c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
 		upLabels = up.Labels
 	} else {
 		return h.withoutStrangers(h.homesWithoutUp(f, c))
 	}
 	// The other series of a first scrape may have come before their up.
-	return h.withoutStrangers(f.targets(func(tg *Target) bool {
-		return tg == up || !tg.HasUp && h.isOwn(tg, c) && h.fits(f, upLabels, tg.Labels, nil)
-	}))
+	homes := allOf(h.ofKind(f, false), func(tg *Target) bool { return !tg.HasUp && h.isOwn(tg, c) && h.fits(f, upLabels, tg.Labels, nil) })
+	if up != nil {
+		homes = union([]*Target{up}, homes)
+	}
+	return h.withoutStrangers(homes)
 }
 
 // homesWithoutUp is homes for a claim that fits no up. A request of one series starts no target merely by having more labels than an up.
 func (h *hearing) homesWithoutUp(f *Family, c *Claim) []*Target {
 	outer := f.outer(c.Labels)
-	homes := f.targets(func(tg *Target) bool { return !tg.HasUp && bytes.Equal(tg.Labels, outer) && h.isOwn(tg, c) })
+	homes := allOf(h.withLabels(f, outer), func(tg *Target) bool { return !tg.HasUp && bytes.Equal(tg.Labels, outer) && h.isOwn(tg, c) })
 	if len(homes) == 0 && h.report.Lone {
-		if up := f.nearestUp(c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
+		if up := h.nearestUp(f, c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
 			return []*Target{up}
 		}
 	}
@@ -101,7 +103,7 @@ func (h *hearing) isOwn(tg *Target, c *Claim) bool {
 // identify is find for a claim that is not settled. It returns nil if the claim needs a new target, and there is no room.
 func (h *hearing) identify(f *Family, c *Claim) *Target {
 	if h.roomy() {
-		f.learn(h.newInner(f, c, c.Up || slices.ContainsFunc(h.homes(f, c), (*Target).GetHasUp)))
+		h.learn(f, h.newInner(f, c, c.Up || slices.ContainsFunc(h.homes(f, c), (*Target).GetHasUp)))
 	}
 	var tg *Target
 	switch same := h.homes(f, c); {
@@ -109,25 +111,40 @@ func (h *hearing) identify(f *Family, c *Claim) *Target {
 		tg = h.merge(f, same)
 	case h.roomy() && len(f.Targets) < mostTargets:
 		h.compareSoon()
-		h.state.Serial++
-		tg = &Target{Id: h.state.Serial, Owner: h.report.Sender, Labels: f.outer(c.Labels)}
-		if c.Up && f.target(func(other *Target) bool { return other.Written > h.now.Stamp-minute }) != nil {
+		tg = &Target{Owner: h.report.Sender, Labels: f.outer(c.Labels)}
+		if c.Up && firstOf(f.Targets, func(other *Target) bool { return other.Written > h.now.Stamp-minute }) != nil {
 			tg.Strays = min(c.Times[0], h.now.Newest) + gap
 		}
-		if f.Targets = append(f.Targets, tg); len(f.Targets) > 1 {
+		h.addTarget(f, tg)
+		if len(f.Targets) > 1 {
 			f.Contested = h.now.Stamp + minute
 		}
 	default:
 		return nil
 	}
 	if c.Up && !tg.HasUp {
-		tg.gainUp(bytes.Clone(c.Labels))
-		f.tellApart()
+		h.addUp(f, tg, bytes.Clone(c.Labels))
 	}
 	if tg.HasUp && len(f.Targets) == 1 {
 		tg.Census = nil
 	}
 	return tg
+}
+
+// addUp gives a target an up that is new to its family. The other ups are marked again only if it differs from them in a new way.
+func (b *Book) addUp(f *Family, tg *Target, labels []byte) {
+	other := firstOf(b.ofKind(f, true), (*Target).GetHasUp)
+	b.indexes[f].remove(tg)
+	tg.gainUp(labels)
+	common := func(name string) bool { return !named(f.Apart, name) }
+	if other != nil && bytes.Equal(filter(labels, common), filter(other.Labels, common)) {
+		tg.Mark = f.mark(labels)
+		b.indexes[f].add(tg)
+		return
+	}
+	b.tab.touch(f.Targets...)
+	f.tellApart()
+	b.reindex(f)
 }
 
 // gainUp gives a target the up with those labels, which is then its only witness.
@@ -146,6 +163,10 @@ func (tg *Target) gainUp(labels []byte) {
 func (h *hearing) merge(f *Family, same []*Target) *Target {
 	slices.SortFunc(same, func(a, b *Target) int { return cmp.Compare(a.Id, b.Id) })
 	best := same[max(slices.IndexFunc(same, func(tg *Target) bool { return len(tg.Live) > 0 }), 0)]
+	h.tab.touch(same...)
+	for _, tg := range same {
+		h.indexes[f].remove(tg)
+	}
 	if up := slices.IndexFunc(same, (*Target).GetHasUp); up >= 0 {
 		for _, tg := range same {
 			tg.gainUp(same[up].Labels)
@@ -175,17 +196,18 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 		}
 	}
 	f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return tg != best && slices.Contains(same, tg) })
+	h.indexes[f].add(best)
 	return best
 }
 
 // nearestUp returns the eligible target whose up agrees best with some labels. With honor_labels, a series may agree with none in full.
-func (f *Family) nearestUp(labels []byte, eligible func(*Target) bool) (best *Target) {
+func (b *Book) nearestUp(f *Family, labels []byte, eligible func(*Target) bool) (best *Target) {
 	mark := f.mark(labels)
-	if tg := f.target(func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
+	if tg := firstOf(b.withMark(f, mark), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
 		return tg
 	}
 	least := 0
-	for _, tg := range f.Targets {
+	for _, tg := range b.ofKind(f, true) {
 		if !tg.HasUp || !eligible(tg) {
 			continue
 		}
@@ -215,7 +237,12 @@ func (h *hearing) newInner(f *Family, c *Claim, besideUp bool) (names [][]byte) 
 	return names
 }
 
-func (f *Family) learn(inner [][]byte) {
+func (b *Book) learn(f *Family, inner [][]byte) {
+	if len(inner) == 0 {
+		return
+	}
+	b.tab.touch(f.Targets...)
+	defer b.reindex(f)
 	f.Inner = append(f.Inner, inner...)
 	slices.SortFunc(f.Inner, bytes.Compare)
 	for _, tg := range f.Targets {
@@ -227,7 +254,7 @@ func (f *Family) learn(inner [][]byte) {
 
 // tellApart works out the labels in which the family's up series differ.
 func (f *Family) tellApart() {
-	ups := f.targets((*Target).GetHasUp)
+	ups := allOf(f.Targets, (*Target).GetHasUp)
 	var apart [][]byte // a new list, since replies share the old one
 	differ := func(key, other []byte) {
 		for name, value := range samples.KeyPairs(key) {
@@ -256,22 +283,6 @@ func (f *Family) mark(key []byte) []byte {
 
 func (f *Family) outer(key []byte) []byte {
 	return filter(key, func(name string) bool { return !named(f.Inner, name) })
-}
-
-func (f *Family) target(is func(*Target) bool) *Target {
-	if i := slices.IndexFunc(f.Targets, is); i >= 0 {
-		return f.Targets[i]
-	}
-	return nil
-}
-
-func (f *Family) targets(is func(*Target) bool) (all []*Target) {
-	for _, tg := range f.Targets {
-		if is(tg) {
-			all = append(all, tg)
-		}
-	}
-	return all
 }
 
 // named reports whether a sorted list has a name.

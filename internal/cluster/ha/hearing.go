@@ -40,16 +40,15 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	if h.sender == nil {
 		return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_NO_ROOM}, len(c.Times))}
 	}
-	hash, had := c.familyHash(), int64(0)
+	hash := c.familyHash()
 	f := h.state.Families[hash]
 	if c.Colons && !f.scrapesColons(h.report.Sender, c) {
 		return &Ruling{FromRules: true}
 	}
 	if f == nil {
 		f = &Family{Key: bytes.Clone(c.Family), Group: h.report.Group}
-	} else {
-		had = f.bytes()
 	}
+	h.openTab(hash, f)
 	home, split, settled := h.find(f, c)
 	if split {
 		return &Ruling{Split: f.Apart}
@@ -61,11 +60,13 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		return h.ruleByGroup(c)
 	}
 	h.state.Families[hash] = f
-	defer h.account(hash, f, had)
+	defer h.closeTab()
 
+	h.tab.touch(h.beside(f, home)...)
 	p := h.place(f, home, c)
 	if same := p.alike(); same != nil {
 		home = h.merge(f, []*Target{home, same})
+		h.tab.touch(h.beside(f, home)...)
 		p = h.place(f, home, c)
 	}
 	p.dropLapsedCensuses()

@@ -38,11 +38,11 @@ func (h *hearing) place(f *Family, home *Target, c *Claim) placement {
 	if len(c.Series) == 0 {
 		return p
 	}
-	p.rivals = f.targets(func(tg *Target) bool {
+	p.rivals = allOf(h.beside(f, home), func(tg *Target) bool {
 		return tg != home && !tg.isDivided() && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0])
 	})
 	if i := slices.IndexFunc(p.rivals, func(tg *Target) bool { return tg.HasUp || tg.Census.GetIncomplete() }); i >= 0 {
-		p.uncounted = cmp.Or(f.nearestUp(c.Labels, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
+		p.uncounted = cmp.Or(h.nearestUp(f, c.Labels, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
 	}
 	return p
 }
@@ -62,7 +62,7 @@ func (tg *Target) isCurrent(t int64) bool {
 
 // dropLapsedCensuses has probes speak for each rival with an up that has been without rivals, and so has stopped renewing its census.
 func (p placement) dropLapsedCensuses() {
-	if len(p.rivals) == 0 || p.family.target(func(tg *Target) bool { return !tg.HasUp && tg.isCurrent(p.now.Stamp) }) != nil {
+	if len(p.rivals) == 0 || firstOf(p.ofKind(p.family, false), func(tg *Target) bool { return !tg.HasUp && tg.isCurrent(p.now.Stamp) }) != nil {
 		return
 	}
 	for _, rival := range p.rivals {

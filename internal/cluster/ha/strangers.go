@@ -133,7 +133,7 @@ func (b *Book) count(f *Family, counts map[*Twin]*comparison) {
 // isSendersOwn reports whether a member is sending a target that another sender has never sent, and whether that has been scraping meanwhile for long enough.
 func (b *Book) isSendersOwn(f *Family, tg *Target, m *Member, other uint64) (own, lasts bool) {
 	has := func(tg *Target) bool { return tg.member(other) != nil }
-	if has(tg) || !tg.HasUp && f.target(has) != nil {
+	if has(tg) || !tg.HasUp && firstOf(f.Targets, has) != nil {
 		return false, false
 	}
 	pace, o := tg.cadence(m.Heard.Through), b.state.Senders[other]

@@ -131,25 +131,19 @@ func (h *hearing) review(tg *Target) {
 // settleDoubts sweeps the targets whose holders have stayed silent, and releases the parcels whose senders have.
 func (b *Book) settleDoubts() {
 	for hash, f := range b.busy {
-		for _, tg := range f.Targets {
+		b.openTab(hash, f)
+		for _, tg := range allOf(f.Targets, (*Target).isBusy) {
+			b.tab.touch(tg)
 			if len(tg.Parcels) > 0 && tg.ParcelsDue <= b.now.Stamp {
-				had := f.bytes()
 				b.release(f, tg)
-				b.account(hash, f, had)
 			}
-			if len(tg.Doubted) > 0 {
-				had := f.bytes()
-				b.settleDoubted(f, tg)
-				b.account(hash, f, had)
+			b.settleDoubted(f, tg)
+			if held := lastOf(tg.Live); tg.Doubt != 0 && tg.Doubt <= b.now.Stamp {
+				tg.Doubt, held.Ended = 0, held.Last+1
+				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1})
 			}
-			if tg.Doubt == 0 || tg.Doubt > b.now.Stamp {
-				continue
-			}
-			had, held := f.bytes(), lastOf(tg.Live)
-			tg.Doubt, held.Ended = 0, held.Last+1
-			b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1})
-			b.account(hash, f, had)
 		}
+		b.closeTab()
 	}
 }
 
@@ -263,12 +257,14 @@ func (b *Book) finish(o *Order) {
 	if f == nil {
 		return
 	}
-	defer b.account(o.FamilyHash, f, f.bytes())
+	b.openTab(o.FamilyHash, f)
+	defer b.closeTab()
 	if o.Parcel != nil {
 		f.Released = slices.DeleteFunc(f.Released, func(p *Parcel) bool { return p.Id == o.Parcel.Id })
 		return
 	}
-	for _, tg := range f.targets(func(tg *Target) bool { return tg.Id == o.Target }) {
+	if tg := f.withID(o.Target); tg != nil {
+		b.tab.touch(tg)
 		tg.Sweeps = slices.DeleteFunc(tg.Sweeps, func(s *Sweep) bool {
 			if s.At != o.Sweep.At {
 				return false

@@ -26,7 +26,7 @@ func (p placement) watch() {
 	if len(c.Series) == 0 || !p.isTimely(c.last()) || len(p.rivals) == 0 && !p.isWatched(home) {
 		return
 	}
-	for _, tg := range p.family.Targets {
+	for _, tg := range p.beside(p.family, home) {
 		if m := tg.member(p.report.Sender); m != nil && p.isWatched(tg) && p.overlaps(tg) {
 			p.list(m, tg.cadence(c.last()))
 		}
@@ -145,8 +145,7 @@ func (b *Book) divide(f *Family, tg *Target) {
 
 // addRivalFor starts a target without an up, in which a divided target's holder and that one's twins go on as they were.
 func (b *Book) addRivalFor(f *Family, tg *Target, holder *Member) {
-	b.state.Serial++
-	rival := &Target{Id: b.state.Serial, Owner: holder.Sender, Labels: f.outer(tg.Labels), Written: tg.Written, Migrated: true, Census: &Census{}}
+	rival := &Target{Owner: holder.Sender, Labels: f.outer(tg.Labels), Written: tg.Written, Migrated: true, Census: &Census{}}
 	for _, m := range tg.Members {
 		if !b.areStrangers(m.Sender, holder.Sender) {
 			m = proto.CloneOf(m)
@@ -168,7 +167,7 @@ func (b *Book) addRivalFor(f *Family, tg *Target, holder *Member) {
 		listings = append(listings, l)
 	}
 	rival.Census.put(listings)
-	f.Targets = append(f.Targets, rival)
+	b.addTarget(f, rival)
 }
 
 // passTo gives a target another owner. What only the last one is known to send is free for a rival, should the two prove strangers.
