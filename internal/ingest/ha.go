@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -99,6 +100,9 @@ func (s *series) joinGroup(pairs pairSet) {
 		}
 		keeps = keeps || l.replicaOf != 0 && l.replicaOf&pairs == 0
 	}
+	if pairs != first && s.version >= version.V3 { // All query nodes must give a sender one name.
+		s.nameByAll(pairs)
+	}
 	if keeps {
 		s.key, s.hash = s.key[:0], 0
 		for i := range own {
@@ -125,6 +129,17 @@ func (s *series) joinGroup(pairs pairSet) {
 	}
 }
 
+// nameByAll adds to the sender's name the other replica labels that are dropped, as when a server federates from both of a pair.
+// Series that differ only in those become one, so they must be different senders'.
+func (s *series) nameByAll(pairs pairSet) {
+	first := s.sender
+	for i := range s.labels[:s.count] {
+		if l := &s.labels[i]; l.replicaOf&pairs != 0 && l.value != first {
+			s.sender, s.senderHash = s.sender+"/"+l.value, s.senderHash+uint64(l.hash)
+		}
+	}
+}
+
 // senderOf returns 1 + the index of a series' sender, or 0 if it is in no HA group.
 func (r *request) senderOf(s *series) int32 {
 	if s.sender == "" || s.flaw != "" {
@@ -147,3 +162,11 @@ func (r *request) senderOf(s *series) int32 {
 
 // HALabels returns the labels by which this node knows HA groups.
 func (r *Router) HALabels() HALabels { return r.ha }
+
+// version returns the cluster version that this node goes by.
+func (r *Router) version() version.Cluster {
+	if r.peers == nil {
+		return version.Newest
+	}
+	return r.peers.Version().Get()
+}

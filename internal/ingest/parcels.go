@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -106,6 +107,7 @@ func (r *Router) storeParcel(order *ha.Order) error {
 		return err
 	}
 	samples.tenant, samples.needsGrants = owner, r.tenants.LimitsSeries(owner)
+	samples.onBehalf = write.ForGroup(r.version())
 	if err := r.write(samples); err != nil {
 		return err
 	}

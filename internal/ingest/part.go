@@ -103,7 +103,7 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		runtime.KeepAlive(sum)
 	}
 	for _, s := range p.samples() {
-		record := write.Record{T: s.t, F: s.f}
+		record := write.Record{T: s.t, F: s.f, Sender: r.onBehalf}
 		series := &r.series[s.series]
 		if series.sender != 0 {
 			record.Sender = r.senders[series.sender-1].id

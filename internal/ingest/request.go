@@ -60,6 +60,7 @@ type request struct {
 
 	exemplars sentExemplars
 
+	onBehalf      write.Sender                     // of the series that name no sender
 	senders       []sender                         // of HA groups
 	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
 	pieceOf       []*piece                         // for each series, if any is of an HA group

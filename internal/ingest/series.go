@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -29,15 +30,16 @@ var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in 
 // Consecutive series mostly come from one scrape, and differ in few labels. So the labels of the
 // series before are kept, and only a label that differs is checked and hashed.
 type series struct {
-	ha     HALabels
-	owner  string  // the value of tenant.StoredLabel that each series gets, if any
-	ruler  bool    // the request is this node's ruler's
-	labels []label // the first count are this series'
-	count  int
-	sorted int // so many labels are known to have ascending names
-	size   int
-	taken  int    // of size, by the first count labels
-	flaw   string // why the series is refused, if it is
+	ha      HALabels
+	version version.Cluster
+	owner   string  // the value of tenant.StoredLabel that each series gets, if any
+	ruler   bool    // the request is this node's ruler's
+	labels  []label // the first count are this series'
+	count   int
+	sorted  int // so many labels are known to have ascending names
+	size    int
+	taken   int    // of size, by the first count labels
+	flaw    string // why the series is refused, if it is
 
 	// Set by finish.
 	metric string

@@ -20,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -27,10 +28,13 @@ import (
 )
 
 var haStories = flag.Uint64("ha.stories", 1, "how many stories of each kind HA groups are held to")
+var haVersion = flag.Uint("ha.version", uint(version.Newest), "the cluster version whose rules the stories without stores are told to")
 
 // A quickStage has the real claims and the real book, but no stores. It also keeps a follower's book, which often restarts.
 type quickStage struct {
 	t              *testing.T
+	version        version.Cluster
+	owner          string // the tenant of the next request
 	clock, room    int64
 	memory         int64 // for one request
 	book, follower ha.Book
@@ -43,7 +47,7 @@ type quickStage struct {
 }
 
 func newQuickStage(t *testing.T) *quickStage {
-	s := &quickStage{t: t, clock: 1_700_000_000_000, room: 1 << 30, nameOf: nameOf, series: map[string]labels.Labels{}, samples: map[string]history{}}
+	s := &quickStage{t: t, version: version.Cluster(*haVersion), clock: 1_700_000_000_000, room: 1 << 30, nameOf: nameOf, series: map[string]labels.Labels{}, samples: map[string]history{}}
 	s.names, s.memory = map[samples.Digest]string{}, 1<<30
 	s.book.Load(nil)
 	s.follower.Load(nil)
@@ -51,12 +55,16 @@ func newQuickStage(t *testing.T) *quickStage {
 	return s
 }
 
+func (s *quickStage) blankSeries() series {
+	return series{ha: defaultHALabels, owner: s.owner, version: s.version}
+}
+
 func (s *quickStage) now() int64 { return s.clock }
 
 func (s *quickStage) commit(request *ha.Request) (reply *ha.Reply) {
 	request.News, s.news = s.news, nil
 	for _, b := range []*ha.Book{&s.follower, &s.book} {
-		b.Advance(ha.Now{Stamp: s.clock, Seal: s.clock - 120*minute, Newest: s.clock + 10*minute, Room: s.room})
+		b.Advance(ha.Now{Version: s.version, Stamp: s.clock, Seal: s.clock - 120*minute, Newest: s.clock + 10*minute, Room: s.room})
 		reply, _ = b.Apply(request)
 	}
 	return reply
@@ -109,7 +117,7 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", s.memory).Open())
 	defer r.release()
 	d := &decoder{out: r}
-	d.series.ha = defaultHALabels
+	d.series = s.blankSeries()
 	require.NoError(s.t, r.fill(func() error { return d.version1(message) }))
 	require.NoError(s.t, r.settle(func(_ owner, _ string, request proto.Message) (*ha.Reply, error) {
 		if probe, ok := request.(*ha.Probe); ok {

@@ -15,6 +15,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // Durations are in milliseconds.
@@ -46,6 +48,7 @@ type Book struct {
 
 // Now describes the log entry that is being applied.
 type Now struct {
+	Version  version.Cluster
 	Stamp    int64
 	Writable int64 // every shard took writes through this stamp; 0 if unknown
 	Oldest   int64 // earlier samples are outside retention
@@ -91,6 +94,9 @@ func (b *Book) Bytes() int64 {
 func (b *Book) Advance(now Now) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if now.Version >= version.V3 && b.asV2() {
+		b.reachV3()
+	}
 	last := b.state.Stamp
 	b.now, b.state.Stamp = now, now.Stamp
 	if last != 0 && last < now.Stamp-outageAfter || now.Writable != 0 && now.Writable < now.Stamp-outageAfter {
@@ -123,7 +129,8 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
-			h := hearing{Book: b, report: report, sender: b.admit(report), backfill: backfill, tally: &tally, reply: reply}
+			sender := b.admit(report)
+			h := hearing{group: b.in(report.Group), report: report, sender: sender, backfill: backfill, tally: &tally, reply: reply}
 			h.learnPartial()
 			for _, claim := range report.Claims {
 				rulings = append(rulings, h.rule(claim))
@@ -148,7 +155,8 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 	}
 	reply = &Reply{SweepsPending: len(b.busy) > 0}
 	for _, report := range request.Reports {
-		h := hearing{Book: b, report: report, sender: b.state.Senders[report.Sender]}
+		g := b.in(report.Group)
+		h := hearing{group: g, report: report, sender: g.senders[report.Sender]}
 		heard := &Report{Sender: report.Sender, Group: report.Group, Partial: h.newPartial()}
 		for _, claim := range report.Claims {
 			ruling, note := h.lookUp(claim)
@@ -245,7 +253,9 @@ func (r *Request) Valid() bool {
 // forget drops the targets and senders that have long been silent. Nothing that they ruled on can still be written.
 func (b *Book) forget() {
 	old := func(stamp int64) bool { return stamp+forgetAfter < b.now.Seal }
-	maps.DeleteFunc(b.state.Senders, func(_ uint64, s *Sender) bool { return old(s.Advanced) })
+	for g := range b.groups() {
+		maps.DeleteFunc(g.senders, func(_ uint64, s *Sender) bool { return old(s.Advanced) })
+	}
 	maps.DeleteFunc(b.state.Families, func(_ uint64, f *Family) bool {
 		before := len(f.Targets)
 		f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return old(tg.Written) })
@@ -266,10 +276,13 @@ func (b *Book) forget() {
 }
 
 func (b *Book) recount() {
-	b.bytes, b.busy = senderBytes*int64(len(b.state.Senders)), map[uint64]*Family{}
+	b.bytes, b.busy = 0, map[uint64]*Family{}
 	b.joined = map[uint64]int64{}
-	for _, s := range b.state.Senders {
-		b.joined[s.Group] = max(b.joined[s.Group], s.Joined)
+	for g := range b.groups() {
+		for _, s := range g.senders {
+			b.bytes += senderBytes
+			b.joined[s.Group] = max(b.joined[s.Group], s.Joined)
+		}
 	}
 	for hash, g := range b.state.Groups {
 		if _, hasSenders := b.joined[hash]; hasSenders {

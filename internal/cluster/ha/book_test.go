@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -33,7 +34,7 @@ func newBook() *Book {
 func (b *Book) moveTo(stamp int64) {
 	for now := cmp.Or(b.state.Stamp, stamp-1); now < stamp; {
 		now = min(now+5*second, stamp)
-		b.Advance(Now{Stamp: now, Seal: now - 2400*minute, Newest: now + 10*minute, Room: 1 << 40})
+		b.Advance(Now{Version: version.Newest, Stamp: now, Seal: now - 2400*minute, Newest: now + 10*minute, Room: 1 << 40})
 	}
 }
 

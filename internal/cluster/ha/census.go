@@ -95,6 +95,8 @@ func (c *Census) prune(seal int64) {
 		if l.until >= before {
 			c.set(n, l)
 			n++
+		} else {
+			delete(c.TakenOver, l.hash)
 		}
 	}
 	c.resize(n)
@@ -128,5 +130,5 @@ func (c *Census) bytes() int {
 	if c == nil {
 		return 0
 	}
-	return 2*itemBytes + listingBytes*len(c.Hashes)
+	return 2*itemBytes + listingBytes*(len(c.Hashes)+len(c.TakenOver))
 }

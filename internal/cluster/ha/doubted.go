@@ -108,18 +108,18 @@ func (p placement) keepInDoubt(series []uint64, verdicts []Verdict) {
 }
 
 // settleDoubted releases or forgets those of a target's doubted parcels whose fate is clear.
-func (b *Book) settleDoubted(f *Family, tg *Target) {
+func (g group) settleDoubted(f *Family, tg *Target) {
 	tg.Doubted = slices.DeleteFunc(tg.Doubted, func(parcel *Parcel) bool {
-		s := b.state.Senders[parcel.Sender]
+		s := g.senders[parcel.Sender]
 		parcel.Series = f.notOthers(parcel.Series, tg, parcel.Sender, parcel.Times[0])
-		if len(parcel.Series) == 0 || s == nil || b.now.Stamp > parcel.Arrived+doubtLasts || parcel.last() <= b.now.Seal {
+		if len(parcel.Series) == 0 || s == nil || g.now.Stamp > parcel.Arrived+doubtLasts || parcel.last() <= g.now.Seal {
 			return true
 		}
-		if tg.fillsWait(parcel) || b.isStrangers(tg, parcel) {
+		if tg.fillsWait(parcel) || g.isStrangers(tg, parcel) {
 			f.Released = append(f.Released, parcel)
 			return true
 		}
-		return tg.firstTurn() != nil && !b.isWatched(tg) && !slices.ContainsFunc(s.Twins, b.mayBeStranger)
+		return tg.firstTurn() != nil && !g.isWatched(tg) && !slices.ContainsFunc(s.Twins, g.mayBeStranger)
 	})
 }
 
@@ -138,18 +138,18 @@ func (tg *Target) fillsWait(parcel *Parcel) bool {
 }
 
 // isStrangers reports whether a doubted parcel was kept out by a stranger, and no twin of its sender will store the same.
-func (b *Book) isStrangers(tg *Target, parcel *Parcel) bool {
-	h, t := hearing{Book: b, sender: b.state.Senders[parcel.Sender]}, parcel.Times[0]
+func (g group) isStrangers(tg *Target, parcel *Parcel) bool {
+	h, t := hearing{group: g, sender: g.senders[parcel.Sender]}, parcel.Times[0]
 	switch {
-	case !slices.ContainsFunc(h.sender.Twins, b.isStranger) || b.expectsSenior(h.sender, t, math.MaxInt64):
+	case !slices.ContainsFunc(h.sender.Twins, g.isStranger) || g.expectsSenior(h.sender, t, math.MaxInt64):
 		return false
 	case len(tg.Members) == 1:
 		return true
 	case h.strangerIn(tg, t) == 0:
 		return false
 	}
-	if before, _ := around(tg.Live, t); before.rivals(parcel.Sender) && !b.areStrangers(parcel.Sender, before.Sender) {
+	if before, _ := around(tg.Live, t); before.rivals(parcel.Sender) && !g.areStrangers(parcel.Sender, before.Sender) {
 		return false
 	}
-	return tg.isDivided() || !tg.HasUp && b.areStrangers(parcel.Sender, h.strangerIn(tg, t))
+	return tg.isDivided() || !tg.HasUp && g.areStrangers(parcel.Sender, h.strangerIn(tg, t))
 }

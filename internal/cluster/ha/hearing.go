@@ -18,7 +18,7 @@ const (
 
 // A hearing rules on the claims of one report.
 type hearing struct {
-	*Book
+	group
 	report   *Report
 	sender   *Sender // nil if there is no room for it
 	backfill bool
@@ -166,7 +166,7 @@ func (h *hearing) relate(s scrape) {
 			until = min(m.Heard.Through, other.Heard.Through) + twinsLast + s.interval
 		}
 		h.sender.addTwin(other.Sender, until, tg.HasUp)
-		h.state.Senders[other.Sender].addTwin(m.Sender, until, tg.HasUp)
+		h.senders[other.Sender].addTwin(m.Sender, until, tg.HasUp)
 	}
 }
 

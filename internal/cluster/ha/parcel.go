@@ -92,12 +92,12 @@ func (p *Parcel) last() int64 { return p.Times[len(p.Times)-1] }
 
 // release has a target's parcels stored, but for those of standbys. Their series are the target's from now on, unless another has started them meanwhile.
 // Those of a sender that may yet prove a stranger go on waiting.
-func (b *Book) release(f *Family, tg *Target) {
+func (g group) release(f *Family, tg *Target) {
 	var waiting []*Parcel
 	for _, parcel := range tg.Parcels {
-		h := hearing{Book: b, sender: b.state.Senders[parcel.Sender]}
+		h := hearing{group: g, sender: g.senders[parcel.Sender]}
 		if h.kinship(parcel.Rival, parcel.Times[0]) == sharesUp {
-			if b.mayBeStranger(h.sender.twin(parcel.Rival)) && b.now.Stamp < parcel.Arrived+doubtLasts {
+			if g.mayBeStranger(h.sender.twin(parcel.Rival)) && g.now.Stamp < parcel.Arrived+doubtLasts {
 				waiting = append(waiting, parcel)
 			}
 			continue

@@ -128,16 +128,43 @@ func (p placement) taken() (spans map[uint64]*Span) {
 			if through < first {
 				continue
 			}
+			from := held.From
 			if own := p.home.Census.find(hash); own.stored && own.since <= first && own.until >= last {
-				continue
+				since, yields := p.yieldsTo(rival, hash)
+				if !yields {
+					continue
+				}
+				from = max(from, since-gap)
 			}
 			if spans == nil {
 				spans = map[uint64]*Span{}
 			}
-			spans[hash] = &Span{From: held.From, Through: max(through, spans[hash].GetThrough())}
+			spans[hash] = &Span{From: from, Through: max(through, spans[hash].GetThrough())}
 		}
 	}
 	return spans
+}
+
+// yieldsTo reports whether the home gives up a series that a rival stores too, and from when. A backlog can renew the home's listing
+// after the rival has taken the series over. So the last to have taken it over keeps it, or else the older target.
+func (p placement) yieldsTo(rival *Target, hash uint64) (since int64, yields bool) {
+	if p.asV2() || !rival.Census.find(hash).stored {
+		return 0, false
+	}
+	since = rival.Census.TakenOver[hash]
+	return since, cmp.Or(cmp.Compare(since, p.home.Census.TakenOver[hash]), cmp.Compare(p.home.Id, rival.Id)) > 0
+}
+
+// takeOver notes that the home begins to store a series after some times, if a rival has stored it.
+func (p placement) takeOver(hash uint64, taken *Span) {
+	if p.asV2() || !p.isCounted(hash) {
+		return
+	}
+	census, times := p.home.Census, p.claim.Times
+	if census.TakenOver == nil {
+		census.TakenOver = map[uint64]int64{}
+	}
+	census.TakenOver[hash] = times[slices.IndexFunc(times, func(t int64) bool { return !taken.Has(t) })]
 }
 
 // tenure returns the span from a rival's first turn until another sender could take over.
@@ -202,7 +229,7 @@ func (p placement) isUnsure(m *Member) bool {
 		if rival.HasUp && now < m.Joined+comebackWait {
 			return true
 		}
-		return now < next && p.isWriting(p.state.Senders[rival.Owner]) && p.kinship(rival.Owner, t) == unproven && p.shares(rival)
+		return now < next && p.isWriting(p.senders[rival.Owner]) && p.kinship(rival.Owner, t) == unproven && p.shares(rival)
 	})
 }
 
@@ -284,6 +311,9 @@ func (p placement) record(kept bool) {
 			if !l.listed || l.until < c.Times[0] {
 				l = listing{hash: hash, since: last}
 			}
+			if kept && !l.stored && !taken[hash].Has(last) {
+				p.takeOver(hash, taken[hash])
+			}
 			l.stored = (kept || l.stored) && !taken[hash].Has(last)
 			if end, ends := c.Ended[hash]; ends {
 				l.until = end
@@ -309,7 +339,7 @@ func (p placement) part() {
 		for _, m := range rival.Members {
 			if !m.Guest && m.Sender != p.report.Sender {
 				p.sender.addTwin(m.Sender, 0, false).ApartUntil = t + pace.patience()
-				p.state.Senders[m.Sender].addTwin(p.report.Sender, 0, false).ApartUntil = t + pace.patience()
+				p.senders[m.Sender].addTwin(p.report.Sender, 0, false).ApartUntil = t + pace.patience()
 			}
 		}
 	}

@@ -18,12 +18,16 @@ const (
 
 // admit returns a report's sender, or nil if it is new and there is no room for it.
 func (b *Book) admit(report *Report) *Sender {
-	s := b.state.Senders[report.Sender]
+	s := b.in(report.Group).senders[report.Sender]
+	if veteran := b.state.Senders[report.Sender]; s == nil && veteran != nil {
+		b.adopt(report.Group, report.Sender)
+		s = veteran
+	}
 	if s == nil {
 		if b.bytes+senderBytes > b.now.Room {
 			return nil
 		}
-		s = b.addSender(report.Sender, b.now.Stamp)
+		s = b.found(report.Group).addSender(report.Sender, b.now.Stamp)
 		s.Joined, s.JoinedSecond = b.now.Stamp, b.joined[report.Group] > b.now.Stamp-Lookback
 		s.RoundEnds = s.Joined + usualInterval + introduction
 		s.Group, b.joined[report.Group] = report.Group, max(b.joined[report.Group], s.Joined)
@@ -34,11 +38,11 @@ func (b *Book) admit(report *Report) *Sender {
 	return s
 }
 
-func (b *Book) addSender(id uint64, stamp int64) *Sender {
-	b.state.Serial++
-	s := &Sender{Rank: b.state.Serial, Advanced: stamp}
-	b.state.Senders[id] = s
-	b.bytes += senderBytes
+func (g group) addSender(id uint64, stamp int64) *Sender {
+	g.state.Serial++
+	s := &Sender{Rank: g.state.Serial, Advanced: stamp}
+	g.senders[id] = s
+	g.bytes += senderBytes
 	return s
 }
 
@@ -76,7 +80,7 @@ func (h *hearing) isIntroducing(t int64) bool {
 	if !s.JoinedSecond || now >= s.Joined+usualInterval+introduction {
 		return false
 	}
-	for id, other := range h.state.Senders {
+	for id, other := range h.senders {
 		if other.Group == s.Group && other.Rank < s.Rank && now < other.RoundEnds && h.isWriting(other) && !h.expects(s, s.twin(id), t) {
 			return true
 		}
@@ -111,11 +115,11 @@ func (s *Sender) addTwin(other uint64, until int64, byUp bool) *Twin {
 
 // expects reports whether a sender's twin, which may be nil, is expected to find the same new targets at t. Two senders that both send
 // up series must have shared one. The shards of one Prometheus have different targets, but share the results of some rules.
-func (b *Book) expects(s *Sender, twin *Twin, t int64) bool {
-	if twin == nil || t > twin.Until || b.isSureStranger(twin) {
+func (g group) expects(s *Sender, twin *Twin, t int64) bool {
+	if twin == nil || t > twin.Until || g.isSureStranger(twin) {
 		return false
 	}
-	return t <= twin.UpUntil || t > twin.ApartUntil && (s.LastUp == 0 || b.state.Senders[twin.Sender].GetLastUp() == 0)
+	return t <= twin.UpUntil || t > twin.ApartUntil && (s.LastUp == 0 || g.senders[twin.Sender].GetLastUp() == 0)
 }
 
 // A kinship is what is known of whether two senders scrape the same targets.
@@ -129,7 +133,7 @@ const (
 
 func (h *hearing) kinship(other uint64, t int64) kinship {
 	twin := h.sender.twin(other)
-	bothUp := min(h.sender.GetLastUp(), h.state.Senders[other].GetLastUp())
+	bothUp := min(h.sender.GetLastUp(), h.senders[other].GetLastUp())
 	switch until := twin.GetUpUntil(); {
 	case h.mayBeSmallPair(twin):
 		return sharesUp
@@ -144,16 +148,16 @@ func (h *hearing) kinship(other uint64, t int64) kinship {
 }
 
 // outranks reports whether one sender is preferred to another.
-func (b *Book) outranks(sender, other uint64) bool {
-	s, o := b.state.Senders[sender], b.state.Senders[other]
+func (g group) outranks(sender, other uint64) bool {
+	s, o := g.senders[sender], g.senders[other]
 	return s != nil && (o == nil || s.Rank < o.Rank)
 }
 
 // expectsSenior reports whether a sender has a preferred twin that was scraping at t, and has delivered nothing past by.
-func (b *Book) expectsSenior(s *Sender, t, by int64) bool {
+func (g group) expectsSenior(s *Sender, t, by int64) bool {
 	return slices.ContainsFunc(s.Twins, func(twin *Twin) bool {
-		other := b.state.Senders[twin.Sender]
-		if other == nil || other.Rank > s.Rank || !b.expects(s, twin, t) {
+		other := g.senders[twin.Sender]
+		if other == nil || other.Rank > s.Rank || !g.expects(s, twin, t) {
 			return false
 		}
 		return other.Newest <= by && covers(other.Presence, t, gap)
@@ -191,7 +195,7 @@ func (b *Book) Inherit(stamp int64, veterans []Veteran) {
 	defer b.mu.Unlock()
 	b.state.Upgraded, b.state.Stamp = stamp, stamp
 	for _, v := range veterans {
-		s := b.addSender(v.Sender, stamp)
+		s := group{b, b.state.Senders}.addSender(v.Sender, stamp)
 		s.Inherited, s.Newest, s.Incumbent = v.Newest, v.Newest, v.Incumbent
 		s.Presence = []*Span{{From: v.Newest - forgetAfter, Through: v.Newest + Lookback}}
 		for _, twin := range v.Twins {

@@ -44,7 +44,7 @@ func (h *hearing) learnPartial() {
 	if len(names) == 0 || h.sender.Group != h.report.Group {
 		return
 	}
-	g := &Group{Inner: slices.Clone(old.GetInner())}
+	g := &Group{Inner: slices.Clone(old.GetInner()), Senders: old.GetSenders()}
 	for _, name := range names {
 		g.Inner = append(g.Inner, xxhash.Sum64(name))
 	}

@@ -25,13 +25,14 @@ const (
 // Times are samples' timestamps, unless they are called stamps, which are readings of the shard's clock.
 type State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Senders       map[uint64]*Sender     `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Senders       map[uint64]*Sender     `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`   // of all groups in cluster version 2; later only those whose group is unknown
 	Families      map[uint64]*Family     `protobuf:"bytes,2,rep,name=families,proto3" json:"families,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by a hash of the key
 	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                                                                // the last number given out as a sender's rank, or a target's or a parcel's id
 	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                                                  // of the last log entry
 	Outage        int64                  `protobuf:"varint,5,opt,name=outage,proto3" json:"outage,omitempty"`                                                                                // the last stamp at which the cluster took no writes, or had only just resumed
 	Upgraded      int64                  `protobuf:"varint,6,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                                                                            // the stamp of the last log entry of cluster version 1, if there was one
 	Groups        map[uint64]*Group      `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // see Report.group
+	Version       uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                                                              // the cluster version whose rules are in force, or 0 before version 3
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,9 +116,17 @@ func (x *State) GetGroups() map[uint64]*Group {
 	return nil
 }
 
+func (x *State) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inner         []uint64               `protobuf:"fixed64,1,rep,packed,name=inner,proto3" json:"inner,omitempty"` // hashes of the names that have been in a Report.partial, sorted
+	Inner         []uint64               `protobuf:"fixed64,1,rep,packed,name=inner,proto3" json:"inner,omitempty"`                                                                        // hashes of the names that have been in a Report.partial, sorted
+	Senders       map[uint64]*Sender     `protobuf:"bytes,2,rep,name=senders,proto3" json:"senders,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // from cluster version 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +164,13 @@ func (*Group) Descriptor() ([]byte, []int) {
 func (x *Group) GetInner() []uint64 {
 	if x != nil {
 		return x.Inner
+	}
+	return nil
+}
+
+func (x *Group) GetSenders() map[uint64]*Sender {
+	if x != nil {
+		return x.Senders
 	}
 	return nil
 }
@@ -703,11 +719,12 @@ func (x *Target) GetDividedBy() uint64 {
 // A Census lists a target's series. Each list has one element for each series.
 type Census struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"` // sorted
-	Since         []int64                `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`    // when the series last began
-	Until         []int64                `protobuf:"varint,3,rep,packed,name=until,proto3" json:"until,omitempty"`    // when it ended, or else a time after its next sample
-	Stored        []bool                 `protobuf:"varint,4,rep,packed,name=stored,proto3" json:"stored,omitempty"`  // it is stored by this target's turns, and not by a rival's
-	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // there was no room for some series
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`                                                                                            // sorted
+	Since         []int64                `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`                                                                                               // when the series last began
+	Until         []int64                `protobuf:"varint,3,rep,packed,name=until,proto3" json:"until,omitempty"`                                                                                               // when it ended, or else a time after its next sample
+	Stored        []bool                 `protobuf:"varint,4,rep,packed,name=stored,proto3" json:"stored,omitempty"`                                                                                             // it is stored by this target's turns, and not by a rival's
+	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                                            // there was no room for some series
+	TakenOver     map[uint64]int64       `protobuf:"bytes,6,rep,name=taken_over,json=takenOver,proto3" json:"taken_over,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by hash, when the target began to store a series that a rival had stored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +792,13 @@ func (x *Census) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Census) GetTakenOver() map[uint64]int64 {
+	if x != nil {
+		return x.TakenOver
+	}
+	return nil
 }
 
 // A Member is a sender as one target knows it.
@@ -1198,7 +1222,7 @@ var File_internal_cluster_ha_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\x80\x04\n" +
+	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\x9a\x04\n" +
 	"\x05State\x127\n" +
 	"\asenders\x18\x01 \x03(\v2\x1d.fanout.ha.State.SendersEntryR\asenders\x12:\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x1e.fanout.ha.State.FamiliesEntryR\bfamilies\x12\x16\n" +
@@ -1206,7 +1230,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x16\n" +
 	"\x06outage\x18\x05 \x01(\x03R\x06outage\x12\x1a\n" +
 	"\bupgraded\x18\x06 \x01(\x03R\bupgraded\x124\n" +
-	"\x06groups\x18\a \x03(\v2\x1c.fanout.ha.State.GroupsEntryR\x06groups\x1aM\n" +
+	"\x06groups\x18\a \x03(\v2\x1c.fanout.ha.State.GroupsEntryR\x06groups\x12\x18\n" +
+	"\aversion\x18\b \x01(\rR\aversion\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\x1aN\n" +
@@ -1215,9 +1240,13 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.FamilyR\x05value:\x028\x01\x1aK\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.fanout.ha.GroupR\x05value:\x028\x01\"\x1d\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fanout.ha.GroupR\x05value:\x028\x01\"\xa5\x01\n" +
 	"\x05Group\x12\x14\n" +
-	"\x05inner\x18\x01 \x03(\x06R\x05inner\"\x87\x03\n" +
+	"\x05inner\x18\x01 \x03(\x06R\x05inner\x127\n" +
+	"\asenders\x18\x02 \x03(\v2\x1d.fanout.ha.Group.SendersEntryR\asenders\x1aM\n" +
+	"\fSendersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\x87\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -1279,7 +1308,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\v2\x11.fanout.ha.ParcelR\adoubted\x12#\n" +
 	"\rwatched_until\x18\x13 \x01(\x03R\fwatchedUntil\x12\x1d\n" +
 	"\n" +
-	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"\x84\x01\n" +
+	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"\x83\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
@@ -1287,7 +1316,12 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06stored\x18\x04 \x03(\bR\x06stored\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete\"\xc1\x03\n" +
+	"incomplete\x12?\n" +
+	"\n" +
+	"taken_over\x18\x06 \x03(\v2 .fanout.ha.Census.TakenOverEntryR\ttakenOver\x1a<\n" +
+	"\x0eTakenOverEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x03\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1337,7 +1371,7 @@ func file_internal_cluster_ha_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_state_proto_rawDescData
 }
 
-var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*State)(nil),   // 0: fanout.ha.State
 	(*Group)(nil),   // 1: fanout.ha.Group
@@ -1354,39 +1388,44 @@ var file_internal_cluster_ha_state_proto_goTypes = []any{
 	nil,             // 12: fanout.ha.State.SendersEntry
 	nil,             // 13: fanout.ha.State.FamiliesEntry
 	nil,             // 14: fanout.ha.State.GroupsEntry
-	(*Span)(nil),    // 15: fanout.ha.Span
-	(*Parcel)(nil),  // 16: fanout.ha.Parcel
-	(*Sweep)(nil),   // 17: fanout.ha.Sweep
+	nil,             // 15: fanout.ha.Group.SendersEntry
+	nil,             // 16: fanout.ha.Census.TakenOverEntry
+	(*Span)(nil),    // 17: fanout.ha.Span
+	(*Parcel)(nil),  // 18: fanout.ha.Parcel
+	(*Sweep)(nil),   // 19: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	12, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
 	13, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
 	14, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
-	15, // 3: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
-	3,  // 4: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
-	5,  // 5: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	16, // 6: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
-	7,  // 7: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	6,  // 8: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	11, // 9: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	11, // 10: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	17, // 11: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	16, // 12: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	16, // 13: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
-	8,  // 14: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	8,  // 15: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	10, // 16: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	15, // 17: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	9,  // 18: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	6,  // 19: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	2,  // 20: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 21: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 22: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
+	17, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
+	3,  // 5: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
+	5,  // 6: fanout.ha.Family.targets:type_name -> fanout.ha.Target
+	18, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	7,  // 8: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	6,  // 9: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	11, // 10: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	11, // 11: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	19, // 12: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	18, // 13: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	18, // 14: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	16, // 15: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
+	8,  // 16: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	8,  // 17: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	10, // 18: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	17, // 19: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	9,  // 20: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	6,  // 21: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	2,  // 22: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 23: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 24: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 25: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }
@@ -1401,7 +1440,7 @@ func file_internal_cluster_ha_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_state_proto_rawDesc), len(file_internal_cluster_ha_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,7 +26,7 @@ func (h *hearing) meet(tg *Target) {
 		if _, sentUp := tg.lastUp(other); !sentUp {
 			continue
 		}
-		for _, twin := range []*Twin{h.sender.addTwin(other.Sender, 0, false), h.state.Senders[other.Sender].addTwin(h.report.Sender, 0, false)} {
+		for _, twin := range []*Twin{h.sender.addTwin(other.Sender, 0, false), h.senders[other.Sender].addTwin(h.report.Sender, 0, false)} {
 			if twin.CommonUps++; twin.UpUntil == 0 {
 				twin.DoubtedUntil = h.now.Stamp + firstDoubt
 			}
@@ -53,8 +53,8 @@ func (b *Book) mayBeSmallPair(t *Twin) bool {
 
 func (b *Book) isSureStranger(t *Twin) bool { return b.isStranger(t) && !b.mayBeSmallPair(t) }
 
-func (b *Book) areStrangers(sender, other uint64) bool {
-	return b.isSureStranger(b.state.Senders[sender].twin(other))
+func (g group) areStrangers(sender, other uint64) bool {
+	return g.isSureStranger(g.senders[sender].twin(other))
 }
 
 // mayBeStranger reports whether a twin, which may be nil, is a stranger or may soon prove one.
@@ -72,12 +72,14 @@ type comparison struct {
 // compare finds the strangers among the senders that are due, or else among all.
 func (b *Book) compare(all bool) {
 	counts, groups := map[*Twin]*comparison{}, map[uint64]bool{}
-	for id, s := range b.state.Senders {
-		for _, twin := range s.Twins {
-			due := twin.sharesFewUps() && !b.isStranger(twin) && b.now.Stamp < max(twin.DoubtedUntil, twin.ComparedUntil)+minute
-			if due || all && twin.UpUntil != 0 {
-				groups[s.Group] = true
-				counts[twin], counts[b.state.Senders[twin.Sender].twin(id)] = &comparison{}, &comparison{}
+	for g := range b.groups() {
+		for id, s := range g.senders {
+			for _, twin := range s.Twins {
+				due := twin.sharesFewUps() && !b.isStranger(twin) && b.now.Stamp < max(twin.DoubtedUntil, twin.ComparedUntil)+minute
+				if due || all && twin.UpUntil != 0 {
+					groups[s.Group] = true
+					counts[twin], counts[g.senders[twin.Sender].twin(id)] = &comparison{}, &comparison{}
+				}
 			}
 		}
 	}
@@ -86,23 +88,25 @@ func (b *Book) compare(all bool) {
 	}
 	for _, f := range b.state.Families {
 		if groups[f.Group] {
-			b.count(f, counts)
+			b.in(f.Group).count(f, counts)
 		}
 	}
-	for id, s := range b.state.Senders {
-		for _, twin := range s.Twins {
-			if own, other := counts[twin], counts[b.state.Senders[twin.Sender].twin(id)]; own != nil && other != nil {
-				b.conclude(twin, own, other)
+	for g := range b.groups() {
+		for id, s := range g.senders {
+			for _, twin := range s.Twins {
+				if own, other := counts[twin], counts[g.senders[twin.Sender].twin(id)]; own != nil && other != nil {
+					b.conclude(twin, own, other)
+				}
 			}
 		}
 	}
 }
 
 // count adds a family's targets to the comparisons of their senders with those senders' twins.
-func (b *Book) count(f *Family, counts map[*Twin]*comparison) {
+func (g group) count(f *Family, counts map[*Twin]*comparison) {
 	for _, tg := range f.Targets {
 		for _, m := range tg.Members {
-			s := b.state.Senders[m.Sender]
+			s := g.senders[m.Sender]
 			if s == nil || m.Heard.Through < s.Newest-Lookback {
 				continue
 			}
@@ -115,7 +119,7 @@ func (b *Book) count(f *Family, counts map[*Twin]*comparison) {
 				if other != nil && tg.HasUp {
 					n.commonUps++
 				}
-				own, lasts := b.isSendersOwn(f, tg, m, twin.Sender)
+				own, lasts := g.isSendersOwn(f, tg, m, twin.Sender)
 				if other != nil {
 					own, lasts = tg.isTwoTargets(m, other)
 				}
@@ -131,13 +135,13 @@ func (b *Book) count(f *Family, counts map[*Twin]*comparison) {
 }
 
 // isSendersOwn reports whether a member is sending a target that another sender has never sent, and whether that has been scraping meanwhile for long enough.
-func (b *Book) isSendersOwn(f *Family, tg *Target, m *Member, other uint64) (own, lasts bool) {
+func (g group) isSendersOwn(f *Family, tg *Target, m *Member, other uint64) (own, lasts bool) {
 	has := func(tg *Target) bool { return tg.member(other) != nil }
 	if has(tg) || !tg.HasUp && firstOf(f.Targets, has) != nil {
 		return false, false
 	}
-	pace, o := tg.cadence(m.Heard.Through), b.state.Senders[other]
-	if m.Heard.Through < b.state.Senders[m.Sender].Newest-longestWait(pace.interval) {
+	pace, o := tg.cadence(m.Heard.Through), g.senders[other]
+	if m.Heard.Through < g.senders[m.Sender].Newest-longestWait(pace.interval) {
 		return false, false
 	}
 	return true, !m.Heard.isYoung(m.Heard.Through, pace) && slices.ContainsFunc(o.GetPresence(), func(s *Span) bool {

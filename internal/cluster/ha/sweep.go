@@ -118,7 +118,7 @@ func (h *hearing) review(tg *Target) {
 	c := tg.cadence(held.Last)
 	saysGone := func(m *Member) bool { return m.Heard.Through > max(m.Alive.Through, held.Last-c.reach()) }
 	switch own := tg.member(h.report.Sender); {
-	case !slices.ContainsFunc(tg.Members, saysGone):
+	case !slices.ContainsFunc(tg.Members, saysGone), !h.asV2() && tg.hasEndedItself(held):
 		tg.Doubt = 0
 	case tg.Doubt == 0 || own.Alive.Through == own.Heard.Through:
 		tg.Doubt = h.now.Stamp + c.patience()
@@ -128,6 +128,16 @@ func (h *hearing) review(tg *Target) {
 	}
 }
 
+// hasEndedItself reports whether the sender of the last live turn has had a later scrape, and none dropped. Its own stale markers are stored then.
+func (tg *Target) hasEndedItself(held *Turn) bool {
+	m := tg.member(held.Sender)
+	if m.GetHeard().GetThrough() <= held.Last || slices.ContainsFunc(m.Barred, func(s *Span) bool { return s.Through > held.Last }) {
+		return false
+	}
+	next := slices.IndexFunc(tg.Failed, func(u *Turn) bool { return u.Last > held.Last })
+	return next < 0 || tg.Failed[next].Sender == held.Sender
+}
+
 // settleDoubts sweeps the targets whose holders have stayed silent, and releases the parcels whose senders have.
 func (b *Book) settleDoubts() {
 	for hash, f := range b.busy {
@@ -135,9 +145,9 @@ func (b *Book) settleDoubts() {
 		for _, tg := range allOf(f.Targets, (*Target).isBusy) {
 			b.tab.touch(tg)
 			if len(tg.Parcels) > 0 && tg.ParcelsDue <= b.now.Stamp {
-				b.release(f, tg)
+				b.in(f.Group).release(f, tg)
 			}
-			b.settleDoubted(f, tg)
+			b.in(f.Group).settleDoubted(f, tg)
 			if held := lastOf(tg.Live); tg.Doubt != 0 && tg.Doubt <= b.now.Stamp {
 				tg.Doubt, held.Ended = 0, held.Last+1
 				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1})

@@ -102,7 +102,7 @@ func (tg *Target) isTwoTargets(m, other *Member) (is, lasts bool) {
 func (h *hearing) partStrangers(tg *Target) {
 	own := tg.member(h.report.Sender)
 	inStep := func(m *Member) bool { // The queues of a sender that has just returned each deliver at their own pace.
-		return h.now.Stamp > h.state.Senders[m.Sender].GetReturned()+minute
+		return h.now.Stamp > h.senders[m.Sender].GetReturned()+minute
 	}
 	differs := func(m *Member) bool {
 		return h.mayBeSmallPair(h.sender.twin(m.Sender)) && inStep(own) && inStep(m) && cmp.Or(tg.lastingBeside(own, m), tg.lastingBeside(m, own)) != 0
@@ -112,7 +112,7 @@ func (h *hearing) partStrangers(tg *Target) {
 	}
 	for _, m := range tg.Members {
 		for _, other := range tg.Members {
-			if twin := h.state.Senders[m.Sender].twin(other.Sender); h.isStranger(twin) {
+			if twin := h.senders[m.Sender].twin(other.Sender); h.isStranger(twin) {
 				twin.ApartUntil = max(twin.ApartUntil, own.Heard.Through)
 			}
 		}
@@ -121,20 +121,20 @@ func (h *hearing) partStrangers(tg *Target) {
 
 // divide divides a target with an up, if that is due. It undoes that if its senders are no longer strangers,
 // or if both had the series after all, as in a queue that was stuck.
-func (b *Book) divide(f *Family, tg *Target) {
+func (g group) divide(f *Family, tg *Target) {
 	holder := tg.member(tg.Owner)
-	strangers := slices.DeleteFunc(slices.Clone(tg.Members), func(m *Member) bool { return !b.areStrangers(m.Sender, holder.GetSender()) })
+	strangers := slices.DeleteFunc(slices.Clone(tg.Members), func(m *Member) bool { return !g.areStrangers(m.Sender, holder.GetSender()) })
 	hasIt := func(m *Member) bool { return m.Sent.find(tg.DividedBy).listed }
 	if tg.isDivided() && len(strangers) > 0 && !(hasIt(holder) && slices.ContainsFunc(strangers, hasIt)) {
 		return
 	}
-	if !tg.isDivided() && (!b.roomy() || len(f.Targets) >= mostTargets) {
+	if !tg.isDivided() && (!g.roomy() || len(f.Targets) >= mostTargets) {
 		return
 	}
 	for _, m := range strangers {
 		if hash := cmp.Or(tg.lastingBeside(m, holder), tg.lastingBeside(holder, m)); hash != 0 {
 			if !tg.isDivided() {
-				b.addRivalFor(f, tg, holder)
+				g.addRivalFor(f, tg, holder)
 			}
 			tg.DividedBy, tg.Census = hash, nil
 			return
@@ -144,10 +144,10 @@ func (b *Book) divide(f *Family, tg *Target) {
 }
 
 // addRivalFor starts a target without an up, in which a divided target's holder and that one's twins go on as they were.
-func (b *Book) addRivalFor(f *Family, tg *Target, holder *Member) {
+func (g group) addRivalFor(f *Family, tg *Target, holder *Member) {
 	rival := &Target{Owner: holder.Sender, Labels: f.outer(tg.Labels), Written: tg.Written, Migrated: true, Census: &Census{}}
 	for _, m := range tg.Members {
-		if !b.areStrangers(m.Sender, holder.Sender) {
+		if !g.areStrangers(m.Sender, holder.Sender) {
 			m = proto.CloneOf(m)
 			m.Witnesses, m.Sent, m.Down = nil, nil, 0
 			rival.Members = append(rival.Members, m)
@@ -167,7 +167,7 @@ func (b *Book) addRivalFor(f *Family, tg *Target, holder *Member) {
 		listings = append(listings, l)
 	}
 	rival.Census.put(listings)
-	b.addTarget(f, rival)
+	g.addTarget(f, rival)
 }
 
 // passTo gives a target another owner. What only the last one is known to send is free for a rival, should the two prove strangers.

@@ -120,7 +120,7 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	case r.T > a.After+a.maxAhead, a.After <= a.lapsed:
 		a.receipt.Again = true
 		return write.Accepted, nil
-	case r.Sender != 0:
+	case r.Sender != 0 && r.Sender != write.SomeSender:
 		return a.storeFromGroup(r)
 	}
 	return a.store(r)
@@ -146,6 +146,9 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	switch result {
 	case samples.Stored:
 		a.stored++
+		if r.T+ha.Lookback >= a.seal.through {
+			a.ungrouped.note(a.id, r.T, r.Sender != 0)
+		}
 		if lateness := feed.LatenessOf(r.T, a.stamp); lateness > 0 && !a.Backfill {
 			a.changes.noteLate(r.T, lateness, a.id)
 		} else {

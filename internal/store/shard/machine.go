@@ -72,6 +72,7 @@ type Machine struct {
 	written   atomic.Uint64 // see Replica.Written
 	book      ha.Book
 	docket    docket
+	ungrouped ungrouped
 	elections elections.State // of cluster version 1
 	lineage   lineage
 	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length

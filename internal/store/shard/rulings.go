@@ -151,7 +151,7 @@ func (a *entryWriter) advanceHA() error {
 	if a.version >= version.V2 {
 		elected, _ := a.elections.Memory()
 		a.book.Advance(ha.Now{
-			Stamp: a.stamp, Writable: a.header.writable, Room: a.header.room.bytes - elected,
+			Version: a.version, Stamp: a.stamp, Writable: a.header.writable, Room: a.header.room.bytes - elected,
 			Oldest: a.expiry.oldest(a.settings), Seal: a.seal.through, Newest: a.stamp + a.maxAhead,
 		})
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -58,8 +60,15 @@ func TestASweepEndsOnlyWhatItsTargetHasLost(t *testing.T) {
 	}{"in time": {0, "19999"}, "behind the seal": {minute, "32000"}} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader(t, testLimits)
+			l.change(func(s *settings.Settings) { s.ClusterVersion = version.Newest })
 			of := func(r write.Record, instance string) write.Record {
 				r.Labels = keyOf("__name__", samples.KeyValue(r.Labels, "__name__"), "instance", instance)
+				r.Sender = write.SenderOf("pair", "a")
+				return r
+			}
+			plain := func(r write.Record) write.Record {
+				r = of(r, "i")
+				r.Sender = 0
 				return r
 			}
 			require.Empty(t, l.write(
@@ -68,8 +77,12 @@ func TestASweepEndsOnlyWhatItsTargetHasLost(t *testing.T) {
 				of(float("back_later", epoch, 1), "i"), of(float("back_later", epoch+35*second, 1), "i"),
 				of(float("ended", epoch-second, 1), "i"), of(float("ended", epoch, math.Float64frombits(value.StaleNaN)), "i"),
 				of(float("of:a:rule", epoch, 1), "i"), of(float("of_another", epoch, 1), "j"),
+				plain(float("of_no_group", epoch, 1)),
+				of(float("left_the_group", epoch-second, 1), "i"), plain(float("left_the_group", epoch, 1)),
+				plain(float("joined", epoch-second, 1)), of(float("joined", epoch, 1), "i"),
 			))
-			want := append(contents(t, l.Machine), "lost@"+c.at+"=NaN", "lost_histogram@"+c.at+"=NaN", "back_later@"+c.at+"=NaN")
+			require.NoError(t, l.setState(l.encodeState()))
+			want := append(contents(t, l.Machine), "lost@"+c.at+"=NaN", "joined@"+c.at+"=NaN", "lost_histogram@"+c.at+"=NaN", "back_later@"+c.at+"=NaN")
 			l.wait(c.delay)
 			order := &ha.Order{Labels: keyOf("instance", "i"), Sweep: &ha.Sweep{After: epoch + 9*second, At: epoch + 20*second - 1, Until: epoch + 33*second}}
 			for range 2 {

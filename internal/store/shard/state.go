@@ -47,6 +47,7 @@ func (m *Machine) state() *shardpb.State {
 		Expiry:      m.expiry.proto(),
 		Changes:     m.changes.proto(),
 		Rulings:     m.book.State(),
+		Ungrouped:   m.saveUngrouped(),
 		RuleGroups:  m.ruleGroups.Load(),
 		ElectionsV1: elected.B,
 		Lineage:     m.lineage.proto(),
@@ -113,6 +114,7 @@ func (m *Machine) resetState() {
 	m.setHash(applyHash{})
 	m.changes.reset(nil, 0)
 	m.book.Load(nil)
+	m.ungrouped.set(nil)
 	m.ruleGroups.Store(nil)
 	m.setLastDeletion(nil)
 	m.elections = elections.New()
@@ -139,6 +141,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.expiry = expiryOf(s.Expiry)
 	m.changes.set(s.Changes)
 	m.book.Load(s.Rulings)
+	m.ungrouped.set(s.Ungrouped)
 	m.ruleGroups.Store(s.RuleGroups)
 	m.setLastDeletion(s.LastDeletion)
 	d := wire.NewDecoder(s.ElectionsV1)

@@ -50,7 +50,7 @@ func (m *Machine) sweep(ctx context.Context, orders []*ha.Order, pool *budget.Po
 		done := true
 		for some := range slices.Chunk(markers, markersAtOnce) {
 			var receipt write.Receipt
-			if receipt, err = commit(encodeMarkers(some)); err != nil {
+			if receipt, err = commit(encodeMarkers(some, write.ForGroup(m.Version()))); err != nil {
 				break
 			}
 			if slices.ContainsFunc(receipt.Refusals, func(f write.Refusal) bool { return f.Reason == write.Sealed }) {
@@ -66,10 +66,10 @@ func (m *Machine) sweep(ctx context.Context, orders []*ha.Order, pool *budget.Po
 	return failure.New(failure.Unavailable, "shard %d: the seal keeps overtaking the stale markers of a sweep", m.config.Shard)
 }
 
-func encodeMarkers(markers []marker) []byte {
+func encodeMarkers(markers []marker, sender write.Sender) []byte {
 	var batch write.RecordWriter
 	for i := range markers {
-		batch.Write(&write.Record{Digest: &markers[i].series, T: markers[i].t, F: math.Float64frombits(value.StaleNaN)})
+		batch.Write(&write.Record{Sender: sender, Digest: &markers[i].series, T: markers[i].t, F: math.Float64frombits(value.StaleNaN)})
 	}
 	return batch.B
 }
@@ -100,6 +100,9 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 		return nil, err
 	}
 	for _, id := range ids {
+		if m.ungrouped.has(id) {
+			continue
+		}
 		it = view.Series(id, from, until).Iterator(it)
 		last, shows := lastSample(it)
 		if err := it.Err(); err != nil {

@@ -52,6 +52,7 @@ type State struct {
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                              // the cluster version that the shard has reached
 	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                 // those that led to the shard, and then those of its children
 	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
+	Ungrouped     []*IdPage              `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +251,13 @@ func (x *State) GetBirths() []*Birth {
 func (x *State) GetLastDeletion() *LastDeletion {
 	if x != nil {
 		return x.LastDeletion
+	}
+	return nil
+}
+
+func (x *State) GetUngrouped() []*IdPage {
+	if x != nil {
+		return x.Ungrouped
 	}
 	return nil
 }
@@ -1182,11 +1190,72 @@ func (x *Lineage) GetRecent() []*Numbering {
 	return nil
 }
 
+// An IdPage has a bit for each of 4,096 series.
+type IdPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // its first id, divided by 4,096
+	Newest        int64                  `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // of the samples that have set a bit
+	Words         []uint64               `protobuf:"varint,3,rep,packed,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdPage) Reset() {
+	*x = IdPage{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdPage) ProtoMessage() {}
+
+func (x *IdPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdPage.ProtoReflect.Descriptor instead.
+func (*IdPage) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IdPage) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *IdPage) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *IdPage) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xc1\a\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xf5\a\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1214,7 +1283,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
 	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12?\n" +
-	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\"T\n" +
+	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\x122\n" +
+	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\"T\n" +
 	"\fLastDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -1288,7 +1358,11 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
 	"\aLineage\x12)\n" +
 	"\x03now\x18\x01 \x01(\v2\x17.fanout.shard.NumberingR\x03now\x12/\n" +
-	"\x06recent\x18\x02 \x03(\v2\x17.fanout.shard.NumberingR\x06recentB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
+	"\x06recent\x18\x02 \x03(\v2\x17.fanout.shard.NumberingR\x06recent\"N\n" +
+	"\x06IdPage\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\x03R\x06newest\x12\x14\n" +
+	"\x05words\x18\x03 \x03(\x04R\x05wordsB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_store_shard_shardpb_state_proto_rawDescOnce sync.Once
@@ -1302,7 +1376,7 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
 	(*LastDeletion)(nil),        // 1: fanout.shard.LastDeletion
@@ -1319,12 +1393,13 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Change)(nil),              // 12: fanout.shard.Change
 	(*Label)(nil),               // 13: fanout.shard.Label
 	(*Lineage)(nil),             // 14: fanout.shard.Lineage
-	(*settingspb.Settings)(nil), // 15: fanout.settings.Settings
-	(*ha.State)(nil),            // 16: fanout.ha.State
-	(*rulestore.State)(nil),     // 17: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 18: fanout.shard.ApplyHash
-	(*Range)(nil),               // 19: fanout.shard.Range
-	(*Numbering)(nil),           // 20: fanout.shard.Numbering
+	(*IdPage)(nil),              // 15: fanout.shard.IdPage
+	(*settingspb.Settings)(nil), // 16: fanout.settings.Settings
+	(*ha.State)(nil),            // 17: fanout.ha.State
+	(*rulestore.State)(nil),     // 18: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 19: fanout.shard.ApplyHash
+	(*Range)(nil),               // 20: fanout.shard.Range
+	(*Numbering)(nil),           // 21: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	3,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -1332,27 +1407,28 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	5,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
 	6,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
 	8,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	15, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	16, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
 	9,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
 	11, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	16, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	17, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	17, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	18, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
 	14, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	18, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	19, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
 	2,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
 	1,  // 13: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	19, // 14: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	7,  // 15: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	10, // 16: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	12, // 17: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	13, // 18: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	20, // 19: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	20, // 20: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 14: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
+	20, // 15: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	7,  // 16: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	10, // 17: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	12, // 18: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	13, // 19: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	21, // 20: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	21, // 21: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1367,7 +1443,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

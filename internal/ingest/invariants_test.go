@@ -1,0 +1,137 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// An audit holds what a world has stored to the invariants of HA groups. It goes only by what was sent and what is stored.
+// The fifth invariant, that other sites, shards and tenants break none of these four, is in how worlds are drawn.
+type audit struct {
+	*world
+	stored map[string]history
+	sent   map[*source]map[*server]map[string]history
+	flaws  []string
+}
+
+func (w *world) audit(stored map[string]history) (flaws []string) {
+	a := audit{world: w, stored: stored, sent: map[*source]map[*server]map[string]history{}}
+	for _, p := range slices.SortedStableFunc(slices.Values(w.points), func(a, b datum) int { return cmp.Compare(a.t, b.t) }) {
+		if a.sent[p.source] == nil {
+			a.sent[p.source] = map[*server]map[string]history{}
+			for _, s := range p.source.servers {
+				a.sent[p.source][s] = map[string]history{}
+			}
+		}
+		own := a.sent[p.source][p.server]
+		own[p.series] = append(own[p.series], p.timedValue)
+	}
+	for src, byServer := range a.sent {
+		var all []string
+		for s, own := range byServer {
+			for series := range own {
+				all = append(all, series)
+				a.checkCovered(src, s, series)
+			}
+		}
+		slices.Sort(all)
+		all = slices.Compact(all)
+		for _, series := range all {
+			a.checkOnce(series)
+			a.checkEnds(src, series)
+		}
+		a.checkOneView(src, all)
+	}
+	slices.Sort(a.flaws)
+	return a.flaws
+}
+
+func (a *audit) flaw(format string, args ...any) {
+	a.flaws = append(a.flaws, fmt.Sprintf(format, args...))
+}
+
+// handover is the longest that one may last.
+func (src *source) handover() int64 { return 2*src.interval + 30*second }
+
+// between returns the samples in a span, without stale markers.
+func (h history) between(from, through int64) history {
+	return slices.DeleteFunc(slices.Clone(h), func(p timedValue) bool { return p.t < from || p.t > through || math.IsNaN(p.f) })
+}
+
+func (h history) has(p timedValue) bool {
+	own := h.last(p.t)
+	return own.t == p.t && math.Float64bits(own.f) == math.Float64bits(p.f)
+}
+
+// checkCovered demands that each sample is stored, or is within a handover of a stored one of its own series.
+// A run of under three scrapes is excused while another server delivers the source. All of a lone server's samples are stored.
+func (a *audit) checkCovered(src *source, s *server, series string) {
+	sent, stored, w := a.sent[src][s][series], a.stored[series], src.handover()
+	for _, p := range sent {
+		if stored.has(p) || len(src.servers) > 1 && (math.IsNaN(p.f) || len(stored.between(p.t-w, p.t+w)) > 0) {
+			continue
+		}
+		lasts := slices.ContainsFunc([]int64{0, 1, 2}, func(n int64) bool { return len(sent.between(p.t-n*src.interval, p.t+(2-n)*src.interval)) == 3 })
+		if lasts || !a.anotherDelivers(src, s, p.t) {
+			a.flaw("not covered: %s at %d, from %s", series, p.t, s.name)
+			return
+		}
+	}
+}
+
+func (a *audit) anotherDelivers(src *source, s *server, t int64) bool {
+	for other, own := range a.sent[src] {
+		for _, h := range own {
+			if other != s && len(h.between(t-src.handover(), t+src.handover())) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkOnce demands that two servers' samples in one series are 10 s apart. An up of 0 does not say whose it is.
+func (a *audit) checkOnce(series string) {
+	h := slices.DeleteFunc(a.stored[series].between(0, a.length), func(p timedValue) bool { return p.f == 0 })
+	for i := len(h) - 1; i > 0; i-- {
+		if h[i].f != h[i-1].f && h[i].t-h[i-1].t < 10*second {
+			a.flaw("twice: %s has %v", series, h[i-1:i+1])
+			return
+		}
+	}
+}
+
+// checkEnds demands that a stale marker which nobody sent ends no series that a server goes on delivering, and none of a lone server.
+func (a *audit) checkEnds(src *source, series string) {
+	w := src.handover()
+	for _, p := range a.stored[series] {
+		sentIt := func(s *server) bool { return a.sent[src][s][series].has(p) }
+		goesOn := func(s *server) bool {
+			return int64(len(a.sent[src][s][series].between(p.t-w, p.t+w))) >= 2*w/src.interval
+		}
+		if !slices.ContainsFunc(src.servers, sentIt) && (!math.IsNaN(p.f) || len(src.servers) == 1 || slices.ContainsFunc(src.servers, goesOn)) {
+			a.flaw("invented: %s has %v", series, p)
+			return
+		}
+	}
+}
+
+// checkOneView demands that a source reads as in one of its servers, but around their starts and faults.
+func (a *audit) checkOneView(src *source, all []string) {
+	w := src.handover()
+	for at := int64(0); at < a.length-w && !src.differs; at += src.interval / 3 {
+		handsOver := func(s *server) bool { return at < s.starts+w || s.fault != "" && s.from-w < at && at < s.to+2*w }
+		readsAs := func(s *server) bool {
+			return !slices.ContainsFunc(all, func(series string) bool {
+				got, want := a.stored[series].at(at), a.sent[src][s][series].at(at)
+				return got != want && !(got == timedValue{} && s.fault == "restart" && want.t < s.from) // A restart forgets the markers that were due.
+			})
+		}
+		if !slices.ContainsFunc(src.servers, handsOver) && !slices.ContainsFunc(src.servers, readsAs) {
+			a.flaw("no one view: %s of %q %s at %d", src.name, src.servers[0].tenant, src.servers[0].external, at)
+			return
+		}
+	}
+}
