@@ -318,9 +318,6 @@ func (v *View) MostStrings(ms []*labels.Matcher, label string) (series, tested, 
 	return min(series, int(v.next)), tested, listed
 }
 
-// Exists reports whether a series has not been forgotten.
-func (v *View) Exists(id ID) bool { return v.spans.alive(id) }
-
 // Overlaps reports whether a series began before the end of [mint, maxt] and ended after its start.
 // Unlike Within, it does not depend on how the samples are laid out, so replicas agree on it.
 func (v *View) Overlaps(id ID, mint, maxt int64) bool {

@@ -20,7 +20,10 @@ const (
 // Within appends those of some ascending ids whose series may have a sample in [mint, maxt].
 // A series that has ended costs it about a nanosecond. dst may be ids[:0].
 //
-// It leaves out those that the window's blocks and heads lack. If few are left, or were given, it leaves out those that began
+// It always leaves out the forgotten series: those that were split off, deleted or expired. The index and the blocks have
+// them until a purge, and readers rely on this to hide them.
+//
+// It also leaves out those that the window's blocks and heads lack. If few are left, or were given, it leaves out those that began
 // after the window or ended before it. So replicas may differ on a series that has no sample in the window.
 func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 	const fewest, setBytesPerMiss = 16, 32
@@ -45,7 +48,7 @@ func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 	return dst
 }
 
-// appendPresent appends those of some ascending ids that are in stored, or in a head of the window.
+// appendPresent appends those of some ascending ids that are not forgotten, and are in stored or in a head of the window.
 func (v *View) appendPresent(dst, ids []ID, stored *index.Set, mint, maxt int64) []ID {
 	heads := make([]*head, 0, 4)
 	for _, h := range v.heads {
@@ -58,7 +61,7 @@ func (v *View) appendPresent(dst, ids []ID, stored *index.Set, mint, maxt int64)
 		for i := 0; !present && i < len(heads); i++ {
 			present = heads[i].written.has(id)
 		}
-		if present {
+		if present && v.spans.alive(id) {
 			dst = append(dst, id)
 		}
 	}

@@ -176,7 +176,7 @@ func (f *finding) narrow(v *samples.View, r *reading, added []samples.ID, number
 	if err := account.Reserve(4 * int64(len(live))); err != nil {
 		return 0, err
 	}
-	f.live, f.places = live[:0], numbers.take(len(live))[:0]
+	f.live, f.places = live, numbers.take(len(live))[:0]
 	rest, place := visible, 0
 	for _, id := range live {
 		if len(added) > 0 && id >= added[0] {
@@ -186,12 +186,9 @@ func (f *finding) narrow(v *samples.View, r *reading, added []samples.ID, number
 			skipped := index.Gallop(rest, id)
 			rest, place = rest[skipped:], place+skipped
 		}
-		classed := place < len(f.ids) && f.classOf[place] != unclassed
-		if classed || v.Exists(id) { // One that has been forgotten has no labels to class it by.
-			f.live, f.places = append(f.live, id), append(f.places, int32(place))
-			if !classed {
-				missing++
-			}
+		f.places = append(f.places, int32(place))
+		if place >= len(f.ids) || f.classOf[place] == unclassed {
+			missing++
 		}
 		rest, place = rest[1:], place+1
 	}

@@ -1,0 +1,45 @@
+package samples
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// Until a purge, both halves of a split have every series in their files. The sizes are on both sides of each of Within's thresholds.
+func TestNoReaderSeesAForgottenSeries(t *testing.T) {
+	up := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")}
+	for _, series := range []int{10, 100, fewSpans, fewSpans + 1, 2*fewSpans - 100, 8 * fewSpans} {
+		t.Run(fmt.Sprint(series), func(t *testing.T) {
+			parent := openWithSeries(t, series)
+			var all []ID
+			for id := range ID(series) {
+				_, err := parent.Append(id, 1000, 1)
+				require.NoError(t, err)
+				all = append(all, id)
+			}
+			for i, db := range []*DB{parent, halve(t, parent, 2)} {
+				want := slices.DeleteFunc(slices.Clone(all), func(id ID) bool {
+					return int(hashOf(labels.FromStrings("__name__", "up", "pod", fmt.Sprint(id)))>>63) != i
+				})
+				for _, cache := range []*index.Cache{nil, index.NewCache(1<<20, func() {})} {
+					v := db.View()
+					defer v.Close()
+					v.UseCache(cache)
+					require.Equal(t, want, v.Within(nil, all, 0, 2000))
+					selected, err := v.SelectWithin(up, 0, 2000, nil)
+					require.NoError(t, err)
+					require.Equal(t, want, selected)
+					candidates, err := v.Search(nil, 0, 2000, nil).Candidates(t.Context())
+					require.NoError(t, err)
+					require.Equal(t, want, candidates)
+				}
+			}
+		})
+	}
+}
