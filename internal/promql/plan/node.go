@@ -123,7 +123,8 @@ func (p *Plan) RoleOf(n *Node) (role Role) {
 		if above.Subquery() != nil {
 			role = max(role, InSubquery)
 		}
-		if above.Calls("info") || slices.ContainsFunc(above.Inputs, func(in *Node) bool { return in.reads && !holds(in) }) {
+		readsItself := above.Kind == Scan || above.Calls("info")
+		if readsItself || slices.ContainsFunc(above.Inputs, func(in *Node) bool { return in.reads && !holds(in) }) {
 			role = Beside
 		}
 	}

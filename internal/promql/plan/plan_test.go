@@ -139,3 +139,27 @@ func FuzzDecodeFragment(f *testing.F) {
 		}
 	})
 }
+
+// Only a subexpression that is alone may be served stale.
+func TestTheParameterOfARangeFunctionIsBesideItsSamples(t *testing.T) {
+	for text, want := range map[string]Role{
+		"predict_linear(x[1h], scalar(h))":                       Beside,
+		"sum(predict_linear(x[1h], 2 * scalar(max(h))))":         Beside,
+		"quantile_over_time(scalar(h), x[1h])":                   Beside,
+		"double_exponential_smoothing(x[1h], 0.5, scalar(h))":    Beside,
+		"predict_linear(x[1h:1m], scalar(h))":                    Beside,
+		"max_over_time(predict_linear(x[1h], scalar(h))[1h:1m])": Beside,
+		"predict_linear(vector(1)[1h:1m], scalar(h))":            InSubquery,
+		"vector(scalar(h))":                                      Alone,
+	} {
+		p, err := New(text, 0, 0, 0, Options{Features: AllFeatures})
+		require.NoError(t, err)
+		var roles []Role
+		for id := range p.Root.ID {
+			if n := p.Node(id); n.Kind == Scan && n.Selector.Name == "h" {
+				roles = append(roles, p.RoleOf(n))
+			}
+		}
+		require.Equal(t, []Role{want}, roles, text)
+	}
+}
