@@ -41,11 +41,10 @@ func Up(ctx context.Context, cfg Config) error {
 	}
 	defer f.Close()
 	published := filepath.Join(f.Path, clusterFile)
-	if err := os.Remove(published); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := os.RemoveAll(filepath.Join(f.Path, resizeFolder)); err != nil {
-		return err
+	for _, outdated := range []string{published, filepath.Join(f.Path, resizeFolder, requestFile)} {
+		if err := os.Remove(outdated); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	ports := NewPorts(f.Path)
 	defer ports.Release()

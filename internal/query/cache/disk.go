@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -113,11 +114,17 @@ func (c *Cache) awaitFiles(ctx context.Context) bool {
 	}
 }
 
-// load reads the files by name, which puts the costliest first. It deletes, and counts, those that it cannot use.
+// ownName matches the names that write gives. The folder may also have other people's files.
+var ownName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}-\d+--?\d+$`)
+
+// load reads the cache's files by name, which puts the costliest first. It deletes, and counts, those that it cannot use.
 func (f *folder) load(ctx context.Context) (dropped int) {
 	found, _ := os.ReadDir(f.dir) // a folder that cannot be listed is as good as empty
 	deadline := time.Now().Add(laggardPatience)
 	for _, item := range found {
+		if !item.Type().IsRegular() || !ownName.MatchString(item.Name()) {
+			continue
+		}
 		key, t, ends, err := f.read(item)
 		confirmed := err == nil && f.confirm(ctx, t, ends, deadline)
 		if ctx.Err() != nil {
@@ -127,7 +134,7 @@ func (f *folder) load(ctx context.Context) (dropped int) {
 			f.files[key] = fileOf(item.Name(), t)
 			continue
 		}
-		_ = os.RemoveAll(filepath.Join(f.dir, item.Name()))
+		_ = os.Remove(filepath.Join(f.dir, item.Name()))
 		dropped++
 	}
 	return dropped
@@ -261,7 +268,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 }
 
 func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _ error) {
-	if info, err := item.Info(); err != nil || !info.Mode().IsRegular() || info.Size() > f.Largest() {
+	if info, err := item.Info(); err != nil || info.Size() > f.Largest() {
 		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
 	}
 	content, err := os.ReadFile(filepath.Join(f.dir, item.Name()))

@@ -264,3 +264,16 @@ func TestANodeThatIsStoppingLeavesItsFilesAlone(t *testing.T) {
 		require.Less(t, time.Since(began), laggardPatience/2)
 	})
 }
+
+func TestFilesThatTheCacheDidNotWriteStay(t *testing.T) {
+	dir := t.TempDir()
+	names := []string{"notes.txt", "pip/wheel.bin", "7fffffffffffffff-0123456789abcdef-10-0.bak", "7fffffffffffffff-0123456789abcdef-10-0/file"}
+	for _, name := range names {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o750))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte("mine"), 0o600))
+	}
+	newWorld().restart(dir, "ours")
+	for _, name := range names {
+		require.FileExists(t, filepath.Join(dir, name))
+	}
+}
