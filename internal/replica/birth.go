@@ -138,7 +138,7 @@ func (s survey) keptBirths() births {
 func (g *Group) overlap() string {
 	kept := g.survey().keptBirths()
 	describe := func(store string, offspring births) string {
-		i := slices.IndexFunc(offspring, func(b birth) bool { return !slices.Contains(kept, b) })
+		i := slices.IndexFunc(offspring, func(b birth) bool { return !slices.ContainsFunc(kept, b.dividesLike) })
 		if i < 0 || !g.core.lists(store) {
 			return ""
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -133,21 +132,23 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		}
 		err = errors.Join(err, endRestore(dir))
 	}()
-	seeded := slices.Clone(t.Shards)
+	seeds := make([][]byte, len(t.Shards))
 	for _, held := range t.ShardsOn(name) {
-		if t.SplitOf(held) != nil && (held >= len(bases) || bases[held] == nil) {
-			seeded[held] = nil
-			continue
-		}
 		target := SamplesDir(dir, held)
 		made = append(made, target)
 		if err := cmp.Or(os.RemoveAll(target), fsync.MkdirAll(target, 0o755)); err != nil {
 			return err
 		}
-		if err := fill(held, target); err != nil {
+		line := replica.LineTo(t, held, bases)
+		if err := fill(line[0], target); err != nil {
 			return err
 		}
-		if err := shard.NoteRestored(target, shard.Owner{Cluster: t.Cluster, Shard: held}); err != nil {
+		descent, err := replica.DescentOf(t, line, bases)
+		if err != nil {
+			return err
+		}
+		seeds[held] = descent.Base
+		if err := shard.Descend(target, t, descent); err != nil {
 			return err
 		}
 		restored, err := shard.VersionIn(target)
@@ -156,7 +157,7 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 		}
 		id.Mark = max(id.Version, restored).Mark()
 	}
-	if err := replica.Restore(RaftDir(dir), name, seeded, bases); err != nil {
+	if err := replica.Restore(RaftDir(dir), name, t.Shards, seeds); err != nil {
 		return err
 	}
 	return id.save(dir)

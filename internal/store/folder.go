@@ -140,12 +140,14 @@ func samplesDirs(dir string) (paths []string, err error) {
 // Seed gives a shard its history, between Init and the store's first start. It
 // hard-links the files in built, which a samples.Builder has finished at
 // shard.Founding. Every replica of the shard must be given the same.
-func Seed(dir string, id int, built string) error {
+func Seed(dir string, id int, built string) error { return LinkSamples(built, SamplesDir(dir, id)) }
+
+// LinkSamples replaces the folder target by hard links to the files in built.
+func LinkSamples(built, target string) error {
 	files, err := os.ReadDir(built)
 	if err != nil {
 		return err
 	}
-	target := SamplesDir(dir, id)
 	if err := os.RemoveAll(target); err != nil {
 		return err
 	}
@@ -157,7 +159,7 @@ func Seed(dir string, id int, built string) error {
 			return err
 		}
 	}
-	return errors.Join(fsync.Path(target), fsync.Path(dir))
+	return errors.Join(fsync.Path(target), fsync.Path(filepath.Dir(target)))
 }
 
 // claim checks that dir is this store's, or makes it so if it is nobody's. It gives id the folder's version.

@@ -53,7 +53,7 @@ func (c *Catalogue) RestoreCluster(ctx context.Context, from place.Place, dir st
 			if err := fetch[shard](); err != nil {
 				return err
 			}
-			return store.Seed(data, shard, fetchedTo(shard))
+			return store.LinkSamples(fetchedTo(shard), dir)
 		})
 	})
 	if err == nil {

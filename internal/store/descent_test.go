@@ -1,0 +1,43 @@
+package store_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+// Each triple of stores ends up with parents whose children are on the other, and with children and grandchildren of the other's shards.
+func TestThreeLostStoresAreRestoredAcrossSplits(t *testing.T) {
+	for _, lost := range [][]int{{0, 1, 2}, {3, 4, 5}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startScraped(t, 6)
+				time.Sleep(time.Second)
+				low, fillLow := c.Stores[0].BackUp(t)
+				high, fillHigh := c.Stores[3].BackUp(t)
+				fills := []func(int, string) error{fillLow, fillHigh}
+				split := c.SplitTo(t, 15)
+				moved := split.WithNodes(split.Nodes)
+				for child := 6; child < len(moved.Shards); child++ {
+					moved.Shards[child] = slices.Clone(split.Shards[child%2*3])
+				}
+				moved.Record(split)
+				c.SetTopology(t, moved)
+				c.AwaitSplits(t)
+				time.Sleep(30 * time.Second)
+				history := c.Stores[3-lost[0]].Shard(3 - lost[0]).Status().History
+
+				restore := (&watched{loaded: c.loaded}).restorer(append(low, high[3:]...), func(shard int, dir string) error { return fills[shard/3](shard, dir) })
+				c.replaceDisks(restore, lost...)
+				c.scrape()
+				c.requireEachSampleThrice(c.scrapes)
+				require.Equal(t, history, c.Stores[3-lost[0]].Shard(3-lost[0]).Status().History, "the healthy shards run on")
+			})
+		})
+	}
+}
