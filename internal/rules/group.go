@@ -131,6 +131,7 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 		g.rules = append(g.rules, r)
 	}
 	g.batches = batchesOf(s, g.rules)
+	g.linkNamesakes()
 	return slices.Collect(maps.Values(old))
 }
 
@@ -149,7 +150,7 @@ func (g *group) run(ctx, owned context.Context) {
 	defer func() { g.ruler.metrics.failures.DeleteLabelValues(g.spec.File, g.spec.Name) }()
 	for owned.Err() == nil {
 		wait := g.step(owned)
-		g.memory.settle(g.rules)
+		g.memory.settle(g.rules, g.due.Add(-g.interval-g.offset))
 		g.show()
 		var next <-chan time.Time
 		if len(g.changes) == 0 { // A change goes first, or a group that is late might put it off again and again.
@@ -236,7 +237,7 @@ func (g *group) holdBut(ctx context.Context, why error, running []*rule) {
 	}
 	for _, r := range g.rules {
 		if !g.standby.Load() {
-			g.tell(ctx, r, r.isDueOrFiring)
+			g.tell(ctx, r, r.isFiringOrNews)
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (g *group) retireAll(ctx context.Context) {
 		all.note(g.groupMark(last).Metric, last)
 		all.note(g.stateSeries(wholeGroup, beginningPart), g.assignedAt)
 	}
+	g.rules, g.batches = nil, nil
+	g.show()
+	g.memory.settle(nil, g.due) // A successor needs the room.
 	g.retirement(all).run(ctx)
 }
 
@@ -65,8 +68,12 @@ func (r *rule) lastMark() seriesSet {
 }
 
 func (t retirement) run(ctx context.Context) {
+	// Its series count toward the node's memory, but not toward the part for groups, where a successor keeps the same.
+	account, size := t.ruler.config.Pool.Lasting().Scope(), t.series.bytes()
+	defer account.Close()
 	// Time counts only while rules run, since the successor waits for the same things.
 	for waited := time.Duration(0); len(t.series) > 0 && sleep.For(ctx, helloPeriod); {
+		_ = account.Reserve(size - account.Held()) // If requests hold the memory, the next round asks again.
 		now, _ := t.ruler.cluster.Clocks()
 		if horizon, _ := t.ruler.horizon(0); horizon.Before(now) {
 			continue

@@ -32,6 +32,7 @@
 //	alerts.go    when an alert fires, and what Alertmanager hears
 //	expand.go    its labels and annotations
 //	batches.go   which rules read which, and so may run at once
+//	namesakes.go the order in which rules of one name write
 //	state.go     how a group's state is stored
 //	resume.go    taking over from another node
 //	deputy.go    the copy of firing alerts that the next owner holds
@@ -118,6 +119,7 @@ type Ruler struct {
 	queries, catchingUp semaphore
 	filling             semaphore
 	kept                *budget.Account // what all groups keep between evaluations
+	refusals            atomic.Uint64   // how often that had no room
 	backlog             backlog
 	sightings           sightings
 	copies              *copies
