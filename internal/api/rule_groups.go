@@ -88,6 +88,9 @@ func (s *server) namedGroups(c *call) ([]*rulestore.Group, error) {
 
 // listRuleGroups writes a map from each namespace to its groups.
 func (s *server) listRuleGroups(c *call) error {
+	if _, group, _ := namesOf(c); group != "" {
+		return s.showRuleGroup(c)
+	}
 	groups, err := s.namedGroups(c)
 	if err != nil {
 		return err
