@@ -36,6 +36,7 @@ type rule struct {
 	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
 	text       *rulefile.Rule
 	key        string                     // names it in the stored state
+	joinedAt   time.Time                  // when this node found it in its group
 	place      int                        // in its group
 	follows    int                        // how many of the group's first rules must have ended before it begins
 	namesake   *rule                      // the last before it that may write the same series

@@ -54,7 +54,8 @@ func (g *group) resume(ctx context.Context) error {
 	for key, m := range marks { // These rules have left the group while this node did not have it.
 		if !m.at.IsZero() && m.writer != g.writer {
 			if s, err := g.readState(ctx, key, m, true); err == nil && s.count <= m.count {
-				g.retire(ctx, s.series)
+				g.dismiss(ctx, s.series, g.hadMoved(key, m))
+				g.orphans.note(m.own, m.at)
 			}
 		}
 	}
@@ -244,6 +245,9 @@ func (g *group) setState(ctx context.Context, r *rule, s state, whole bool) {
 		}
 	}
 	r.series.add(s.series)
+	if !s.own.IsEmpty() {
+		r.marked = s.own
+	}
 	r.at, r.stored, r.offset, r.meanwhileAt = s.at, s.at, s.offset, s.meanwhileAt
 	r.shown.Store(&s.alerts)
 	if r.GetEvaluationTimestamp().IsZero() {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -196,4 +197,37 @@ func TestPagesOfRulesReachEachTenantsNamesake(t *testing.T) {
 		return found
 	}, harness.Patience, 50*time.Millisecond)
 	require.Contains(t, both.Get("/api/v1/rules", "group_limit", "1", "group_next_token", token).OK().Body, `"tenant":"b"`)
+}
+
+func TestEveryAcceptedGroupRunsAndLeavesOtherTenantsRoom(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--tenants", "--enable-rules-api", "--query-memory-limit", "256MiB")
+	group := func(name string) string {
+		text := "{name: " + name + ", interval: 1h, rules: ["
+		for i := range 500 {
+			text += fmt.Sprintf("{record: '%s:%d', expr: a+b+c+d+e+f},", name, i)
+		}
+		return text + "]}"
+	}
+	var accepted atomic.Int64
+	var clients sync.WaitGroup
+	for node := range 2 {
+		clients.Go(func() {
+			for i := range 30 {
+				if postGroup(of(c.Via(fmt.Sprint("query-", node)), "a"), "n", group(fmt.Sprintf("g%d_%d", node, i))).Code == http.StatusAccepted {
+					accepted.Add(1)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	require.Less(t, accepted.Load(), int64(60))
+	postGroup(of(c.Client, "b"), "n", group("late")).OK()
+	harness.Eventually(t, func() error {
+		if groups, err := ruleGroups(of(c.Client, "a|b"), "rule_name[]", "late:0"); len(groups) != 1 {
+			return fmt.Errorf("the last group does not run: %v", err)
+		}
+		return nil
+	})
+	require.NotContains(t, of(c.Client, "a").Get("/api/v1/rules", "type", "alert").OK().Body, "refused")
 }
