@@ -127,6 +127,7 @@ type core struct {
 
 	file    *wal.Log
 	archive archive
+	offers  *transfer.Offers // nil in a simulation
 	syncs   syncTimes
 	written atomic.Int64 // bytes of log, since the start
 	damages atomic.Int64 // times that entries were given up

@@ -7,10 +7,19 @@ import "slices"
 type Eraser interface {
 	// ErasedAt returns the index of the last such entry that has been applied, or 0. It may be called at any time.
 	ErasedAt() uint64
+	// Purged returns ErasedAt, and whether the machine's files have lost all that was deleted up to there. It too may be called at any time.
+	Purged() (through uint64, done bool)
 }
 
 // hurriesLog notes which replicas have dropped the entries up to their last deletion, and reports whether any has yet to cut them.
+// So it does for a shard that has left, of whose deletions the store will not hear.
 func (c *core) hurriesLog() (hurries bool) {
+	for _, l := range c.tombstones {
+		if l.lingers() {
+			hurries = true
+			l.dirty = l.dirty || c.file.Segments() == 1 // nothing else may come to begin the next
+		}
+	}
 	for _, g := range c.held() {
 		eraser, ok := g.machine.(Eraser)
 		if !ok {
@@ -20,9 +29,36 @@ func (c *core) hurriesLog() (hurries bool) {
 		case at == g.erasedThrough:
 		case at > g.log.base.index:
 			hurries = hurries || at <= g.log.commit
+		case g.log.lingers():
+			hurries = true
 		case !slices.ContainsFunc(c.archive.files, func(f archiveFile) bool { return f.shard == g.shard && f.first <= at }):
 			g.erasedThrough = at
 		}
 	}
 	return hurries
+}
+
+func (n *Node) purgedThrough(shard int) uint64 {
+	g := n.Group(shard)
+	if g == nil {
+		return 0
+	}
+	if eraser, ok := g.machine.(Eraser); ok {
+		if through, done := eraser.Purged(); done {
+			return through
+		}
+	}
+	return 0
+}
+
+// HasUnpurgedCopies reports whether a snapshot on its way to or from this replica may have what its Eraser has deleted.
+func (g *Group) HasUnpurgedCopies() bool {
+	_, downloading := g.core.host.copyOf(g.shard)
+	at := g.machine.(Eraser).ErasedAt()
+	return at > 0 && downloading || g.core.offers.Unpurged(g.shard, at)
+}
+
+// EndUnpurgedOffers ends those of them that their readers seem to have abandoned.
+func (g *Group) EndUnpurgedOffers() {
+	g.core.offers.EndUnpurged(g.shard, g.machine.(Eraser).ErasedAt())
 }

@@ -72,6 +72,7 @@ type log struct {
 	first          uint64 // index of slots[0]; base.index+1, once replay is over
 	slots          []slot
 	configurations []configuration // those that the slots bring in
+	droppedIn      uint32          // the last segment that has an entry which the log has dropped
 	damage         *misread        // while it is set, Raft must not run
 }
 
@@ -178,13 +179,24 @@ func (l *log) cut(b base) {
 		return // nothing to drop; in replay, a later base closes any gap
 	}
 	if i := b.index - l.first; i < uint64(len(l.slots)) && l.slots[i].term == b.term {
+		l.noteDropped(l.slots[:i+1])
 		l.slots = slices.Clone(l.slots[i+1:])
 		l.configurations = slices.DeleteFunc(l.configurations, func(r configuration) bool { return r.index <= b.index })
 	} else {
+		l.noteDropped(l.slots)
 		l.slots, l.configurations, l.commit = nil, nil, b.index
 	}
 	l.first = b.index + 1
 }
+
+func (l *log) noteDropped(slots []slot) {
+	if len(slots) > 0 {
+		l.droppedIn = max(l.droppedIn, slots[len(slots)-1].at.Segment)
+	}
+}
+
+// lingers reports whether entries that the log has dropped are still on disk, as after a snapshot or a move.
+func (l *log) lingers() bool { return l.droppedIn > 0 && l.droppedIn >= l.file.Oldest() }
 
 // erase drops every entry, and keeps only the configuration r.
 func (l *log) erase(r configuration) {

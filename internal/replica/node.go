@@ -97,6 +97,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := errors.Join(err, clearRequests(cfg.Dir)); err != nil {
 		return nil, err
 	}
+	n.offers.Purged, n.core.offers = n.purgedThrough, n.offers
 	if err := n.startCore(n.logDisk()); err != nil {
 		return nil, err
 	}

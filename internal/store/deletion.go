@@ -75,7 +75,7 @@ func (n *Node) handlePurged(ctx context.Context, request []byte) ([]byte, error)
 		if err != nil {
 			return nil, err
 		}
-		if !r.Purging() {
+		if !r.HurryPurge() {
 			holders, err := awaitRemoval(ctx, &r)
 			return write.Confirm(holders), err
 		}

@@ -73,3 +73,11 @@ func (n *Node) ReadSnapshot(ctx context.Context, read snapshot.Read) ([]byte, er
 func (n *Node) RelativeWidth(shard int) float64 { return n.relativeWidth(shard) }
 
 var Partners = partners
+
+// AbandonBackup opens a snapshot of each shard, and closes none.
+func (n *Node) AbandonBackup(t *testing.T) {
+	for _, r := range n.Shards() {
+		_, err := n.OpenSnapshot(t.Context(), snapshot.Open{Shard: r.ID, Index: r.Status().Applied})
+		require.NoError(t, err)
+	}
+}

@@ -29,10 +29,14 @@ const offerLifetime = 15 * time.Minute
 
 // Offers are the snapshots that may be read now, one for each shard and reader. They do not outlast the process.
 type Offers struct {
+	// Purged returns the index up to which a shard's deletions are known to have left its files. It is set before any offer is made.
+	Purged func(shard int) uint64
+
 	store, dir string
 
 	mu   sync.Mutex
 	open map[offerKey]*offer
+	kept map[*offer]offerKey // all that have a folder, even if they are not open yet or any more
 }
 
 type offerKey struct {
@@ -44,6 +48,8 @@ type offer struct {
 	snapshot.Snapshot             // its ID is the name of its folder
 	expiry            *time.Timer // ends it
 	users             int         // its reads, and itself until it ends; the last deletes that folder
+	usedAt            time.Time
+	purged            uint64 // see Offers.Purged
 }
 
 // transitIn returns where a store keeps folders that its next start deletes.
@@ -58,7 +64,8 @@ func newTransitDir(dir string) (string, error) {
 
 // NewOffers deletes what an earlier process of the store had on offer under dir.
 func NewOffers(store, dir string) (*Offers, error) {
-	return &Offers{store: store, dir: dir, open: map[offerKey]*offer{}}, os.RemoveAll(transitIn(dir))
+	x := &Offers{Purged: func(int) uint64 { return 0 }, store: store, dir: dir, open: map[offerKey]*offer{}, kept: map[*offer]offerKey{}}
+	return x, os.RemoveAll(transitIn(dir))
 }
 
 // Serve answers the calls of peers' Downloads. open returns the offer that a peer is to read.
@@ -92,12 +99,17 @@ func (x *Offers) Make(reader string, shard int, fill func(dir string) ([]byte, e
 	if err != nil {
 		return snapshot.Snapshot{}, err
 	}
+	key, o := offerKey{shard, reader}, &offer{Snapshot: snapshot.Snapshot{ID: filepath.Base(dir)}, users: 1, purged: x.Purged(shard)}
+	x.mu.Lock()
+	x.kept[o] = key
+	x.mu.Unlock()
 	base, fillErr := fill(dir)
 	files, err := filesIn(dir)
 	if err := cmp.Or(fillErr, err); err != nil {
-		return snapshot.Snapshot{}, errors.Join(err, os.RemoveAll(dir))
+		x.release(o)
+		return snapshot.Snapshot{}, err
 	}
-	key, o := offerKey{shard, reader}, &offer{Snapshot: snapshot.Snapshot{ID: filepath.Base(dir), Base: base}, users: 1}
+	o.Base = base
 	for _, f := range files { // oldest first: those are the likeliest to be in a later offer too
 		o.Files = append(o.Files, snapshot.File{Name: f.Name(), Size: f.Size()})
 	}
@@ -106,7 +118,7 @@ func (x *Offers) Make(reader string, shard int, fill func(dir string) ([]byte, e
 	if old := x.open[key]; old != nil {
 		old.expiry.Reset(0)
 	}
-	x.open[key] = o
+	x.open[key], o.usedAt = o, time.Now()
 	end := sync.OnceFunc(func() { x.release(o) }) // a timer that is reset while it fires will fire again
 	o.expiry = time.AfterFunc(offerLifetime, func() {
 		x.mu.Lock()
@@ -127,7 +139,7 @@ func (x *Offers) use(reader string, r snapshot.Read) *offer {
 	if o == nil || o.ID != r.ID {
 		return nil
 	}
-	o.expiry.Reset(offerLifetime)
+	o.prolong()
 	o.users++
 	return o
 }
@@ -139,6 +151,41 @@ func (x *Offers) release(o *offer) {
 	x.mu.Unlock()
 	if last {
 		_ = os.RemoveAll(filepath.Join(transitIn(x.dir), o.ID)) // or else the next start does it
+		x.mu.Lock()
+		delete(x.kept, o)
+		x.mu.Unlock()
+	}
+}
+
+func (o *offer) prolong() {
+	o.usedAt = time.Now()
+	o.expiry.Reset(offerLifetime)
+}
+
+// Unpurged reports whether an offer of a shard may have what an entry up to some index has deleted.
+func (x *Offers) Unpurged(shard int, index uint64) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for o, key := range x.kept {
+		if key.shard == shard && o.purged < index {
+			return true
+		}
+	}
+	return false
+}
+
+// abandonedAfter is how long an offer may go unread while somebody waits for its files to be purged.
+const abandonedAfter = 10 * time.Second
+
+// EndUnpurged ends such offers, unless they are being read. A reader that comes back must begin again.
+func (x *Offers) EndUnpurged(shard int, index uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for key, o := range x.open {
+		if key.shard == shard && o.purged < index && o.users == 1 && time.Since(o.usedAt) >= abandonedAfter {
+			o.expiry.Reset(0)
+			delete(x.open, key)
+		}
 	}
 }
 
@@ -150,7 +197,7 @@ func (x *Offers) Find(reader string, shard int) (snapshot.Snapshot, bool) {
 	if o == nil {
 		return snapshot.Snapshot{}, false
 	}
-	o.expiry.Reset(offerLifetime)
+	o.prolong()
 	return o.Snapshot, true
 }
 

@@ -14,13 +14,22 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
-// maintain scrubs and compacts after each flush, and patrols in between, until ctx ends. What fails is
-// tried again after the next flush.
+// A compaction that has failed is tried again after a pause that doubles between these two. But it waits
+// retrySlack times as long as it has run, since each try may fill the disk that the log needs.
+const (
+	shortestRetry = time.Second
+	longestRetry  = 8 * time.Second
+	retrySlack    = 4
+)
+
+// maintain scrubs and compacts after each flush, and patrols in between, until ctx ends.
 func (db *DB) maintain(ctx context.Context) {
 	ticker := time.NewTicker(patrolInterval)
 	defer ticker.Stop()
 	var p patrol
 	var tabulated *Contents
+	var retry <-chan time.Time
+	var pause time.Duration
 	for part := rand.UintN(scrubParts); ; {
 		select {
 		case <-ctx.Done():
@@ -30,20 +39,42 @@ func (db *DB) maintain(ctx context.Context) {
 			if contents := db.Contents(); contents != tabulated && contents.Err() == nil && db.tabulateUnwritten(ctx) {
 				tabulated = contents
 			}
+		case <-retry:
+			db.wakeCompaction()
 		case <-db.wake:
 			if db.awaitEndOfBurst(ctx); ctx.Err() != nil {
 				return
 			}
 			db.scrub(part)
 			part = (part + 1) % scrubParts
-			if err := db.compact(ctx); err != nil && ctx.Err() == nil {
-				db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
+			retry, pause = nil, db.tryCompaction(ctx, pause)
+			if pause > 0 {
+				retry = time.After(pause)
 			}
 			if db.inBurst.Load() { // Its labels are garbage now. Samples make so little that the runtime would keep the memory for minutes.
 				debug.FreeOSMemory()
 			}
 		}
 	}
+}
+
+// tryCompaction takes the pause that followed the last try, and returns that before the next, or 0 if none is needed.
+func (db *DB) tryCompaction(ctx context.Context, paused time.Duration) time.Duration {
+	began := time.Now()
+	err := db.compact(ctx)
+	switch {
+	case err == nil || ctx.Err() != nil:
+		db.compactErr.Store(nil)
+		return 0
+	case paused == 0:
+		db.options.Logger.Warn("cannot compact the index or the blocks", "dir", db.dir, "err", err)
+	default:
+		db.compactErr.Store(&err)
+	}
+	if db.Contents().Err() != nil {
+		return 0 // only other files will help
+	}
+	return max(shortestRetry, min(2*paused, longestRetry), retrySlack*time.Since(began))
 }
 
 // awaitEndOfBurst waits while more files are about to come, so that one merge can take them all. Reads meet those files meanwhile, so it does not wait long.
@@ -105,6 +136,7 @@ func (db *DB) compact(ctx context.Context) error {
 		db.options.Metrics.observe("compaction", start, err)
 		if err != nil {
 			db.report(held.contents, err)
+			db.purgeForRoom(ctx)
 			return err
 		}
 	}

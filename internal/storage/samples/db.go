@@ -28,6 +28,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -80,6 +81,7 @@ type DB struct {
 	closed     bool       // set under both
 	durable    atomic.Pointer[manifest]
 	flushes    atomic.Int64
+	compactErr atomic.Pointer[error] // set while compactions keep failing
 
 	claiming               sync.Mutex // see claim
 	flushPacer, mergePacer pacer
@@ -107,6 +109,8 @@ func Open(dir string, o Options) (*DB, error) {
 	return db, nil
 }
 
+var syncFolder = fsync.Path // which a test watches
+
 // open leaves compaction to its caller.
 func open(dir string, o Options) (*DB, error) {
 	if o.Logger == nil {
@@ -130,6 +134,10 @@ func open(dir string, o Options) (*DB, error) {
 		return nil, err
 	}
 	defer l.each(resource.Release)
+	// A killed process may have left the manifest's name unsynced. A power loss would then bring back the one before.
+	if err := syncFolder(dir); err != nil {
+		return nil, err
+	}
 	if err := sweep(dir, m); err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (db *DB) Erase(ids *index.Set) {
 	entry := db.writer.undo.entry.index
 	l, next := db.acquire()
 	db.former.add(formerLayout{l, next, entry, monotonic.Now()})
-	db.forget(ids, func(l *layout) { l.erasedAt, l.purging = entry, true })
+	db.forget(ids, func(l *layout) { l.erasedAt = entry })
 }
 
 func (f *formerLayouts) add(l formerLayout) {
@@ -88,9 +88,17 @@ func (v *View) goBack(pin uint64) bool {
 // The first is after the last if it has had none.
 func (v *View) Span(id ID) (first, last int64, exists bool) { return v.spans.get(id) }
 
-// Purging reports whether the DB's files may have labels or samples of an erased series. That is no part of a
+// Purging reports whether the DB's files may have labels or samples of a series that was erased or split off. That is no part of a
 // checkpoint, so the caller notes it at each Cut, and calls ResumePurge when it has loaded such a checkpoint.
 func (db *DB) Purging() bool { return db.layout.Load().purging }
+
+// PurgeErr returns why the DB is still Purging, if its last tries have failed.
+func (db *DB) PurgeErr() error {
+	if err := db.compactErr.Load(); err != nil && db.Purging() {
+		return *err
+	}
+	return nil
+}
 
 // ResumePurge has all forgotten series taken out of the files.
 func (db *DB) ResumePurge() {

@@ -5,7 +5,7 @@ import "github.com/fanoutdb/fanout/internal/storage/samples/index"
 // Forget ends some series, whatever samples they have. It is the writer's. One that is created again gets a new id.
 //
 // Open views keep the series. Later ones have other Contents and a new epoch, since an id that was selected earlier
-// would still read its samples. Those leave the files once a checkpoint has forgotten them: see purge.go.
+// would still read its samples. Those and the labels leave the files once a checkpoint has forgotten them: see Purging.
 func (db *DB) Forget(ids *index.Set) {
 	db.former.dropAll()
 	db.forget(ids, func(l *layout) {
@@ -20,7 +20,7 @@ func (db *DB) forget(ids *index.Set, change func(*layout)) {
 	w := &db.writer
 	w.spans, w.forgot = w.spans.keeping(func(base ID) uint64 { return ^ids.Word(base) }), true
 	db.publish(func(l *layout) {
-		l.spans, l.epoch = w.spans, epochs.Add(1)
+		l.spans, l.epoch, l.purging = w.spans, epochs.Add(1), true
 		change(l)
 	})
 }

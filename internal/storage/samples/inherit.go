@@ -94,7 +94,7 @@ func (db *DB) Inherit(parent *DB, only *index.Set, c Checkpoint) error {
 			_ = os.Remove(filepath.Join(db.dir, name)) // the next Open sweeps up what is left
 		}
 	}
-	db.wakeCompaction()
+	db.ResumePurge()
 	return nil
 }
 

@@ -60,7 +60,16 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	return false, err
 }
 
-// pickPurge returns the newest block that has a series which live lacks, or nil. Unless series were erased, it passes over the
+// purgeForRoom purges what blocks it can after a merge has failed, which may be for want of the space that this frees.
+func (db *DB) purgeForRoom(ctx context.Context) {
+	for db.Purging() && db.Contents().Err() == nil && len(db.options.Purges) == 0 {
+		if done, err := db.purge(ctx); done || err != nil {
+			return
+		}
+	}
+}
+
+// pickPurge returns the newest block that has a series which live lacks, or nil. Unless series were erased or split off, it passes over the
 // blocks that have expired samples. Their series keep expiring, and they will soon be dropped whole.
 func (v *View) pickPurge(live *spans) (_ *block, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)

@@ -152,7 +152,7 @@ func openSpanFile(path string) (_ *spanFile, err error) {
 
 // spans returns spans whose times all lie in the file.
 func (f *spanFile) spans() *spans {
-	s := new(spans)
+	s := &spans{forgetting: f.forgetting}
 	s.next.Store(f.nextID)
 	for i := range f.pages {
 		saved := &f.pages[i]

@@ -34,7 +34,7 @@ type Deletion struct {
 	MinT, MaxT int64
 }
 
-// lastDeletion is the last entry that deleted series, or zero.
+// lastDeletion is the last entry that deleted series, or zero. A split raises its index too: see noteSplitOff.
 type lastDeletion struct {
 	index uint64
 	stamp int64
@@ -45,9 +45,9 @@ func (m *Machine) ErasedAt() uint64 { return m.lastDeletion.Load().index }
 // DeletedAt returns the stamp of the last entry that deleted series, or 0.
 func (r *Replica) DeletedAt() int64 { return r.machine.lastDeletion.Load().stamp }
 
-// Purging reports whether the replica's files or its log may still have anything of a deleted series.
+// Purging reports whether the replica's files, its log or its snapshots may still have anything of a deleted series.
 func (r *Replica) Purging() bool {
-	return r.machine.db.Purging() || r.group.Status().ErasedThrough != r.machine.ErasedAt()
+	return r.machine.db.Purging() || r.group.Status().ErasedThrough != r.machine.ErasedAt() || r.group.HasUnpurgedCopies()
 }
 
 // Survey says what a deletion would do, after every write that was acknowledged before the call.

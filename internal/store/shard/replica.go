@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ func (r *Replica) Status() Status {
 	if err := r.machine.flushErr.Load(); err != nil && *err != nil && s.Problem == "" {
 		s.Problem = fmt.Sprintf("cannot write a checkpoint, so the store's log keeps growing (%v): free some space or replace the disk", *err)
 	}
+	s.Risk = cmp.Or(s.Risk, r.machine.whyPurgeFails())
 	return s
 }
 

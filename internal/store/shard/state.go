@@ -144,6 +144,7 @@ func (m *Machine) setState(meta []byte) error {
 	m.ungrouped.set(s.Ungrouped)
 	m.ruleGroups.Store(s.RuleGroups)
 	m.setLastDeletion(s.LastDeletion)
+	m.purgeOldSplit()
 	d := wire.NewDecoder(s.ElectionsV1)
 	m.elections = elections.Decode(d)
 	var settingsErr, lineageErr error
