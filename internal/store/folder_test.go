@@ -128,7 +128,16 @@ func TestDamagedIdentityIsWrittenAgain(t *testing.T) {
 	require.NoError(t, err)
 	healed, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, sound, healed)
+
+	// The version is lost with the file. Only the log may raise it again, or damage could finish an upgrade.
+	want, err := identify(layout, "store-0")
+	require.NoError(t, err)
+	require.Equal(t, version.Oldest.Mark(), want.Mark)
+	elsewhere := t.TempDir()
+	require.NoError(t, want.save(elsewhere))
+	text, err := os.ReadFile(filepath.Join(elsewhere, identityFile))
+	require.NoError(t, err)
+	require.Equal(t, string(text), string(healed))
 }
 
 func TestEmptyFolderFoundsNothing(t *testing.T) {
