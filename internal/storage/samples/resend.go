@@ -23,6 +23,9 @@ type lookahead struct {
 // A stretch is as long as the run before it, up to so many steps and so much time.
 const lookaheadSteps, lookaheadMillis = 1024, dayMillis / 24
 
+// lookaheadBetween returns to-from, which may not fit an int64, or lookaheadMillis if that is less.
+func lookaheadBetween(from, to int64) int64 { return int64(min(uint64(to-from), lookaheadMillis)) }
+
 // compareAhead is compare for a series whose last sample is at last.
 func (db *DB) compareAhead(id ID, t, last int64, v value) (Outcome, error) {
 	a := &db.writer.ahead
@@ -30,10 +33,10 @@ func (db *DB) compareAhead(id ID, t, last int64, v value) (Outcome, error) {
 		*a = lookahead{id: id, after: t, through: t, run: 1}
 		return db.compare(id, t, v)
 	}
-	step := min(t-a.after, lookaheadMillis)
+	step := lookaheadBetween(a.after, t)
 	a.after, a.run = t, a.run+1
 	if t > a.through {
-		if err := db.readAhead(t, min(last, t+min(step*min(a.run, lookaheadSteps), lookaheadMillis))); err != nil {
+		if err := db.readAhead(t, t+min(step*min(a.run, lookaheadSteps), lookaheadBetween(t, last))); err != nil {
 			return Unknown, err
 		}
 	}
