@@ -293,6 +293,12 @@ Add a line here for each new entry; a test checks that.
 | [162](162-notice-otlp-senders-by-their-resource.md) | Two OTLP senders of one series are noticed by their resource |
 | [165](165-follow-people-through-grafana.md) | Follow people through Grafana |
 
+| | Proof before a drop |
+| --- | --- |
+| [400](400-turns-for-targets-proof-for-series.md) | Turns for each target, proof for each series |
+| [415](415-import-by-turns.md) | An import takes turns for each target |
+| [416](416-one-floor-for-expiry.md) | Shards delete expired samples behind one floor |
+
 ## What the bugs taught
 
 A review of `b2dd656`, and the fixes that followed it, turned up some 440 bugs before the first release. Each essay follows one mechanism through its bugs, with the attempts that failed and the numbers.
@@ -325,12 +331,84 @@ Commit `f3fbc21` has a file for each, which also names its tests.
 | Commands | [Commands that reported success](essay-backups-and-imports.md) |
 | Tests | [When the test was wrong](essay-wrong-tests.md) |
 
-## Open bugs and limits
+## Bugs of 0.2.0 that are mended
 
-Each has [a test that is expected to fail](../test/known/README.md). Many were mended in part, so a title may name the fix. The entry then ends with what remains.
+Where one is mended in part, its entry says what remains.
 
 | Id | Entry |
 | --- | --- |
+| [AL1](bug-AL1-limit-stops-a-rule-for-good.md) | `limit` with `keep_firing_for` stopped a rule for good |
+| [AL10](bug-AL10-a-deleted-alert-pages-on-its-return.md) | A deleted alert paged when its rule came back |
+| [AL11](bug-AL11-a-storm-costs-other-alerts-their-state.md) | After a takeover during a storm, other rules' alerts began their `for` again |
+| [AL12](bug-AL12-accepted-groups-never-run.md) | Rule groups got 202 and never ran |
+| [AL13](bug-AL13-a-cut-character-resolves-an-alert.md) | A label that was cut inside a character resolved its alert on a takeover |
+| [AL2](bug-AL2-a-storm-stops-its-group.md) | A storm of alerts stopped every rule of its group for good |
+| [AL3](bug-AL3-rules-of-one-name-race.md) | Rules of one name in a group raced, so the wrong value could be recorded |
+| [AL4](bug-AL4-an-edit-beside-a-namesake-counts-twice.md) | Editing a rule that had a namesake in another group counted its series twice |
+| [AL5](bug-AL5-a-node-that-is-cut-off-resolves-an-alert.md) | A node that was cut off resolved an alert that was firing again |
+| [AL6](bug-AL6-a-renamed-file-has-no-room.md) | A renamed rule file had no room beside its old self |
+| [AL7](bug-AL7-a-rule-without-room-is-never-evaluated.md) | A rule whose state had no room after a takeover was never evaluated |
+| [AL8](bug-AL8-a-moved-rule-runs-nowhere.md) | A moved rule ran nowhere while its file was rolled out |
+| [AL9](bug-AL9-an-edit-before-a-takeover-counts-twice.md) | An edit just before a takeover counted series twice |
+| [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
+| [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
+| [GW3](bug-GW3-settings-while-shard-0-moves.md) | While shard 0 moved, a change of settings reached only some shards |
+| [GW4](bug-GW4-the-other-half-keeps-a-label.md) | After a split, the other half keeps a deleted label in its manifest |
+| [GW5](bug-GW5-a-purge-never-ends-after-a-split.md) | A split during a purge leaves `clean_tombstones` failing |
+| [GW7](bug-GW7-resize-removes-a-store-that-is-down.md) | `fanout resize` removed a store that was down, and left its samples |
+| [OP1](bug-OP1-import-counts-a-pair-twice.md) | Importing from an HA standby makes a healthy pair count twice |
+| [OP10](bug-OP10-restore-shortens-retention.md) | Restoring shard 0 shortens the other shards' retention |
+| [OP12](bug-OP12-import-revives-deleted.md) | The import of a WAL brings a deleted series back |
+| [OP13](bug-OP13-restore-of-few-shards.md) | `restore --dir` refuses a backup of under three shards |
+| [OP2](bug-OP2-import-of-receivers.md) | The import of Thanos Receive's blocks mixes replicas within a histogram |
+| [OP3](bug-OP3-import-overtakes-a-sender.md) | An import overtakes the elected sender |
+| [OP4](bug-OP4-import-doubles-slow-scrapes.md) | The import doubles a pair's jobs that are scraped rarely |
+| [OP5](bug-OP5-old-backup-command.md) | An old command's backup of a split cluster cannot be restored |
+| [OP6](bug-OP6-import-after-a-deletion.md) | An import after a deletion sends nothing |
+| [OP7](bug-OP7-cut-remote-read.md) | A remote read that is cut short passes for whole |
+| [OP8](bug-OP8-restore-across-a-split.md) | `restore` leaves out a shard that has split off since the backup |
+| [OP9](bug-OP9-raised-retention-shows-some-shards.md) | A retention that is raised as the day of grace ends shows some shards |
+| [OU1](bug-OU1-deleting-a-group-deletes-its-namespace.md) | Deleting the group `/` deleted its whole namespace |
+| [OU2](bug-OU2-remote-read-out-of-order.md) | Remote read came out of order, so a Prometheus counted series twice |
+| [OU4](bug-OU4-remote-read-ignored-hints.md) | Remote read ignored its hints |
+| [OU6](bug-OU6-chart-rules-and-tenants.md) | With `--tenants`, the chart's rule files run for a tenant named `rules` |
+| [PS1](bug-PS1-many-sites-stalled-a-shard.md) | HA pairs of many sites stalled a shard |
+| [SG2](bug-SG2-resent-backfill.md) | A large backfill cannot be finished by a resend |
+| [SG3](bug-SG3-a-purge-stops-after-a-full-disk.md) | A purge that met a full disk does not go on |
+| [SH1](bug-SH1-a-stale-parameter.md) | A range function took its parameter stale, and its samples fresh |
+| [SM2](bug-SM2-a-deletion-skips-a-replica.md) | A deletion beside an old topology got 204, and the series still showed |
+| [SM3](bug-SM3-other-peoples-files.md) | A query node deleted files that it did not write |
+| [SM4](bug-SM4-the-purge-misses-a-snapshot.md) | The purge misses the snapshots of a failed backup |
+| [SN3](bug-SN3-backlog-doubled-a-pair.md) | After a backlog, two senders were stored in one series |
+| [SN4](bug-SN4-sweeps-ended-others-series.md) | Sweeps ended series that no HA sender wrote |
+| [SN5](bug-SN5-both-pairs-of-labels.md) | A series with both pairs of HA labels merged two replicas |
+| [SN9](bug-SN9-lone-sender-got-markers.md) | A sender with no twin got stale markers |
+| [TN1](bug-TN1-tenants-shared-senders.md) | Tenants whose HA senders had the same names lost series |
+| [TN10](bug-TN10-the-purge-misses-the-other-half.md) | The purge misses the index of a split's other half |
+| [TN12](bug-TN12-single-tenant-mixes-rule-groups.md) | Under a bare `--single-tenant`, one tenant could read and replace another's rule groups |
+| [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
+| [TN2](bug-TN2-raw-reads-give-series-twice.md) | After a split, reads of raw samples gave series twice |
+| [TN3](bug-TN3-one-tenants-groups-unload-anothers.md) | One tenant's rule groups unloaded another's at a restart |
+| [TN5](bug-TN5-a-stopped-rule-revives-a-deleted-series.md) | A removed rule group brought a deleted series back |
+
+## Open bugs and limits
+
+Most have [a test that is expected to fail](../test/known/README.md). Many were mended in part, so a title may name the fix. The entry then ends with what remains.
+
+| Id | Entry |
+| --- | --- |
+| [K1](bug-K1-shards-that-divide-one-target.md) | Shards that divide one target lose series |
+| [K21](bug-K21-an-exporter-that-sets-the-sites-label.md) | A series goes by another site's `up` |
+| [K30](bug-K30-takeover-counts-twice.md) | A takeover shows a replaced series beside its successor |
+| [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
+| [PA1](bug-PA1-a-pair-without-up.md) | A series that lives only within a takeover is never stored |
+| [PA2](bug-PA2-a-lone-server-with-failing-targets.md) | A lone sender's `up` can still get a stale marker |
+| [SN1](bug-SN1-a-lone-site-beside-a-large-pair.md) | A lone site loses the first scrapes of new targets |
+| [SN2](bug-SN2-sites-behind-a-relay.md) | Behind a relay, a site loses its rules' results while a replica is down |
+| [SN6](bug-SN6-a-new-shard.md) | A new shard loses the first scrapes of new targets |
+| [SN7](bug-SN7-a-pair-without-up-that-differs-in-one-series.md) | One differing series parts a pair without `up` everywhere |
+| [SN8](bug-SN8-alerts-at-several-intervals.md) | A healthy pair's firing alerts vanish |
+| [TN6](bug-TN6-parcels-outlive-a-deletion.md) | Samples that were set aside appear after their series was deleted |
 | [A5](bug-A5-a-power-cut-and-a-store-that-stays-away.md) | All stores lose power, and one does not return |
 | [A6](bug-A6-two-voters-need-both.md) | A store dies just before one that was long away returns |
 | [A7](bug-A7-a-lone-replica-answers-for-30-s.md) | After 30 s a lone replica answers only for what it has sealed |
