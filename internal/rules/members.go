@@ -47,8 +47,6 @@ type assignment struct {
 	group   *group
 	stop    context.CancelFunc
 	spec    *rulefile.Group // the last that the group was given
-	loaded  *rulefile.Group // the same as the files have it, without rules that are leaving
-	since   time.Time       // when it was last seen to be so
 	dropped time.Time       // when it left this node's files
 }
 
@@ -143,7 +141,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		s := r.ruleSet().Groups[id]
 		if s != nil {
 			a.dropped = time.Time{}
-			r.update(a, s, live)
+			a.give(s)
 		} else if a.dropped.IsZero() {
 			a.dropped = time.Now()
 		}
@@ -282,7 +280,7 @@ func (r *Ruler) startGroup(ctx context.Context, s *rulefile.Group, live map[stri
 		defer stop()
 		g.run(ctx, owned)
 	})
-	return &assignment{group: g, stop: stop, spec: s, loaded: s, since: time.Now()}
+	return &assignment{group: g, stop: stop, spec: s}
 }
 
 // give hands the group a new spec. nil says that the group no longer exists on any node.
