@@ -337,6 +337,19 @@ Where one is mended in part, its entry says what remains.
 
 | Id | Entry |
 | --- | --- |
+| [AL1](bug-AL1-limit-stops-a-rule-for-good.md) | `limit` with `keep_firing_for` stopped a rule for good |
+| [AL10](bug-AL10-a-deleted-alert-pages-on-its-return.md) | A deleted alert paged when its rule came back |
+| [AL11](bug-AL11-a-storm-costs-other-alerts-their-state.md) | After a takeover during a storm, other rules' alerts began their `for` again |
+| [AL12](bug-AL12-accepted-groups-never-run.md) | Rule groups got 202 and never ran |
+| [AL13](bug-AL13-a-cut-character-resolves-an-alert.md) | A label that was cut inside a character resolved its alert on a takeover |
+| [AL2](bug-AL2-a-storm-stops-its-group.md) | A storm of alerts stopped every rule of its group for good |
+| [AL3](bug-AL3-rules-of-one-name-race.md) | Rules of one name in a group raced, so the wrong value could be recorded |
+| [AL4](bug-AL4-an-edit-beside-a-namesake-counts-twice.md) | Editing a rule that had a namesake in another group counted its series twice |
+| [AL5](bug-AL5-a-node-that-is-cut-off-resolves-an-alert.md) | A node that was cut off resolved an alert that was firing again |
+| [AL6](bug-AL6-a-renamed-file-has-no-room.md) | A renamed rule file had no room beside its old self |
+| [AL7](bug-AL7-a-rule-without-room-is-never-evaluated.md) | A rule whose state had no room after a takeover was never evaluated |
+| [AL8](bug-AL8-a-moved-rule-runs-nowhere.md) | A moved rule ran nowhere while its file was rolled out |
+| [AL9](bug-AL9-an-edit-before-a-takeover-counts-twice.md) | An edit just before a takeover counted series twice |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
 | [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
 | [GW3](bug-GW3-settings-while-shard-0-moves.md) | While shard 0 moved, a change of settings reached only some shards |
@@ -355,6 +368,7 @@ Where one is mended in part, its entry says what remains.
 | [OP7](bug-OP7-cut-remote-read.md) | A remote read that is cut short passes for whole |
 | [OP8](bug-OP8-restore-across-a-split.md) | `restore` leaves out a shard that has split off since the backup |
 | [OP9](bug-OP9-raised-retention-shows-some-shards.md) | A retention that is raised as the day of grace ends shows some shards |
+| [OU1](bug-OU1-deleting-a-group-deletes-its-namespace.md) | Deleting the group `/` deleted its whole namespace |
 | [OU2](bug-OU2-remote-read-out-of-order.md) | Remote read came out of order, so a Prometheus counted series twice |
 | [OU4](bug-OU4-remote-read-ignored-hints.md) | Remote read ignored its hints |
 | [OU6](bug-OU6-chart-rules-and-tenants.md) | With `--tenants`, the chart's rule files run for a tenant named `rules` |
@@ -371,7 +385,11 @@ Where one is mended in part, its entry says what remains.
 | [SN9](bug-SN9-lone-sender-got-markers.md) | A sender with no twin got stale markers |
 | [TN1](bug-TN1-tenants-shared-senders.md) | Tenants whose HA senders had the same names lost series |
 | [TN10](bug-TN10-the-purge-misses-the-other-half.md) | The purge misses the index of a split's other half |
+| [TN12](bug-TN12-single-tenant-mixes-rule-groups.md) | Under a bare `--single-tenant`, one tenant could read and replace another's rule groups |
+| [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
 | [TN2](bug-TN2-raw-reads-give-series-twice.md) | After a split, reads of raw samples gave series twice |
+| [TN3](bug-TN3-one-tenants-groups-unload-anothers.md) | One tenant's rule groups unloaded another's at a restart |
+| [TN5](bug-TN5-a-stopped-rule-revives-a-deleted-series.md) | A removed rule group brought a deleted series back |
 
 ## Open bugs and limits
 

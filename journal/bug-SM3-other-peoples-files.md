@@ -7,5 +7,3 @@
 **Fix.** Only plain files whose names have the node's own form are deleted. `fanout up` now removes only its request from the folder `resize`.
 
 **Test.** `TestFilesThatTheCacheDidNotWriteStay`.
-
-**What remains.** The fix for `alerts` was taken back with the fixes of rules, one of which failed `TestAlertsThatCannotBeTakenOverStayFiring`.

@@ -125,7 +125,8 @@ func (s *server) objection(p permission, r *http.Request) (turnaway.Reason, erro
 	if err := checkFilters(params, r.Header); err != nil {
 		return turnaway.Parameter, err
 	}
-	return turnaway.Tenant, s.checkTenant(r, p == writing || strings.HasPrefix(r.URL.Path, backfillPath))
+	loadsRules := r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, ruleGroupsPath) && s.EnableRulesAPI
+	return turnaway.Tenant, s.checkTenant(r, p == writing || loadsRules || strings.HasPrefix(r.URL.Path, backfillPath))
 }
 
 // shareAcrossOrigins sets the headers of CORS, if the request comes from a page that may read.

@@ -52,9 +52,27 @@ type notFound string
 
 func (e notFound) Error() string { return string(e) }
 
+// namesOf returns the namespace and the group that a call's path names, if any. The mux takes the name "/" for a last slash.
+func namesOf(c *call) (namespace, group string, _ error) {
+	namespace, group = c.PathValue("namespace"), c.PathValue("group")
+	switch {
+	case !strings.HasSuffix(strings.ToUpper(c.URL.EscapedPath()), "/%2F"):
+		return namespace, group, nil
+	case namespace == "":
+		return "/", "", nil
+	case group == "":
+		return namespace, "/", nil
+	}
+	return "", "", notFound("group does not exist")
+}
+
 // namedGroups returns the groups that a call's path names. Grafana goes by the words of a 404, which are Mimir's.
 func (s *server) namedGroups(c *call) ([]*rulestore.Group, error) {
-	named := &rulestore.Group{Owner: c.tenants.Stored(), Namespace: c.PathValue("namespace"), Name: c.PathValue("group")}
+	namespace, group, err := namesOf(c)
+	if err != nil {
+		return nil, err
+	}
+	named := &rulestore.Group{Owner: c.tenants.Stored(), Namespace: namespace, Name: group}
 	groups, err := s.Rules.StoredGroups(c.Context(), c.tenants)
 	if err != nil || named.Namespace == "" {
 		return groups, err
@@ -70,6 +88,9 @@ func (s *server) namedGroups(c *call) ([]*rulestore.Group, error) {
 
 // listRuleGroups writes a map from each namespace to its groups.
 func (s *server) listRuleGroups(c *call) error {
+	if _, group, _ := namesOf(c); group != "" {
+		return s.showRuleGroup(c)
+	}
 	groups, err := s.namedGroups(c)
 	if err != nil {
 		return err
@@ -132,10 +153,17 @@ func (s *server) storeRuleGroup(c *call) error {
 }
 
 func (s *server) deleteRuleGroups(c *call) error {
+	namespace, group, err := namesOf(c)
+	if err != nil {
+		return err
+	}
+	if group == "" && strings.HasSuffix(c.URL.EscapedPath(), "/") {
+		return failure.New(failure.BadData, "the group's name is empty: to delete the whole namespace, leave out the last slash")
+	}
 	if _, err := s.namedGroups(c); err != nil {
 		return err
 	}
-	return s.acceptEdit(c, c.PathValue("group"), s.Rules.DeleteStored(c.Context(), c.tenants, c.PathValue("namespace"), c.PathValue("group")))
+	return s.acceptEdit(c, group, s.Rules.DeleteStored(c.Context(), c.tenants, namespace, group))
 }
 
 // acceptEdit logs an edit and answers it with 202, unless it has failed.

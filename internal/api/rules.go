@@ -40,7 +40,11 @@ func (s *server) rules(c *call) error {
 // pageOf returns the groups that group_limit and group_next_token ask for.
 func (c *call) pageOf(groups []rules.GroupStatus) object {
 	tokenOf := func(g rules.GroupStatus) string {
-		return strconv.FormatUint(xxhash.Sum64String(g.File+"\x00"+g.Name), 16)
+		name := g.File + "\x00" + g.Name
+		if len(c.tenants.Names()) > 1 {
+			name = g.Tenant + "\x00" + name
+		}
+		return strconv.FormatUint(xxhash.Sum64String(name), 16)
 	}
 	data := object{"groups": append([]rules.GroupStatus{}, groups...)}
 	token := c.Form.Get("group_next_token")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -52,6 +53,9 @@ func (a *alert) postpone(d time.Duration) {
 // advance returns a rule's alerts after an evaluation with some result, by Prometheus's rules. The library's own
 // can neither be given a state nor undo an evaluation, and forgets all alerts when there are too many.
 func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector) (alerts, error) {
+	if limit := e.group.spec.Limit; limit > 0 && len(result) > limit {
+		return nil, fmt.Errorf("exceeded limit of %d with %d alerts", limit, len(result))
+	}
 	x := e.expander(r)
 	defer x.Close()
 	forLabels, cancel := context.WithTimeout(ctx, e.group.ruler.config.Timeout)
@@ -84,24 +88,20 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 			if next[hash] = &a; e.at.Sub(a.KeepFiringSince) >= r.alerting.KeepFiringFor() {
 				next[hash] = a.resolved(e.at)
 			}
-		case e.at.Sub(old.ResolvedAt) <= resolvedRetention || r.untold(old):
+		case !r.expired(old, e.at):
 			next[hash] = old
 		}
 	}
-	var active int
+	e.makeRoom(r, next, len(result))
 	for _, a := range next {
 		if !a.active() {
 			continue
 		}
-		active++
 		if e.at.Sub(a.countsFrom()) < r.alerting.HoldDuration() { // It may have fired under a shorter `for`.
 			a.State, a.FiredAt, a.LastSentAt, a.KeepFiringSince = prom.StatePending, time.Time{}, time.Time{}, time.Time{}
 		} else if a.State == prom.StatePending {
 			a.State, a.FiredAt = prom.StateFiring, e.at
 		}
-	}
-	if limit := e.group.spec.Limit; limit > 0 && active > limit {
-		return nil, fmt.Errorf("exceeded limit of %d with %d alerts", limit, active)
 	}
 	forAnnotations, cancel := e.group.forAnnotations(ctx)
 	defer cancel()
@@ -114,6 +114,43 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 		}
 	}
 	return next, nil
+}
+
+// makeRoom ends alerts that only keep_firing_for holds, the oldest first, until the rest fit in the group's limit and in memory
+// beside those of the result. Otherwise alerts whose cause is over would keep new ones from firing.
+func (e *evaluation) makeRoom(r *rule, next alerts, inResult int) {
+	var held []uint64
+	for hash, a := range next {
+		if a.active() && !a.KeepFiringSince.IsZero() {
+			held = append(held, hash)
+		}
+	}
+	slices.SortFunc(held, func(a, b uint64) int {
+		return cmp.Or(next[b].KeepFiringSince.Compare(next[a].KeepFiringSince), cmp.Compare(a, b))
+	})
+	limit, full := e.group.spec.Limit, false
+	for i, hash := range held {
+		full = full || limit > 0 && inResult+i >= limit || e.group.memory.admit(r, r.admitted+next[hash].bytes()) != nil
+		if full {
+			next[hash] = next[hash].resolved(e.at)
+		}
+	}
+}
+
+// expired reports whether an alert's end has been repeated for long enough.
+func (r *rule) expired(a *alert, at time.Time) bool {
+	return !a.active() && at.Sub(a.ResolvedAt) > resolvedRetention && !r.untold(a)
+}
+
+// without returns all but some alerts, in a map that is no larger than they need.
+func (all alerts) without(dropped func(*alert) bool) alerts {
+	rest := alerts{}
+	for hash, a := range all {
+		if !dropped(a) {
+			rest[hash] = a
+		}
+	}
+	return rest
 }
 
 // continues reports whether the rule's pending alerts may go on. Nothing is known of a long gap, so it cannot count toward `for`.
@@ -144,7 +181,10 @@ func (r *rule) untold(a *alert) bool { return a.ResolvedAt.After(r.stored) }
 // These choose the alerts that Alertmanager hears of.
 func (r *rule) isDue(a *alert) bool { return time.Since(a.LastSentAt) >= resendDelay }
 
-func (r *rule) isDueOrFiring(a *alert) bool { return r.isDue(a) || a.active() || r.untold(a) }
+// isFiringOrNews is for a node that does not know the present. It repeats no end, since the alert may be firing again on another.
+func (r *rule) isFiringOrNews(a *alert) bool {
+	return a.active() || r.untold(a) || a.LastSentAt.IsZero()
+}
 
 // unheard returns the alerts that have fired, or have been resolved, for one evaluation only, which another node made and may not have told.
 func (r *rule) unheard(next alerts) (brief []*prom.Alert) {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +56,9 @@ func (c alertsCopy) size() int64 { return int64(256 + len(c.Rule) + len(c.Alerts
 
 func (c heldCopy) expired() bool { return time.Since(c.since) > c.ValidFor }
 
+// ownName matches the files that a node writes. Any other in the folder is somebody else's.
+var ownName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}(\.draft)?$`)
+
 // openCopies reads the files that the node's last run left, and deletes those that are of no use.
 func openCopies(config *Config) *copies {
 	c := &copies{
@@ -63,11 +67,16 @@ func openCopies(config *Config) *copies {
 	}
 	files, _ := os.ReadDir(c.dir) // The first copy makes the folder.
 	for _, file := range files {
+		if !ownName.MatchString(file.Name()) {
+			continue
+		}
 		path := filepath.Join(c.dir, file.Name())
 		if held, ok, err := readCopy(path, config.Pool.Size()/copyShare); err != nil {
 			c.logger.Warn("cannot read a copy of the firing alerts, so it is left for the next start", "err", err)
 		} else if !ok || held.expired() || path != c.path(copyKey{held.Group, held.Rule}) || c.put(held) != nil {
-			_ = os.Remove(path) // If it stays, it is passed over again.
+			if file.Type().IsRegular() {
+				_ = os.Remove(path) // If it stays, it is passed over again.
+			}
 		}
 	}
 	return c
@@ -190,9 +199,10 @@ func (c *copies) saveOne(key copyKey, changed bool) error {
 		return nil
 	}
 	body, _ := json.Marshal(held.alertsCopy) // It was JSON before.
-	draft := filepath.Join(c.dir, "draft")
+	draft := path + ".draft"
 	err := errors.Join(os.MkdirAll(c.dir, 0o755), os.WriteFile(draft, slices.Concat(header(body), []byte("\n"), body), 0o644), os.Chtimes(draft, held.since, held.since))
 	if err != nil {
+		_ = os.Remove(draft) // The next start tries again.
 		return err
 	}
 	return os.Rename(draft, path)

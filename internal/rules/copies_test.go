@@ -150,3 +150,19 @@ func TestACopyOutlastsAFailedRead(t *testing.T) {
 		w.requireFiring("Up")
 	})
 }
+
+func TestANodeDeletesNoFileOfAnothersAmongItsCopies(t *testing.T) {
+	inWorld(t, func(w *world) {
+		dir := filepath.Join(filepath.Dir(w.dir), "a")
+		require.NoError(t, os.MkdirAll(filepath.Join(dir, "empty"), 0o700))
+		for _, name := range []string{"team.yml", "draft"} {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte("groups: []"), 0o600))
+		}
+		w.save("rules", `groups: [{name: g, rules: [{alert: Up, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(10 * time.Second)
+		files, err := os.ReadDir(dir)
+		require.NoError(t, err)
+		require.Len(t, files, 4)
+	})
+}

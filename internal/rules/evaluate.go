@@ -36,8 +36,10 @@ type rule struct {
 	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
 	text       *rulefile.Rule
 	key        string                     // names it in the stored state
+	joinedAt   time.Time                  // when this node found it in its group
 	place      int                        // in its group
 	follows    int                        // how many of the group's first rules must have ended before it begins
+	namesake   *rule                      // the last before it that may write the same series
 	readsAhead bool                       // it may read what it or a later rule of its group wrote at the evaluation before
 	selects    bool                       // it reads series, so it needs the round to the leaders that a strong read begins with
 	listing    bool                       // its stored state has members
@@ -61,7 +63,8 @@ type rule struct {
 
 	footprint footprint
 	admitted  int64 // the estimate for its last result
-	bytes     int64 // all that it keeps
+	bytes     int64 // its reservation
+	overdrawn bool  // alerts or series that have ended take it past that
 }
 
 // compileRule is newRule for one rule at a time, since parsing a template may take far more than is kept.
@@ -164,6 +167,8 @@ type evaluation struct {
 	hurry  bool        // it is late, so its queries do not linger
 	second atomic.Bool // another node has made it first, so that one tells Alertmanager and its state counts
 
+	order writeOrder
+
 	mu         sync.Mutex
 	accounts   []*budget.Account
 	marks      promql.Vector // of recording rules, which wait for the group's
@@ -181,9 +186,12 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 		}
 	}
 	var stopped atomic.Bool
+	e.order = newWriteOrder(g.rules)
 	errs := g.inOrder(func(r *rule) error {
+		defer e.order.finish(r)
 		switch {
 		case r.follows > 0 && (stopped.Load() || ctx.Err() != nil): // What it reads may be missing.
+			e.order.stop(r, errNamesake)
 			return nil
 		case !r.resumed || !r.at.Before(e.at): // Resume has said why not, or the rule has made this evaluation.
 			return nil
@@ -193,6 +201,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 		err := e.evaluate(ctx, r)
 		if e.stopsAt(err) {
 			stopped.Store(true)
+			e.order.stop(r, err)
 		}
 		return err
 	})
@@ -266,9 +275,13 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 			delete(vanished, string(s.Metric.Bytes(nil)))
 		}
 	} else {
-		next = r.alerts() // They are stored again, so that they outlast any run of failures.
+		// They are stored again, so that they outlast any run of failures.
+		next = r.alerts().without(func(a *alert) bool { return r.expired(a, e.at) })
 	}
 	samples := append(result, vanished.staleMarkers(sampleTime)...)
+	if err := e.order.await(r, samples); err != nil || ctx.Err() != nil {
+		return cmp.Or(err, ctx.Err())
+	}
 	if r.alerting != nil {
 		err = store(ctx, g, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
 	} else {
@@ -318,7 +331,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	r.at, r.meanwhileAt = e.at, time.Time{}
 	r.shown.Store(&next)
 	if failed != nil || outOfReach(err) {
-		g.tell(ctx, r, r.isDueOrFiring)
+		g.tell(ctx, r, r.isFiringOrNews)
 	} else {
 		g.tell(ctx, r, r.isDue)
 	}
@@ -358,6 +371,9 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		result = next.samples(r.Labels(), e.at.Add(-g.offset))
 		return err
 	})
+	if err != nil {
+		r.admitted = 0
+	}
 	return result, next, err
 }
 

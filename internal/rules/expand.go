@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -41,9 +42,17 @@ func (x *expander) labelsOf(ctx context.Context, sample promql.Sample, at time.T
 		if cut != nil {
 			return labels.EmptyLabels(), fmt.Errorf("label %s: %w", t.Name, cut)
 		}
-		b.Set(t.Name, text)
+		b.Set(t.Name, validText(text))
 	}
-	return b.Set(labels.AlertName, x.rule.Name()).Labels(), nil
+	return b.Set(labels.AlertName, validText(x.rule.Name())).Labels(), nil
+}
+
+// validText replaces each byte that is not UTF-8, as JSON does. So an alert has the same labels here, in the stores and in Alertmanager.
+func validText(text string) string {
+	if utf8.ValidString(text) {
+		return text
+	}
+	return string([]rune(text))
 }
 
 // annotate expands an alert's annotations. One whose template is cut short stays as it was, if it was at all.

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -122,8 +121,9 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 	earlier := map[string]int{}
 	for _, text := range s.Rules {
 		r := g.ruler.compileRule(text)
-		r.key, r.resumed = fmt.Sprintf("%x-%d", xxhash.Sum64String(text.Identity), earlier[text.Identity]), g.placed()
+		r.key, r.resumed = fmt.Sprintf("%x-%d", text.Key(), earlier[text.Identity]), g.placed()
 		earlier[text.Identity]++
+		r.joinedAt = g.ruler.ruleSet().Joined(text.Key(), s.ID)
 		if before := old[r.key]; before != nil {
 			r.inherit(before)
 			delete(old, r.key)
@@ -131,6 +131,7 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 		g.rules = append(g.rules, r)
 	}
 	g.batches = batchesOf(s, g.rules)
+	g.linkNamesakes()
 	return slices.Collect(maps.Values(old))
 }
 
@@ -149,7 +150,7 @@ func (g *group) run(ctx, owned context.Context) {
 	defer func() { g.ruler.metrics.failures.DeleteLabelValues(g.spec.File, g.spec.Name) }()
 	for owned.Err() == nil {
 		wait := g.step(owned)
-		g.memory.settle(g.rules)
+		g.memory.settle(g.rules, g.due.Add(-g.interval-g.offset))
 		g.show()
 		var next <-chan time.Time
 		if len(g.changes) == 0 { // A change goes first, or a group that is late might put it off again and again.
@@ -173,13 +174,9 @@ func (g *group) run(ctx, owned context.Context) {
 
 // change carries the state over to a new spec.
 func (g *group) change(ctx context.Context, s *rulefile.Group) {
-	previous := g.due.Add(-g.interval)
+	previous, leaving := g.due.Add(-g.interval), g.spec.Leaving
 	for _, r := range g.install(s) {
-		if moved := g.ruler.ruleSet().Has(r.text.Identity); moved {
-			g.retire(ctx, r.series)
-		} else {
-			g.orphans.add(r.series)
-		}
+		g.dismiss(ctx, r.series, g.hasMoved(r) || slices.Contains(leaving, r.text))
 		g.orphans.add(r.lastMark())
 	}
 	keys := map[string]bool{}
@@ -236,7 +233,7 @@ func (g *group) holdBut(ctx context.Context, why error, running []*rule) {
 	}
 	for _, r := range g.rules {
 		if !g.standby.Load() {
-			g.tell(ctx, r, r.isDueOrFiring)
+			g.tell(ctx, r, r.isFiringOrNews)
 		}
 	}
 }

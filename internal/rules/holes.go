@@ -230,12 +230,16 @@ func (g *group) fill(ctx context.Context, now time.Time) bool {
 		return false
 	}
 	defer g.allowCatchUp() // The next evaluation waits meanwhile, and must not be left out for that.
+	order := newWriteOrder(g.rules)
 	for _, batch := range g.batches {
 		errs := g.each(batch, func(r *rule) error {
+			defer order.finish(r)
 			if r.alerting != nil {
 				return nil
 			}
-			return g.fillFor(ctx, r, at, timeOf(h.To))
+			err := g.fillFor(ctx, r, order, at, timeOf(h.To))
+			order.stop(r, err)
+			return err
 		})
 		// After any error a result or a stale marker would be missing, and readers would not know.
 		if errors.Join(errs...) != nil || ctx.Err() != nil {
@@ -252,7 +256,7 @@ func (g *group) fill(ctx context.Context, now time.Time) bool {
 
 // fillFor records a rule's result for a time in a hole, or only its stale markers for the time that the group went on with.
 // The result before it is computed again, to see which series have ended.
-func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) error {
+func (g *group) fillFor(ctx context.Context, r *rule, order writeOrder, at, wentOn time.Time) error {
 	e := &evaluation{group: g, hurry: true}
 	defer func() { g.ruler.metrics.cpu.Add(e.release()) }()
 	resultAt := func(t time.Time) (result promql.Vector, err error) {
@@ -271,6 +275,9 @@ func (g *group) fillFor(ctx context.Context, r *rule, at, wentOn time.Time) erro
 	samples := endings(previous, result, at.Add(-g.offset))
 	if at.Before(wentOn) {
 		samples = append(samples, result...)
+	}
+	if err := order.await(r, samples); err != nil {
+		return err
 	}
 	// What reads the times after the hole looks back into it. So a series must end there before it begins.
 	if at.Before(wentOn) && wentOn.Sub(at) <= leastHole {

@@ -47,6 +47,8 @@ type assignment struct {
 	group   *group
 	stop    context.CancelFunc
 	spec    *rulefile.Group // the last that the group was given
+	loaded  *rulefile.Group // the same as the files have it, without rules that are leaving
+	since   time.Time       // when it was last seen to be so
 	dropped time.Time       // when it left this node's files
 }
 
@@ -141,7 +143,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		s := r.ruleSet().Groups[id]
 		if s != nil {
 			a.dropped = time.Time{}
-			a.give(s)
+			r.update(a, s, live)
 		} else if a.dropped.IsZero() {
 			a.dropped = time.Now()
 		}
@@ -280,7 +282,7 @@ func (r *Ruler) startGroup(ctx context.Context, s *rulefile.Group, live map[stri
 		defer stop()
 		g.run(ctx, owned)
 	})
-	return &assignment{group: g, stop: stop, spec: s}
+	return &assignment{group: g, stop: stop, spec: s, loaded: s, since: time.Now()}
 }
 
 // give hands the group a new spec. nil says that the group no longer exists on any node.

@@ -3,6 +3,7 @@ package rules
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/prometheus/promql"
@@ -51,64 +52,99 @@ func (f footprint) ofResult(result promql.Vector) (size int64) {
 	return size
 }
 
-// A memory is what one group keeps between evaluations. The memory for a result is
-// reserved before alerts and series are made of it, by an estimate. Afterwards
-// settle counts what was really kept. If that is more than can be reserved, the group owes the rest, and
-// takes no result but an empty one until it has paid.
+// A memory is what one group keeps between evaluations. Each rule has a reservation of its own in it. The memory for a result is
+// reserved before alerts and series are made of it, by an estimate. Afterwards settle counts what was really kept.
+// What has ended gives way to what is live, so a rule whose result fits soon has room for it.
 type memory struct {
-	ruler   *Ruler
-	account *budget.Account // a scope of the ruler's
+	ruler    *Ruler
+	account  *budget.Account // a scope of the ruler's
+	refusals uint64          // the ruler's, at the last settling
 
-	mu     sync.Mutex // guards needed, while rules run at once
-	needed int64      // the sum of the rules' bytes
+	mu sync.Mutex // for the rules that run at once
 }
 
-// admit reserves what a rule needs to keep so many bytes, beyond what it keeps already.
+var errOverdrawn = failure.New(failure.Execution, "there is no memory for the rule's result until the ends of its earlier alerts or series have been stored")
+
+// admit reserves what a rule needs to keep so many bytes, beyond what it has already.
 func (m *memory) admit(r *rule, size int64) error {
-	if size == 0 {
-		r.admitted = 0
-		return nil
+	if size > 0 && r.overdrawn {
+		return errOverdrawn
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	growth := max(0, size-r.bytes)
-	if err := m.reserve(m.needed + growth); err != nil {
-		return err
-	}
-	m.needed += growth
-	r.bytes, r.admitted = r.bytes+growth, size
-	return nil
-}
-
-// reserve brings the account up to total bytes. Large groups leave the last eighth of the quota to small
-// ones, so that a flood of alerts in one does not stop them all.
-func (m *memory) reserve(total int64) error {
-	more := total - m.account.Held()
-	if more <= 0 {
-		return nil
-	}
-	all, quota := m.ruler.kept, m.ruler.config.Pool.Size()/keptShare
-	err := budget.ErrOverQuota
-	if total <= quota/128 || all.Spare()-more >= quota/8 {
-		err = m.account.Reserve(more)
-	}
-	if errors.Is(err, budget.ErrOverQuota) {
-		return failure.New(failure.Execution,
-			"the group's alerts and series need %s of memory, but other groups hold %s of the %s that %s allows them all: aggregate in the rule, add query nodes, or raise --memory-limit",
-			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(all.Held()-m.account.Held())), humanize.IBytes(uint64(quota)), m.ruler.config.Name)
+	err := m.reserve(r, size)
+	if err == nil {
+		r.admitted = size
 	}
 	return err
 }
 
-// settle makes the account hold what the rules keep. No evaluation may be running.
-func (m *memory) settle(rules []*rule) {
-	m.needed = 0
-	for _, r := range rules {
-		r.bytes = max(r.admitted, r.kept())
-		m.needed += r.bytes
+// reserve brings a rule's reservation up to a size. Large groups leave the last eighth of the quota to small ones, so that a
+// flood of alerts in one does not stop them all. Their small rules may have half of that.
+func (m *memory) reserve(r *rule, size int64) error {
+	more := size - r.bytes
+	if more <= 0 {
+		return nil
 	}
-	m.account.Release(max(0, m.account.Held()-m.needed))
-	_ = m.reserve(m.needed) // If it fails, admit asks again.
+	all, quota, total := m.ruler.kept, m.ruler.config.Pool.Size()/keptShare, m.account.Held()+more
+	err := budget.ErrOverQuota
+	if left := all.Spare() - more; total <= quota/128 || left >= quota/8 || size <= quota/128 && left >= quota/16 {
+		err = m.account.Reserve(more)
+	}
+	if errors.Is(err, budget.ErrOverQuota) {
+		m.ruler.refusals.Add(1)
+		return failure.New(failure.Execution,
+			"the group's alerts and series need %s of memory, but other groups hold %s of the %s that %s allows them all: aggregate in the rule, add query nodes, or raise --memory-limit",
+			humanize.IBytes(uint64(total)), humanize.IBytes(uint64(all.Held()-m.account.Held())), humanize.IBytes(uint64(quota)), m.ruler.config.Name)
+	}
+	if err == nil {
+		r.bytes = size
+	}
+	return err
+}
+
+// settle makes the account hold what the rules keep. No evaluation may be running. The last was for the sample time given.
+func (m *memory) settle(rules []*rule, last time.Time) {
+	refusals := m.ruler.refusals.Load()
+	sizes, total := make([]int64, len(rules)), int64(0)
+	for i, r := range rules {
+		if refusals != m.refusals {
+			r.shed(last)
+		}
+		sizes[i] = max(r.admitted, r.kept())
+		r.bytes = min(r.bytes, sizes[i])
+		total += r.bytes
+	}
+	m.refusals = refusals
+	m.account.Release(m.account.Held() - total)
+	for i, r := range rules {
+		r.overdrawn = false
+		if m.reserve(r, sizes[i]) != nil {
+			more := r.shed(last)
+			r.overdrawn = m.reserve(r, r.kept()) != nil && more
+		}
+	}
+}
+
+// shed forgets the alerts whose end Alertmanager has heard, and the series that the lookback has ended by some sample time.
+// It reports whether others have ended, which it can forget later.
+func (r *rule) shed(at time.Time) (more bool) {
+	rest := r.alerts().without(func(a *alert) bool { return !r.isFiringOrNews(a) })
+	r.shown.Store(&rest)
+	for _, a := range rest {
+		more = more || !a.active()
+	}
+	if r.alerting != nil {
+		return more
+	}
+	for key, s := range r.series.before(r.at.Add(-r.offset)) {
+		if at.Sub(timeOf(s.last)) > leastHole {
+			delete(r.series, key)
+		} else {
+			more = true
+		}
+	}
+	return more
 }
 
 // kept counts a rule's series and alerts, among them those that are resolved or only kept firing.
@@ -118,13 +154,17 @@ func (r *rule) kept() int64 {
 
 func (all alerts) bytes() (size int64) {
 	for _, a := range all {
-		f := alertFootprint
-		if !a.active() {
-			f = resolvedFootprint
-		}
-		size += f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
+		size += a.bytes()
 	}
 	return size
+}
+
+func (a *alert) bytes() int64 {
+	f := alertFootprint
+	if !a.active() {
+		f = resolvedFootprint
+	}
+	return f.of(a.Labels.ByteSize()) + int64(a.Annotations.ByteSize())
 }
 
 func (set seriesSet) bytes() (size int64) {

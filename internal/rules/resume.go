@@ -54,7 +54,8 @@ func (g *group) resume(ctx context.Context) error {
 	for key, m := range marks { // These rules have left the group while this node did not have it.
 		if !m.at.IsZero() && m.writer != g.writer {
 			if s, err := g.readState(ctx, key, m, true); err == nil && s.count <= m.count {
-				g.retire(ctx, s.series)
+				g.dismiss(ctx, s.series, g.hadMoved(key, m))
+				g.orphans.note(m.own, m.at)
 			}
 		}
 	}
@@ -137,12 +138,48 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until 
 	if err == nil && !m.listing && s.count > m.count {
 		err = g.keepOwn(ctx, r, s)
 	}
+	if err == nil && strong && r.alerting != nil && s.count < m.count {
+		err = g.addRefused(ctx, r, s)
+	}
 	if err == nil {
-		// One replica may have a mark, while another shard's has yet to hear of a member.
-		err = g.adopt(ctx, r, s, s.count >= m.count)
+		whole := s.count >= m.count // One replica may have a mark, while another shard's has yet to hear of a member.
+		if strong && g.memory.admit(r, s.bytes()) != nil && g.resultFits(ctx, r) {
+			g.setState(ctx, r, s, whole) // The evaluation that is due ends all the rest.
+		} else {
+			err = g.adopt(ctx, r, s, whole)
+		}
 	}
 	r.resumed = strong && err == nil || !strong && err != nil && r.resumed
 	return err
+}
+
+// addRefused adds to a state the alerts whose members the stores have refused, as far as their public series show them.
+func (g *group) addRefused(ctx context.Context, r *rule, s state) error {
+	public, err := g.readALERTS(ctx, r, s.at, s.at, true)
+	if outOfReach(err) {
+		return err
+	}
+	for hash, a := range public.alerts {
+		s.alerts[hash] = cmp.Or(s.alerts[hash], a)
+	}
+	s.series.add(public.series)
+	return nil
+}
+
+// resultFits reports whether an evaluation may be made now, and there is room for a rule's result in it, which it then reserves.
+func (g *group) resultFits(ctx context.Context, r *rule) bool {
+	if horizon, _ := g.ruler.horizon(g.offset); g.due.After(horizon) {
+		return false
+	}
+	if now, _ := g.ruler.cluster.Clocks(); g.due.After(now) {
+		return false
+	}
+	result, account, err := (&evaluation{group: g}).query(ctx, r.Query().String(), g.due.Add(-g.offset), 0)
+	if err != nil {
+		return false
+	}
+	defer account.Close()
+	return g.memory.admit(r, r.footprint.ofResult(result)) == nil
 }
 
 // keepOwn is for a recording rule whose metric a client writes too, at the very times of its evaluations. Only
@@ -160,10 +197,9 @@ func (g *group) keepOwn(ctx context.Context, r *rule, s state) error {
 	return nil
 }
 
-// adopt replaces a rule's state. If that is whole, an alert that it lacks has ended, which Alertmanager must hear from whoever has been
-// repeating it. If there is no room for the state, Alertmanager is at least told which alerts still fire.
+// adopt is setState if there is room for the state. If not, Alertmanager is at least told which alerts still fire.
 func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
-	if err := g.memory.admit(r, max(s.alerts.bytes(), s.series.bytes())); err != nil {
+	if err := g.memory.admit(r, s.bytes()); err != nil {
 		var firing []*prom.Alert
 		for _, a := range s.alerts {
 			if a.State == prom.StateFiring && !g.standby.Load() {
@@ -173,6 +209,14 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 		g.notify(ctx, r, firing)
 		return err
 	}
+	g.setState(ctx, r, s, whole)
+	return nil
+}
+
+func (s state) bytes() int64 { return max(s.alerts.bytes(), s.series.bytes()) }
+
+// setState replaces a rule's state. If that is whole, an alert that it lacks has ended, which Alertmanager must hear from whoever has been repeating it.
+func (g *group) setState(ctx context.Context, r *rule, s state, whole bool) {
 	x := (&evaluation{group: g}).expander(r)
 	defer x.Close()
 	forAnnotations, cancel := g.forAnnotations(ctx)
@@ -201,12 +245,14 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 		}
 	}
 	r.series.add(s.series)
+	if !s.own.IsEmpty() {
+		r.marked = s.own
+	}
 	r.at, r.stored, r.offset, r.meanwhileAt = s.at, s.at, s.offset, s.meanwhileAt
 	r.shown.Store(&s.alerts)
 	if r.GetEvaluationTimestamp().IsZero() {
 		r.SetEvaluationTimestamp(s.at)
 	}
-	return nil
 }
 
 // recall finds out without a quorum what has become of the group's alerts: from any one replica of each

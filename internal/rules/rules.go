@@ -32,10 +32,12 @@
 //	alerts.go    when an alert fires, and what Alertmanager hears
 //	expand.go    its labels and annotations
 //	batches.go   which rules read which, and so may run at once
+//	namesakes.go the order in which rules of one name write
 //	state.go     how a group's state is stored
 //	resume.go    taking over from another node
 //	deputy.go    the copy of firing alerts that the next owner holds
 //	copies.go    such copies, in memory and on disk
+//	moves.go     rules that leave a group, for another or for good
 //	retire.go    the end of series whose rule is gone
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations
@@ -118,6 +120,7 @@ type Ruler struct {
 	queries, catchingUp semaphore
 	filling             semaphore
 	kept                *budget.Account // what all groups keep between evaluations
+	refusals            atomic.Uint64   // how often that had no room
 	backlog             backlog
 	sightings           sightings
 	copies              *copies
@@ -202,7 +205,7 @@ func start(config Config, c cluster) *Ruler {
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
-		copies: openCopies(&config), stored: storedGroups{updating: make(semaphore, 1)}, startedAt: time.Now(),
+		copies: openCopies(&config), stored: storedGroups{updating: make(semaphore, 1), editing: make(semaphore, 1)}, startedAt: time.Now(),
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}

@@ -306,6 +306,8 @@ func TestNoRoomForAlertsStopsNoOtherRule(t *testing.T) {
 	inWorld(t, func(w *world) {
 		began := time.Now()
 		for i := range 500 {
+			w.put(began.Add(-time.Minute), 1, "down", "i", fmt.Sprint(i))
+			w.put(began.Add(3*time.Minute), 1, "down", "i", fmt.Sprint(i))
 			for _, name := range []string{rulefile.AlertsMetric, rulefile.ActiveAtMetric} {
 				series := labels.NewBuilder(labels.FromStrings("__name__", name, "alertname", "Many", "i", fmt.Sprint(i)))
 				if name == rulefile.AlertsMetric {

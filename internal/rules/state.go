@@ -57,6 +57,7 @@ const marksTogether = 4
 type mark struct {
 	at      time.Time
 	offset  time.Duration
+	own     labels.Labels // its series
 	common  labels.Labels // the rule's labels, and its metric if it records
 	listing bool
 	count   int
@@ -121,7 +122,7 @@ func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, 
 		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
 			offset, _ := strconv.ParseInt(s.Metric.Get(offsetLabel), 10, 64) // The group's own has none.
 			m := mark{
-				at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: labels.FromMap(decodeLabels(s.Metric.Get(seriesLabel))),
+				own: s.Metric.Copy(), at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: labels.FromMap(decodeLabels(s.Metric.Get(seriesLabel))),
 				listing: s.Metric.Get(partLabel) == listingPart, count: int(uint64(last.F) >> writerBits), writer: uint32(uint64(last.F) % (1 << writerBits)),
 			}
 			if rule == wholeGroup {

@@ -97,7 +97,7 @@ type snapshot struct {
 }
 
 func (g *group) show() {
-	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack}
+	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack, Contents: g.spec.Contents}
 	if !g.first.IsZero() {
 		p.First, p.Since = g.first.UnixMilli(), g.assignedAt.UnixMilli()
 	}

@@ -3,9 +3,10 @@ package rules
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -21,11 +22,14 @@ import (
 // mostStoredBytes bounds the text of all groups that are loaded by the API, since each checkpoint of one shard has it all.
 const mostStoredBytes = 24 << 20
 
+// editPause bounds the wait after an edit has met one from another node.
+const editPause = 20 * time.Millisecond
+
 // storedGroups is this node's copy of the groups that were loaded by the API. While the stores cannot be asked, it stays as it is.
 type storedGroups struct {
 	state    atomic.Pointer[rulestore.State]
 	updating semaphore // so that no answer replaces a later one
-	checking sync.Mutex
+	editing  semaphore
 
 	// Only reload uses these. They are what it last gave the loader.
 	given     *rulestore.State
@@ -58,27 +62,35 @@ func (r *Ruler) updateStored(ctx context.Context) (state *rulestore.State, err e
 	return state, err
 }
 
-// giveStored tells the loader of any change. A node without --tenants has only the groups of the series that it sees.
+// giveStored tells the loader of any change.
 func (r *Ruler) giveStored() {
 	state := r.stored.state.Load()
 	if state == nil {
 		return
 	}
-	var heir string
-	if r.config.HasTenants {
-		heir = r.cluster.Settings().Heir()
-	}
+	heir := r.heir()
 	if state == r.stored.given && heir == r.stored.givenHeir {
 		return
 	}
-	var groups []rulefile.Stored
-	for _, g := range state.Groups {
+	r.files.SetStored(r.groupsOf(state, heir))
+	r.stored.given, r.stored.givenHeir = state, heir
+}
+
+func (r *Ruler) heir() string {
+	if !r.config.HasTenants {
+		return ""
+	}
+	return r.cluster.Settings().Heir()
+}
+
+// groupsOf returns the stored groups that this node runs. One without --tenants has only those of the series that it sees.
+func (r *Ruler) groupsOf(state *rulestore.State, heir string) (groups []rulefile.Stored) {
+	for _, g := range state.GetGroups() {
 		if g.Owner == "" || r.config.HasTenants {
 			groups = append(groups, rulefile.Stored{Tenant: cmp.Or(g.Owner, heir), Namespace: g.Namespace, Name: g.Name, Text: g.Text, Hash: g.Hash})
 		}
 	}
-	r.files.SetStored(groups)
-	r.stored.given, r.stored.givenHeir = state, heir
+	return groups
 }
 
 // StoredGroups returns those of one tenant, by namespace and name, with every edit that has been acknowledged.
@@ -92,26 +104,48 @@ func (r *Ruler) StoredGroups(ctx context.Context, owner tenant.Scope) ([]*rulest
 
 // StoreGroup adds or replaces a group, whose text is a list of just that group in YAML. The tenant may then have mostGroups, unless that is 0.
 func (r *Ruler) StoreGroup(ctx context.Context, owner tenant.Scope, namespace, name string, text []byte, mostGroups int64) error {
-	r.stored.checking.Lock()
-	err := r.files.Check(rulefile.Stored{Tenant: owner.String(), Namespace: namespace, Name: name, Text: text}, r.ruleSet())
-	r.stored.checking.Unlock()
+	g := rulestore.NewGroup(owner.Stored(), namespace, name, text)
+	return r.stored.editing.do(ctx, func() error {
+		for {
+			reply, err := r.tryToStore(ctx, owner, g, mostGroups)
+			switch {
+			case reply.GetOverGroups():
+				return failure.New(failure.BadData, "tenant %q is at its limit, --%s=%d: delete a group, or have an operator raise it with `fanout settings --tenant`", owner, settings.RuleGroups, mostGroups)
+			case !reply.GetOverBytes():
+				return err
+			case !sleep.For(ctx, rand.N(editPause)):
+				return failure.New(failure.Unavailable, "other groups kept being loaded meanwhile: try again")
+			}
+		}
+	})
+}
+
+// tryToStore checks that a group has room beside all that have been accepted, and commits it. The edit allows for no
+// more text than was checked, so the reply says OverBytes if another node has added some in between.
+func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore.Group, mostGroups int64) (*rulestore.Reply, error) {
+	state, err := r.updateStored(ctx)
 	if err != nil {
-		return failure.New(failure.BadData, "the group %q is refused: %w", name, err)
+		return nil, err
+	}
+	stored := rulefile.Stored{Tenant: owner.String(), Namespace: g.Namespace, Name: g.Name, Text: g.Text, Hash: g.Hash}
+	if err := r.files.Check(stored, r.groupsOf(state, r.heir()), r.ruleSet()); err != nil {
+		return nil, failure.New(failure.BadData, "the group %q is refused: %w", g.Name, err)
+	}
+	before, after, others := state.BytesWith(g)
+	room := max(mostStoredBytes-others, 0)
+	if r.config.HasTenants {
+		room = rulefile.TenantsShare(room)
+	}
+	if after > max(before, room) {
+		return nil, failure.New(failure.BadData, "the groups that are loaded by the API may take %s in all, and yours %s: delete some, or move them into files",
+			humanize.IBytes(mostStoredBytes), humanize.IBytes(uint64(room)))
 	}
 	if !r.cluster.Settings().StoresRules {
 		if _, err := r.config.Ingest.ChangeSettings(ctx, r.config.Query.Watcher, ingest.SettingsChange{StoreRules: true}); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	edit := &rulestore.Edit{Group: rulestore.NewGroup(owner.Stored(), namespace, name, text), MostGroups: mostGroups, MostBytes: mostStoredBytes}
-	reply, err := r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: edit})
-	switch {
-	case reply.GetOverGroups():
-		return failure.New(failure.BadData, "tenant %q is at its limit, --%s=%d: delete a group, or have an operator raise it with `fanout settings --tenant`", owner, settings.RuleGroups, mostGroups)
-	case reply.GetOverBytes():
-		return failure.New(failure.BadData, "the groups that are loaded by the API may take %s in all: delete some, or move them into files", humanize.IBytes(mostStoredBytes))
-	}
-	return err
+	return r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: &rulestore.Edit{Group: g, MostGroups: mostGroups, MostBytes: others + after}})
 }
 
 // DeleteStored deletes a group or, if its name is empty, a whole namespace.

@@ -304,12 +304,24 @@ func (w *world) save(name, format string, args ...any) {
 	require.NoError(w, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))) // as in a reproducible archive
 }
 
+// saveFor writes the rule file of a node that has its own.
+func (w *world) saveFor(node, format string, args ...any) {
+	require.NoError(w, os.MkdirAll(w.ownDir(node), 0o700))
+	require.NoError(w, os.WriteFile(filepath.Join(w.ownDir(node), "rules"), fmt.Appendf(nil, format, args...), 0o600))
+}
+
+func (w *world) ownDir(node string) string { return filepath.Join(w.dir+node, filepath.Base(w.dir)) }
+
 func (w *world) start(names ...string) {
 	for _, name := range names {
+		dir := w.dir
+		if _, err := os.Stat(w.ownDir(name)); err == nil {
+			dir = w.ownDir(name)
+		}
 		r := start(Config{
-			Options: Options{Files: []string{filepath.Join(w.dir, "*")}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
+			Options: Options{Files: []string{filepath.Join(dir, "*")}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
 			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
-			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(w.dir),
+			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(dir),
 		}, fakeNode{w, name})
 		w.set(func() { w.rulers[name] = r })
 	}

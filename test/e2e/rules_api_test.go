@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -161,4 +162,72 @@ func TestLoadedRuleGroupsOutliveEveryQueryNode(t *testing.T) {
 	restored := harness.UpIn(t, elsewhere, "--queries", "1", "--tenants")
 	requireRunning(restored.Client)
 	requireRefusal(t, of(restored.Client, "a").Do(http.MethodDelete, rulesAt("n"), nil), http.StatusForbidden, "--enable-rules-api")
+}
+
+func TestAnEditOfRuleGroupsReachesOnlyWhatItNames(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--single-tenant", "--enable-rules-api")
+	a, b := c.With("X-Scope-OrgID", "a"), c.With("X-Scope-OrgID", "b")
+	for _, name := range []string{"/", "/home"} {
+		postGroup(a, "disks", "name: "+name).OK()
+	}
+	requireRefusal(t, b.Get(rulesAt()), http.StatusBadRequest, "--tenants")
+	requireRefusal(t, postGroup(b, "disks", "name: /home"), http.StatusBadRequest, "--tenants")
+	require.Equal(t, "/", fromYAML[rulefmt.RuleGroup](t, a.Get(rulesAt("disks", "/")).OK().Body).Name)
+	require.Equal(t, http.StatusNotFound, a.Get(rulesAt("/")).Code)
+	require.Equal(t, http.StatusBadRequest, a.Do(http.MethodDelete, rulesAt("disks", ""), nil).Code)
+	require.Equal(t, http.StatusNotFound, a.Do(http.MethodDelete, rulesAt("disks", "/home", "/"), nil).Code)
+	for _, code := range []int{http.StatusAccepted, http.StatusNotFound} {
+		require.Equal(t, code, a.Do(http.MethodDelete, rulesAt("disks", "/"), nil).Code)
+	}
+	require.Equal(t, namespaces{"disks": {{Name: "/home"}}}, fromYAML[namespaces](t, a.Get(rulesAt()).OK().Body))
+}
+
+func TestPagesOfRulesReachEachTenantsNamesake(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--tenants", "--enable-rules-api")
+	for _, tenant := range []string{"a", "b"} {
+		postGroup(c.With("X-Scope-OrgID", tenant), "n", "{name: g, rules: [{record: r, expr: '1'}]}").OK()
+	}
+	both := c.With("X-Scope-OrgID", "a|b")
+	var token string
+	require.Eventually(t, func() bool {
+		_, rest, found := strings.Cut(both.Get("/api/v1/rules", "group_limit", "1").Body, `"groupNextToken":"`)
+		token, _, _ = strings.Cut(rest, `"`)
+		return found
+	}, harness.Patience, 50*time.Millisecond)
+	require.Contains(t, both.Get("/api/v1/rules", "group_limit", "1", "group_next_token", token).OK().Body, `"tenant":"b"`)
+}
+
+func TestEveryAcceptedGroupRunsAndLeavesOtherTenantsRoom(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--tenants", "--enable-rules-api", "--query-memory-limit", "256MiB")
+	group := func(name string) string {
+		text := "{name: " + name + ", interval: 1h, rules: ["
+		for i := range 500 {
+			text += fmt.Sprintf("{record: '%s:%d', expr: a+b+c+d+e+f},", name, i)
+		}
+		return text + "]}"
+	}
+	var accepted atomic.Int64
+	var clients sync.WaitGroup
+	for node := range 2 {
+		clients.Go(func() {
+			for i := range 30 {
+				if postGroup(of(c.Via(fmt.Sprint("query-", node)), "a"), "n", group(fmt.Sprintf("g%d_%d", node, i))).Code == http.StatusAccepted {
+					accepted.Add(1)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	require.Less(t, accepted.Load(), int64(60))
+	postGroup(of(c.Client, "b"), "n", group("late")).OK()
+	harness.Eventually(t, func() error {
+		if groups, err := ruleGroups(of(c.Client, "a|b"), "rule_name[]", "late:0"); len(groups) != 1 {
+			return fmt.Errorf("the last group does not run: %v", err)
+		}
+		return nil
+	})
+	require.NotContains(t, of(c.Client, "a").Get("/api/v1/rules", "type", "alert").OK().Body, "refused")
 }

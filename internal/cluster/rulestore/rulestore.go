@@ -64,6 +64,22 @@ func (s *State) usage(owner string) (groups, bytes int64) {
 	return groups, bytes
 }
 
+// BytesWith returns what the groups of g's owner take before and after g is stored, and what all others take.
+func (s *State) BytesWith(g *Group) (before, after, others int64) {
+	after = g.size()
+	for _, old := range s.GetGroups() {
+		if old.Owner != g.Owner {
+			others += old.size()
+			continue
+		}
+		before += old.size()
+		if !g.Covers(old) {
+			after += old.size()
+		}
+	}
+	return before, after, others
+}
+
 // Answer replies to a request that has no edit.
 func (s *State) Answer(request *Request) *Reply {
 	reply := &Reply{StateHash: s.GetHash()}

@@ -43,6 +43,8 @@ type Loader struct {
 	byPath map[string]file
 	stored map[string]Stored // by their paths
 	last   *Set              // nil before the first load
+
+	sizes map[uint64]int64 // of the stored groups, by their hash; only Check uses it
 }
 
 // NewLoader returns a loader that has yet to read any file.
@@ -51,13 +53,14 @@ func NewLoader(config Config) *Loader {
 }
 
 type file struct {
-	content string   // a hash of it, or why it could not be read
-	groups  []*Group // as of when it was last good
-	bytes   int64    // what those take
-	problem error
-	room    int64 // that it had, if the problem is errNoRoom
-	waits   bool  // for memory that requests will give up
-	waited  int   // how many times, with this content
+	content    string   // a hash of it, or why it could not be read
+	groups     []*Group // as of when it was last good
+	bytes      int64    // what those take
+	storedHash uint64   // if it is a Stored, and good
+	problem    error
+	room       int64 // that it had, if the problem is errNoRoom
+	waits      bool  // for memory that requests will give up
+	waited     int   // how many times, with this content
 }
 
 // mostClaims is how many times, a second apart, reads give way to a file. If that has not helped, other work holds the memory.
@@ -169,7 +172,7 @@ func (f *Loader) read(path string, others int64) file {
 		}
 		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, room: l.room}
 	}
-	now := file{content: content, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
+	now := file{content: content, storedHash: stored.Hash, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
 	if l.hasLaterDocuments {
 		now.problem = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, errLaterDocuments)}
 		f.Logger.Error("a part of a rule file is refused", "err", now.problem)
@@ -259,7 +262,7 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 		ID: xxhash.Sum64String(strings.TrimPrefix(from.path, f.Root) + "\x00" + text.Name),
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
-		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, text: text,
+		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,
 	}
 	for _, ruleText := range text.Rules {
 		r := newRule(g, ruleText, l.parsed[ruleText.Expr])
@@ -270,6 +273,7 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 			return nil, err
 		}
 		g.Rules = append(g.Rules, r)
+		g.Contents += r.Key()
 	}
 	return g, nil
 }

@@ -37,6 +37,8 @@ type Group struct {
 	QueryOffset *time.Duration // nil if it gives none
 	Limit       int
 	Rules       []*Rule
+	Contents    uint64  // a hash of the identities of its rules
+	Leaving     []*Rule // see Keeping
 
 	text rulefmt.RuleGroup
 }
@@ -113,9 +115,10 @@ type Set struct {
 	Bytes   int64    // about what the rules take on a node that evaluates them all
 	Refused []error  // a *Refusal for each file that is not loaded as it is on disk
 
-	bytesByPath map[string]int64
-	identities  map[string][]uint64   // the definitions that each has
-	arrivals    map[Edition]time.Time // of the alerting rules
+	fileBytes   int64                       // the part of Bytes that is not of stored groups
+	storedBytes map[uint64]int64            // of those that are loaded, by their hash
+	homes       map[uint64]map[uint64]*home // by key and group
+	arrivals    map[Edition]time.Time       // of the alerting rules
 	writers     Writers
 	vertices    map[uint64]*vertex // by group
 	recording   map[uint64]*vertex // the same, for what recording rules alone read
@@ -124,16 +127,21 @@ type Set struct {
 
 // newSet returns the groups of some files. last is the set before it, or nil.
 func newSet(byPath map[string]file, last *Set) *Set {
-	set := &Set{Groups: map[uint64]*Group{}, bytesByPath: map[string]int64{}, identities: map[string][]uint64{}, arrivals: map[Edition]time.Time{}}
+	set := &Set{Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, arrivals: map[Edition]time.Time{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
-		set.bytesByPath[path] = byPath[path].bytes
+		if f := byPath[path]; !strings.HasPrefix(path, storedMark) {
+			set.fileBytes += f.bytes
+		} else if f.problem == nil {
+			set.storedBytes[f.storedHash] = f.bytes
+		}
 	}
 	if last != nil {
 		set.keepArrivals(last.arrivals)
 	}
 	set.IDs = slices.Sorted(maps.Keys(set.Groups))
 	set.Version = xxhash.Sum64(fmt.Append(nil, set.IDs))
+	set.findHomes(last)
 	set.link()
 	return set
 }
@@ -146,7 +154,6 @@ func (set *Set) add(f file) {
 	for _, g := range f.groups {
 		set.Groups[g.ID] = g
 		for _, r := range g.Rules {
-			set.identities[r.Identity] = append(set.identities[r.Identity], r.Definition)
 			set.writers.Add(g, r)
 			if r.Alert != "" {
 				set.arrivals[r.Edition] = time.Now()
@@ -166,14 +173,6 @@ func (set *Set) keepArrivals(before map[Edition]time.Time) {
 	for e, now := range set.arrivals {
 		set.arrivals[e] = cmp.Or(before[e], replaced[e.Definition], now)
 	}
-}
-
-// Has reports whether some group has a rule with this identity.
-func (set *Set) Has(identity string) bool { return set.identities[identity] != nil }
-
-// HasEdition reports whether some group has a rule with this identity and definition.
-func (set *Set) HasEdition(e Edition) bool {
-	return slices.Contains(set.identities[e.Identity], e.Definition)
 }
 
 // HasAlerts reports whether there is any alerting rule.

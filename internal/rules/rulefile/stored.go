@@ -1,6 +1,8 @@
 package rulefile
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -37,15 +39,54 @@ func (f *Loader) SetStored(groups []Stored) {
 // leastStoredInterval is as low as --rule-interval goes. A rule's queries are never refused, so no client may have them more often.
 const leastStoredInterval = time.Second
 
-// Check returns why a group would be refused beside some rules. It may be called during a load, but not during another Check.
-func (f *Loader) Check(s Stored, beside *Set) error {
-	l := f.newLoading(f.part(loadedPart) - beside.Bytes + beside.bytesByPath[s.path()])
-	defer l.close()
-	groups, err := f.parse(l, s.origin(), s.asFile())
+// TenantsShare returns how much one tenant may have of the room that the others leave.
+func TenantsShare(room int64) int64 { return room - room/8 }
+
+// Check returns why a group would be refused beside the files of a set, and beside all stored groups, whether or not those
+// have been loaded yet. It may be called during a load, but not during another Check.
+func (f *Loader) Check(s Stored, all []Stored, beside *Set) error {
+	room, sizes := f.part(loadedPart)-beside.fileBytes, map[uint64]int64{}
+	var own, replaced int64
+	for _, other := range all {
+		size := cmp.Or(beside.storedBytes[other.Hash], f.sizes[other.Hash])
+		if size == 0 {
+			var err error
+			_, size, err = f.try(other, f.part(loadedPart))
+			if _, busy := errors.AsType[busyError](err); busy {
+				return err
+			}
+		}
+		sizes[other.Hash] = size
+		switch {
+		case other.Tenant != s.Tenant:
+			room -= size
+		case other.Namespace == s.Namespace && other.Name == s.Name:
+			replaced = size
+		default:
+			own += size
+		}
+	}
+	f.sizes = sizes
+	if f.HasTenants { // The share refuses no edit that takes no more room.
+		room = min(room, max(TenantsShare(room), own+replaced))
+	}
+	groups, size, err := f.try(s, max(room-own, 0))
+	f.sizes[s.Hash] = size
 	for _, g := range groups {
 		if g.Interval != 0 && g.Interval < leastStoredInterval {
 			return fmt.Errorf("its interval is %s, and must be at least %s", g.Interval, leastStoredInterval)
 		}
 	}
 	return err
+}
+
+// try parses a group within some room, and returns what it would take.
+func (f *Loader) try(s Stored, room int64) (_ []*Group, size int64, _ error) {
+	l := f.newLoading(room)
+	defer l.close()
+	groups, err := f.parse(l, s.origin(), s.asFile())
+	if err != nil {
+		return nil, 0, err
+	}
+	return groups, l.kept, nil
 }

@@ -1,0 +1,118 @@
+package rules
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnEditedRuleIsNotCountedTwice(t *testing.T) {
+	const rules = `groups: [{name: one, interval: 10s, rules: [{record: x, expr: 'label_replace(vector(1), "of", "one", "", "")', labels: {%s}}]},
+		{name: two, interval: 10s, rules: [{record: x, expr: vector(2)}]}, {name: total, rules: [{record: total, expr: sum(x)}]}]`
+	for _, takeover := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.save("rules", rules, "")
+			w.start("a", "b")
+			time.Sleep(time.Minute)
+			time.Sleep(11*time.Second - w.behind(`x{of="one"}`))
+			began := time.Now()
+			w.save("rules", rules, "team: new")
+			time.Sleep(3 * time.Second)
+			for _, node := range []string{"a", "b"} {
+				for _, g := range w.status(node).Groups {
+					if takeover && g.Name == "one" {
+						w.kill(node)
+					}
+				}
+			}
+			time.Sleep(time.Minute)
+			for _, p := range w.points("total", began) {
+				require.Equal(t, 3.0, p.F, "takeover: %v", takeover)
+			}
+		})
+	}
+}
+
+func TestAMovedRuleRunsThroughoutARollout(t *testing.T) {
+	inWorld(t, func(w *world) {
+		save := func(node, home string) {
+			var groups string
+			for i := range 12 {
+				name, moving := fmt.Sprint("g", i), ""
+				if name == home {
+					moving = "{record: x, expr: vector(1)}"
+				}
+				groups += fmt.Sprintf("{name: %s, rules: [{record: %[1]s, expr: vector(1)}, %s]},", name, moving)
+			}
+			w.saveFor(node, "groups: [%s]", groups)
+		}
+		save("a", "")
+		save("b", "")
+		w.start("a", "b")
+		time.Sleep(30 * time.Second)
+		from, to := w.status("a").Groups[0].Name, w.status("b").Groups[0].Name
+		save("a", from)
+		save("b", from)
+		time.Sleep(30 * time.Second)
+		began := time.Now()
+		for _, node := range []string{"a", "b"} {
+			save(node, to)
+			time.Sleep(time.Minute)
+		}
+		w.requireWhole("x", began, 1)
+	})
+}
+
+func TestADeletedAlertDoesNotPageOnItsReturn(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: broken == 1}]}]`
+	t.Run("for the time in which it was gone", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.save("rules", rules)
+			w.start("a")
+			time.Sleep(3 * time.Minute)
+			w.save("rules", "groups: []")
+			w.storm("", 1, 5*time.Second, 80*time.Second)
+			time.Sleep(100 * time.Second)
+			w.save("rules", rules)
+			time.Sleep(2 * time.Minute)
+			w.requireFiring()
+		})
+	})
+	t.Run("from a state that a node had only adopted", func(t *testing.T) {
+		inWorld(t, func(w *world) {
+			w.save("rules", rules)
+			w.storm("", 1, 0, 4*time.Minute)
+			w.start("a")
+			time.Sleep(2 * time.Minute)
+			time.Sleep(61*time.Second - w.behind("ALERTS"))
+			w.kill("a")
+			w.start("b")
+			time.Sleep(20 * time.Second)
+			w.save("rules", "groups: []")
+			time.Sleep(10 * time.Minute)
+			w.save("rules", rules)
+			time.Sleep(2 * time.Minute)
+			w.set(func() { require.Equal(t, 1, w.fired["A0"]) })
+		})
+	})
+}
+
+func TestARemovedGroupBringsNoDeletedSeriesBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}, {record: z, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(30 * time.Second)
+		w.save("rules", "groups: []")
+		time.Sleep(3 * time.Second)
+		const x = `{__name__="x"}`
+		w.set(func() {
+			require.NotNil(t, w.series[x])
+			delete(w.series, x)
+		})
+		time.Sleep(time.Minute)
+		require.True(t, w.isStale("z"))
+		w.set(func() { require.Nil(t, w.series[x]) })
+	})
+}
