@@ -442,27 +442,35 @@ func TestAlertsBeyondTheBudgetFailTheirRule(t *testing.T) {
 	awaitRules(func(_, _, healthy int) bool { return healthy == floods+1 })
 }
 
-// The stored series say that another node left more alerts firing than this one has room for.
+// The stored series say that another node left more alerts firing than this one has room for, and their cause lasts for a while.
 func TestAlertsThatCannotBeTakenOverStayFiring(t *testing.T) {
 	t.Parallel()
 	manager, path := newReceiver(t), filepath.Join(t.TempDir(), "rules.yml")
 	c := harness.Up(t, "--stores", "3", "--queries", "1", "--query-memory-limit", "128MiB", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL)
 	left := time.Now().Add(-time.Minute).Truncate(time.Second)
-	for batch := range 8 {
-		var series []prompb.TimeSeries
-		for i := range 500 {
-			instance := fmt.Sprintf("%d-%01000d", batch, i)
-			series = append(series, harness.Sample(left, 1, "ALERTS", "alertname", "Down", "alertstate", "firing", "instance", instance),
-				harness.Sample(left, float64(left.Unix()), "ALERTS_FOR_STATE", "alertname", "Down", "instance", instance))
+	forAll := func(at time.Time, value float64, metric string, labels ...string) {
+		for batch := range 8 {
+			var series []prompb.TimeSeries
+			for i := range 500 {
+				series = append(series, harness.Sample(at, value, metric, append(labels, "instance", fmt.Sprintf("%d-%01000d", batch, i))...))
+			}
+			c.Write(series...).OK()
 		}
-		c.Write(series...).OK()
 	}
+	forAll(left, 0, "up")
+	forAll(left, 1, "ALERTS", "alertname", "Down", "alertstate", "firing")
+	forAll(left, float64(left.Unix()), "ALERTS_FOR_STATE", "alertname", "Down")
 	require.NoError(t, os.Rename(file(t, "groups: [{name: g, interval: 1s, rules: [{alert: Down, expr: up == 0}, {record: other, expr: vector(1)}]}]"), path))
 	awaitGroup(t, c.Client, func(g rules.GroupStatus) bool {
 		return strings.Contains(g.Rules[0].LastError, "alerts and series need")
 	})
 	manager.awaitFiring(t, "Down", time.Now())
 	awaitValue(t, c.Client, "other", 1)
+	awaitValue(t, c.Client, "count(ALERTS)", 4000)
+
+	forAll(time.Now(), 1, "up")
+	awaitGroup(t, c.Client, func(g rules.GroupStatus) bool { return g.Rules[0].Health == "ok" })
+	awaitValue(t, c.Client, "count(ALERTS) or vector(0)", 0)
 }
 
 // The node starts again while the shards have no quorum, so it can neither resume its groups nor evaluate them.
