@@ -48,9 +48,26 @@ func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte)
 	}
 	q := exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}
 	if method == methodDropExemplars {
-		return exemplars.Found{}, s.Exemplars.Drop(q, account)
+		return exemplars.Found{}, s.dropExemplars(ctx, q, account)
 	}
 	return s.Exemplars.Find(q, exemplarReplyBytes, account)
+}
+
+// dropExemplars forgets those of the selected series that the stores no longer have. An exemplar's time does not show that.
+func (s *server) dropExemplars(ctx context.Context, q exemplars.Query, account *budget.Account) error {
+	q.MinT, q.MaxT = minTime, maxTime
+	return s.Exemplars.Drop(q, func() (map[labels.Labels]bool, error) {
+		read, err := s.Query.Begin(ctx, q.MinT, q.MaxT, query.Options{Tenants: q.Tenants, Strong: true, NoStore: true}, account)
+		if err != nil {
+			return nil, err
+		}
+		found, err := root.LookUp(ctx, plan.SendSeries, plan.Lookup{Matchers: q.Selectors, MinT: q.MinT, MaxT: q.MaxT}, s.Query.Sources(read), account)
+		stored := map[labels.Labels]bool{}
+		for _, row := range found.Rows {
+			stored[row.Labels] = true
+		}
+		return stored, err
+	}, account)
 }
 
 // allExemplars has every query node find or drop the exemplars of a look-up.

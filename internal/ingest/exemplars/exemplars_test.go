@@ -87,13 +87,26 @@ func TestDroppingBesideWritesAndReadsLeavesNothingBehind(t *testing.T) {
 				_, err := table.Find(q, 1<<10, nil)
 				assert.NoError(t, err)
 				if i%100 == 0 {
-					assert.NoError(t, table.Drop(q, nil))
+					assert.NoError(t, table.Drop(q, noneStored, nil))
 				}
 			}
 		})
 	}
 	work.Wait()
-	require.NoError(t, table.Drop(q, nil))
+	require.NoError(t, table.Drop(q, noneStored, nil))
 	require.Zero(t, table.bytes)
 	require.Empty(t, table.shelves)
+}
+
+func noneStored() (map[labels.Labels]bool, error) { return nil, nil }
+
+func TestDropKeepsTheSeriesThatAreStillStored(t *testing.T) {
+	table, q, kept := NewTable(32<<10), allOf(t, "a"), labels.FromStrings("__name__", "m", "i", "1")
+	add(table, "a", "m", 0, 1)
+	add(table, "a", "m", 1, 1)
+	require.NoError(t, table.Drop(q, func() (map[labels.Labels]bool, error) { return map[labels.Labels]bool{kept: true}, nil }, nil))
+	found, err := table.Find(q, 1<<10, nil)
+	require.NoError(t, err)
+	require.Len(t, found.Series, 1)
+	require.Equal(t, kept, found.Series[0].Labels)
 }

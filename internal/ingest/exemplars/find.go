@@ -157,9 +157,17 @@ func Merge(answers []Found) (merged Found) {
 	return merged
 }
 
-// Drop forgets the series that have an exemplar which q picks.
-func (t *Table) Drop(q Query, account *budget.Account) error {
+// Drop forgets the series that have an exemplar which q picks, but for those that stored returns, by the labels that the tenants see.
+func (t *Table) Drop(q Query, stored func() (map[labels.Labels]bool, error), account *budget.Account) error {
 	matches, err := t.match(q, account)
+	if err != nil || len(matches) == 0 {
+		return err
+	}
+	kept, err := stored()
+	if err != nil {
+		return err
+	}
+	matches = slices.DeleteFunc(matches, func(m match) bool { return kept[q.Tenants.Show(m.Labels)] })
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	losses := map[*shelf]map[*Series]int{}
@@ -177,5 +185,5 @@ func (t *Table) Drop(q Query, account *budget.Account) error {
 		own.arrivals = slices.Clone(slices.DeleteFunc(own.arrivals, func(s *Series) bool { return lost[s] > 0 }))
 		t.shorten(own, lost)
 	}
-	return err
+	return nil
 }
