@@ -64,10 +64,14 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 			case receipt.Moved:
 				return l.router.splits.AwaitSplit(ctx, l.shard, l.batch[0].hashes)
 			case len(receipt.Unknown) == 0:
-				return way.checkEra(ctx, l.leader, receipt.Era, receipt.InEra)
+				if err := way.checkEra(ctx, l.leader, receipt.Era, receipt.InEra); err != nil || !receipt.Again {
+					return err
+				}
+				return l.markOvertaken(ctx, receipt.Stamp)
 			case !markUnknown(l.batch, receipt.Unknown):
 				return fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", l.leader, l.shard)
 			}
+			l.failOvertaken()
 			if l.handBackHeld(); len(l.batch) == 0 {
 				return nil
 			}
@@ -144,7 +148,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 		}
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.stamp, Again: l.again, InRound: l.inRound, Range: parts[0].hashes}, size)
+	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].hashes}, size)
 	for some := range slices.Chunk(parts, prefetchedParts) {
 		prefetch(some)
 		for _, p := range some {

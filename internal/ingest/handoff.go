@@ -187,6 +187,10 @@ func (h *handoff) pass(helper, contentType string, in arrival) (status int, err 
 	if _, err := io.ReadFull(in.body, call.B[head:]); err != nil {
 		return refuseBody(failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %v", err))
 	}
+	in.body = bytes.NewReader(call.B[head:])
+	if in.sent.isHeldUp() { // The helper would take it for new.
+		return h.router.take(in)
+	}
 	h.router.waiting.Add(held)
 	reply, err := h.call(helper, call.B)
 	h.router.waiting.Add(-held)
@@ -196,7 +200,6 @@ func (h *handoff) pass(helper, contentType string, in arrival) (status int, err 
 	}
 	h.router.metrics.handedOff.WithLabelValues("taken_back").Inc()
 	h.shun(helper)
-	in.body = bytes.NewReader(call.B[head:])
 	status, err = h.router.take(in)
 	if status == http.StatusBadRequest { // The helper may yet store what has been refused here.
 		return http.StatusServiceUnavailable, errHelperLost
@@ -238,7 +241,7 @@ func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, handedOff: ctx})
+	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, sent: sending{arrived: h.router.pulse.beat()}, handedOff: ctx})
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

@@ -101,6 +101,7 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, backfill bool) (status int, err error) {
+	sent := sending{r.pulse.beat(), req.Context()}
 	sender, err := r.tenants.SenderOf(req)
 	if err == nil && !backfill {
 		err = r.admitRate(w.Header(), sender, 0) // so that a flood is not even decoded
@@ -118,7 +119,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 	}
 	in := arrival{
 		protocol: p, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
-		tenant: sender, address: req.RemoteAddr, backfill: backfill, account: account, header: w.Header(),
+		tenant: sender, address: req.RemoteAddr, backfill: backfill, account: account, header: w.Header(), sent: sent,
 	}
 	if p.handsOff && !backfill {
 		if helper := r.handoff.choose(in.bytes); helper != "" {
@@ -139,6 +140,7 @@ type arrival struct {
 	account  *budget.Account
 	header   http.Header // of the reply
 
+	sent      sending
 	handedOff context.Context // as in request
 }
 
@@ -152,7 +154,7 @@ func (r *Router) take(in arrival) (status int, err error) {
 	var samples *request
 	err = in.read(in.body, in.account, func() *decoder {
 		samples = newRequest(r.splits.Layout(), in.account)
-		samples.tenant, samples.handedOff = in.tenant, in.handedOff
+		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
 		return &decoder{out: samples, series: series{ha: r.ha, version: r.version(), owner: in.tenant.Stored()}, metadata: r.metadata}
 	})
 	if samples != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -32,13 +33,13 @@ type shardQueue struct {
 	hurried chan struct{} // while the queue holds only patient requests, any other closes it
 
 	// Only the running goroutine uses these.
-	leader   string  // empty if unknown
-	stamp    int64   // of the last receipt
-	batch    []*part // taken from the queue
-	again    bool    // the last receipt asked for the batch again
-	inRound  bool    // the batch leaves at its leader's turn
-	failures int     // of batches, in a row
-	problem  error   // why the last batch failed, if it did
+	leader   string       // empty if unknown
+	last     clockReading // of the last receipt
+	batch    []*part      // taken from the queue
+	again    bool         // the last receipt asked for the batch again
+	inRound  bool         // the batch leaves at its leader's turn
+	failures int          // of batches, in a row
+	problem  error        // why the last batch failed, if it did
 }
 
 // submit takes over p, and finishes it soon after its request's deadline at the latest.
@@ -59,6 +60,7 @@ func (l *shardQueue) submit(p *part) {
 
 func (l *shardQueue) run() {
 	for took := time.Duration(0); l.awaitTurn(took); {
+		l.failOvertaken()
 		deadline := l.fillBatch()
 		if len(l.batch) == 0 {
 			continue
@@ -78,7 +80,7 @@ func (l *shardQueue) run() {
 			continue // fillBatch hands the parts back, unless send has
 		}
 		l.router.metrics.batches.Inc()
-		l.stamp, l.again, l.failures = receipt.Stamp, receipt.Again, 0
+		l.last, l.again, l.failures = clockReading{receipt.Stamp, monotonic.Now()}, receipt.Again, 0
 		if !l.again {
 			l.acknowledge(receipt)
 		}

@@ -40,6 +40,7 @@ type request struct {
 	used, reserved int64 // of account
 	limit          int64 // on used
 	deadline       time.Time
+	sent           sending
 	handedOff      context.Context // unless nil, it ends when the node that handed the request off takes it back
 	tenant         tenant.Scope
 	needsGrants    bool   // for its new series

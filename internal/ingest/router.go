@@ -79,6 +79,8 @@ type Histories interface {
 	Contradicted(shard int, history uint64) bool
 	// Follows reports whether so many entries of an era are of the log that this node goes by. It may wait to hear of a new one.
 	Follows(ctx context.Context, shard int, era, entries uint64) bool
+	// LastDeletion returns the stamp of a shard's last deletion, or 0, and when this node heard of it. It waits to hear the log up to a stamp.
+	LastDeletion(ctx context.Context, shard int, through int64) (stamp int64, heard time.Time, err error)
 }
 
 type oneHistory struct{}
@@ -87,6 +89,9 @@ func (oneHistory) Outvoted(int) string                               { return ""
 func (oneHistory) Doubts(int, string) bool                           { return false }
 func (oneHistory) Contradicted(int, uint64) bool                     { return false }
 func (oneHistory) Follows(context.Context, int, uint64, uint64) bool { return true }
+func (oneHistory) LastDeletion(context.Context, int, int64) (int64, time.Time, error) {
+	return 0, time.Time{}, nil
+}
 
 // A Router serves remote write and backfill.
 type Router struct {
@@ -111,6 +116,7 @@ type Router struct {
 
 	writeQueues, backfillQueues perShard[shardQueue]
 	pacer                       *pacer
+	pulse                       pulse
 	steadiness                  steadiness
 	flows                       flows
 	complain, complainOfDelay   rate.Sometimes
@@ -160,6 +166,7 @@ func New(config Config) *Router {
 		config.Registerer.MustRegister(&r.roster)
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
+	go r.pulse.run(r.ctx)
 	return r
 }
 
@@ -207,6 +214,9 @@ func (r *Router) write(samples *request) error {
 func (r *Router) commit(samples *request, timeout time.Duration) error {
 	r.waiting.Add(samples.reserved)
 	defer r.waiting.Add(-samples.reserved)
+	if samples.sent.arrived.IsZero() { // It is this node's own.
+		samples.sent.arrived = r.pulse.beat()
+	}
 	samples.deadline = time.Now().Add(timeout)
 	samples.patient = !samples.ruler && !samples.backfill && len(samples.samples) >= bulkSamples && r.steadiness.note(time.Now())
 	r.flows.join(samples)

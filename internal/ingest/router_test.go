@@ -397,3 +397,7 @@ func TestAWriteFindsHoldersThatReturnWhileItWaits(t *testing.T) {
 		require.Less(t, time.Since(back), time.Second)
 	})
 }
+
+func (forkedOn) LastDeletion(context.Context, int, int64) (int64, time.Time, error) {
+	return 0, time.Time{}, nil
+}

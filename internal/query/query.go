@@ -452,7 +452,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 	case o.Strong && o.Rule:
 		err = n.shareReadIndexes(ctx, read)
 	case o.Strong:
-		err = read.GetReadIndexes(ctx)
+		err = read.GetReadIndexes(ctx, n.Follows)
 	case how.lowest:
 		read.Pin = view.LowestPin(demand)
 	default:

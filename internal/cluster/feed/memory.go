@@ -80,7 +80,7 @@ func (w *Watcher) memoryOf(shard int) memory {
 	if m := known.recalled; m.history != 0 {
 		return m
 	}
-	return memory{known.history, known.root, known.timeline, known.ancestors, known.witnessed.left, nil}
+	return memory{known.history, known.root, known.committed(), known.ancestors, known.witnessed.left, nil}
 }
 
 // objection says why a replica must not be used, by what the node has heard. It is empty if there is no reason. Only an operator's command
@@ -125,6 +125,9 @@ func (w *Watcher) goBy(r Replica) {
 		known.ancestors = m.ancestorsSharedWith(r)
 	default:
 		known.ancestors = ""
+	}
+	if known.history != 0 && known.history != r.History {
+		known.confirmed = Era{}
 	}
 	known.timeline, known.history, known.root = r.Timeline, r.History, r.Root
 	if m := known.recalled; r.History != m.history || r.Timeline.Reaches(m.timeline.End()) || !m.timeline.Reaches(r.Timeline.End()) {
@@ -224,7 +227,7 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 }
 
 // memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores,
-// or of the only one in reach, whose log has since gone on from there.
+// or of the only one in reach, whose log has since gone on from there. A receipt or a strong read has a quorum's word.
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -253,13 +256,22 @@ func (w *Watcher) memories() []memory {
 		}
 		for i, l := range heard {
 			reaches := func(other Timeline) bool { return other.Reaches(l.End()) }
-			seconded := slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches)
-			if m := &known.witnessed; seconded && (m.history != known.history || !m.timeline.Reaches(l.End())) {
-				*m = memory{known.history, known.root, l, known.ancestors, nil, nil}.after(*m)
+			if slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches) {
+				known.witness(l)
 			}
+		}
+		if l := known.timeline.upTo(known.confirmed); l != nil && known.history != 0 {
+			known.witness(l)
 		}
 	}
 	return ofEachShard(w.shards, func(r *shardRecord) memory { return r.witnessed })
+}
+
+// witness has the file say that the log has got at least so far.
+func (r *shardRecord) witness(l Timeline) {
+	if m := r.witnessed; m.history != r.history || !m.timeline.Reaches(l.End()) {
+		r.witnessed = memory{r.history, r.root, l, r.ancestors, nil, nil}.after(m)
+	}
 }
 
 // isAlone reports whether no other store that should have a shard has been heard for a while.

@@ -86,7 +86,9 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 			best.HiddenBefore = replica.HiddenBefore
 		}
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
-		best.DeletedAt = max(best.DeletedAt, replica.DeletedAt)
+		if replica.DeletedAt > best.DeletedAt {
+			best.DeletedAt, w.shards[replica.Shard].deletionHeardAt = replica.DeletedAt, s.heardAt
+		}
 		best.Written, best.Settled = max(best.Written, replica.Written), max(best.Settled, replica.Settled)
 	}
 	if resum {

@@ -1,6 +1,9 @@
 package feed
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A shardRecord is all that a Watcher knows of one shard. Watcher.mu guards it.
 type shardRecord struct {
@@ -11,6 +14,8 @@ type shardRecord struct {
 	clock  clockCopy
 	pinned position // the furthest that a view has pinned
 
+	deletionHeardAt time.Time // when best.DeletedAt last rose
+
 	splitAt   int64 // the stamp of the last split in which it had a part
 	splitting bool  // that was within splitTime, and it has had no quorum of fit replicas since
 
@@ -18,6 +23,7 @@ type shardRecord struct {
 	timeline      Timeline
 	history, root uint64 // as in a Replica
 	ancestors     string // see memory.ancestors
+	confirmed     Era    // the furthest that a receipt or a strong read has shown that log to be committed
 
 	// recalled is what the node had heard before its start, or what another query node has
 	// heard. It is the zero memory once the node has heard as much from the stores.

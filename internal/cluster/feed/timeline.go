@@ -57,6 +57,23 @@ func (l Timeline) Lacks(other Timeline) bool {
 	return !l.Reaches(other.End()) && (len(l) < MostEras || l[0].ID <= other.End().ID)
 }
 
+// upTo returns the log as it was, or will be, at some end. It is nil if that is not on this log.
+func (l Timeline) upTo(end Era) Timeline {
+	i := slices.IndexFunc(l, func(e Era) bool { return e.ID == end.ID })
+	if i < 0 || i < len(l)-1 && l[i].Entries < end.Entries {
+		return nil
+	}
+	return append(l[:i:i], end)
+}
+
+// committed returns the timeline, with what receipts and strong reads have shown since the last report.
+func (r *shardRecord) committed() Timeline {
+	if end := r.timeline.End(); end.ID == r.confirmed.ID && end.Entries < r.confirmed.Entries {
+		return r.timeline.upTo(r.confirmed)
+	}
+	return r.timeline
+}
+
 func (l Timeline) Encode(e *wire.Encoder) {
 	e.Count(len(l))
 	for _, era := range l {
@@ -78,15 +95,16 @@ func DecodeTimeline(d *wire.Decoder) (l Timeline) {
 func (w *Watcher) trace(s *store, sent, now time.Time) {
 	changed := false
 	for i, r := range s.replicas {
-		known := w.shards[r.Shard].timeline
+		known, committed := w.shards[r.Shard].timeline, w.shards[r.Shard].committed()
+		continues := r.Timeline.Reaches(committed.End()) || r.Timeline.Reaches(known.End()) && committed.Reaches(r.Timeline.End())
 		switch {
 		case !r.Serving, !w.Layout().Has(r.Shard), r.Timeline.End() != known.End() && known.Reaches(r.Timeline.End()):
 			continue
-		case r.Timeline.Reaches(known.End()):
+		case continues:
 		case r.Lag > liveLag.Milliseconds() || w.commits(r.Shard, now):
 			s.replicas[i] = Replica{Shard: r.Shard, History: r.History, Problem: otherTimeline, strays: true}
 			continue
-		case r.History != 0 && r.History == w.shards[r.Shard].history && w.wentBack(r, known):
+		case r.History != 0 && r.History == w.shards[r.Shard].history && w.wentBack(r, committed):
 			s.replicas[i] = r.refused(wentBack)
 			continue
 		}
@@ -95,7 +113,7 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 			continue
 		}
 		w.goBy(r)
-		replaced := w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) || !r.Timeline.Reaches(known.End())
+		replaced := w.frontier.hear(r.Shard, r.Timeline, sent.Add(-time.Duration(r.Lag)*time.Millisecond)) || !continues
 		if w.undoSplits(&r, replaced) || replaced {
 			changed = true
 		}
@@ -107,12 +125,20 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 
 // Follows reports whether so many entries of an era are of the log that this node goes by. A shard that has lost writes takes new
 // ones before the feed tells of that, but in a new era, or beyond the end of an old one. So it waits, for at most a Lease, until trace has judged one that it does not know.
+// The entries must be committed: if they are of that log, the node holds all replicas to them from then on.
 func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) bool {
 	heard := func() bool {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.wake()
-		return w.shards[shard].timeline.End().ID == era || w.shards[shard].timeline.Reaches(Era{era, entries})
+		known, end := &w.shards[shard], Era{era, entries}
+		if known.timeline.End().ID != era && !known.timeline.Reaches(end) {
+			return false
+		}
+		if era > known.confirmed.ID || era == known.confirmed.ID && entries > known.confirmed.Entries {
+			known.confirmed = end
+		}
+		return true
 	}
 	if heard() {
 		return true

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -69,8 +70,8 @@ func (r *Read) Shards() int { return cmp.Or(r.Pin.Layout, r.View.Layout).Len() }
 
 // GetReadIndexes makes the read a strong one: it asks each shard's leader for a read index, and
 // pins that. Only this step needs a quorum, and may wait seconds for one,
-// so it comes before the read holds memory that others are waiting for.
-func (r *Read) GetReadIndexes(ctx context.Context) error {
+// so it comes before the read holds memory that others are waiting for. follows is feed.Watcher.Follows.
+func (r *Read) GetReadIndexes(ctx context.Context, follows func(ctx context.Context, shard int, era, entries uint64) bool) error {
 	var e wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: nothing}).Encode(&e)
 	pin := &feed.Pin{AsOf: r.View.Heard, At: monotonic.Now()}
@@ -80,6 +81,11 @@ func (r *Read) GetReadIndexes(ctx context.Context) error {
 	}
 	if result.Partial != nil {
 		result.Partial.Release()
+	}
+	for _, end := range result.Ends {
+		if !follows(ctx, end.Shard, end.ID, end.Entries) {
+			return failure.New(failure.Unavailable, "the log of shard %d is not known to continue what this node has heard: see `fanout status`", end.Shard)
+		}
 	}
 	pin.Layout, pin.Shards = result.Layout, make([]feed.ShardPin, result.Layout.Span())
 	for shard := range pin.Shards {

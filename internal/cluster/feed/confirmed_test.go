@@ -1,0 +1,38 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+)
+
+func TestANodeHoldsReplicasToAReceiptThatNoReportHasShown(t *testing.T) {
+	for name, c := range map[string]struct {
+		later Timeline
+		lost  bool
+	}{
+		"the replica lags":               {later: Timeline{{1, 7}}},
+		"the log has gone on":            {later: Timeline{{1, 9}, {2, 1}}},
+		"it has gone on from the report": {later: Timeline{{1, 5}, {2, 1}}, lost: true},
+		"it lacks only the last write":   {later: Timeline{{1, 8}, {2, 1}}, lost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, own, _ := watcherOfFour()
+				for _, s := range own {
+					hearLog(w, s, Timeline{{1, 5}})
+				}
+				w.usedAt = time.Now()
+				require.True(t, w.Follows(t.Context(), 0, 1, 9))
+				require.Equal(t, Timeline{{1, 9}}, w.memories()[0].timeline)
+				time.Sleep(2 * Lease)
+				hearLog(w, own[0], c.later)
+				require.Equal(t, c.lost, w.Loss() != nil)
+				require.Equal(t, !c.lost, own[0].replicas[0].Serving)
+			})
+		})
+	}
+}

@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// A request may be held up while its sender gives up, has the samples acknowledged elsewhere, and deletes them. It must not
+// bring them back. So a batch claims to be no newer than its oldest request, and a shard that has deleted series since asks for
+// it again (write.Receipt.Again). The queue then finds the requests that the deletion has overtaken, and fails those that
+// could undo it. Nothing is dropped: they get 503, and what a sender sends again is a new write.
+const (
+	// heldAfter is the age from which an overtaken request fails even if the shard has all its series, which may have been written anew.
+	heldAfter = time.Second
+	// longestTransit is how long a request whose sender has left may have been on its way. TCP gives up a closed connection by then.
+	longestTransit = 2 * time.Minute
+
+	// A process that misses its pulse for leastStall has stood still. For stallDrain after that, it reads what has arrived meanwhile.
+	pulseEvery, leastStall, stallDrain = 200 * time.Millisecond, 600 * time.Millisecond, time.Second
+)
+
+var errOvertaken = errors.New("series were deleted while these samples were on their way")
+
+// A sending is what is known of when a request was sent.
+type sending struct {
+	arrived time.Time       // on this machine, at the earliest, by package monotonic
+	sender  context.Context // ends when the sender leaves; may be nil
+}
+
+func (s sending) earliest() time.Time {
+	if s.sender != nil && s.sender.Err() != nil {
+		return s.arrived.Add(-longestTransit)
+	}
+	return s.arrived
+}
+
+func (s sending) isHeldUp() bool { return monotonic.Since(s.earliest()) >= heldAfter }
+
+// A pulse notices when the process has stood still, as in a pause.
+type pulse struct {
+	mu               sync.Mutex
+	last             time.Time
+	stalled, resumed time.Time
+}
+
+func (p *pulse) run(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, pulseEvery) {
+		p.beat()
+	}
+}
+
+// beat returns the earliest time at which a request that is read now may have arrived.
+func (p *pulse) beat() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := monotonic.Now()
+	if !p.last.IsZero() && now.Sub(p.last) >= leastStall {
+		if p.last.Sub(p.resumed) >= stallDrain {
+			p.stalled = p.last
+		}
+		p.resumed = now
+	}
+	p.last = now
+	if now.Sub(p.resumed) < stallDrain {
+		return p.stalled
+	}
+	return now
+}
+
+// A clockReading says that a shard's clock had reached a stamp by some time of this node's.
+type clockReading struct {
+	stamp int64
+	by    time.Time
+}
+
+// at returns a stamp that the shard's clock had reached at a time.
+func (r clockReading) at(t time.Time) int64 {
+	if !t.Before(r.by) {
+		return r.stamp
+	}
+	return max(r.stamp-r.by.Sub(t).Milliseconds()-1, 0)
+}
+
+// after returns the write.Origin.After of a batch.
+func (l *shardQueue) after(parts []*part) int64 {
+	after := l.last.stamp
+	if !l.again { // or else markOvertaken has covered the time up to that
+		for _, p := range parts {
+			after = min(after, l.last.at(p.request.sent.earliest()))
+		}
+	}
+	return after
+}
+
+// markOvertaken finds the parts of the batch that may have been sent before a deletion, up to the stamp of a receipt that has just come.
+func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
+	clock := clockReading{stamp, monotonic.Now()}
+	deleted, heard, err := l.router.histories.LastDeletion(ctx, l.shard, stamp)
+	if err != nil || deleted == 0 {
+		return err
+	}
+	for _, p := range l.batch {
+		sent := p.request.sent.earliest()
+		p.overtaken = sent.Before(heard) && clock.at(sent) <= deleted
+	}
+	return nil
+}
+
+// failOvertaken fails the parts of the batch that could undo a deletion.
+func (l *shardQueue) failOvertaken() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.batch = slices.DeleteFunc(l.batch, func(p *part) bool {
+		fails := p.overtaken && (p.unknown > 0 || p.request.sent.isHeldUp())
+		if fails {
+			p.held = false
+			l.finish(p, write.Receipt{}, errOvertaken)
+		}
+		return fails
+	})
+}
