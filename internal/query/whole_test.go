@@ -187,7 +187,6 @@ func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
 		writeOne(t, c, 2, at, write.Origin{})
 		time.Sleep(200 * time.Millisecond)
 		require.Equal(t, 2.0, valueAt(t, n, "count(m)", at, Options{Strong: true}))
-		generation := n.View().Generation
 		valueAt(t, n, "count(m)", at, Options{})
 		for _, s := range c.Stores {
 			s.Stop()
@@ -196,9 +195,11 @@ func TestOldCopiesTakeAWriteThatWasReadOutOfTheCache(t *testing.T) {
 			c.Restart(t, i, dir)
 		}
 		time.Sleep(20 * time.Second)
-		require.Greater(t, n.View().Generation, generation)
-		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{NoStore: true}))
-		require.Equal(t, 1.0, valueAt(t, n, "count(m)", at, Options{}))
+		require.ErrorContains(t, n.Loss(), "has gone on without writes")
+		for _, o := range []Options{{NoStore: true}, {}} {
+			_, err := n.Query(t.Context(), Request{Text: "count(m)", Start: at.UnixMilli(), Options: o}, nil)
+			require.Error(t, err)
+		}
 	})
 }
 

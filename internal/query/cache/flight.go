@@ -66,7 +66,9 @@ func (f *flight) failsToo(n need) bool {
 	if kind == failure.Timeout && n.reader.Arrived.Sub(f.began) > time.Second {
 		return false
 	}
-	if kind == failure.Execution && (f.reader.View.DeletedAt < n.reader.View.DeletedAt || n.reader.usable(n.key, n.grid, f.reader.Pin) < n.grid.Len) {
+	strict := n.reader
+	strict.Role = plan.Beside // One that is alone would take a read at any pin.
+	if kind == failure.Execution && (f.reader.View.DeletedAt < n.reader.View.DeletedAt || strict.usable(n.key, n.grid, f.reader.Pin) < n.grid.Len) {
 		return false // It comes from samples that have since changed.
 	}
 	return kind == failure.Shed || kind == failure.Busy || kind != failure.Internal && f.reader.Query == n.reader.Query && f.grid == n.grid
