@@ -27,7 +27,10 @@ func startWatchedCluster(t *testing.T) *cluster {
 	w := feed.Watch("query-0", "", c.Layout, peers, time.Now)
 	t.Cleanup(func() { w.Close(); peers.Close() })
 	require.Eventually(t, w.Ready, time.Minute, 10*time.Millisecond)
-	c.adjust = func(r *Router) { r.histories = w }
+	c.adjust = func(r *Router) {
+		r.histories = w
+		go r.pulse.run(r.ctx)
+	}
 	return c.withRouter()
 }
 

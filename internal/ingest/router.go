@@ -166,7 +166,9 @@ func New(config Config) *Router {
 		config.Registerer.MustRegister(&r.roster)
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	go r.pulse.run(r.ctx)
+	if config.Histories != nil { // or else it hears of no deletion
+		go r.pulse.run(r.ctx)
+	}
 	return r
 }
 
