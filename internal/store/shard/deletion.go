@@ -34,7 +34,7 @@ type Deletion struct {
 	MinT, MaxT int64
 }
 
-// lastDeletion is the last entry that deleted series, or zero. A split raises its index too: see noteSplitOff.
+// lastDeletion is the last entry that deleted series, or zero. A split raises its index too: see deletionPart.
 type lastDeletion struct {
 	index uint64
 	stamp int64
@@ -171,11 +171,9 @@ func (a *entryWriter) deleteSeries(body []byte) error {
 		return nil
 	}
 	a.awaitFlush() // as for a split
-	a.db.Erase(ids)
-	a.lastDeletion.Store(&lastDeletion{a.index, a.stamp})
-	a.changes.forgetLabels()
-	// A delayed copy of a batch that was acknowledged before now must not bring its samples back: see entryWriter.
-	a.limitedAt, a.lapsed = a.stamp, a.stamp
+	for _, p := range parts {
+		p.erase(a, ids)
+	}
 	a.recount()
 	return nil
 }
@@ -196,18 +194,4 @@ func (a *entryWriter) noteDeleted(proposed *shardpb.Deletion) *index.Set {
 	}
 	a.deleted = reply
 	return ids
-}
-
-func (m *Machine) lastDeletionProto() *shardpb.LastDeletion {
-	if last := m.lastDeletion.Load(); last.index != 0 {
-		return &shardpb.LastDeletion{Index: last.index, Stamp: last.stamp, Purging: m.db.Purging()}
-	}
-	return nil
-}
-
-func (m *Machine) setLastDeletion(p *shardpb.LastDeletion) {
-	m.lastDeletion.Store(&lastDeletion{p.GetIndex(), p.GetStamp()})
-	if p.GetPurging() {
-		m.db.ResumePurge()
-	}
 }

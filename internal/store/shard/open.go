@@ -30,8 +30,7 @@ func Found(dir string) error {
 	return errors.Join(db.Flush(), db.Close())
 }
 
-// NoteRestored checks the files that a backup has put in dir. It drops the shard's
-// timeline, since caches may hold what came after the backup. The backup may be another cluster's.
+// NoteRestored checks the files that a backup has put in dir, and tells each part of their state. The backup may be another cluster's.
 func NoteRestored(dir string, owner Owner) error {
 	db, err := samples.Open(dir, samples.Options{})
 	if err != nil {
@@ -42,7 +41,9 @@ func NoteRestored(dir string, owner Owner) error {
 	found, _ := ownerOf(meta) // load reports a state that cannot be decoded
 	owner.Cluster = found.Cluster
 	if err = cmp.Or(owner.check(dir, meta), m.load()); err == nil {
-		m.timeline.reset(0, nil)
+		for _, p := range parts {
+			p.restored(m)
+		}
 		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
 		err = db.Flush()
 	}

@@ -103,13 +103,10 @@ func (m *Machine) Bear(s replica.Split, heir replica.Machine) error {
 		if err := m.flushAll(); err != nil {
 			return err
 		}
-		_, owned := m.owned.Divide(birth)
-		m.changes.forgetLabels()
 		state := m.state()
-		state.LastDeletion = &shardpb.LastDeletion{Index: s.Index, Stamp: state.LastDeletion.GetStamp(), Purging: true}
-		state.Shard, state.Births, state.Lapsed = uint32(s.Child), owned.proto(), m.limitedAt
-		state.Rulings = state.Rulings.Within(owned.Range)
-		state.RuleGroups = nil
+		for _, p := range parts {
+			p.bequeath(m, state, birth)
+		}
 		first := samples.Checkpoint{Applied: s.Index, Meta: m.encode(state)}
 		if err := child.replace(func() error { return child.db.Inherit(m.db, upper.Set, first) }); err != nil {
 			return err
@@ -138,30 +135,12 @@ func (m *Machine) Shed(s replica.Split) error {
 		m.owned, _ = m.owned.Divide(birth)
 		m.showEntryWith(func() { m.db.Forget(upper.Set) })
 		m.upper.Store(nil)
-		m.noteSplitOff(s.Index)
-		m.book.Load(m.book.State().Within(m.owned.Range)) // after the range, which a call checks again at its end
-		m.lapsed = m.limitedAt                            // as in makeRoom
+		for _, p := range parts { // after the range, which a call checks again at its end
+			p.shed(m, birth)
+		}
 		m.recount()
 		m.startCheckpoint()
 		m.config.Logger.Info("the shard has split", "child", s.Child, "seriesLeft", m.db.Count(samples.StoredSeries))
 		return nil
 	})
-}
-
-// noteSplitOff counts a split as a deletion of the other half's series, for the purge alone. A later deletion
-// of one of them goes only to the other half, so this one must not keep their labels.
-func (m *Machine) noteSplitOff(index uint64) {
-	last := *m.lastDeletion.Load()
-	last.index = index
-	m.lastDeletion.Store(&last)
-	m.changes.forgetLabels()
-}
-
-// purgeOldSplit makes up for a split by cluster version 2, whose checkpoints may have the other half's labels.
-func (m *Machine) purgeOldSplit() {
-	if n := len(m.owned.Births); n > 0 && m.owned.Births[n-1].Index > m.ErasedAt() {
-		m.noteSplitOff(m.owned.Births[n-1].Index)
-		m.saveThrough = m.applied + 1
-		m.db.ResumePurge()
-	}
 }
