@@ -1,6 +1,6 @@
 # SH2: a query after a deletion got an error that named the deleted series
 
-**Found** by a model that tested rules.
+**Found** by a model that tested caches and shared work.
 
 **Showed.** A request that was sent after the 204 got the 422 of the same request from before it.
 

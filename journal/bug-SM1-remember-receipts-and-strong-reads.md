@@ -1,15 +1,15 @@
 # SM1: a query node did not remember what it had acknowledged or served
 
-**Found** by a model that tested rules.
+**Found** by a model that reviewed where features meet.
 
 **Showed.** Five writes were acknowledged and read. Two stores at once went back to old disks, beside a third that lagged. The same node answered 200 without the five, in 6 of 6 tries.
 
 **Cause.** Only the stores' reports moved the node's memory, and they come every 400 ms.
 
-**Fix.** `Watcher.Follows` records the furthest entry that a receipt or a strong read has shown. Replicas are held to it, and it goes into the `histories` file and to other query nodes. A strong read also waits until the feed has judged a new era, as a write does. [H19](bug-H19-remember-what-two-old-disks-lack.md) stays open for a node that dies within the second before it saves the file.
+**Fix.** `Watcher.Follows` records the furthest entry that a receipt or a strong read has shown, and `confirmReads` adds what any other read has seen of the current era. Replicas are held to it, and it goes into the `histories` file and to other query nodes. A strong read also waits until the feed has judged a new era, as a write does. [H19](bug-H19-remember-what-two-old-disks-lack.md) stays open for a node that dies within the second before it saves the file.
 
 **Not chosen.** A poll before each strong read, as in 0.1.0, does nothing for writes that nobody has read.
 
 **Cost.** A strong read just after an election waits for one poll.
 
-**Test.** `feed.TestANodeHoldsReplicasToAReceiptThatNoReportHasShown`.
+**Test.** `feed.TestANodeHoldsReplicasToAReceiptThatNoReportHasShown`. Two older tests expected the node to empty its cache and answer without a write that it had served. They now expect the refusal: `query.TestOldCopiesTakeAWriteThatWasReadOutOfTheCache`, and one case of `feed.TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt`.

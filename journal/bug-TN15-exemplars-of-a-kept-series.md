@@ -1,6 +1,6 @@
 # TN15: a deletion dropped the exemplars of a series that it left alone
 
-**Found** by a model that tested rules.
+**Found** by a model that tested tenants and deletion.
 
 **Showed.** A series began after `end`, but had one exemplar from before. It lost all of them.
 

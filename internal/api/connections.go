@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
 const (
@@ -51,7 +52,7 @@ func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share)
 	}
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		own, _ := connectionOf(c)
-		return context.WithValue(ctx, connectionKey{}, own)
+		return context.WithValue(ingest.WithSocket(ctx, own.Conn), connectionKey{}, own)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c := r.Context().Value(connectionKey{}).(*connection); r.Body == http.NoBody {

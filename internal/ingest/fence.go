@@ -3,8 +3,10 @@ package ingest
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
@@ -31,10 +33,36 @@ var errOvertaken = errors.New("series were deleted while these samples were on t
 type sending struct {
 	arrived time.Time       // on this machine, at the earliest, by package monotonic
 	sender  context.Context // ends when the sender leaves; may be nil
+	left    bool            // the sender had, before the request was read
+}
+
+type socketKey struct{}
+
+// WithSocket returns the context for the requests of a connection, so that a Router can tell how long they have lain unread.
+func WithSocket(ctx context.Context, socket net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, socket)
+}
+
+// sendingOf takes the context of a request whose body has yet to be read.
+func (p *pulse) sendingOf(ctx context.Context) sending {
+	s := sending{arrived: p.beat(), sender: ctx}
+	if socket, ok := ctx.Value(socketKey{}).(syscall.Conn); ok {
+		now := monotonic.Now()
+		age, closed := askSocket(socket)
+		s.arrived, s.left = earlier(s.arrived, now.Add(-age)), closed
+	}
+	return s
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }
 
 func (s sending) earliest() time.Time {
-	if s.sender != nil && s.sender.Err() != nil {
+	if s.left || s.sender != nil && s.sender.Err() != nil {
 		return s.arrived.Add(-longestTransit)
 	}
 	return s.arrived

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,16 +18,23 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/test/known"
 )
+
+func (c *cluster) watch(name string) *feed.Watcher {
+	peers := c.Peers(name)
+	w := feed.Watch(name, "", c.Layout, peers, time.Now)
+	c.t.Cleanup(func() { w.Close(); peers.Close() })
+	require.Eventually(c.t, w.Ready, time.Minute, 10*time.Millisecond)
+	return w
+}
 
 // startWatchedCluster has a router that follows the feed.
 func startWatchedCluster(t *testing.T) *cluster {
 	c := startCluster(t)
-	peers := c.Peers("query-0")
-	w := feed.Watch("query-0", "", c.Layout, peers, time.Now)
-	t.Cleanup(func() { w.Close(); peers.Close() })
-	require.Eventually(t, w.Ready, time.Minute, 10*time.Millisecond)
+	w := c.watch("query-0")
 	c.adjust = func(r *Router) {
 		r.histories = w
 		go r.pulse.run(r.ctx)
@@ -96,4 +104,39 @@ func TestAWriteFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The helper has not stood still, and does not hear that the other node has given up.
+func TestAHandOffThatTheNetworkHasHeldUndoesNoDeletion(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var server *transport.Server
+		p := startPair(t, func(c *Config) { server = c.Server })
+		p.helper.router.histories = p.helper.watch("query-1")
+		go p.helper.router.pulse.run(p.helper.router.ctx)
+		var held atomic.Pointer[[]byte]
+		server.Handle(methodHandOff, func(ctx context.Context, call []byte) ([]byte, error) {
+			held.Store(new(bytes.Clone(call)))
+			return p.helper.router.handoff.serve(ctx, call)
+		})
+		p.strain(t)
+		p.slow.deleteAll()
+		time.Sleep(time.Minute)
+		requireStatus(t, http.StatusNoContent, p.helper.write(point("a", time.Now().UnixMilli(), 1)))
+
+		_, err := p.helper.router.handoff.serve(t.Context(), *held.Load())
+		require.ErrorContains(t, err, errOvertaken.Error())
+		p.slow.requireStored(map[string][]float64{"a": {1}})
+	})
+}
+
+// The proxy's request has the same bytes, at the same time, as that of a sender who writes the series again.
+func TestKnownAWriteThatAProxyHasHeldUndoesNoDeletion(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatchedCluster(t)
+		held := point("a", time.Now().UnixMilli(), 1)
+		requireStatus(t, http.StatusNoContent, c.write(held))
+		c.deleteAll()
+		time.Sleep(time.Second)
+		known.Bug(t, "K6", func(t known.T) { require.Equal(t, http.StatusServiceUnavailable, c.write(held).Code) })
+	})
 }

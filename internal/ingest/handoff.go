@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -44,11 +45,13 @@ type handoff struct {
 	router    *Router
 	name      string
 	topology  func() *topology.Topology
-	flags     string // those that decide what becomes of a request. A helper has the same
+	flags     string    // those that decide what becomes of a request, and the form of the calls. A helper has the same
+	began     time.Time // by package monotonic. Other nodes count from this when they say how old a request is
 	reviewing atomic.Bool
 
 	mu         sync.Mutex
 	helpers    []string
+	beganBy    map[string]time.Time // each helper, at the latest, by this node's clock
 	reviewedAt time.Time
 	shunned    map[string]time.Time // until then
 	share      float64
@@ -60,7 +63,10 @@ func newHandoff(r *Router, config Config) *handoff {
 	if config.Server == nil || config.Tenants != nil { // A tenant's limits are held to by the node that its senders reach.
 		return nil
 	}
-	h := &handoff{router: r, name: config.Name, topology: config.Topology, flags: fmt.Sprint(config.HA), shunned: map[string]time.Time{}}
+	h := &handoff{
+		router: r, name: config.Name, topology: config.Topology, flags: fmt.Sprint("dated ", config.HA),
+		began: monotonic.Now(), beganBy: map[string]time.Time{}, shunned: map[string]time.Time{},
+	}
 	config.Server.Handle(methodStrain, h.serveStrain)
 	config.Server.Handle(methodHandOff, h.serve)
 	return h
@@ -106,7 +112,6 @@ func (h *handoff) askPeers(own strain) map[string]strain {
 	}
 	ctx, cancel := context.WithTimeout(h.router.ctx, strainPatience)
 	defer cancel()
-	var mu sync.Mutex
 	var calls sync.WaitGroup
 	strains := map[string]strain{}
 	for _, node := range h.topology().WithRole(topology.Query) {
@@ -117,10 +122,10 @@ func (h *handoff) askPeers(own strain) map[string]strain {
 			reply, err := h.router.peers.Apart(node.Name).Call(ctx, methodStrain, []byte(h.flags))
 			d := wire.NewDecoder(reply)
 			s := strain{time.Duration(d.Varint()), time.Duration(d.Varint())}
-			if err == nil && d.Err() == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				strains[node.Name] = s
+			if began := monotonic.Now().Add(-time.Duration(d.Varint())); err == nil && d.Err() == nil {
+				h.mu.Lock()
+				defer h.mu.Unlock()
+				strains[node.Name], h.beganBy[node.Name] = s, began
 			}
 		})
 	}
@@ -143,6 +148,7 @@ func (h *handoff) serveStrain(_ context.Context, flags []byte) ([]byte, error) {
 	s := h.router.strain.current()
 	reply.Varint(int64(s.took))
 	reply.Varint(int64(s.coreWait))
+	reply.Varint(int64(monotonic.Since(h.began)))
 	return reply.B, nil
 }
 
@@ -178,6 +184,9 @@ func (h *handoff) pass(helper, contentType string, in arrival) (status int, err 
 	call.String(h.flags)
 	call.String(contentType)
 	call.String(in.address)
+	h.mu.Lock()
+	call.Varint(int64(in.sent.earliest().Sub(h.beganBy[helper])))
+	h.mu.Unlock()
 	held := int64(len(call.B)) + in.bytes
 	if in.account.Spare() < 16*held || in.account.Reserve(held) != nil { // or the copy could make the request too large for this node
 		return h.router.take(in)
@@ -188,9 +197,6 @@ func (h *handoff) pass(helper, contentType string, in arrival) (status int, err 
 		return refuseBody(failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %v", err))
 	}
 	in.body = bytes.NewReader(call.B[head:])
-	if in.sent.isHeldUp() { // The helper would take it for new.
-		return h.router.take(in)
-	}
 	h.router.waiting.Add(held)
 	reply, err := h.call(helper, call.B)
 	h.router.waiting.Add(-held)
@@ -232,6 +238,7 @@ func isFinal(status int) bool {
 func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
 	flags, contentType, address := d.String(), d.String(), d.String()
+	sent := sending{arrived: earlier(h.began.Add(time.Duration(d.Varint())), h.router.pulse.beat())}
 	p, err := remoteWrite(http.Header{"Content-Type": {contentType}})
 	if err := errors.Join(d.Err(), h.checkFlags(flags), err); err != nil {
 		return nil, failure.New(failure.BadData, "a write that was handed off: %w", err)
@@ -241,7 +248,7 @@ func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, sent: sending{arrived: h.router.pulse.beat()}, handedOff: ctx})
+	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, sent: sent, handedOff: ctx})
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

@@ -101,7 +101,7 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 }
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, backfill bool) (status int, err error) {
-	sent := sending{r.pulse.beat(), req.Context()}
+	sent := r.pulse.sendingOf(req.Context())
 	sender, err := r.tenants.SenderOf(req)
 	if err == nil && !backfill {
 		err = r.admitRate(w.Header(), sender, 0) // so that a flood is not even decoded

@@ -28,7 +28,7 @@ var flawedDivisions = map[string]map[string]edit{
 	"store/shard": {
 		"a parent keeps its child's series":       {"store/shard/split.go", "m.db.Forget(upper.Set)", "_ = upper"},
 		"a batch from before a split is stored":   {"store/shard/apply.go", "err == nil && !a.receipt.Moved", "err == nil"},
-		"a child rules on its parent's HA groups": {"store/shard/split.go", "		state.Rulings = state.Rulings.Within(owned.Range)\n", ""},
+		"a child rules on its parent's HA groups": {"store/shard/parts.go", "	s.Rulings = s.Rulings.Within(b.Range)\n", ""},
 	},
 	"store": {
 		"a child waits for its turn to campaign": {"replica/split.go", "g.eagerCampaigns = silenceTicks", "g.eagerCampaigns = 0"},

@@ -115,6 +115,19 @@ func (f *Frontier) Ends() (ends Ends) {
 	return ends
 }
 
+// readIn returns how far an era of a shard has been read, if that is further than it has been heard.
+func (f *Frontier) readIn(shard int, era uint64) Era {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.makeRoom(shard)
+	for _, r := range f.ahead[shard] {
+		if r.ID == era {
+			return r.Era
+		}
+	}
+	return Era{}
+}
+
 // hear takes in a shard's timeline, whose last entry was proposed at some time or later. It reports whether the log has
 // gone on without an entry that was read: it has closed that entry's era too soon, or lacks it though it is surely past it.
 func (f *Frontier) hear(shard int, l Timeline, proposed time.Time) (lost bool) {

@@ -227,7 +227,7 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 }
 
 // memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores,
-// or of the only one in reach, whose log has since gone on from there. A receipt or a strong read has a quorum's word.
+// or of the only one in reach, whose log has since gone on from there. A receipt, or a read beyond all reports, shows that a quorum has just committed.
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -260,6 +260,7 @@ func (w *Watcher) memories() []memory {
 				known.witness(l)
 			}
 		}
+		w.confirmReads(shard)
 		if l := known.timeline.upTo(known.confirmed); l != nil && known.history != 0 {
 			known.witness(l)
 		}

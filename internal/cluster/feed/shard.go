@@ -23,7 +23,7 @@ type shardRecord struct {
 	timeline      Timeline
 	history, root uint64 // as in a Replica
 	ancestors     string // see memory.ancestors
-	confirmed     Era    // the furthest that a receipt or a strong read has shown that log to be committed
+	confirmed     Era    // the furthest that a receipt or a read has shown that log to be committed
 
 	// recalled is what the node had heard before its start, or what another query node has
 	// heard. It is the zero memory once the node has heard as much from the stores.

@@ -66,7 +66,19 @@ func (l Timeline) upTo(end Era) Timeline {
 	return append(l[:i:i], end)
 }
 
-// committed returns the timeline, with what receipts and strong reads have shown since the last report.
+func (r *shardRecord) confirm(end Era) {
+	if end.ID > r.confirmed.ID || end.ID == r.confirmed.ID && end.Entries > r.confirmed.Entries {
+		r.confirmed = end
+	}
+}
+
+// confirmReads holds a shard to all that has been read of its current era.
+func (w *Watcher) confirmReads(shard int) {
+	known := &w.shards[shard]
+	known.confirm(w.frontier.readIn(shard, known.timeline.End().ID))
+}
+
+// committed returns the timeline, with what receipts and reads have shown since the last report.
 func (r *shardRecord) committed() Timeline {
 	if end := r.timeline.End(); end.ID == r.confirmed.ID && end.Entries < r.confirmed.Entries {
 		return r.timeline.upTo(r.confirmed)
@@ -95,6 +107,7 @@ func DecodeTimeline(d *wire.Decoder) (l Timeline) {
 func (w *Watcher) trace(s *store, sent, now time.Time) {
 	changed := false
 	for i, r := range s.replicas {
+		w.confirmReads(r.Shard)
 		known, committed := w.shards[r.Shard].timeline, w.shards[r.Shard].committed()
 		continues := r.Timeline.Reaches(committed.End()) || r.Timeline.Reaches(known.End()) && committed.Reaches(r.Timeline.End())
 		switch {
@@ -135,9 +148,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 		if known.timeline.End().ID != era && !known.timeline.Reaches(end) {
 			return false
 		}
-		if era > known.confirmed.ID || era == known.confirmed.ID && entries > known.confirmed.Entries {
-			known.confirmed = end
-		}
+		known.confirm(end)
 		return true
 	}
 	if heard() {

@@ -106,7 +106,9 @@ func TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt(t *testing.T) {
 				w.View().Frontier.Add(Ends{{1, c.read}})
 				report(c.then, c.lag)
 				time.Sleep(10 * time.Second)
-				require.Equal(t, c.forgets, w.View().Generation == 1)
+				refuses := c.forgets && c.read.ID == 1 // It holds the shard to what it has read of an era that it knows.
+				require.Equal(t, refuses, w.Loss() != nil)
+				require.Equal(t, c.forgets && !refuses, w.View().Generation == 1)
 			})
 		})
 	}
