@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -126,18 +127,42 @@ func (l *shardQueue) after(parts []*part) int64 {
 	return after
 }
 
-// markOvertaken finds the parts of the batch that may have been sent before a deletion, up to the stamp of a receipt that has just come.
+// markOvertaken finds the parts of the batch that may have been sent before a deletion of one of their series, up to the stamp of a receipt that has just come.
 func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	clock := clockReading{stamp, monotonic.Now()}
 	deleted, heard, err := l.router.histories.LastDeletion(ctx, l.shard, stamp)
 	if err != nil || deleted == 0 {
 		return err
 	}
+	var older []*part
+	from := deleted
 	for _, p := range l.batch {
-		sent := p.request.sent.earliest()
-		p.overtaken = sent.Before(heard) && clock.at(sent) <= deleted
+		if sent := p.request.sent.earliest(); sent.Before(heard) && clock.at(sent) <= deleted {
+			older, from = append(older, p), min(from, clock.at(sent))
+		}
+	}
+	if len(older) == 0 {
+		return nil
+	}
+	asking, cancel := context.WithTimeout(ctx, rollCallTimeout)
+	defer cancel()
+	marks, err := deletion.Recent(asking, l.router.peers.Apart(l.leader), l.shard, from, deleted)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	for _, p := range older {
+		p.overtaken = err != nil || p.hasAny(marks)
 	}
 	return nil
+}
+
+func (p *part) hasAny(sorted []deletion.Mark) bool {
+	for _, s := range p.samples() {
+		if _, found := slices.BinarySearch(sorted, deletion.MarkOf(p.request.series[s.series].digest)); found {
+			return true
+		}
+	}
+	return false
 }
 
 // failOvertaken fails the parts of the batch that could undo a deletion.

@@ -106,6 +106,24 @@ func TestAWriteFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 	}
 }
 
+func TestADeletionFailsNoWriteOfOtherSeries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startWatchedCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", now, 1)))
+		body, sender := io.Pipe()
+		go func() {
+			defer sender.Close()
+			time.Sleep(2 * heldAfter)
+			c.deleteAll()
+			_, _ = sender.Write(compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("b", now, 2)}}))
+		}()
+		reply := httptest.NewRecorder()
+		c.router.ServeWrite(reply, httptest.NewRequest(http.MethodPost, "/", body))
+		requireStatus(t, http.StatusNoContent, reply)
+		c.requireStored(map[string][]float64{"b": {2}})
+	})
+}
+
 // The helper has not stood still, and does not hear that the other node has given up.
 func TestAHandOffThatTheNetworkHasHeldUndoesNoDeletion(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

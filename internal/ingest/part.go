@@ -25,7 +25,7 @@ type part struct {
 	records, histograms int
 	unknown             int  // series that the shard has said it lacks
 	held                bool // nothing of it is committed, since some of its series need a grant
-	overtaken           bool // the shard may have deleted series since it was sent
+	overtaken           bool // the shard may have deleted some of its series since it was sent
 
 	// Set by the queue. The receipt's refusals count from this part's first record. If it says Moved, the part must be cut again.
 	receipt write.Receipt

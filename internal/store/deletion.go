@@ -21,7 +21,18 @@ func (n *Node) serveDeletions() {
 		n.config.Server.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) { return n.handleDeletion(ctx, method, body) })
 	}
 	n.config.Server.Handle(deletion.MethodPurged, n.handlePurged)
-	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged)
+	n.config.Server.Handle(deletion.MethodRecent, n.handleRecent)
+	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged, deletion.MethodRecent)
+}
+
+func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
+	return deletion.ServeRecent(request, func(id int, from, through int64) ([]deletion.Mark, error) {
+		r, err := n.serving(id)
+		if err != nil {
+			return nil, err
+		}
+		return r.RecentlyDeleted(from, through)
+	})
 }
 
 func (n *Node) handleDeletion(ctx context.Context, method string, body []byte) ([]byte, error) {

@@ -19,6 +19,7 @@ const (
 	MethodSurvey = "deletion.survey" // a Request to a shard's leader
 	MethodDelete = "deletion.delete" // likewise
 	MethodPurged = "deletion.purged"
+	MethodRecent = "deletion.recent"
 )
 
 // Purged returns once no file of a replica has anything of the series that have been deleted from it.

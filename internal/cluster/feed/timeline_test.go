@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -107,7 +108,10 @@ func TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt(t *testing.T) {
 				report(c.then, c.lag)
 				time.Sleep(10 * time.Second)
 				refuses := c.forgets && c.read.ID == 1 // It holds the shard to what it has read of an era that it knows.
-				require.Equal(t, refuses, w.Loss() != nil)
+				w.mu.Lock()
+				refused := slices.ContainsFunc(w.stores[0].replicas, func(r Replica) bool { return r.Shard == 1 && !r.Serving })
+				w.mu.Unlock()
+				require.Equal(t, refuses, refused)
 				require.Equal(t, c.forgets && !refuses, w.View().Generation == 1)
 			})
 		})

@@ -94,6 +94,8 @@ type Machine struct {
 	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
 	lastDeletion atomic.Pointer[lastDeletion]
 
+	recentDeletions recentDeletions
+
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 
 	flushing  atomic.Bool

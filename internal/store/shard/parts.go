@@ -272,7 +272,10 @@ func (ruleGroupsPart) erase(*entryWriter, *index.Set)                          {
 // series: a later deletion of one of them goes only to that half, so this one must not keep their labels.
 type deletionPart struct{ outlivesBackups }
 
-func (deletionPart) reset(m *Machine) { m.lastDeletion.Store(&lastDeletion{}) }
+func (deletionPart) reset(m *Machine) {
+	m.lastDeletion.Store(&lastDeletion{})
+	m.recentDeletions.forget(0)
+}
 
 func (deletionPart) save(m *Machine, s *shardpb.State) {
 	if last := m.lastDeletion.Load(); last.index != 0 {
@@ -281,6 +284,7 @@ func (deletionPart) save(m *Machine, s *shardpb.State) {
 }
 
 func (p deletionPart) load(m *Machine, s *shardpb.State) error {
+	m.recentDeletions.forget(s.LastDeletion.GetStamp())
 	m.lastDeletion.Store(&lastDeletion{s.LastDeletion.GetIndex(), s.LastDeletion.GetStamp()})
 	purging := s.LastDeletion.GetPurging()
 	if n := len(m.owned.Births); n > 0 && m.owned.Births[n-1].Index > m.ErasedAt() { // Cluster version 2 did not count it so.
@@ -303,6 +307,7 @@ func (deletionPart) shed(m *Machine, b topology.Birth) {
 }
 
 func (deletionPart) erase(a *entryWriter, ids *index.Set) {
-	a.db.Erase(ids) // first: see Purged
+	a.recentDeletions.add(a.stamp, a.db, ids)
+	a.db.Erase(ids) // before the next: see Purged
 	a.lastDeletion.Store(&lastDeletion{a.index, a.stamp})
 }
