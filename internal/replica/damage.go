@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 )
@@ -119,68 +116,4 @@ func (g *Group) whyNoSoundCopy() string {
 		return fmt.Sprintf("its data is damaged or missing, and so is every other replica's: put back a good copy of the file, or restore a backup (%v)", g.reloadErr)
 	}
 	return "its data is damaged or missing, and so is every other replica's: restore a backup"
-}
-
-// ErrLogReplaceable is wrapped in the error of a Start that cannot read the log, while all of the store's peers can
-// read theirs. The caller may move LogDir away, and start again.
-var ErrLogReplaceable = errors.New("the store's peers can replace its log")
-
-// LogDir returns the folder of the log, under that of a Config.
-func LogDir(dir string) string { return string(logIn(dir)) }
-
-func (n *Node) logDisk() wal.Disk {
-	if n.cfg.SetLogAside == nil {
-		return logIn(n.cfg.Dir)
-	}
-	return wal.KeptDir{Dir: logIn(n.cfg.Dir), SetAside: func(fill func(wal.Dir) error) error {
-		path, err := n.cfg.SetLogAside(func(dir string) error { return fill(logIn(dir)) })
-		if err == nil {
-			n.cfg.Logger.Error("the log fails its checksums, so a copy has been set aside before it is cut off", "keptIn", path)
-		}
-		return err
-	}}
-}
-
-const (
-	leastLogTries = 3
-	mostLogTries  = 60
-	logTryPause   = time.Second
-)
-
-// startCore tries again while the log cannot be read. Stores that all have that trouble answer no call
-// meanwhile, so none of them gives its log up.
-func (n *Node) startCore(disk wal.Disk) error {
-	for try := 1; ; try++ {
-		err := n.core.start(disk, int(cmp.Or(n.cfg.LogBytes, defaultLogBytes)), n.cfg.Marks, n.cfg.Topology)
-		if !errors.Is(err, wal.ErrUnreadable) {
-			return err
-		}
-		if try == 1 {
-			n.cfg.Logger.Error("cannot read the log; will try again, and give it up only once all peers have theirs", "err", err)
-		}
-		if try >= leastLogTries {
-			silent := n.peerWithoutLog()
-			if silent == "" {
-				return fmt.Errorf("%w: %w", ErrLogReplaceable, err)
-			}
-			if try == mostLogTries {
-				return fmt.Errorf("%w; it is kept, since %s does not show a log of its own: start that store, or mend this disk", err, silent)
-			}
-		}
-		time.Sleep(logTryPause)
-	}
-}
-
-// peerWithoutLog returns a store that shares a shard with this one, and does not show that it has that shard's log.
-func (n *Node) peerWithoutLog() string {
-	for _, shard := range n.cfg.Topology.ShardsOn(n.cfg.Name) {
-		for _, name := range without(n.cfg.Topology.Shards[shard], n.cfg.Name) {
-			ctx, cancel := context.WithTimeout(context.Background(), logTryPause)
-			x, err := n.askExcerpt(ctx, shard, name, maxNumber)
-			if cancel(); err != nil || x.last.index == 0 {
-				return name
-			}
-		}
-	}
-	return ""
 }

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -122,14 +124,7 @@ func TestALogThatCannotBeReadAtAStartIsGivenUpOnlyWhenAllPeersHaveTheirs(t *test
 	withCluster(t, func(t *testing.T, c *cluster) {
 		disk := &waltest.Disk{}
 		require.NoError(t, found(disk, "a", c.topology.Shards, 0))
-		start := func(disk wal.Disk) error {
-			cfg := c.nodes["a"].cfg
-			cfg.Topology, cfg.Open = c.topology, func(int) (Machine, error) { return &fileMachine{}, nil }
-			n := &Node{cfg: cfg, pacer: transfer.NewPacer(cfg.Peers, 0)}
-			n.core = &core{name: "a", host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(1, 1))}
-			n.core.archive.disk = &waltest.Disk{}
-			return n.startCore(disk)
-		}
+		start := func(disk wal.Disk) error { return c.startCoreOfA(disk, c.topology) }
 		disk.FailRead = true
 		require.ErrorIs(t, start(disk), ErrLogReplaceable)
 
@@ -140,6 +135,38 @@ func TestALogThatCannotBeReadAtAStartIsGivenUpOnlyWhenAllPeersHaveTheirs(t *test
 
 		require.NoError(t, start(mending{disk, time.Now().Add(20 * time.Second)}))
 	})
+}
+
+func (c *cluster) startCoreOfA(disk wal.Disk, t *topology.Topology) error {
+	cfg := c.nodes["a"].cfg
+	cfg.Topology, cfg.Open = t, func(int) (Machine, error) { return &fileMachine{}, nil }
+	n := &Node{cfg: cfg, pacer: transfer.NewPacer(cfg.Peers, 0)}
+	n.core = &core{name: "a", host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(1, 1))}
+	n.core.archive.disk = &waltest.Disk{}
+	return n.startCore(disk)
+}
+
+func TestAnUnreadableLogIsJudgedByTheCommittedHolders(t *testing.T) {
+	for _, wanted := range [][]string{{"d", "e", "f"}, {"a", "b", "f"}, {"d", "b", "c"}} {
+		for _, shards := range []int{1, 4} {
+			t.Run(fmt.Sprint(wanted, shards), func(t *testing.T) {
+				withCluster(t, func(t *testing.T, c *cluster) {
+					disk := &waltest.Disk{}
+					require.NoError(t, found(disk, "a", c.topology.Shards, 0))
+					disk.FailRead = true
+					moved := &topology.Topology{Version: 2, Nodes: c.topology.Nodes, Shards: [][]string{wanted}}
+					moved.Record(c.topology)
+					next, err := moved.SplitTo(shards)
+					require.NoError(t, err)
+					assert.ErrorIs(t, c.startCoreOfA(disk, next), ErrLogReplaceable)
+					c.stop["c"]()
+					require.ErrorContains(t, c.startCoreOfA(disk, next), "it is kept, since c")
+					c.stop["b"]()
+					require.ErrorContains(t, c.startCoreOfA(disk, next), "it is kept, since no other store shows a log of shard 0")
+				})
+			})
+		}
+	}
 }
 
 // A mending disk can be read again from some time on.
@@ -181,4 +208,20 @@ func TestAStartFinishesTheWipeOfAShardThatHasMovedAway(t *testing.T) {
 		require.NoError(t, n.Close())
 		require.Equal(t, []int{0}, deleted)
 	})
+}
+
+// Only a and b have the last writes, in their last batches.
+func TestALastBatchThatAMarkCoversIsNotTakenForTorn(t *testing.T) {
+	t.Parallel()
+	w, a, b, _ := busyWorld(t, 1)
+	w.isolate("c", true, true)
+	w.run(3 * time.Second)
+	for _, s := range []*store{a, b} {
+		s.kill()
+		names, _ := s.disk.log.List()
+		last := s.disk.log.Bytes(slices.Max(names))
+		last[len(last)-1] ^= 1
+		s.start()
+		require.True(t, slices.ContainsFunc(s.process.held(), func(g *Group) bool { return g.log.lost }), s.name)
+	}
 }

@@ -25,6 +25,10 @@ func (c *core) loadMarks(saved []byte) {
 	for _, m := range c.marks.Logs {
 		if g := c.group(int(m.Shard)); g != nil {
 			g.current, g.bornThrough = g.log.reaches(m), m.BornThrough
+			if err := c.file.Doubt(); err != nil && !g.current { // A mark follows a sync, so no crash has torn that batch.
+				g.logger.Error("the log has lost entries, which will be fetched from peers", "err", err)
+				g.log.lost, g.log.dirty = true, true
+			}
 		}
 	}
 }

@@ -35,6 +35,7 @@
 //	election.go           when it campaigns or steps down; follower.go says whose answers a leader counts
 //	handover.go           when it passes the lead on, and to whom
 //	damage.go             what it does when its log or its machine cannot be read
+//	openlog.go            what the store does when the log cannot be read at its start
 //	outbox.go             how its messages are queued for its peers
 //	propose.go            writes
 //	waiters.go            read indexes for strong reads

@@ -81,3 +81,37 @@ func TestAReplicaThatHasLostAFileCanGiveWay(t *testing.T) {
 		require.True(t, slices.ContainsFunc(kept, func(e os.DirEntry) bool { return filepath.Ext(e.Name()) == ".block" }))
 	})
 }
+
+func TestALastBatchIsKeptUnlessItWasCutShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil  func(log []byte) []byte
+		copies int
+	}{
+		"a flipped bit": {func(b []byte) []byte { b[len(b)-1] ^= 1; return b }, 1},
+		"cut short":     {func(b []byte) []byte { return b[:len(b)-1] }, 0},
+		"never written": {func(b []byte) []byte { return append(b, make([]byte, 100)...) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				cluster := startLoaded(t)
+				dir := cluster.Stores[0].Dir()
+				cluster.Stores[0].Stop()
+				path := globOne(t, replica.LogDir(store.RaftDir(dir)), "*.wal")
+				log, err := os.ReadFile(path)
+				require.NoError(t, err)
+				log = c.spoil(log)
+				require.NoError(t, os.WriteFile(path, log, 0o644))
+				cluster.Restart(t, 0, dir)
+				kept, err := filepath.Glob(filepath.Join(replica.LogDir(store.RaftDir(filepath.Join(dir, "set-aside", "*-log"))), "*.wal"))
+				require.NoError(t, err)
+				require.Len(t, kept, c.copies)
+				for _, path := range kept {
+					copied, err := os.ReadFile(path)
+					require.NoError(t, err)
+					require.Equal(t, log, copied)
+				}
+				cluster.until("it serves", func() bool { return cluster.read(cluster.Stores[0], true) == nil })
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -71,4 +72,13 @@ func hasFrameAfter(data []byte, segment uint32, offset int) bool {
 		}
 	}
 	return false
+}
+
+// isCutShort reports whether a segment ends within the frame at offset, or has only zeros there.
+func isCutShort(data []byte, segment uint32, offset int) bool {
+	tail := data[offset:]
+	if len(tail) < headerBytes || len(bytes.TrimLeft(tail, "\x00")) == 0 {
+		return true
+	}
+	return binary.LittleEndian.Uint32(tail[8:]) == headerChecksum(tail, segment, offset) && int(binary.LittleEndian.Uint32(tail)) > len(tail)-headerBytes
 }

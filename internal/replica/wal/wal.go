@@ -7,6 +7,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,6 +52,7 @@ type Log struct {
 	segments     []*segment // with consecutive ids
 	ragged       bool       // a failed write may have left bytes behind the last batch
 	damage       error
+	doubt        error
 }
 
 // Open replays the log on disk, which may be empty, and cuts off whatever
@@ -73,9 +75,9 @@ func (l *Log) load(replay func(Position, []byte) error) error {
 			return err
 		}
 	}
-	if keeper, ok := l.disk.(Keeper); ok && l.damage != nil {
+	if keeper, ok := l.disk.(Keeper); ok && cmp.Or(l.damage, l.doubt) != nil {
 		if err := l.keep(keeper); err != nil {
-			return fmt.Errorf("%w, and nothing is cut off until there is a copy (%w): free some space or replace the disk", l.damage, err)
+			return fmt.Errorf("%w, and nothing is cut off until there is a copy (%w): free some space or replace the disk", cmp.Or(l.damage, l.doubt), err)
 		}
 	}
 	// Newest first, so that a crash in between still leaves a prefix.
@@ -145,6 +147,8 @@ func (l *Log) loadSegment(id uint32, last bool, replay func(Position, []byte) er
 	spoilt := s.size == 0 || s.size < len(data)
 	if spoilt && (!last || hasFrameAfter(data, id, s.size)) {
 		l.damage = fmt.Errorf("log segment %s is damaged at byte %d", nameOf(id), s.size)
+	} else if spoilt && !isCutShort(data, id, s.size) {
+		l.doubt = fmt.Errorf("the last batch of log segment %s is torn or damaged", nameOf(id))
 	}
 	return err
 }
@@ -194,6 +198,9 @@ func (s *segment) replay(data []byte, replay func(Position, []byte) error) error
 
 // Damage says why Open had to drop batches that were once durable, if it did.
 func (l *Log) Damage() error { return l.damage }
+
+// Doubt is not nil if Open has dropped a last batch that may once have been durable.
+func (l *Log) Doubt() error { return l.doubt }
 
 // Append writes one or more records as a batch, and syncs once. After an error
 // the batch may or may not survive a crash, and the log can still be used.
