@@ -123,7 +123,8 @@ type core struct {
 	unplaced      bool  // a shard that it wants here could not be opened
 	cramped       bool  // see roomToSplit
 
-	marks replicapb.Marks
+	marks               replicapb.Marks
+	changesAfterParting map[string]uint64 // by peer; see resumeAfterParting
 
 	file    *wal.Log
 	archive archive

@@ -46,6 +46,8 @@ type rejoin struct {
 	phase phase
 	// current says that the log has kept every promise: it has reached its mark (marks.go), or has been repaired.
 	current bool
+	// voucher, if set, is a voter that it cannot join without (parting.go).
+	voucher string
 	// rejoinAt is the end of the best log in a conclusive poll, one that every voter has answered. Any
 	// such poll is safe, so rejoinAt keeps the earliest end: under load, a target that kept rising
 	// could never be reached.
@@ -220,6 +222,7 @@ func (g *Group) join() {
 
 func (g *Group) enter() {
 	g.phase, g.answerAfter, g.current = joined, later(g.answerAfter, g.rejoinAt), true
+	g.voucher = ""
 	g.log.noteRefilled()
 	if g.newestConfiguration().identity != 0 {
 		g.log.founder = 0

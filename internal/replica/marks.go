@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -17,19 +18,24 @@ import (
 // and had to poll every voter. So each store counts how often a peer's marks have been exchanged, and a store
 // gives up its marks if a peer's count has risen. No replica relies on a mark until another voter has told it that count.
 
-// loadMarks takes up the marks that the store's last process on this machine has left, if there are any.
+// loadMarks takes up the marks that the store's last process on this machine has left, or else the parting marks on its disk (parting.go).
 func (c *core) loadMarks(saved []byte) {
-	if wire.Unmarshal(saved, &c.marks) != nil || c.marks.Id == 0 {
-		c.marks = replicapb.Marks{Id: c.incarnation}
+	if wire.Unmarshal(saved, &c.marks) != nil {
+		c.marks = replicapb.Marks{}
 	}
+	c.marks.Id = cmp.Or(c.marks.Id, c.incarnation)
 	for _, m := range c.marks.Logs {
 		if g := c.group(int(m.Shard)); g != nil {
 			g.current, g.bornThrough = g.log.reaches(m), m.BornThrough
+			g.voucher = m.Voucher
 			if err := c.file.Doubt(); err != nil && !g.current { // A mark follows a sync, so no crash has torn that batch.
 				g.logger.Error("the log has lost entries, which will be fetched from peers", "err", err)
 				g.log.lost, g.log.dirty = true, true
 			}
 		}
+	}
+	if c.marks.Parting {
+		c.resumeAfterParting()
 	}
 }
 
@@ -54,7 +60,7 @@ func (c *core) saveMarks() {
 		if l, r := g.log, g.log.configuration(); g.isCurrent() {
 			c.marks.Logs = append(c.marks.Logs, &replicapb.LogMark{
 				Shard: uint32(g.shard), History: r.identity, Configuration: r.index,
-				Term: l.term, Vote: l.vote, LastTerm: l.last().term, LastIndex: l.last().index, BornThrough: g.bornThrough,
+				Term: l.term, Vote: l.vote, LastTerm: l.last().term, LastIndex: l.last().index, BornThrough: g.bornThrough, Voucher: g.voucher,
 			})
 		}
 	}
@@ -71,22 +77,28 @@ func (c *core) peerMark(name string) *replicapb.PeerMark {
 }
 
 func (c *core) witnessFor(name string) *replicapb.Witness {
-	return &replicapb.Witness{Id: c.marks.Id, Changes: c.peerMark(name).Changes, Topology: c.recorded, Cramped: c.cramped}
+	return &replicapb.Witness{Id: c.marks.Id, Run: c.marks.Run, Changes: c.peerMark(name).Changes, Topology: c.recorded, Cramped: c.cramped}
 }
 
 // hearWitness takes in what an envelope says of marks, before anything is sent in reply. A peer that
 // has other marks than before has lost its count, so it cannot vouch for this store's marks either.
 func (c *core) hearWitness(from string, w *replicapb.Witness) {
 	m := c.peerMark(from)
-	if w.GetId() == m.Id && w.GetChanges() <= m.OwnChanges {
+	exchanged := w.GetId() != m.Id || w.GetRun() != m.Run
+	if !exchanged && w.GetChanges() <= m.OwnChanges {
 		return
 	}
-	if w.GetId() != m.Id {
+	if exchanged {
 		m.Changes++
 	}
-	m.Id, m.OwnChanges = w.GetId(), w.GetChanges()
+	outdated := w.GetId() != m.Id || w.GetChanges() > max(m.OwnChanges, c.changesAfterParting[from])
+	if w.GetId() != m.Id {
+		m.OwnChanges = 0
+		delete(c.changesAfterParting, from)
+	}
+	m.Id, m.Run, m.OwnChanges = w.GetId(), w.GetRun(), max(m.OwnChanges, w.GetChanges())
 	for _, g := range c.held() {
-		if g.phase != joined && g.log.configurationAt(g.log.last().index).votes(from) {
+		if outdated && g.phase != joined && g.log.configurationAt(g.log.last().index).votes(from) {
 			g.current = false
 		}
 	}
@@ -99,7 +111,7 @@ func (c *core) hearWitness(from string, w *replicapb.Witness) {
 // write. No configuration may have followed the last in its log. So any process that has run under this store's name since has polled those voters.
 // The polls that guard against forks spare nobody.
 func (g *Group) maySpare(p poll) bool {
-	if len(p.silent) != 1 || !g.isCurrent() || p.best.before(g.knownCommit) {
+	if len(p.silent) != 1 || p.silent[0] == g.voucher || !g.isCurrent() || p.best.before(g.knownCommit) {
 		return false
 	}
 	l, s, silent := g.log, g.survey(), p.silent[0]

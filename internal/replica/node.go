@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -98,9 +99,11 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.offers.Purged, n.core.offers = n.purgedThrough, n.offers
+	n.loadPartingMarks()
 	if err := n.startCore(n.logDisk()); err != nil {
 		return nil, err
 	}
+	_ = os.Remove(n.partingFile()) // If it stays, peers void it.
 	n.finishWipes()
 	if cfg.Registerer != nil {
 		cfg.Registerer.MustRegister(collector{n})
@@ -250,6 +253,7 @@ func (n *Node) Close() error {
 	n.running.Wait()
 	n.downloads.Wait()
 	n.offers.Close()
+	n.savePartingMarks()
 	return n.core.close()
 }
 

@@ -27,6 +27,8 @@ type Marks struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`   // drawn at random when a store starts without marks
 	Logs          []*LogMark             `protobuf:"bytes,2,rep,name=logs,proto3" json:"logs,omitempty"` // one for each log that has kept every promise
 	Peers         []*PeerMark            `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	Parting       bool                   `protobuf:"varint,4,opt,name=parting,proto3" json:"parting,omitempty"` // the store has stopped, and has put a copy of these on its disk
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`        // drawn at random by each process that takes up parting marks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,20 @@ func (x *Marks) GetPeers() []*PeerMark {
 	return nil
 }
 
+func (x *Marks) GetParting() bool {
+	if x != nil {
+		return x.Parting
+	}
+	return false
+}
+
+func (x *Marks) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 // A LogMark covers all that a replica has promised to its peers.
 type LogMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -93,6 +109,7 @@ type LogMark struct {
 	LastIndex     uint64                 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Configuration uint64                 `protobuf:"varint,7,opt,name=configuration,proto3" json:"configuration,omitempty"`                // the index of the last one that it knew to be committed
 	BornThrough   uint64                 `protobuf:"varint,8,opt,name=born_through,json=bornThrough,proto3" json:"born_through,omitempty"` // no split beyond this index has led to a replica on this store
+	Voucher       string                 `protobuf:"bytes,9,opt,name=voucher,proto3" json:"voucher,omitempty"`                             // a voter that must not be spared, since it alone can void a parting copy of this mark
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,13 +200,21 @@ func (x *LogMark) GetBornThrough() uint64 {
 	return 0
 }
 
+func (x *LogMark) GetVoucher() string {
+	if x != nil {
+		return x.Voucher
+	}
+	return ""
+}
+
 // A PeerMark is what a store has heard of another store's marks.
 type PeerMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`                                  // of the marks that the peer last had
-	Changes       uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`                         // how often that id has changed
+	Changes       uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`                         // how often that id or the run has changed
 	OwnChanges    uint64                 `protobuf:"varint,4,opt,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"` // the highest Witness.changes that the peer has sent under that id
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +277,13 @@ func (x *PeerMark) GetOwnChanges() uint64 {
 	return 0
 }
 
+func (x *PeerMark) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 // A Witness is part of every envelope between two stores.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -259,6 +291,7 @@ type Witness struct {
 	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`    // how often the sender has seen the id of the receiver's marks change
 	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"` // the checksum of the sender's topology, or 0 if that has been edited by hand
 	Cramped       bool                   `protobuf:"varint,4,opt,name=cramped,proto3" json:"cramped,omitempty"`    // the sender's disk may have no room for a split
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`           // of the sender's marks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,15 +354,24 @@ func (x *Witness) GetCramped() bool {
 	return false
 }
 
+func (x *Witness) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\n" +
-	"&internal/replica/replicapb/marks.proto\x12\x0efanout.replica\"t\n" +
+	"&internal/replica/replicapb/marks.proto\x12\x0efanout.replica\"\xa0\x01\n" +
 	"\x05Marks\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\x04logs\x18\x02 \x03(\v2\x17.fanout.replica.LogMarkR\x04logs\x12.\n" +
-	"\x05peers\x18\x03 \x03(\v2\x18.fanout.replica.PeerMarkR\x05peers\"\xe6\x01\n" +
+	"\x05peers\x18\x03 \x03(\v2\x18.fanout.replica.PeerMarkR\x05peers\x12\x18\n" +
+	"\aparting\x18\x04 \x01(\bR\aparting\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"\x80\x02\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x12\n" +
@@ -339,18 +381,21 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12$\n" +
 	"\rconfiguration\x18\a \x01(\x04R\rconfiguration\x12!\n" +
-	"\fborn_through\x18\b \x01(\x04R\vbornThrough\"i\n" +
+	"\fborn_through\x18\b \x01(\x04R\vbornThrough\x12\x18\n" +
+	"\avoucher\x18\t \x01(\tR\avoucher\"{\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x1f\n" +
 	"\vown_changes\x18\x04 \x01(\x04R\n" +
-	"ownChanges\"i\n" +
+	"ownChanges\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"{\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
 	"\btopology\x18\x03 \x01(\x06R\btopology\x12\x18\n" +
-	"\acramped\x18\x04 \x01(\bR\acrampedB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
+	"\acramped\x18\x04 \x01(\bR\acramped\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03runB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_marks_proto_rawDescOnce sync.Once
