@@ -131,7 +131,9 @@ func TestAForgottenLabelImportsNothing(t *testing.T) {
 	requireImportRefused(t, c, `{env="prod", site="eu"}`, "--label", "site=eu", early)
 	require.Empty(t, answer(t, c, "count_over_time(a_first[1h])", 1500))
 
-	harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 600, 1, scrapes, "job", "plain")))...)
+	sameTargets := snapshot(t, counter(0, 600, 1, scrapes, "job", "plain")) // and no time in common, as another server may have
+	requireImportRefused(t, c, "cannot show whose they are", sameTargets)
+	harness.MustRun(t, importInto(t, c, "--exact-labels", sameTargets)...)
 	harness.MustRun(t, importInto(t, c, snapshot(t, counter(0, 600, 1, "a_metric_of_its_own")))...)
 	harness.MustRun(t, importInto(t, c, "--label", "site=eu,env=prod", early)...)
 	output := harness.MustRun(t, importInto(t, c, "--exact-labels", early)...)
@@ -140,7 +142,7 @@ func TestAForgottenLabelImportsNothing(t *testing.T) {
 	require.NotContains(t, output, "\r", "a log is no terminal")
 }
 
-// No program can know that the first import lacks a label. What follows it must neither join its series nor count it twice.
+// The user says wrongly that the first import lacks no label. What follows it must neither join its series nor count it twice.
 func TestALabelForgottenInAnEmptyClusterSpoilsNoLaterImport(t *testing.T) {
 	t.Parallel()
 	const hour, day = 3600, 24 * 3600
@@ -148,7 +150,9 @@ func TestALabelForgottenInAnEmptyClusterSpoilsNoLaterImport(t *testing.T) {
 		return []storage.Series{counter(from, to, rate, "a_first", "job", "a"), counter(from, to, rate, "scrape_duration_seconds", "job", "a")}
 	}
 	c, running, bucket := small(t), small(t), t.TempDir()
-	output := harness.MustRun(t, importInto(t, c, snapshot(t, server(-4*hour, -3*hour, 1)...))...)
+	first := snapshot(t, server(-4*hour, -3*hour, 1)...)
+	requireImportRefused(t, c, "cannot show whose they are", first)
+	harness.MustRun(t, importInto(t, c, "--exact-labels", first)...)
 	uploaded(t, bucket, map[string]string{"site": "eu"}, server(-4*hour, 0, 1)...)
 	harness.MustRun(t, importInto(t, running, bucket)...)
 	newer, another := snapshot(t, server(-4*hour, 0, 1)...), t.TempDir()
@@ -174,7 +178,6 @@ func TestALabelForgottenInAnEmptyClusterSpoilsNoLaterImport(t *testing.T) {
 	harness.MustRun(t, importInto(t, c, "--label", "site=us", another)...)
 	harness.MustRun(t, importInto(t, c, "--label", "site=eu", "--since", origin.Add(-3*time.Hour).Format(time.RFC3339), newer)...)
 	require.Equal(t, map[string]float64{"{}": hour / 15, `{site="eu"}`: 3 * hour / 15, `{site="us"}`: 2 * day / 15}, stored())
-	require.Contains(t, output, "no external labels")
 }
 
 func TestSeparateImportsDoNotMixTenants(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A scrapeLog is what one Prometheus has of one job, by metric and state.
@@ -135,4 +136,39 @@ func TestAnImportLeavesALiveSendersTimeAlone(t *testing.T) {
 	for name, want := range map[string]float64{"up": earlier + 16, "ahead": earlier + 17, "behind": earlier + 14, "new": 0} {
 		require.Equal(t, want, valuesAt(c.Strong(), "sum(count_over_time("+name+"[1h]))", now)["{}"], name)
 	}
+}
+
+func TestKnownAMistypedLabelIsRefused(t *testing.T) {
+	t.Parallel()
+	c, live := small(t), t.TempDir()
+	uploaded(t, live, map[string]string{"site": "eu"}, counter(900, 1500, 1, "scrape_duration_seconds", "job", "a"))
+	harness.MustRun(t, importInto(t, c, live)...)
+	_, err := harness.Run(t, importInto(t, c, "--label", "site=ue", snapshot(t, counter(0, 900, 1, "scrape_duration_seconds", "job", "a")))...)
+	known.Bug(t, "K33", func(t known.T) { require.Error(t, err) })
+}
+
+// storedBeforeRefusal imports two metrics, the second of which the cluster has from another sender. It returns what is stored of the first.
+func storedBeforeRefusal(t *testing.T, second string) map[string]float64 {
+	c, first, other := small(t), t.TempDir(), t.TempDir()
+	site := map[string]string{"site": "eu"}
+	uploaded(t, first, site, counter(600, 1200, 1, second))
+	harness.MustRun(t, importInto(t, c, first)...)
+	series := []storage.Series{counter(607, 1200, 1, second)}
+	for i := range 5000 { // more than one request holds
+		series = append(series, counter(607, 1200, 1, "a_first", "i", fmt.Sprint(i)))
+	}
+	uploaded(t, other, site, series...)
+	requireImportRefused(t, c, "from another sender", other)
+	return valuesAt(c.Strong(), "count(a_first)", 1200)
+}
+
+func TestADayOfAnotherSendersTargetIsRefusedWhole(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, storedBeforeRefusal(t, "up"))
+}
+
+func TestKnownARefusedImportStoresNothing(t *testing.T) {
+	t.Parallel()
+	stored := storedBeforeRefusal(t, "recorded")
+	known.Bug(t, "K34", func(t known.T) { require.Empty(t, stored) })
 }

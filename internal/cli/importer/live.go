@@ -33,12 +33,16 @@ const labelAdvice = "give all of the server's external labels in --label, with i
 var errAnotherSender = errors.New("the cluster has these blocks' series from another sender, and some sample lies between that sender's or is in conflict with a stored sample. " +
 	"If the source is that sender's HA replica, give --overlap=fill. Otherwise " + labelAdvice)
 
+var errUnknownServer = errors.New("these blocks record no external labels, and the cluster has none of their scrapes, so it cannot show whose they are: " + labelAdvice)
+
 var isWitness = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, witness)
 
 // testimony is what the cluster has of the series that were compared.
 type testimony struct {
 	metrics      []string // all of the cluster's, sorted
 	sharesMetric bool     // the blocks have one of those
+
+	scraped bool // they have a witness, and so are a server's, which may have had external labels
 
 	compared int
 	known    int // it has them under the labels that the import would give them
@@ -52,6 +56,8 @@ type testimony struct {
 // verdict says why the import must not begin. stated says that the user has given labels.
 func (t *testimony) verdict(stated bool) error {
 	switch {
+	case !t.sharesMetric && t.scraped && !stated:
+		return errUnknownServer
 	case !t.sharesMetric:
 		return nil
 	case t.sameSamples != nil:
@@ -83,7 +89,7 @@ func (s *stream) checkLiveLabels(ctx context.Context) error {
 		t.metrics, err = s.Stored.Metrics(ctx)
 		return err
 	})
-	if err == nil && len(t.metrics) > 0 {
+	if err == nil {
 		err = s.compareHistory(ctx, &t)
 	}
 	if err == nil && !t.sharesMetric && !s.stated() {
@@ -119,6 +125,9 @@ func (s *stream) compareHistory(ctx context.Context, t *testimony) error {
 			return nil
 		}
 		s.closeBefore(d.end)
+	}
+	if t.scraped && s.Overlap != Fill && s.Overlap != Merge {
+		return errUnknownServer
 	}
 	return nil
 }
@@ -162,6 +171,10 @@ func (s *stream) compareBlock(ctx context.Context, b *blocks.Block, within span,
 		t.sharesMetric = t.sharesMetric || shared
 	}
 	chosen, err := spread(q.Select(ctx, false, nil, isWitness))
+	t.scraped = t.scraped || len(chosen) > 0
+	if len(t.metrics) == 0 {
+		return err
+	}
 	if err == nil && len(chosen) == 0 { // as in the blocks that promtool makes
 		chosen, err = spread(q.Select(ctx, false, nil, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")))
 	}
