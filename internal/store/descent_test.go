@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // Each triple of stores ends up with parents whose children are on the other, and with children and grandchildren of the other's shards.
@@ -40,4 +41,19 @@ func TestThreeLostStoresAreRestoredAcrossSplits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownARestoreFromBeforeSplitsCanBeUndone(t *testing.T) {
+	var refusal error
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		restored := c.restorer(c.Stores[0].BackUp(t))
+		c.feed.SetTopology(c.SplitTo(t, 9))
+		c.settle()
+		kept := c.replaceAll(restored)
+		require.NoError(t, c.cover())
+		c.replaceAll(func(i int) string { return kept[i] })
+		refusal = c.cover()
+	})
+	known.Bug(t, "OP11", func(t known.T) { require.NoError(t, refusal) })
 }
