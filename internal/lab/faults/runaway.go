@@ -58,8 +58,9 @@ func (t *trial) runaway(hold time.Duration) error {
 	for _, n := range t.WithRole(topology.Query) {
 		urls = append(urls, "http://"+n.HTTP)
 	}
-	// The limit leaves the witness's own series far smaller than any runaway.
-	f := &flood{trial: t, client: client.New(urls...), limit: 12 * ((t.Series+t.Herd)/len(t.Shards) + 150), stored: map[string]map[int64]int{}}
+	// Two runaways can be active at once, and leave a ninth of the room. The witness's one metric may take half
+	// of that, with the series that it makes during an outage, in which none goes idle.
+	f := &flood{trial: t, client: client.New(urls...), limit: 16 * ((t.Series+t.Herd)/len(t.Shards) + 150), stored: map[string]map[int64]int{}}
 	t.undo = append(t.undo, func() error { f.client.Close(); return nil })
 	first := t.names(topology.Query)[:1]
 	err := t.restartWith(witness.Wound{Name: fmt.Sprint("restart ", first), Out: first, Restarts: true}, first, []string{"--enable-settings"})
