@@ -20,10 +20,24 @@ var plant = flag.Bool("plant", false, "upgrade to a next release with each plant
 
 const repository = "../.."
 
-// upgradeTo runs the fault checker's upgrade from this build to another.
+// upgrade runs the fault checker's upgrade from one build to another.
+func upgrade(t *testing.T, from, to string, flags ...string) (report string, err error) {
+	return harness.Run(t, append([]string{
+		harness.Program("fanout-lab"), "faults", "--fault=upgrade", "--program", from, "--next-program", to,
+		"--late-window=30s", "--series=300", "--rate=40", "--dir", t.TempDir(),
+	}, flags...)...)
+}
+
+// upgradeTo upgrades this build to a made-up next release.
 func upgradeTo(t *testing.T, next string) (report string, err error) {
-	return harness.Run(t, harness.Program("fanout-lab"), "faults", "--fault=upgrade", "--program", harness.Program("fanout-quick"), "--next-program", next,
-		"--changed-function", overlay.ChangedInNext, "--late-window=30s", "--series=300", "--rate=40", "--dir", t.TempDir())
+	return upgrade(t, harness.Program("fanout-quick"), next, "--changed-function", overlay.ChangedInNext)
+}
+
+func TestAnUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	report, err := upgrade(t, harness.LastRelease(t), harness.Program("fanout-quick"))
+	t.Log(report)
+	require.NoError(t, err)
 }
 
 func TestARollingUpgradeFailsNoRequest(t *testing.T) {
