@@ -2,6 +2,7 @@ package steps
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -253,7 +254,7 @@ func spread[T any](dst []T, to Grid, src []T, from Grid) {
 	}
 }
 
-const rowOverhead = 64
+const rowOverhead = 72
 
 // Size estimates the bytes of memory that t holds.
 func (t *Table) Size() int64 {
@@ -262,12 +263,18 @@ func (t *Table) Size() int64 {
 		n += rowOverhead + int64(r.Labels.ByteSize()) + 8*int64(len(r.Floats)+len(r.Histograms))
 		for _, h := range r.Histograms {
 			if h != nil {
-				n += int64(h.Size())
+				n += int64(HistogramSize(h))
 			}
 		}
 	}
 	for _, anno := range t.Annotations {
-		n += int64(len(anno.Text) + len(anno.Steps) + repairSize*len(anno.Repairs))
+		n += int64(int(unsafe.Sizeof(anno)) + len(anno.Text) + len(anno.Steps) + repairSize*len(anno.Repairs))
 	}
 	return n
+}
+
+// HistogramSize returns the bytes of memory that h holds. h.Size gives only those of a copy, since
+// it leaves out the room that arithmetic and compaction leave behind the buckets.
+func HistogramSize(h *histogram.FloatHistogram) int {
+	return int(unsafe.Sizeof(*h)) + 8*(cap(h.PositiveSpans)+cap(h.NegativeSpans)+cap(h.PositiveBuckets)+cap(h.NegativeBuckets)+cap(h.CustomValues))
 }

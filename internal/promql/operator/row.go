@@ -95,7 +95,7 @@ func (s *base) blank(l labels.Labels, unit, class int32) (row, error) {
 
 // setHistogram puts h at a step of one of the operator's own rows.
 func (s *base) setHistogram(r *row, step int, h *histogram.FloatHistogram) error {
-	size := h.Size()
+	size := steps.HistogramSize(h)
 	if r.Histograms == nil {
 		size += 8 * len(r.Floats)
 	}

@@ -207,7 +207,9 @@ func slotCount(stretches []stretch) int {
 }
 
 // side returns the buckets of one side that are not empty, with a count from each one's slot.
-func (b *buckets) side(side int64, countIn func(slot int) float64) (spans []histogram.Span, counts []float64) {
+func (b *buckets) side(side int64, countIn func(slot int) float64) ([]histogram.Span, []float64) {
+	// These stay on the stack. The result is a copy that just fits, since it may be cached and a rate leaves most slots empty.
+	spans, counts := make([]histogram.Span, 0, 32), make([]float64, 0, 192)
 	slot, next := bucketSlots, side // next is the key that would continue the last span
 	for _, st := range b.stretches {
 		for key := st.key; key < st.end && sideOf(key) == side; key++ {
@@ -219,9 +221,6 @@ func (b *buckets) side(side int64, countIn func(slot int) float64) (spans []hist
 			if count == 0 {
 				continue
 			}
-			if counts == nil {
-				counts = make([]float64, 0, len(b.sums.hi)-i)
-			}
 			if len(spans) == 0 || key != next {
 				spans = append(spans, histogram.Span{Offset: int32(key - next)})
 			}
@@ -230,5 +229,5 @@ func (b *buckets) side(side int64, countIn func(slot int) float64) (spans []hist
 		}
 		slot += int(st.end - st.key)
 	}
-	return spans, counts
+	return append([]histogram.Span(nil), spans...), append([]float64(nil), counts...)
 }

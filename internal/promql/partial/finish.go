@@ -84,7 +84,7 @@ func (r *result) fill(l labels.Labels, at func(step int) float64) {
 }
 
 func (r *result) setHistogram(row *steps.Row, step int, h *histogram.FloatHistogram) {
-	if h == nil || !r.take(int64(h.Size())) {
+	if h == nil || !r.take(int64(steps.HistogramSize(h))) {
 		return
 	}
 	if r.err = steps.CheckSpans(h); r.err != nil {

@@ -89,7 +89,7 @@ func (r *ranking) release(i int32) {
 	if o := &r.owners[i]; o.uses > 1 {
 		size := int64(o.series.ByteSize())
 		if o.histogram != nil {
-			size += int64(o.histogram.Size())
+			size += int64(steps.HistogramSize(o.histogram))
 		}
 		r.p.meter.take(max(size-o.metered, 0))
 		o.metered = max(o.metered, size)

@@ -3,6 +3,7 @@ package cache
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 )
@@ -12,7 +13,8 @@ const (
 	largestShare = 16
 	// evictionSample is how many entries are compared to evict one.
 	evictionSample = 12
-	entryOverhead  = 400 // bytes
+	// entryOverhead is the bytes of an entry, its table's header and its places in the cache's maps.
+	entryOverhead = 800
 )
 
 // Largest returns the bytes of the largest value that is kept.
@@ -32,9 +34,14 @@ func (c *Cache) update(s entryKey, next func(*entry) *entry) *entry {
 	}
 }
 
+// sizeOf returns the bytes that an entry keeps alive.
 func sizeOf(s entryKey, t *entry) int64 {
-	return t.table.Size() + int64(len(t.onTime.Partial)+len(s.text)) + entryOverhead
+	rows, annotations := t.table.Rows, t.table.Annotations
+	spare := roomOf(rows[len(rows):]) + roomOf(annotations[len(annotations):])
+	return t.table.Size() + spare + roomOf(t.extents) + roomOf(t.onTime.Partial) + int64(len(s.text)+len(t.onTime.Late.Name)+len(t.onTime.Late.Value)) + entryOverhead
 }
+
+func roomOf[T any](list []T) int64 { return int64(cap(list)) * int64(unsafe.Sizeof(list[0])) }
 
 // swap makes t the key's entry, if it is small enough. It fails if old no longer is.
 func (c *Cache) swap(s entryKey, old, t *entry) bool {

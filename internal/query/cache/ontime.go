@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -76,6 +77,8 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 // KeepOnTime keeps what FindOnTime has returned, once it is computed. It replaces the one before.
 func (c *Cache) KeepOnTime(r Reader, key plan.Key, o OnTime) {
 	key.Text = r.own(key.Text)
+	// Each of these may be a small part of what it keeps alive.
+	o.Partial, o.Late = slices.Clone(o.Partial), labels.Label{Name: strings.Clone(o.Late.Name), Value: strings.Clone(o.Late.Value)}
 	c.update(onTimeKey(key, o.Grid), func(*entry) *entry {
 		return &entry{table: &steps.Table{Grid: o.Grid}, extents: []extent{{o.Grid, o.Version}}, cost: o.Version.cost, onTime: o, basis: r.basis()}
 	})
