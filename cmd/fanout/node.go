@@ -171,6 +171,9 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 		return err
 	}
 	defer lock.Close()
+	if err := webGate.Resume(f.data); err != nil {
+		return fmt.Errorf("--web.config.file: %w", err)
+	}
 
 	n := &node{nodeFlags: f, log: log, gate: webGate, turnedAway: turnaway.NewLog(log), peers: transport.NewPeers(id, t), rpc: transport.NewServer(id)}
 	slog.SetDefault(n.log) // which gets the stack of a query that panics

@@ -8,6 +8,8 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	tenants "github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -15,7 +17,7 @@ import (
 )
 
 // findOwner returns whose series a cluster has, when neither its settings nor a flag has told this node. It returns "" to a reader
-// if there are no series, and an error if their owner is unknown. A stray reader thus claims nothing, and so locks no sender out.
+// if nothing is stored, and an error to anyone if its owner is unknown. A stray reader thus claims nothing, and so locks no sender out.
 func (s *server) findOwner(ctx context.Context, tenant string, writes bool) (string, error) {
 	if known := s.Query.Settings(); known.HasTenants && tenant != known.Heir() {
 		return "", failure.New(failure.BadData, "a header names the tenant %q, but this cluster has run with --tenants, and a node without that flag has only the series of %q: "+
@@ -29,8 +31,10 @@ func (s *server) findOwner(ctx context.Context, tenant string, writes bool) (str
 	if len(records) > 0 {
 		imported = records[0].Labels.Get(samples.ImportedTenantLabel)
 	}
+	// Release 0.2.0 gives a writer whatever is stored, and all nodes of a cluster must agree.
+	takesAll := s.Query.Settings().ClusterVersion < version.V3 || s.Query.Settings().HasTenants // in which case it is the heir
 	switch {
-	case imported == tenant || imported == "" && writes:
+	case imported == tenant || imported == "" && writes && takesAll:
 		return s.claim(tenant)
 	case imported != "":
 		owner, err := s.claim("")
@@ -40,9 +44,19 @@ func (s *server) findOwner(ctx context.Context, tenant string, writes bool) (str
 	if err != nil {
 		return "", err
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTimeout) // as in lookUpOne
+	defer cancel()
+	groups, err := s.Rules.StoredGroups(ctx, tenants.Scope{})
+	if err != nil {
+		return "", err
+	}
+	empty := len(names)+len(groups) == 0
+	if empty && writes {
+		return s.claim(tenant)
+	}
 	owner, err := s.claim("") // only now, since a tenant claims before it writes
-	if err == nil && owner == "" && len(names) > 0 {
-		err = failure.New(failure.BadData, "a header names the tenant %q, but no write has said whose series this cluster holds: "+
+	if err == nil && owner == "" && !empty {
+		err = failure.New(failure.BadData, "a header names the tenant %q, but nothing says whose series and rule groups this cluster holds: "+
 			"if they are that tenant's, run `fanout settings --single-tenant=%[1]s`, or start the query nodes with --single-tenant=%[1]s", tenant)
 	}
 	return owner, err

@@ -293,3 +293,23 @@ func TestTheManualsSendersKeepNativeHistograms(t *testing.T) {
 	}
 	require.Positive(t, examples)
 }
+
+func TestNoWriterIsGivenWhatIsStoredUnderNoName(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	for _, store := range []func(harness.Client) harness.Response{
+		func(c harness.Client) harness.Response { return c.Write(harness.Sample(now, 1, "x")) },
+		func(c harness.Client) harness.Response {
+			return postGroup(c, "main", "{name: g, rules: [{record: r, expr: x}]}")
+		},
+	} {
+		c := small(t, "--single-tenant", "--enable-rules-api")
+		store(c.Client).OK()
+		stray := c.With("X-Scope-OrgID", "stray")
+		requireRefusal(t, stray.Write(harness.Sample(now, 2, "y")), http.StatusServiceUnavailable, "fanout settings --single-tenant=stray")
+		requireRefusal(t, stray.Query("x", now), http.StatusBadRequest, "fanout settings --single-tenant=stray")
+		changeSettings(t, c.Client, "--single-tenant=owner")
+		c.With("X-Scope-OrgID", "owner").Write(harness.Sample(now, 2, "y")).OK()
+		c.Stop()
+	}
+}

@@ -29,6 +29,8 @@ type configFile struct {
 	text    []byte
 	config  *toolkit.Config // of text; never changed
 	refused bool            // the file was, when it was last read
+
+	notesPath, noted string // see restart.go
 }
 
 // current reads the file, so that a change counts at once.
@@ -63,6 +65,7 @@ func (f *configFile) load() error {
 	}
 	next.TLSConfig.SetDirectory(filepath.Dir(f.path))
 	f.text, f.config = text, next
+	f.noteProtections()
 	return nil
 }
 
