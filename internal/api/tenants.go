@@ -101,7 +101,7 @@ func (s *server) checkHeir(ctx context.Context, name string) error {
 	refuse := func(what string) error {
 		return failure.New(failure.BadData, "the tenant %q has %s of its own, which need --tenants, so it cannot also be given those that are stored under no name", named, what)
 	}
-	series, err := s.Query.CountSeries(ctx, query.Options{Tenants: named, Strong: true}, minTime)
+	series, err := s.Query.CountSeries(ctx, query.Options{Tenants: named, Strong: true}, minTime, maxTime)
 	if series > 0 {
 		return refuse("series")
 	}
@@ -250,7 +250,7 @@ func (s *server) tenantStatus(c *call) error {
 		counts.Go(func() error {
 			one, err := s.Query.Settings().Scope(t.Name)
 			if err == nil {
-				t.ActiveSeries, err = s.Query.CountSeries(ctx, query.Options{Tenants: one, Client: c.client}, s.Tenants.ActiveFrom(s.Now().UnixMilli()))
+				t.ActiveSeries, err = s.Query.CountSeries(ctx, query.Options{Tenants: one, Client: c.client}, s.Tenants.ActiveFrom(s.Now().UnixMilli()), maxTime)
 			}
 			return err
 		})

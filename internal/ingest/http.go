@@ -155,7 +155,7 @@ func (r *Router) take(in arrival) (status int, err error) {
 	err = in.read(in.body, in.account, func() *decoder {
 		samples = newRequest(r.splits.Layout(), in.account)
 		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
-		return &decoder{out: samples, series: series{ha: r.ha, version: r.version(), owner: in.tenant.Stored()}, metadata: r.metadata}
+		return &decoder{out: samples, series: series{ha: r.ha, version: r.version(), owner: in.tenant.Stored(), backfill: in.backfill}, metadata: r.metadata}
 	})
 	if samples != nil {
 		defer samples.release()

@@ -30,16 +30,17 @@ var tooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in 
 // Consecutive series mostly come from one scrape, and differ in few labels. So the labels of the
 // series before are kept, and only a label that differs is checked and hashed.
 type series struct {
-	ha      HALabels
-	version version.Cluster
-	owner   string  // the value of tenant.StoredLabel that each series gets, if any
-	ruler   bool    // the request is this node's ruler's
-	labels  []label // the first count are this series'
-	count   int
-	sorted  int // so many labels are known to have ascending names
-	size    int
-	taken   int    // of size, by the first count labels
-	flaw    string // why the series is refused, if it is
+	ha       HALabels
+	version  version.Cluster
+	owner    string  // the value of tenant.StoredLabel that each series gets, if any
+	backfill bool    // the request is one, and so an admin's
+	ruler    bool    // the request is this node's ruler's
+	labels   []label // the first count are this series'
+	count    int
+	sorted   int // so many labels are known to have ascending names
+	size     int
+	taken    int    // of size, by the first count labels
+	flaw     string // why the series is refused, if it is
 
 	// Set by finish.
 	metric string
@@ -196,6 +197,8 @@ func (s *series) finish() {
 		s.flaw = "it has no metric name"
 	case s.metric == samples.RuleState && !s.ruler:
 		s.flaw = "its metric name is reserved for the state of the cluster's rules"
+	case s.metric == samples.ImportedTenant && !s.backfill:
+		s.flaw = "its metric name is reserved for the records of imports"
 	case s.sender != "" && max(len(s.sender), len(s.group)) > maxNameBytes:
 		s.flaw = fmt.Sprintf("the label %s and the replica label of an HA group may have at most %d bytes each", s.groupLabel, maxNameBytes)
 	case s.owner != "":

@@ -23,15 +23,15 @@ type Tenants interface {
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
 	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
 	RefundSamples(_ tenant.Scope, samples int)
-	// LimitsSeries reports whether a tenant's new series need GrantSeries. oldest is the time of their first sample.
+	// LimitsSeries reports whether a tenant's new series need GrantSeries. begins has the time of each one's first sample.
 	LimitsSeries(tenant.Scope) bool
-	GrantSeries(_ context.Context, _ tenant.Scope, wanted int, oldest int64) (Grant, error)
+	GrantSeries(_ context.Context, _ tenant.Scope, begins []int64) (Grant, error)
 }
 
-// A Grant says how many new series a request may begin.
+// A Grant says which new series a request may begin.
 type Grant struct {
-	Series  int
-	Refusal string // why not more, if it wanted more
+	Denied  []bool // for each
+	Refusal string // why, if any is
 	Settle  func() // to be called once their shards have answered
 }
 
@@ -88,18 +88,20 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 	if !slices.ContainsFunc(req.parts, func(p part) bool { return p.held }) {
 		return func() {}
 	}
-	places, oldest := map[samples.Digest]int{}, int64(math.MaxInt64) // A message may name a series many times.
+	var begins []int64
+	places := map[samples.Digest]int{} // A message may name a series many times.
 	for _, s := range req.samples {
 		if series := &req.series[s.series]; series.grant == wanted {
-			if _, seen := places[series.digest]; !seen {
-				places[series.digest] = len(places)
+			if place, seen := places[series.digest]; seen {
+				begins[place] = min(begins[place], s.t)
+			} else {
+				places[series.digest], begins = len(begins), append(begins, s.t)
 			}
-			oldest = min(oldest, s.t)
 		}
 	}
 	ctx, cancel := context.WithDeadline(r.ctx, req.deadline)
 	defer cancel()
-	grant, err := r.tenants.GrantSeries(ctx, req.tenant, len(places), oldest)
+	grant, err := r.tenants.GrantSeries(ctx, req.tenant, begins)
 	if err != nil {
 		for i := range req.parts {
 			if p := &req.parts[i]; p.held {
@@ -108,13 +110,14 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 		}
 		return func() {}
 	}
-	if grant.Series < len(places) {
+	if grant.Refusal != "" {
 		req.overLimit = grant.Refusal
 	}
 	for i := range req.series {
-		switch series := &req.series[i]; {
+		series := &req.series[i]
+		switch place, hasSamples := places[series.digest]; {
 		case series.grant != wanted:
-		case places[series.digest] < grant.Series:
+		case hasSamples && !grant.Denied[place]:
 			series.grant, series.unknown = granted, true
 		default:
 			series.grant = denied

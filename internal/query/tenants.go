@@ -14,11 +14,11 @@ import (
 
 var everySeries = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}}
 
-// CountSeries counts the series that have a sample from some time on. It reads only the index.
-func (n *Node) CountSeries(ctx context.Context, o Options, from int64) (int64, error) {
+// CountSeries counts the series that have a sample between two times. It reads only the index.
+func (n *Node) CountSeries(ctx context.Context, o Options, from, to int64) (int64, error) {
 	account := n.config.Pool.Open()
 	defer account.Close()
-	f := plan.NewLookup(plan.SendSamples, plan.Lookup{Matchers: everySeries, MinT: from, MaxT: math.MaxInt64 / 4})
+	f := plan.NewLookup(plan.SendSamples, plan.Lookup{Matchers: everySeries, MinT: from, MaxT: min(to, math.MaxInt64/4)})
 	f.SizeOnly = true
 	read, err := n.Begin(ctx, f.Lookup.MinT, f.Lookup.MaxT, o, account)
 	if err != nil {

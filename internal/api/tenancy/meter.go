@@ -34,7 +34,7 @@ const Surge = "surge"
 // A meter is one tenant on this node.
 type meter struct {
 	used   time.Time // meters.mu guards it
-	series seriesCount
+	series seriesRoom
 
 	mu               sync.Mutex
 	usage            Usage
@@ -55,7 +55,7 @@ func (all *meters) of(name string) *meter {
 	m := all.byName[name]
 	if m == nil {
 		all.makeRoom()
-		m = &meter{usage: Usage{Name: strings.Clone(name)}, habit: habit{at: all.since}, series: seriesCount{turn: make(chan struct{}, 1)}}
+		m = &meter{usage: Usage{Name: strings.Clone(name)}, habit: habit{at: all.since}, series: seriesRoom{turn: make(chan struct{}, 1)}}
 		all.byName[m.usage.Name] = m
 	}
 	m.used = time.Now()

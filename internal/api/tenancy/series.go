@@ -2,6 +2,8 @@ package tenancy
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,25 +20,36 @@ const (
 	countShare = 8
 	// A count also lasts only countLife, and longer by lifePerSeries, so that counting takes the stores well under a hundredth of a core.
 	countLife, lifePerSeries, longestCountLife = time.Second, 10 * time.Microsecond, time.Minute
-	// windowSlack is how much older a request's samples may be than those that a count was made for.
+	// windowSlack is how far the time of a request's samples may be from that which a count was made for.
+	// So a series is late if its first sample is older than that.
 	windowSlack = time.Minute
+	// mostWindows bounds the counts for one request's late series.
+	mostWindows = 32
 )
 
-// A seriesCount is what a node knows of one tenant's series.
-type seriesCount struct {
+// A seriesRoom is what a node knows of one tenant's series.
+type seriesRoom struct {
 	turn chan struct{} // holds a token while a request uses the other fields
 
-	series  int64
-	from    int64     // they have a sample from this time on
-	at      time.Time // when they were counted
-	granted int64     // since then
+	// present has the series that are active. late has the most that were active at once when the last late series began.
+	present, late seriesCount
 	// unsettled has the grants whose series may be on their way, so that a count could neither rely on having them, nor on lacking them.
 	unsettled sync.WaitGroup
 }
 
+type seriesCount struct {
+	series   int64
+	from, to int64     // they have a sample between these times
+	at       time.Time // when they were counted
+	granted  int64     // since then
+}
+
+func (c *seriesCount) isFull(limit int64) bool { return c.series+c.granted >= limit }
+
 // serves reports whether a request for some series may go by the count.
-func (c *seriesCount) serves(limit, wanted, from int64, nodes int) bool {
-	if time.Since(c.at) > min(countLife+time.Duration(c.series)*lifePerSeries, longestCountLife) || from < c.from-windowSlack.Milliseconds() {
+func (c *seriesCount) serves(limit, wanted, from, to int64, nodes int) bool {
+	apart := max(from-c.from, c.from-from, to-c.to, c.to-to)
+	if time.Since(c.at) > min(countLife+time.Duration(c.series)*lifePerSeries, longestCountLife) || apart > windowSlack.Milliseconds() {
 		return false
 	}
 	return c.series >= limit || c.granted+wanted <= (limit-c.series)/int64(countShare*nodes)
@@ -54,40 +67,95 @@ func (d *Directory) ActiveFrom(begins int64) int64 {
 	return min(max(begins, now.Add(-s.LateWindow).UnixMilli()), now.UnixMilli()) - s.SeriesIdleAfter.Milliseconds()
 }
 
-// GrantSeries says how many of some new series a tenant may begin. oldest is the time of their first sample.
-func (d *Directory) GrantSeries(ctx context.Context, sender tenant.Scope, wanted int, oldest int64) (ingest.Grant, error) {
+// GrantSeries says which of some new series a tenant may begin, given the time of each one's first sample.
+// A late one needs room at that time. It may well go on, so like any other it needs room now too.
+func (d *Directory) GrantSeries(ctx context.Context, sender tenant.Scope, begins []int64) (ingest.Grant, error) {
 	name := sender.String()
-	m, limit, from := d.meters.of(name), d.Limits().Of(name)[settings.ActiveSeries], d.ActiveFrom(oldest)
+	m, limit := d.meters.of(name), d.Limits().Of(name)[settings.ActiveSeries]
+	grant := ingest.Grant{Denied: make([]bool, len(begins)), Settle: func() {}}
 	if limit == 0 {
-		return ingest.Grant{Series: wanted, Settle: func() {}}, nil
+		return grant, nil
 	}
-	c := &m.series
+	room := &m.series
 	select {
-	case c.turn <- struct{}{}:
-		defer func() { <-c.turn }()
+	case room.turn <- struct{}{}:
+		defer func() { <-room.turn }()
 	case <-ctx.Done():
 		return ingest.Grant{}, ctx.Err()
 	}
-	if !c.serves(limit, int64(wanted), from, 1+len(d.cluster.OtherQueryNodes())) {
-		c.unsettled.Wait()
-		series, err := d.cluster.CountSeries(ctx, query.Options{Tenants: sender, Strong: true, Rule: true}, from) // as a rule's, it is never refused
-		if err != nil {
-			return ingest.Grant{}, err
-		}
-		c.series, c.from, c.at, c.granted = series, from, time.Now(), 0
+	timelyFrom := d.now().Add(-windowSlack).UnixMilli()
+	if err := d.recount(ctx, sender, room, limit, begins, timelyFrom); err != nil {
+		return ingest.Grant{}, err
 	}
 
-	grant := ingest.Grant{Series: int(min(int64(wanted), max(limit-c.series-c.granted, 0))), Settle: func() {}}
-	if grant.Series > 0 {
-		c.granted += int64(grant.Series)
-		c.unsettled.Add(1)
-		grant.Settle = c.unsettled.Done
+	for i, t := range begins {
+		if grant.Denied[i] = room.present.isFull(limit) || t < timelyFrom && room.late.isFull(limit); !grant.Denied[i] {
+			room.present.granted++
+			room.late.granted++
+		}
 	}
-	if grant.Series < wanted {
+	if slices.Contains(grant.Denied, false) {
+		room.unsettled.Add(1)
+		grant.Settle = room.unsettled.Done
+	}
+	if slices.Contains(grant.Denied, true) {
 		grant.Refusal = overLimit(name, settings.ActiveSeries, limit, "drop a label that has many values")
 		m.mu.Lock()
 		m.usage.Refusals[settings.ActiveSeries]++
 		m.mu.Unlock()
 	}
 	return grant, nil
+}
+
+// recount renews the counts by which some new series are judged, unless they still serve.
+func (d *Directory) recount(ctx context.Context, sender tenant.Scope, room *seriesRoom, limit int64, begins []int64, timelyFrom int64) error {
+	firstTimely, firstLate, lastLate := int64(math.MaxInt64), int64(math.MaxInt64), int64(math.MinInt64)
+	for _, t := range begins {
+		if t >= timelyFrom {
+			firstTimely = min(firstTimely, t)
+		} else {
+			firstLate, lastLate = min(firstLate, t), max(lastLate, t)
+		}
+	}
+	wanted, nodes := int64(len(begins)), 1+len(d.cluster.OtherQueryNodes())
+	renew := func(c *seriesCount, from, to int64) error {
+		if c.serves(limit, wanted, from, to, nodes) {
+			return nil
+		}
+		room.unsettled.Wait()
+		series, err := d.countWithin(ctx, sender, from, to)
+		if err == nil && c == &room.late && series+wanted > limit { // That has added up series which may never have lived together.
+			series, err = d.mostActive(ctx, sender, from, to)
+		}
+		if err == nil {
+			*c = seriesCount{series: series, from: from, to: to, at: time.Now()}
+		}
+		return err
+	}
+	err := renew(&room.present, d.ActiveFrom(firstTimely), math.MaxInt64)
+	if err != nil || firstLate > lastLate || room.present.isFull(limit) {
+		return err
+	}
+	// A sample keeps its series active for as long after it as others count before it.
+	return renew(&room.late, d.ActiveFrom(firstLate), d.ActiveFrom(lastLate)+2*d.cluster.Settings().SeriesIdleAfter.Milliseconds())
+}
+
+// mostActive returns the most series that were active at once between two times. Its windows overlap by half, unless they would be too many.
+func (d *Directory) mostActive(ctx context.Context, sender tenant.Scope, from, to int64) (most int64, _ error) {
+	idle := d.cluster.Settings().SeriesIdleAfter.Milliseconds()
+	span := max(to-idle-from, 0)
+	strides := min(max(2*span/idle, 1), mostWindows-1)
+	for i := range strides + 1 {
+		start := from + span*i/strides
+		series, err := d.countWithin(ctx, sender, start, start+max(idle, span/strides))
+		if err != nil {
+			return 0, err
+		}
+		most = max(most, series)
+	}
+	return most, nil
+}
+
+func (d *Directory) countWithin(ctx context.Context, sender tenant.Scope, from, to int64) (int64, error) {
+	return d.cluster.CountSeries(ctx, query.Options{Tenants: sender, Strong: true, Rule: true}, from, to) // as a rule's, it is never refused
 }

@@ -62,8 +62,8 @@ func NamedBy(header http.Header) (string, error) {
 // A Cluster is what a Directory needs of the other nodes.
 type Cluster interface {
 	Settings() settings.Settings
-	// CountSeries counts the series that have a sample from some time on.
-	CountSeries(_ context.Context, _ query.Options, from int64) (int64, error)
+	// CountSeries counts the series that have a sample between two times.
+	CountSeries(_ context.Context, _ query.Options, from, to int64) (int64, error)
 	// OtherQueryNodes names them, and CallQueryNode calls one.
 	OtherQueryNodes() []string
 	CallQueryNode(_ context.Context, node, method string, request []byte) ([]byte, error)

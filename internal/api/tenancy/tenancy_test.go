@@ -41,7 +41,7 @@ type view struct {
 
 func (w *world) Settings() settings.Settings { return w.settings }
 
-func (w *world) CountSeries(context.Context, query.Options, int64) (int64, error) {
+func (w *world) CountSeries(context.Context, query.Options, int64, int64) (int64, error) {
 	w.counts.Add(1)
 	return w.series.Load(), nil
 }
@@ -188,9 +188,9 @@ func TestQueryNodesTogetherPassALimitOnSeriesByLittle(t *testing.T) {
 	for nodes, most := range map[int]int64{1: limit, 4: limit + limit/countShare} {
 		inWorld(t, nodes, 1, map[settings.Limit]int64{settings.ActiveSeries: limit}, func(t *testing.T, w *world) {
 			for i := range 10_000 {
-				grant, err := w.nodes[i%nodes].GrantSeries(t.Context(), named("a"), 100, time.Now().UnixMilli())
+				grant, err := w.nodes[i%nodes].GrantSeries(t.Context(), named("a"), slices.Repeat([]int64{time.Now().UnixMilli()}, 100))
 				require.NoError(t, err)
-				w.series.Add(int64(grant.Series))
+				w.series.Add(int64(len(slices.DeleteFunc(grant.Denied, func(denied bool) bool { return denied }))))
 				grant.Settle()
 				time.Sleep(ms)
 			}
