@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
-	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 )
 
 const (
@@ -29,6 +29,7 @@ type alert struct {
 	seenAt      time.Time     // the last evaluation whose result had that
 	annotatedAt time.Time     // the evaluation that its annotations are of; zero if a template was cut short
 	delayedTo   time.Time     // if its `for` counts from a later time than ActiveAt; see followOffset
+	deleted     bool          // it has ended, and is not stored any more; see noteDeleted
 }
 
 // countsFrom returns when the alert's `for` began.
@@ -167,8 +168,8 @@ func (all alerts) samples(own labels.Labels, at time.Time) (vector promql.Vector
 			b.Reset(own)
 			a.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
 			vector = append(vector,
-				promql.Sample{Metric: b.Set(model.MetricNameLabel, rulefile.ActiveAtMetric).Labels(), T: at.UnixMilli(), F: float64(a.ActiveAt.Unix())},
-				promql.Sample{Metric: b.Set(model.MetricNameLabel, rulefile.AlertsMetric).Set(rulefile.StateLabel, a.State.String()).Labels(), T: at.UnixMilli(), F: 1})
+				promql.Sample{Metric: b.Set(model.MetricNameLabel, rulestate.ActiveAtMetric).Labels(), T: at.UnixMilli(), F: float64(a.ActiveAt.Unix())},
+				promql.Sample{Metric: b.Set(model.MetricNameLabel, rulestate.AlertsMetric).Set(rulestate.StateLabel, a.State.String()).Labels(), T: at.UnixMilli(), F: 1})
 		}
 	}
 	return vector

@@ -72,7 +72,7 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 	read := func(selector ...*labels.Matcher) error {
 		byKey, ofGone := map[string]*rule{}, map[uint64]bool{}
 		for _, r := range g.rules {
-			byKey[r.key] = r
+			byKey[r.key], byKey[r.formerKey] = r, r
 		}
 		err := g.ruler.read(ctx, g.spec.Tenant, from, until, true, selector, func(s promql.Series) {
 			if len(s.Floats) == 0 {
@@ -81,7 +81,7 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 			definition := uint64(s.Floats[len(s.Floats)-1].F)
 			if r := byKey[s.Metric.Get(ruleLabel)]; r == nil {
 				ofGone[definition] = true
-			} else if r.text.Definition == definition {
+			} else if r.text.Definition == definition || r.text.Former().Definition == definition {
 				r.inForce = true
 			}
 		})

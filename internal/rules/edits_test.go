@@ -19,6 +19,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -223,7 +224,7 @@ func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
 			r.reload()
 			for n := range alerts {
 				for _, of := range []string{"own", "other"} {
-					w.put(time.Now().Add(-time.Minute), 1, rulefile.AlertsMetric, labels.AlertName, "A", "of", of, "n", fmt.Sprint(n))
+					w.put(time.Now().Add(-time.Minute), 1, rulestate.AlertsMetric, labels.AlertName, "A", "of", of, "n", fmt.Sprint(n))
 				}
 			}
 			groups := slices.Collect(maps.Values(r.ruleSet().Groups))

@@ -36,6 +36,7 @@ type rule struct {
 	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
 	text       *rulefile.Rule
 	key        string                     // names it in the stored state
+	formerKey  string                     // the same on a node without --tenants
 	joinedAt   time.Time                  // when this node found it in its group
 	place      int                        // in its group
 	follows    int                        // how many of the group's first rules must have ended before it begins
@@ -216,10 +217,12 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	for _, r := range g.rules {
 		g.orphans.remove(r.series)
 	}
+	ending, err := g.withoutDeleted(ctx, g.orphans)
+	unreachable = cmp.Or(unreachable, err)
 	whole := !e.stopsAt(unreachable)
 	g.unwritten = append(g.unwritten, e.marks...)
 	if whole {
-		g.unwritten = slices.Concat(g.unwritten, promql.Vector{g.groupMark(e.at)}, definitions, g.orphans.staleMarkers(e.at.Add(-g.offset)))
+		g.unwritten = slices.Concat(g.unwritten, promql.Vector{g.groupMark(e.at)}, definitions, ending.staleMarkers(e.at.Add(-g.offset)))
 	}
 	if unreachable == nil && len(madeBefore) == 0 && e.marksMayWait(time.Since(began)) {
 		return nil
@@ -278,12 +281,19 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		// They are stored again, so that they outlast any run of failures.
 		next = r.alerts().without(func(a *alert) bool { return r.expired(a, e.at) })
 	}
-	samples := append(result, vanished.staleMarkers(sampleTime)...)
+	ending, err := g.withoutDeleted(ctx, vanished)
+	if err == nil && r.alerting != nil {
+		err = g.noteDeleted(ctx, r, next)
+	}
+	if e.stopsAt(err) {
+		return err
+	}
+	samples := append(result, ending.staleMarkers(sampleTime)...)
 	if err := e.order.await(r, samples); err != nil || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	}
 	if r.alerting != nil {
-		err = store(ctx, g, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
+		err = store(ctx, g, samples, next.toStore(), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
 	} else {
 		if set := g.ruler.ruleSet(); weak.Make(set) != r.listingIn {
 			r.listing, r.listingIn = set.SharesSeries(g.spec.ID, r.text), weak.Make(set)
@@ -293,7 +303,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 			members = result
 		}
 		err = store(ctx, g, samples, members, func(s promql.Sample) promql.Sample {
-			return promql.Sample{Metric: g.stateSeries(r.key, memberPart, seriesLabel, encodeLabels(s.Metric.Map())), T: e.at.UnixMilli(), F: 1}
+			return promql.Sample{Metric: g.memberSeries(r, s.Metric), T: e.at.UnixMilli(), F: 1}
 		})
 	}
 	// If only some samples were refused, the others are stored. After any other error, some may be.
@@ -311,7 +321,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	}
 	var second bool
 	if !outOfReach(err) {
-		m := g.markOf(r, e.at, len(next))
+		m := g.markOf(r, e.at, len(next.toStore()))
 		var marking error
 		if second, marking = g.ruler.record(ctx, g.spec.Tenant, promql.Vector{m}); err == nil || outOfReach(marking) {
 			err = marking

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -47,7 +48,8 @@ type group struct {
 	unwritten promql.Vector // marks and definitions; see marksTogether
 	memory    memory
 	logger    *slog.Logger
-	writer    uint32 // tells its marks from those of other nodes
+	version   version.Cluster // as of this step
+	writer    uint32          // tells its marks from those of other nodes
 
 	// These are times of evaluations.
 	due         time.Time // the next
@@ -122,6 +124,7 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 	for _, text := range s.Rules {
 		r := g.ruler.compileRule(text)
 		r.key, r.resumed = fmt.Sprintf("%x-%d", text.Key(), earlier[text.Identity]), g.placed()
+		r.formerKey = fmt.Sprintf("%x-%d", text.Former().Key(), earlier[text.Identity])
 		earlier[text.Identity]++
 		r.joinedAt = g.ruler.ruleSet().Joined(text.Key(), s.ID)
 		if before := old[r.key]; before != nil {
@@ -176,8 +179,8 @@ func (g *group) run(ctx, owned context.Context) {
 func (g *group) change(ctx context.Context, s *rulefile.Group) {
 	previous, leaving := g.due.Add(-g.interval), g.spec.Leaving
 	for _, r := range g.install(s) {
-		g.dismiss(ctx, r.series, g.hasMoved(r) || slices.Contains(leaving, r.text))
-		g.orphans.add(r.lastMark())
+		r.series.add(r.lastMark())
+		g.dismiss(ctx, r.key, r.series, g.hasMoved(r) || slices.Contains(leaving, r.text))
 	}
 	keys := map[string]bool{}
 	for _, r := range g.rules {

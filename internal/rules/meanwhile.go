@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,7 +152,7 @@ func (g *group) beginMeanwhile(ctx context.Context, rules []*rule, after time.Ti
 	})
 	e := &evaluation{group: g, at: timeOf(after.UnixMilli())}
 	errs := g.each(rules, func(r *rule) error {
-		_, err := e.storeMeanwhile(ctx, r, r.alerts(), nil)
+		_, err := e.storeMeanwhile(ctx, r, maps.Clone(r.alerts()), nil)
 		return err
 	})
 	g.outdated = g.outdated || e.second.Load() || slices.ContainsFunc(errs, outOfReach)
@@ -279,16 +280,20 @@ func (e *evaluation) meanwhile(ctx context.Context, r *rule) (err error) {
 func (e *evaluation) storeMeanwhile(ctx context.Context, r *rule, next alerts, ended seriesSet) (stored bool, err error) {
 	g := e.group
 	stateAt := g.lastState(r).Add(time.Millisecond)
-	samples := append(ended.staleMarkers(e.at.Add(-g.offset)), promql.Sample{Metric: g.stateSeries(r.key, meanwhilePart), T: stateAt.UnixMilli(), F: float64(e.at.UnixMilli())})
+	ending, err := g.withoutDeleted(ctx, ended)
+	if err = cmp.Or(err, g.noteDeleted(ctx, r, next)); err != nil {
+		return false, err
+	}
+	samples := append(ending.staleMarkers(e.at.Add(-g.offset)), promql.Sample{Metric: g.stateSeries(r.key, meanwhilePart), T: stateAt.UnixMilli(), F: float64(e.at.UnixMilli())})
 	if r.inForce {
 		samples = append(samples, g.definitionSample(r, stateAt))
 	}
-	err = store(ctx, g, samples, slices.Collect(maps.Values(next)), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
+	err = store(ctx, g, samples, next.toStore(), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
 	if outOfReach(err) {
 		return false, err
 	}
 	r.series.remove(ended)
-	m := g.markOf(r, stateAt, len(next))
+	m := g.markOf(r, stateAt, len(next.toStore()))
 	second, marking := g.ruler.record(ctx, g.spec.Tenant, promql.Vector{m})
 	if second || outOfReach(marking) {
 		e.second.Store(true)

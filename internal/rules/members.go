@@ -152,6 +152,9 @@ func (r *Ruler) assign(ctx context.Context) {
 		owner := r.owner(id, live, ready && s != nil)
 		r.compare(a.group, id, live)
 		relieved := live[owner].GetProgress()[id].GetResumed() // That may never be.
+		if former := r.formerOwner(s, live); former != "" {
+			relieved = live[former].GetProgress()[s.FormerID].GetResumed()
+		}
 		switch {
 		case s == nil && owner == "":
 			a.give(nil)
@@ -170,7 +173,7 @@ func (r *Ruler) assign(ctx context.Context) {
 	// A node that starts while a shard is lost does not get ready. If no other is, it must still keep the alerts firing that it knew of.
 	stranded := !r.startedAt.IsZero() && time.Since(r.startedAt) > deadAfter
 	for id, s := range r.ruleSet().Groups {
-		if r.groups[id] != nil {
+		if r.groups[id] != nil || r.formerOwner(s, live) != "" {
 			continue
 		}
 		owner := r.owner(id, live, ready)
@@ -232,6 +235,11 @@ func (r *Ruler) noteProgress(live map[string]member) {
 			r.noteHole(id, hole{h.From, h.To, h.Recipe, h.Bridged})
 		}
 	}
+	for id, s := range r.ruleSet().Groups {
+		if former, has := heard[s.FormerID]; has {
+			heard[id] = former
+		}
+	}
 	seal := r.cluster.View().Seal
 	maps.DeleteFunc(r.holes, func(_ uint64, h hole) bool { return h.To <= seal })
 	maps.Copy(r.reached, heard)
@@ -260,6 +268,14 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 		}
 	}
 	return owner
+}
+
+// formerOwner returns the node without --tenants that evaluates a group under another id, or "". Such nodes keep it until the last has gone.
+func (r *Ruler) formerOwner(s *rulefile.Group, live map[string]member) string {
+	if s == nil || s.FormerID == 0 {
+		return ""
+	}
+	return r.owner(s.FormerID, live, false)
 }
 
 // isThird reports whether this node is neither a group's owner nor its deputy.

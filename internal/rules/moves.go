@@ -45,17 +45,29 @@ func (g *group) hasMoved(r *rule) bool {
 
 // hadMoved is hasMoved for a rule of which only the last mark is known.
 func (g *group) hadMoved(key string, m mark) bool {
-	identity, _, _ := strings.Cut(key, "-")
-	hash, _ := strconv.ParseUint(identity, 16, 64) // Only install makes keys.
-	now, _ := g.ruler.cluster.Clocks()
-	return len(g.ruler.ruleSet().MovedTo(hash, 0, g.spec.ID, time.Now().Add(m.at.Sub(now)-deadAfter))) > 0
+	return len(g.ruler.ruleSet().MovedTo(identityOf(key), 0, g.spec.ID, g.ruler.justBefore(m.at))) > 0
 }
 
-// dismiss ends the series of a rule that has left the group: with the next evaluation or, if it has moved, unless its successor writes them.
-func (g *group) dismiss(ctx context.Context, series seriesSet, moved bool) {
-	if moved {
-		g.retire(ctx, series)
-	} else {
+// identityOf returns the hash of the identity in a rule's key.
+func identityOf(key string) uint64 {
+	identity, _, _ := strings.Cut(key, "-")
+	hash, _ := strconv.ParseUint(identity, 16, 64) // Only install makes keys.
+	return hash
+}
+
+// justBefore returns a moment before an evaluation, on the node's monotonic clock.
+func (r *Ruler) justBefore(at time.Time) time.Time {
+	now, _ := r.cluster.Clocks()
+	return time.Now().Add(at.Sub(now) - deadAfter)
+}
+
+// dismiss ends the series and the mark of a rule that has left the group: with the next evaluation or, if it has moved, unless its successor writes them.
+func (g *group) dismiss(ctx context.Context, key string, series seriesSet, moved bool) {
+	if !moved {
 		g.orphans.add(series)
+		return
 	}
+	t := g.retirement(series, key)
+	t.since = earliest(t.since, g.ruler.justBefore(g.due.Add(-g.interval)))
+	g.ruler.running.Go(func() { t.run(ctx) })
 }

@@ -42,6 +42,7 @@ func (g *group) resume(ctx context.Context) error {
 	}
 	if !g.placed() {
 		g.placedAt = time.Now()
+		g.endLeftRules(ctx)
 	}
 	errs := g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, now.Add(clockTolerance), true) })
 	for i, r := range g.rules {
@@ -53,9 +54,8 @@ func (g *group) resume(ctx context.Context) error {
 	delete(marks, wholeGroup)
 	for key, m := range marks { // These rules have left the group while this node did not have it.
 		if !m.at.IsZero() && m.writer != g.writer {
-			if s, err := g.readState(ctx, key, m, true); err == nil && s.count <= m.count {
-				g.dismiss(ctx, s.series, g.hadMoved(key, m))
-				g.orphans.note(m.own, m.at)
+			if left := (seriesSet{}); g.addSeriesOf(ctx, left, key, m) == nil {
+				g.dismiss(ctx, key, left, g.hadMoved(key, m))
 			}
 		}
 	}
@@ -123,7 +123,7 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until 
 	case !strong && r.alerting == nil:
 		return nil
 	case news || strong && !r.resumed && !m.at.IsZero():
-		s, err = g.readState(ctx, r.key, m, strong)
+		s, err = g.readState(ctx, m, strong)
 	case !marked && !r.resumed && r.alerting != nil && (strong || r.at.IsZero()):
 		s, err = g.readALERTS(ctx, r, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
 	default:

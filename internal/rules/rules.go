@@ -39,6 +39,8 @@
 //	copies.go    such copies, in memory and on disk
 //	moves.go     rules that leave a group, for another or for good
 //	retire.go    the end of series whose rule is gone
+//	leftovers.go the same, if the node that had the rule is gone too
+//	deleted.go   what rules must not write again after a deletion
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations
 //	status.go    the state of all groups, from all nodes
@@ -128,6 +130,7 @@ type Ruler struct {
 	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
 	files               *rulefile.Loader             // only reload uses it
 	stored              storedGroups
+	enrolled            sync.Map  // when each tenant is next due to be written to the roll
 	startedAt           time.Time // only run uses it; zero once the node has been ready
 
 	stop    context.CancelFunc
@@ -218,6 +221,7 @@ func start(config Config, c cluster) *Ruler {
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.follow(ctx) })
 	r.running.Go(func() { r.followStored(ctx) })
+	r.running.Go(func() { r.followLeftovers(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
 	r.running.Go(func() { r.copies.save(ctx) })
 	return r
@@ -273,6 +277,7 @@ func (r *Ruler) follow(ctx context.Context) {
 
 func (r *Ruler) reload() {
 	r.giveStored()
+	defer r.stored.loaded.Store(r.stored.given != nil)
 	if set := r.files.LoadIfChanged(); set != nil {
 		r.metrics.filesRefused.Set(float64(len(set.Refused)))
 		if r.lacksAlertmanager(set) {

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 )
 
 // watchful reads only the last seconds of a sender, so any evaluation that runs before its samples are in shows.
@@ -308,10 +308,10 @@ func TestNoRoomForAlertsStopsNoOtherRule(t *testing.T) {
 		for i := range 500 {
 			w.put(began.Add(-time.Minute), 1, "down", "i", fmt.Sprint(i))
 			w.put(began.Add(3*time.Minute), 1, "down", "i", fmt.Sprint(i))
-			for _, name := range []string{rulefile.AlertsMetric, rulefile.ActiveAtMetric} {
+			for _, name := range []string{rulestate.AlertsMetric, rulestate.ActiveAtMetric} {
 				series := labels.NewBuilder(labels.FromStrings("__name__", name, "alertname", "Many", "i", fmt.Sprint(i)))
-				if name == rulefile.AlertsMetric {
-					series.Set(rulefile.StateLabel, "firing")
+				if name == rulestate.AlertsMetric {
+					series.Set(rulestate.StateLabel, "firing")
 				}
 				w.set(func() {
 					require.NoError(t, w.store(promql.Sample{Metric: series.Labels(), T: began.Add(-20 * time.Second).UnixMilli(), F: 1}))

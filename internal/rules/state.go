@@ -1,8 +1,8 @@
 package rules
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -18,6 +18,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -32,20 +34,20 @@ import (
 // A *member* is an alert or, if another rule may write the same metric, a recorded series. Other recorded series need none: they are
 // those of the rule's metric and labels at the mark's sample time. A rule's state is its last mark, and the members of exactly that time.
 const (
-	groupLabel = "__group__"
-	ruleLabel  = "__rule__"
-	partLabel  = "__part__"
-	// These have label sets, as JSON.
-	seriesLabel = "__series__" // of a mark, what all of its rule's series have; of a member, its own
-	sourceLabel = "__source__" // how an alert's sample differs from the alert
-	offsetLabel = "__offset__" // of a mark, in milliseconds
+	groupLabel  = "__group__"
+	ruleLabel   = "__rule__"
+	partLabel   = rulestate.PartLabel
+	seriesLabel = rulestate.SeriesLabel // of a mark, what all of its rule's series have; of a member, its own
+	offsetLabel = "__offset__"          // of a mark, in milliseconds
 
 	wholeGroup                  = "all" // as a rule
-	markPart, memberPart        = "mark", "member"
+	markPart, memberPart        = "mark", rulestate.MemberPart
 	listingPart                 = "listing"    // the mark of a rule that has members
 	definitionPart              = "definition" // see edits.go
 	beginningPart               = "beginning"  // see keepBeginning
 	meanwhilePart               = "meanwhile"  // see meanwhile.go
+	tenantPart                  = "tenant"     // see leftovers.go
+	markParts                   = markPart + "|" + listingPart
 	writerBits, membersInAWrite = 24, 2000
 )
 
@@ -67,14 +69,9 @@ type mark struct {
 
 func (m mark) alerting() bool { return !m.common.Has(model.MetricNameLabel) }
 
-func encodeLabels(set map[string]string) string {
-	text, _ := json.Marshal(set) // Strings always marshal.
-	return string(text)
-}
-
-func decodeLabels(text string) (set map[string]string) {
-	_ = json.Unmarshal([]byte(text), &set) // Only encodeLabels writes them, and "" is none.
-	return set
+// selector selects another part of the state that the mark belongs to.
+func (m mark) selector(part string) []*labels.Matcher {
+	return rulefile.SelectorOf(labels.NewBuilder(m.own).Keep(model.MetricNameLabel, groupLabel, ruleLabel).Set(partLabel, part).Labels())
 }
 
 func (g *group) stateSeries(rule, part string, others ...string) labels.Labels {
@@ -82,14 +79,24 @@ func (g *group) stateSeries(rule, part string, others ...string) labels.Labels {
 }
 
 // stateSelector selects some parts of some rules. No rules means all.
+// Those that a node without --tenants has written count too, so a group goes on from there when that is switched on.
 func (g *group) stateSelector(parts string, rules ...string) []*labels.Matcher {
+	ofGroup, keys := labels.MustNewMatcher(labels.MatchEqual, groupLabel, strconv.FormatUint(g.spec.ID, 16)), slices.Clone(rules)
+	if g.spec.FormerID != 0 {
+		ofGroup = labels.MustNewMatcher(labels.MatchRegexp, groupLabel, fmt.Sprintf("%x|%x", g.spec.ID, g.spec.FormerID))
+	}
+	for _, r := range g.rules {
+		if r.formerKey != r.key && slices.Contains(rules, r.key) {
+			keys = append(keys, r.formerKey)
+		}
+	}
 	selector := []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
-		labels.MustNewMatcher(labels.MatchEqual, groupLabel, strconv.FormatUint(g.spec.ID, 16)),
+		ofGroup,
 		labels.MustNewMatcher(labels.MatchRegexp, partLabel, parts),
 	}
 	if len(rules) > 0 {
-		selector = append(selector, labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(rules, "|")))
+		selector = append(selector, labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(keys, "|")))
 	}
 	return selector
 }
@@ -103,18 +110,26 @@ func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {
 	if r.listing {
 		part = listingPart
 	}
-	series := g.stateSeries(r.key, part, seriesLabel, encodeLabels(r.common().Map()), offsetLabel, fmt.Sprint(g.offset.Milliseconds()))
+	series := g.stateSeries(r.key, part, seriesLabel, rulestate.Encode(r.common().Map()), offsetLabel, fmt.Sprint(g.offset.Milliseconds()))
 	return promql.Sample{Metric: series, T: at.UnixMilli(), F: float64(uint64(count)<<writerBits | uint64(g.writer))}
 }
 
 // readMarks returns the last mark in [from, to] of each of some rules, or of all. That of a rule which has been removed is zero.
 func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, rules ...string) (map[string]mark, error) {
+	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts, rules...))
+}
+
+func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool, selector []*labels.Matcher) (map[string]mark, error) {
 	marks, newest := map[string]mark{}, map[string]int64{}
 	if to.Before(from) {
 		return marks, nil
 	}
-	err := g.ruler.read(ctx, g.spec.Tenant, from, to, strong, g.stateSelector(markPart+"|"+listingPart, rules...), func(s promql.Series) {
-		rule := s.Metric.Get(ruleLabel)
+	keys := map[string]string{}
+	for _, r := range g.rules {
+		keys[r.formerKey] = r.key
+	}
+	err := g.ruler.read(ctx, g.spec.Tenant, from, to, strong, selector, func(s promql.Series) {
+		rule := cmp.Or(keys[s.Metric.Get(ruleLabel)], s.Metric.Get(ruleLabel))
 		if len(s.Floats) == 0 || s.Floats[len(s.Floats)-1].T < newest[rule] {
 			return
 		}
@@ -122,7 +137,7 @@ func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, 
 		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
 			offset, _ := strconv.ParseInt(s.Metric.Get(offsetLabel), 10, 64) // The group's own has none.
 			m := mark{
-				own: s.Metric.Copy(), at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: labels.FromMap(decodeLabels(s.Metric.Get(seriesLabel))),
+				own: s.Metric.Copy(), at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: rulestate.Own(s.Metric),
 				listing: s.Metric.Get(partLabel) == listingPart, count: int(uint64(last.F) >> writerBits), writer: uint32(uint64(last.F) % (1 << writerBits)),
 			}
 			if rule == wholeGroup {
@@ -145,7 +160,7 @@ func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 			// A pattern must be UTF-8, and a name need not be.
 			keys, names = append(keys, r.key), append(names, regexp.QuoteMeta(strings.ToValidUTF8(r.Name(), "\uFFFD")))
 		} else {
-			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(encodeLabels(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
+			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(rulestate.Encode(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
 		}
 	}
 	stored := func(metric string, others ...*labels.Matcher) (found bool) {
@@ -161,7 +176,7 @@ func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 		return true
 	}
 	// With other labels an alerting rule has another key. Then only its alerts show that it ran.
-	return len(keys) > 0 && (stored(samples.RuleState, marks, anyOf(ruleLabel, keys...)) || stored(rulefile.AlertsMetric, anyOf(labels.AlertName, names...)))
+	return len(keys) > 0 && (stored(samples.RuleState, marks, anyOf(ruleLabel, keys...)) || stored(rulestate.AlertsMetric, anyOf(labels.AlertName, names...)))
 }
 
 // times returns those of an alert's times that are stored.
@@ -177,24 +192,21 @@ func (g *group) member(r *rule, a *alert, at time.Time) promql.Sample {
 		h.PositiveBuckets, h.Count = append(h.PositiveBuckets, millis), h.Count+millis
 	}
 	h.PositiveSpans = []histogram.Span{{Length: uint32(len(h.PositiveBuckets))}}
-	own, differences := a.Labels.Map(), a.source.Map()
-	for name, text := range own {
-		if differences[name] == text {
-			delete(differences, name)
-		} else if !a.source.Has(name) {
-			differences[name] = ""
-		}
+	return promql.Sample{Metric: g.memberSeries(r, a.Labels, rulestate.SourceLabel, rulestate.EncodeSource(a.Labels, a.source)), T: at.UnixMilli(), H: h}
+}
+
+// memberSeries returns that of an alert or a recorded series. Each rule's members are a job of their own,
+// so the limits on series stop a storm before it takes the room of other rules' state.
+func (g *group) memberSeries(r *rule, own labels.Labels, others ...string) labels.Labels {
+	if g.version >= version.V3 {
+		others = append(others, model.JobLabel, fmt.Sprintf("rule %x/%s", g.spec.ID, r.key))
 	}
-	return promql.Sample{Metric: g.stateSeries(r.key, memberPart, seriesLabel, encodeLabels(own), sourceLabel, encodeLabels(differences)), T: at.UnixMilli(), H: h}
+	return g.stateSeries(r.key, memberPart, append(others, seriesLabel, rulestate.Encode(own.Map()))...)
 }
 
 func alertOf(member labels.Labels, h *histogram.FloatHistogram) *alert {
-	a := &alert{Alert: prom.Alert{State: prom.StatePending, Labels: labels.FromMap(decodeLabels(member.Get(seriesLabel))), Value: h.Sum}}
-	source := labels.NewBuilder(a.Labels)
-	for name, text := range decodeLabels(member.Get(sourceLabel)) {
-		source.Set(name, text)
-	}
-	a.source = source.Labels()
+	a := &alert{Alert: prom.Alert{State: prom.StatePending, Labels: rulestate.Own(member), Value: h.Sum}}
+	a.source = rulestate.Source(member, a.Labels)
 	times := a.times()
 	for buckets := h.PositiveBucketIterator(); buckets.Next(); {
 		if b := buckets.At(); b.Count > 0 && int(b.Index) < len(times) {
@@ -237,9 +249,9 @@ type state struct {
 }
 
 // readState returns the state that a mark stands for. The series of a rule that has no members may have others among them.
-func (g *group) readState(ctx context.Context, key string, m mark, strong bool) (state, error) {
+func (g *group) readState(ctx context.Context, m mark, strong bool) (state, error) {
 	s := state{mark: m, alerts: alerts{}, series: seriesSet{}}
-	from, selector := m.at, g.stateSelector(memberPart, key)
+	from, selector := m.at, m.selector(memberPart)
 	if !m.listing {
 		from, selector = m.at.Add(-m.offset), rulefile.SelectorOf(m.common)
 	}
@@ -259,7 +271,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 			case !m.listing:
 				s.series.note(stored.Metric, sampleTime)
 			case !m.alerting():
-				s.series.note(labels.FromMap(decodeLabels(stored.Metric.Get(seriesLabel))), sampleTime)
+				s.series.note(rulestate.Own(stored.Metric), sampleTime)
 			case h >= 0:
 				a := alertOf(stored.Metric, stored.Histograms[h].H)
 				s.series.noteAll(alerts{0: a}.samples(m.common, sampleTime))
@@ -273,7 +285,7 @@ func (g *group) readState(ctx context.Context, key string, m mark, strong bool) 
 		}
 	})
 	if ordinary := steps[1] == g.interval; err == nil && !ordinary && m.alerting() {
-		err = g.ruler.read(ctx, g.spec.Tenant, m.at, m.at, strong, g.stateSelector(meanwhilePart, key), func(stored promql.Series) {
+		err = g.ruler.read(ctx, g.spec.Tenant, m.at, m.at, strong, m.selector(meanwhilePart), func(stored promql.Series) {
 			for _, p := range stored.Floats {
 				s.meanwhileAt = timeOf(int64(p.F))
 			}
@@ -288,7 +300,7 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 	s := state{mark: mark{offset: g.offset}, alerts: alerts{}, series: seriesSet{}}
 	set, firing := g.ruler.ruleSet(), map[uint64]bool{}
 	err := g.ruler.read(ctx, g.spec.Tenant, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
-		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, rulefile.AlertsMetric+"|"+rulefile.ActiveAtMetric),
+		labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, rulestate.AlertsMetric+"|"+rulestate.ActiveAtMetric),
 		labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, r.Name()),
 	}, func(stored promql.Series) {
 		if len(stored.Floats) == 0 || !r.text.Fits(stored.Metric) || set.FitsAnother(g.spec.ID, r.text, stored.Metric) {
@@ -308,14 +320,14 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 			}
 		}
 		// An alert on ALERTS has a label alertstate of its own. ALERTS overwrites it, so only the other series has it.
-		if own := b.Labels(); stored.Metric.Get(model.MetricNameLabel) == rulefile.ActiveAtMetric {
+		if own := b.Labels(); stored.Metric.Get(model.MetricNameLabel) == rulestate.ActiveAtMetric {
 			s.alerts[own.Hash()] = &alert{Alert: prom.Alert{State: prom.StatePending, Labels: own, ActiveAt: time.Unix(int64(last.F), 0).UTC()}, source: own, seenAt: at}
-		} else if own.Get(rulefile.StateLabel) == prom.StateFiring.String() {
-			firing[b.Del(rulefile.StateLabel).Labels().Hash()] = true
+		} else if own.Get(rulestate.StateLabel) == prom.StateFiring.String() {
+			firing[b.Del(rulestate.StateLabel).Labels().Hash()] = true
 		}
 	})
 	for a := range maps.Values(s.alerts) {
-		if firing[labels.NewBuilder(a.Labels).Del(rulefile.StateLabel).Labels().Hash()] {
+		if firing[labels.NewBuilder(a.Labels).Del(rulestate.StateLabel).Labels().Hash()] {
 			a.ActiveAt = earliest(a.ActiveAt, a.seenAt.Add(-r.alerting.HoldDuration()))
 			a.State, a.FiredAt = prom.StateFiring, a.ActiveAt.Add(r.alerting.HoldDuration())
 		} else { // The time in which nobody evaluated it does not count toward its `for`.

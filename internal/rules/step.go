@@ -25,7 +25,7 @@ func (g *group) observe() situation {
 // step does what the group's phase calls for, and returns how long to wait for the next step. No wait is
 // longer than the group can make up for, since a clock may be corrected meanwhile.
 func (g *group) step(ctx context.Context) (wait time.Duration) {
-	g.offset = g.ruler.offsetOf(g.spec)
+	g.offset, g.version = g.ruler.offsetOf(g.spec), g.ruler.cluster.Settings().ClusterVersion
 	s := g.observe()
 	g.outdated = !s.awake || s.isOutdated()
 	return g.enter(ctx, s.phase(), s)
@@ -118,6 +118,7 @@ func (g *group) wait(ctx context.Context, s situation) {
 
 // attempt makes the evaluation that is due, and moves on unless that must be repeated.
 func (g *group) attempt(ctx context.Context) (wait time.Duration) {
+	g.ruler.enroll(ctx, g.spec.Tenant)
 	now, _ := g.ruler.cluster.Clocks()
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: g.phase == catchingUp}

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -30,6 +31,7 @@ type storedGroups struct {
 	state    atomic.Pointer[rulestore.State]
 	updating semaphore // so that no answer replaces a later one
 	editing  semaphore
+	loaded   atomic.Bool // some state has reached the set of rules
 
 	// Only reload uses these. They are what it last gave the loader.
 	given     *rulestore.State
@@ -87,7 +89,7 @@ func (r *Ruler) heir() string {
 func (r *Ruler) groupsOf(state *rulestore.State, heir string) (groups []rulefile.Stored) {
 	for _, g := range state.GetGroups() {
 		if g.Owner == "" || r.config.HasTenants {
-			groups = append(groups, rulefile.Stored{Tenant: cmp.Or(g.Owner, heir), Namespace: g.Namespace, Name: g.Name, Text: g.Text, Hash: g.Hash})
+			groups = append(groups, rulefile.Stored{Tenant: cmp.Or(g.Owner, heir), Namespace: g.Namespace, Name: g.Name, Text: g.Text, Hash: g.Hash, Inherited: g.Owner == "" && heir != ""})
 		}
 	}
 	return groups
@@ -120,8 +122,8 @@ func (r *Ruler) StoreGroup(ctx context.Context, owner tenant.Scope, namespace, n
 	})
 }
 
-// tryToStore checks that a group has room beside all that have been accepted, and commits it. The edit allows for no
-// more text than was checked, so the reply says OverBytes if another node has added some in between.
+// tryToStore checks that a group has room beside all that have been accepted, and commits it. The reply says OverBytes
+// if another node has made an edit in between or, before cluster version 3, only if that has added text.
 func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore.Group, mostGroups int64) (*rulestore.Reply, error) {
 	state, err := r.updateStored(ctx)
 	if err != nil {
@@ -145,7 +147,11 @@ func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore
 			return nil, err
 		}
 	}
-	return r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: &rulestore.Edit{Group: g, MostGroups: mostGroups, MostBytes: others + after}})
+	edit := &rulestore.Edit{Group: g, MostGroups: mostGroups, MostBytes: others + after}
+	if r.cluster.Settings().ClusterVersion >= version.V3 {
+		edit.CheckedBeside = new(state.GetHash())
+	}
+	return r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: edit})
 }
 
 // DeleteStored deletes a group or, if its name is empty, a whole namespace.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +33,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -175,6 +177,16 @@ func (w *world) set(change func()) {
 
 // wall is the wall clock. The shards' clock never goes back with it.
 func (w *world) wall() time.Time { return time.Now().Add(-time.Duration(w.back.Load())) }
+
+// deleteSeries deletes those that have some text among their labels, and returns how many.
+func (w *world) deleteSeries(text string) (deleted int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	before := len(w.series)
+	maps.DeleteFunc(w.series, func(key string, _ *promql.Series) bool { return strings.Contains(key, text) })
+	w.view.DeletedAt = time.Now().UnixMilli()
+	return before - len(w.series)
+}
 
 func (w *world) setQuorum(has bool) { w.set(func() { w.noQuorum = !has }) }
 
@@ -453,7 +465,9 @@ func (n fakeNode) Readiness() error {
 	return nil
 }
 
-func (n fakeNode) Settings() settings.Settings { return settings.Settings{LateWindow: n.lateWindow} }
+func (n fakeNode) Settings() settings.Settings {
+	return settings.Settings{LateWindow: n.lateWindow, ClusterVersion: version.Newest}
+}
 
 func (n fakeNode) View() (v *feed.View) {
 	if n.unheard.Load() {

@@ -44,11 +44,14 @@ func (s *State) Apply(edit *Edit) (*State, *Reply) {
 	groupsBefore, bytesBefore := s.usage(g.GetOwner())
 	groups, bytes := next.usage(g.GetOwner())
 	reply := &Reply{OverGroups: edit.GetMostGroups() > 0 && groups > max(groupsBefore, edit.MostGroups), OverBytes: bytes > max(bytesBefore, edit.GetMostBytes())}
-	if reply.OverGroups || reply.OverBytes {
-		return s, reply
-	}
 	for _, g := range next.Groups {
 		next.Hash += g.Hash
+	}
+	if edit.CheckedBeside != nil && edit.GetCheckedBeside() != s.GetHash() && next.Hash != s.GetHash() {
+		reply.OverBytes = true
+	}
+	if reply.OverGroups || reply.OverBytes {
+		return s, reply
 	}
 	return next, reply
 }

@@ -224,8 +224,9 @@ func (x *Request) GetKnown() []uint64 {
 type Edit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         *Group                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
-	MostGroups    int64                  `protobuf:"varint,2,opt,name=most_groups,json=mostGroups,proto3" json:"most_groups,omitempty"` // that its owner may then have; 0 for no limit
-	MostBytes     int64                  `protobuf:"varint,3,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`    // of all groups' texts
+	MostGroups    int64                  `protobuf:"varint,2,opt,name=most_groups,json=mostGroups,proto3" json:"most_groups,omitempty"`                 // that its owner may then have; 0 for no limit
+	MostBytes     int64                  `protobuf:"varint,3,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`                    // of all groups' texts
+	CheckedBeside *uint64                `protobuf:"fixed64,4,opt,name=checked_beside,json=checkedBeside,proto3,oneof" json:"checked_beside,omitempty"` // from cluster version 3: the hash of the only state that the group is known to have room in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,10 +282,17 @@ func (x *Edit) GetMostBytes() int64 {
 	return 0
 }
 
+func (x *Edit) GetCheckedBeside() uint64 {
+	if x != nil && x.CheckedBeside != nil {
+		return *x.CheckedBeside
+	}
+	return 0
+}
+
 type Reply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	OverGroups bool                   `protobuf:"varint,1,opt,name=over_groups,json=overGroups,proto3" json:"over_groups,omitempty"` // the edit has changed nothing, since it would pass most_groups
-	OverBytes  bool                   `protobuf:"varint,2,opt,name=over_bytes,json=overBytes,proto3" json:"over_bytes,omitempty"`    // likewise
+	OverBytes  bool                   `protobuf:"varint,2,opt,name=over_bytes,json=overBytes,proto3" json:"over_bytes,omitempty"`    // likewise, or since the state is not that of checked_beside
 	StateHash  uint64                 `protobuf:"fixed64,3,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	Groups     []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"` // all, if they are wanted. A known one has only its hash
 	// As in a write.Receipt.
@@ -393,13 +401,15 @@ const file_internal_cluster_rulestore_rulestore_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\x06R\tstateHash\x12!\n" +
 	"\fwants_groups\x18\x03 \x01(\bR\vwantsGroups\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\x06R\x05known\"u\n" +
+	"\x05known\x18\x04 \x03(\x06R\x05known\"\xb4\x01\n" +
 	"\x04Edit\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.fanout.rulestore.GroupR\x05group\x12\x1f\n" +
 	"\vmost_groups\x18\x02 \x01(\x03R\n" +
 	"mostGroups\x12\x1d\n" +
 	"\n" +
-	"most_bytes\x18\x03 \x01(\x03R\tmostBytes\"\xda\x01\n" +
+	"most_bytes\x18\x03 \x01(\x03R\tmostBytes\x12*\n" +
+	"\x0echecked_beside\x18\x04 \x01(\x06H\x00R\rcheckedBeside\x88\x01\x01B\x11\n" +
+	"\x0f_checked_beside\"\xda\x01\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vover_groups\x18\x01 \x01(\bR\n" +
 	"overGroups\x12\x1d\n" +
@@ -449,6 +459,7 @@ func file_internal_cluster_rulestore_rulestore_proto_init() {
 	if File_internal_cluster_rulestore_rulestore_proto != nil {
 		return
 	}
+	file_internal_cluster_rulestore_rulestore_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

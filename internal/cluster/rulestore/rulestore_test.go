@@ -52,3 +52,20 @@ func TestALimitRefusesOnlyAnEditThatTakesMoreRoom(t *testing.T) {
 		require.Equal(t, []bool{c.overGroups, c.overBytes, c.overBytes}, []bool{reply.OverGroups, reply.OverBytes, next == full}, c)
 	}
 }
+
+// Texts of one length may take any room once they are parsed.
+func TestAnEditCountsOnlyBesideTheGroupsThatItWasCheckedWith(t *testing.T) {
+	edit := func(name, text string, beside *State) *Edit {
+		return &Edit{Group: NewGroup("", "n", name, []byte(text)), MostBytes: 100, CheckedBeside: new(beside.GetHash())}
+	}
+	var state *State
+	state, _ = state.Apply(edit("a", "small", state))
+	state, _ = state.Apply(edit("b", "small", state))
+	first, second := edit("a", "large", state), edit("b", "large", state)
+	for _, e := range []*Edit{first, first, second} {
+		var reply *Reply
+		state, reply = state.Apply(e)
+		require.Equal(t, e == second, reply.OverBytes)
+	}
+	require.Equal(t, "small", string(state.Groups[1].Text))
+}

@@ -193,6 +193,7 @@ func (r *Refusal) Unwrap() error { return r.error }
 // An origin is where some groups come from.
 type origin struct {
 	path        string
+	formerPath  string // see Group.FormerID
 	file, title string // as its groups, and as its errors, name it
 	tenant      string // empty in a cluster without tenants
 }
@@ -258,11 +259,17 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
 		return nil, err
 	}
+	idAt := func(path string) uint64 {
+		return xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name)
+	}
 	g := &Group{
-		ID: xxhash.Sum64String(strings.TrimPrefix(from.path, f.Root) + "\x00" + text.Name),
+		ID: idAt(from.path),
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
 		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,
+	}
+	if from.formerPath != "" {
+		g.FormerID = idAt(from.formerPath)
 	}
 	for _, ruleText := range text.Rules {
 		r := newRule(g, ruleText, l.parsed[ruleText.Expr])

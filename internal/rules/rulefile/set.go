@@ -7,6 +7,7 @@ package rulefile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,18 +20,14 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
-)
 
-// Prometheus records an alert's state in AlertsMetric, by StateLabel, and the time when it became active in ActiveAtMetric.
-const (
-	AlertsMetric   = "ALERTS"
-	ActiveAtMetric = "ALERTS_FOR_STATE"
-	StateLabel     = "alertstate"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 )
 
 // A Group is a rule group as its file gives it.
 type Group struct {
 	ID          uint64 // the same on every node that has a group of this name in a file of this path
+	FormerID    uint64 // its id on a node without --tenants, if such a node has it under another; or 0
 	Tenant      string // whose series it reads and writes; empty in a cluster without tenants
 	File, Name  string
 	Interval    time.Duration  // 0 if it gives none
@@ -61,15 +58,24 @@ type Edition struct {
 
 func newRule(g *Group, text rulefmt.Rule, expr parser.Expr) *Rule {
 	r := &Rule{Rule: text, Parsed: expr, Selectors: parser.ExtractSelectors(expr), AllLabels: prom.FromMaps(g.text.Labels, text.Labels), tenant: g.Tenant}
-	r.Identity = r.Alert + "/" + r.Record + r.AllLabels.String() + g.Tenant
-	r.Definition = xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d%s", r.Alert, r.Expr, r.For, r.KeepFiringFor, g.Tenant)) >> 11
+	r.Edition = r.editionFor(g.Tenant)
 	return r
 }
+
+func (r *Rule) editionFor(tenant string) Edition {
+	return Edition{
+		Identity:   r.Alert + "/" + r.Record + r.AllLabels.String() + tenant,
+		Definition: xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d%s", r.Alert, r.Expr, r.For, r.KeepFiringFor, tenant)) >> 11,
+	}
+}
+
+// Former returns the rule's edition on a node without --tenants.
+func (r *Rule) Former() Edition { return r.editionFor("") }
 
 // metrics returns the metrics that the rule writes.
 func (r *Rule) metrics() []string {
 	if r.Alert != "" {
-		return []string{AlertsMetric, ActiveAtMetric}
+		return []string{rulestate.AlertsMetric, rulestate.ActiveAtMetric}
 	}
 	return []string{r.Record}
 }
@@ -85,7 +91,7 @@ func (r *Rule) knownLabels() labels.Labels {
 			b.Del(l.Name)
 		}
 	})
-	return b.Del(StateLabel).Set(labels.AlertName, r.Alert).Labels()
+	return b.Del(rulestate.StateLabel).Set(labels.AlertName, r.Alert).Labels()
 }
 
 // Fits reports whether a series has all the labels that the rule gives to its own. It does not look at the metric.
@@ -94,8 +100,8 @@ func (r *Rule) Fits(series labels.Labels) bool { return SelectorOf(r.knownLabels
 // ReadsAlerts reports whether the rule's expression may read the series of any alert.
 func (r *Rule) ReadsAlerts() bool {
 	return slices.ContainsFunc(r.Selectors, func(selector []*labels.Matcher) bool {
-		return mayMatch(selector, labels.FromStrings(model.MetricNameLabel, AlertsMetric)) ||
-			mayMatch(selector, labels.FromStrings(model.MetricNameLabel, ActiveAtMetric))
+		return mayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
+			mayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
 	})
 }
 
@@ -119,6 +125,7 @@ type Set struct {
 	storedBytes map[uint64]int64            // of those that are loaded, by their hash
 	homes       map[uint64]map[uint64]*home // by key and group
 	arrivals    map[Edition]time.Time       // of the alerting rules
+	lacking     []string                    // the tenants of the files of which nothing is loaded
 	writers     Writers
 	vertices    map[uint64]*vertex // by group
 	recording   map[uint64]*vertex // the same, for what recording rules alone read
@@ -150,6 +157,9 @@ func (set *Set) add(f file) {
 	if f.problem != nil {
 		set.Refused = append(set.Refused, f.problem)
 	}
+	if refusal, ok := errors.AsType[*Refusal](f.problem); ok && len(f.groups) == 0 {
+		set.lacking = append(set.lacking, refusal.Tenant)
+	}
 	set.Bytes += f.bytes
 	for _, g := range f.groups {
 		set.Groups[g.ID] = g
@@ -174,6 +184,9 @@ func (set *Set) keepArrivals(before map[Edition]time.Time) {
 		set.arrivals[e] = cmp.Or(before[e], replaced[e.Definition], now)
 	}
 }
+
+// MayLack reports whether a tenant may have groups that are not known, since their file has been refused from the start.
+func (set *Set) MayLack(tenant string) bool { return slices.Contains(set.lacking, tenant) }
 
 // HasAlerts reports whether there is any alerting rule.
 func (set *Set) HasAlerts() bool { return len(set.arrivals) > 0 }

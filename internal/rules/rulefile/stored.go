@@ -13,6 +13,7 @@ type Stored struct {
 	Tenant, Namespace, Name string
 	Text                    []byte // YAML: a list of this one group
 	Hash                    uint64 // of that
+	Inherited               bool   // its tenant is the heir, so a node without --tenants has it too
 }
 
 // storedMark begins the path of each Stored, and that of no file.
@@ -23,7 +24,11 @@ func (s Stored) path() string {
 }
 
 func (s Stored) origin() origin {
-	return origin{path: s.path(), file: s.Namespace, title: fmt.Sprintf("group %q of namespace %q", s.Name, s.Namespace), tenant: s.Tenant}
+	from := origin{path: s.path(), file: s.Namespace, title: fmt.Sprintf("group %q of namespace %q", s.Name, s.Namespace), tenant: s.Tenant}
+	if s.Tenant = ""; s.Inherited {
+		from.formerPath = s.path()
+	}
+	return from
 }
 
 func (s Stored) asFile() []byte { return slices.Concat([]byte("groups:\n"), s.Text) }

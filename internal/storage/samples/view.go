@@ -274,6 +274,13 @@ func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (i
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
+// SelectRuleState returns, in order, the series named RuleState that satisfy a matcher. Some may have been deleted.
+func (v *View) SelectRuleState(m *labels.Matcher, account *budget.Account) (ids []ID, err error) {
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	ms := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, nameLabel, RuleState), m}
+	return v.index().Select(v.tenants.Select(ms), index.Bounds{To: v.next}, account)
+}
+
 // SkipUnmatched returns an id from which Select finds the same series as from the given one. It is Generation's Next if none
 // of the few newest series can match, as is usual. It reads neither a file nor a key.
 func (v *View) SkipUnmatched(ms []*labels.Matcher, from ID) ID {

@@ -109,18 +109,24 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 		return nil, nil, err
 	}
 	selected := setOf(nil, 0)
-	for _, matchers := range d.Selectors {
+	add := func(find func(*budget.Account) ([]samples.ID, error)) error {
 		scope := account.Scope()
-		ids, err := view.Select(matchers, 0, scope)
+		defer scope.Close()
+		ids, err := find(scope)
 		selected = index.NewSet(min(below, next), func(yield func(samples.ID, uint64) bool) {
 			for i, more := 0, selected.Words(yield); more && i < len(ids); i++ {
 				more = yield(ids[i]-ids[i]%index.WordIDs, 1<<(ids[i]%index.WordIDs))
 			}
 		})
-		scope.Close()
-		if err != nil {
+		return err
+	}
+	for _, matchers := range d.Selectors {
+		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return view.Select(matchers, 0, scope) }); err != nil {
 			return nil, nil, err
 		}
+	}
+	if err := add(func(scope *budget.Account) ([]samples.ID, error) { return d.members(view, scope) }); err != nil {
+		return nil, nil, err
 	}
 	reply, body := covered(view, selected, d.MinT, d.MaxT)
 	if len(body.Words) > mostDeletedWords {

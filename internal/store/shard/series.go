@@ -135,6 +135,13 @@ func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 // other limit is reached. Alerts must outlast a takeover even while some job has filled the shard.
 const ruleStateShare = 8
 
+// hasRoomForState reports whether that share has room for another series. From cluster version 3 a rule's
+// members have a job, and each such job leaves an eighth of what the others have left.
+func (t *tally) hasRoomForState(o jobMetric, share int64) bool {
+	left := share - t.count(write.MetricScope, o)
+	return left > 0 && (o.job == "" || t.count(write.JobMetricScope, o)/7 < left)
+}
+
 // check returns why a population has no room for another series of that job and metric, or
 // write.Accepted.
 func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
@@ -142,7 +149,7 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 	if t == nil {
 		return write.Accepted
 	}
-	if o.metric == samples.RuleState && t.count(write.MetricScope, o) < limits.allow(write.ShardScope, 0)/ruleStateShare {
+	if o.metric == samples.RuleState && t.hasRoomForState(o, limits.allow(write.ShardScope, 0)/ruleStateShare) {
 		return write.Accepted
 	}
 	if total >= limits.allow(write.ShardScope, 0) { // first, since then every scope is at its limit

@@ -112,6 +112,13 @@ func TestTheStateOfRulesHasRoomOfItsOwn(t *testing.T) {
 	requireAdmits(t, 50, 60, samples.ActiveSeries, write.ShardScope, l.write(many("", samples.RuleState, 50, 60, epoch)...))
 }
 
+func TestAStormLeavesRoomForTheStateOfOtherRules(t *testing.T) {
+	l := limitedTo(t, 8000)
+	require.NotEmpty(t, l.write(many("j*", "m*", 0, 9000, epoch)...))
+	require.NotEmpty(t, l.write(many("storm", samples.RuleState, 0, 2000, epoch)...))
+	require.Empty(t, l.write(many("other", samples.RuleState, 0, 30, epoch)...))
+}
+
 func TestIdleSeriesStopCountingUntilTheyComeBack(t *testing.T) {
 	l := limitedTo(t, 20)
 	require.Empty(t, l.write(many("j", "m", 0, 10, epoch)...))

@@ -1,0 +1,217 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A node may stop before it has retired a rule, and a rule may be removed while no node runs. The stores show such a *leftover*:
+// it has a mark that has not ended. Whoever is given a group looks for the rules that have left it. And whenever the nodes or
+// their groups change, each node looks for whole groups that none has.
+//
+// A tenant whose last group is gone has leftovers too. So the nodes keep a *roll* of the tenants that have groups, among the heir's series.
+const (
+	rollPeriod = outageTolerance / 6
+	// mostExcluded bounds the groups or rules that a selector leaves out by name.
+	mostExcluded = 1000
+)
+
+var rollSeries = labels.FromStrings(model.MetricNameLabel, samples.RuleState, partLabel, tenantPart)
+
+// A search is one node's for the groups that are left over.
+type search struct {
+	*Ruler
+	ending sync.Map // the ids of the groups that have been found, until they are retired
+}
+
+func (r *Ruler) followLeftovers(ctx context.Context) {
+	s := &search{Ruler: r}
+	for searched := ""; sleep.For(ctx, deadAfter); {
+		stores := r.cluster.Settings().StoresRules
+		if r.cluster.Readiness() != nil || stores && !r.stored.loaded.Load() || !stores && len(r.config.Files) == 0 {
+			continue
+		}
+		if now := r.membership(); now != searched && !outOfReach(s.run(ctx)) {
+			searched = now
+		}
+	}
+}
+
+// membership changes with the live nodes, and with the groups of each.
+func (r *Ruler) membership() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	versions := map[string]uint64{r.config.Name: r.ruleSet().Version}
+	for name, m := range r.live() {
+		versions[name] = m.Version
+	}
+	return fmt.Sprint(versions, len(r.ruleSet().Refused))
+}
+
+// exists reports whether any live node has a group, or a file that is refused may have it.
+func (r *Ruler) exists(tenant string, id uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.live() {
+		if _, has := slices.BinarySearch(m.Ids, id); has {
+			return true
+		}
+	}
+	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant)
+}
+
+// enroll keeps a tenant on the roll.
+func (r *Ruler) enroll(ctx context.Context, tenant string) {
+	if tenant == r.heir() {
+		return
+	}
+	if due, ok := r.enrolled.Load(tenant); ok && time.Now().Before(due.(time.Time)) {
+		return
+	}
+	r.enrolled.Store(tenant, time.Now().Add(slack))
+	now, _ := r.cluster.Clocks()
+	entry := promql.Sample{Metric: labels.NewBuilder(rollSeries).Set(seriesLabel, tenant).Labels(), T: now.UnixMilli()}
+	if _, err := r.record(ctx, r.heir(), promql.Vector{entry}); err == nil {
+		r.enrolled.Store(tenant, time.Now().Add(rollPeriod))
+	}
+}
+
+func (s *search) run(ctx context.Context) error {
+	now, _ := s.cluster.Clocks()
+	from, known := now.Add(-outageTolerance), map[string][]string{s.heir(): nil}
+	if s.config.HasTenants {
+		err := s.read(ctx, s.heir(), from.Add(-rollPeriod), now, true, rulefile.SelectorOf(rollSeries), func(entry promql.Series) {
+			known[strings.Clone(entry.Metric.Get(seriesLabel))] = nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for id, g := range s.ruleSet().Groups {
+		known[g.Tenant] = append(known[g.Tenant], strconv.FormatUint(id, 16))
+	}
+	groupMarks := labels.FromStrings(model.MetricNameLabel, samples.RuleState, partLabel, markPart, ruleLabel, wholeGroup)
+	for tenant, ids := range known {
+		err := s.read(ctx, tenant, from, now, true, append(rulefile.SelectorOf(groupMarks), excluding(groupLabel, ids)), func(marks promql.Series) { s.consider(ctx, tenant, marks) })
+		if outOfReach(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// excluding spares a read most of the series that have some values of a label.
+func excluding(label string, values []string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchNotRegexp, label, strings.Join(values[:min(len(values), mostExcluded)], "|"))
+}
+
+// consider retires a group in the background, if its own marks show that it is left over.
+func (s *search) consider(ctx context.Context, tenant string, marks promql.Series) {
+	id, _ := strconv.ParseUint(marks.Metric.Get(groupLabel), 16, 64) // Only stateSeries writes it.
+	n := len(marks.Floats)
+	if n == 0 || value.IsStaleNaN(marks.Floats[n-1].F) || s.exists(tenant, id) {
+		return
+	}
+	g, last := s.remnant(&rulefile.Group{ID: id, Tenant: tenant}), timeOf(marks.Floats[n-1].T)
+	if n > 1 {
+		g.interval = last.Sub(timeOf(marks.Floats[n-2].T))
+	}
+	if _, found := s.ending.LoadOrStore(id, true); found {
+		return
+	}
+	s.running.Go(func() {
+		defer s.ending.Delete(id)
+		g.endLeftovers(ctx, last.Add(-g.interval), g.stateSelector(markParts), func(string, mark) bool { return !s.exists(tenant, id) })
+	})
+}
+
+// remnant returns a group that has no rules, and serves only to read what is stored.
+func (r *Ruler) remnant(s *rulefile.Group) *group {
+	return &group{ruler: r, spec: s, interval: r.intervalOf(s)}
+}
+
+// endLeftRules retires, in the background, the rules that have left the group, unless something else does so first.
+func (g *group) endLeftRules(ctx context.Context) {
+	if g.stored.IsZero() {
+		return
+	}
+	keys := []string{wholeGroup}
+	for _, r := range g.rules {
+		keys = append(keys, r.key)
+	}
+	rest, from := g.ruler.remnant(g.spec), g.oldestState
+	g.ruler.running.Go(func() {
+		rest.endLeftovers(ctx, from, append(rest.stateSelector(markParts), excluding(ruleLabel, keys)), func(key string, _ mark) bool { return !slices.Contains(keys, key) })
+	})
+}
+
+// endLeftovers retires those of some marks, with their series, that are left over both now and when that is due.
+func (g *group) endLeftovers(ctx context.Context, from time.Time, selector []*labels.Matcher, isLeft func(key string, m mark) bool) {
+	find := func() (map[string]mark, error) {
+		_, later := g.ruler.cluster.Clocks()
+		marks, err := g.selectMarks(ctx, from, later.Add(clockTolerance), true, selector)
+		maps.DeleteFunc(marks, func(key string, m mark) bool { return m.at.IsZero() || !isLeft(key, m) })
+		return marks, err
+	}
+	found, err := find()
+	for outOfReach(err) && sleep.For(ctx, deadAfter) {
+		found, err = find()
+	}
+	if err != nil || len(found) == 0 {
+		return
+	}
+	var last time.Time
+	for _, m := range found {
+		last, g.offset = latest(last, m.at), max(g.offset, m.offset)
+	}
+	t := g.retirement(nil, slices.Collect(maps.Keys(found))...)
+	t.since = g.ruler.justBefore(last)
+	t.patience += 2 * deadAfter // A node that still has them in memory goes first.
+	t.whenDue(ctx, func(ctx context.Context, now time.Time) error {
+		return g.ruler.catchingUp.do(ctx, func() error {
+			marks, err := find()
+			left := t
+			left.series, left.at = seriesSet{}, earliest(t.at, last.Add(g.interval-g.offset))
+			for key, m := range marks {
+				if err == nil && m.at.Equal(found[key].at) {
+					err = g.addSeriesOf(ctx, left.series, key, m)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			for key, s := range left.series { // A later sample is a successor's, which may be due at the same times.
+				left.series[key] = series{s.labels, min(s.last, t.at.UnixMilli())}
+			}
+			return left.mark(ctx, now)
+		})
+	})
+}
+
+// addSeriesOf adds a mark to a set, with the series that are known to be its rule's.
+func (g *group) addSeriesOf(ctx context.Context, set seriesSet, key string, m mark) (unreachable error) {
+	set.note(m.own, m.at)
+	if key == wholeGroup {
+		return nil
+	}
+	s, err := g.readState(ctx, m, true)
+	if err == nil && (m.listing || s.count <= m.count) {
+		set.add(s.series)
+	}
+	return ifOutOfReach(err)
+}
