@@ -30,6 +30,7 @@ type alert struct {
 	annotatedAt time.Time     // the evaluation that its annotations are of; zero if a template was cut short
 	delayedTo   time.Time     // if its `for` counts from a later time than ActiveAt; see followOffset
 	deleted     bool          // it has ended, and is not stored any more; see noteDeleted
+	hearsay     bool          // it had ended when this node learned of it
 }
 
 // countsFrom returns when the alert's `for` began.
@@ -184,7 +185,7 @@ func (r *rule) isDue(a *alert) bool { return time.Since(a.LastSentAt) >= resendD
 
 // isFiringOrNews is for a node that does not know the present. It repeats no end, since the alert may be firing again on another.
 func (r *rule) isFiringOrNews(a *alert) bool {
-	return a.active() || r.untold(a) || a.LastSentAt.IsZero()
+	return a.active() || r.untold(a) || a.LastSentAt.IsZero() && !a.hearsay
 }
 
 // unheard returns the alerts that have fired, or have been resolved, for one evaluation only, which another node made and may not have told.

@@ -20,6 +20,17 @@ import (
 
 func (s series) isState() bool { return s.labels.Get(model.MetricNameLabel) == samples.RuleState }
 
+// state returns the series that no client can read.
+func (set seriesSet) state() seriesSet {
+	state := seriesSet{}
+	for key, s := range set {
+		if s.isState() {
+			state[key] = s
+		}
+	}
+	return state
+}
+
 // deletedSince reports whether any series may have been deleted after a sample with some time was written.
 func (r *Ruler) deletedSince() func(time.Time) bool {
 	at := r.cluster.View().DeletedAt

@@ -38,7 +38,7 @@ var errReplaced = failure.New(failure.Canceled, "the rule has been removed or ch
 // so they are stopped if a change is waiting and the rule is no longer in the files.
 func (g *group) whileWanted(ctx context.Context, r *rule, work func(context.Context) error) error {
 	ctx, stop := query.CancelWhen(ctx, helloPeriod, func() error {
-		if len(g.changes) > 0 && !g.ruler.ruleSet().HasEdition(r.text.Edition) {
+		if len(g.changes) > 0 && !g.ruler.ruleSet().Has(r.text.Key(), r.text.Definition) {
 			return cache.ErrUnwanted // With any other cause, the cache would go on with a subquery.
 		}
 		return nil

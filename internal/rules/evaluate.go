@@ -37,7 +37,6 @@ type rule struct {
 	text       *rulefile.Rule
 	key        string                     // names it in the stored state
 	formerKey  string                     // the same on a node without --tenants
-	joinedAt   time.Time                  // when this node found it in its group
 	place      int                        // in its group
 	follows    int                        // how many of the group's first rules must have ended before it begins
 	namesake   *rule                      // the last before it that may write the same series

@@ -58,6 +58,8 @@ type group struct {
 	oldestState time.Time // what was stored before then does not count
 	first       time.Time // see findFirst
 
+	departed reading // the furthest of any rule that has left
+
 	phase phase
 	pace  pace
 	jump  jump // zero unless the phase is clockBehind
@@ -126,7 +128,6 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 		r.key, r.resumed = fmt.Sprintf("%x-%d", text.Key(), earlier[text.Identity]), g.placed()
 		r.formerKey = fmt.Sprintf("%x-%d", text.Former().Key(), earlier[text.Identity])
 		earlier[text.Identity]++
-		r.joinedAt = g.ruler.ruleSet().Joined(text.Key(), s.ID)
 		if before := old[r.key]; before != nil {
 			r.inherit(before)
 			delete(old, r.key)
@@ -177,11 +178,13 @@ func (g *group) run(ctx, owned context.Context) {
 
 // change carries the state over to a new spec.
 func (g *group) change(ctx context.Context, s *rulefile.Group) {
-	previous, leaving := g.due.Add(-g.interval), g.spec.Leaving
+	previous := g.due.Add(-g.interval)
+	var departures []departure
 	for _, r := range g.install(s) {
 		r.series.add(r.lastMark())
-		g.dismiss(ctx, r.key, r.series, g.hasMoved(r) || slices.Contains(leaving, r.text))
+		departures = append(departures, departure{r.key, r.text.Definition, r.series, reading{r.at, r.offset}})
 	}
+	g.dismiss(ctx, departures)
 	keys := map[string]bool{}
 	for _, r := range g.rules {
 		keys[r.key] = true
@@ -204,7 +207,7 @@ func (g *group) announce(ctx context.Context, rules []*rule, next time.Time) {
 // setBack makes the group go on from an earlier time, with the alerts that it has.
 func (g *group) setBack(to time.Time) {
 	g.due, g.assignedAt, g.oldestState = g.dueAfter(to), to, earliest(g.oldestState, to.Add(-outageTolerance))
-	g.stored = earliest(g.stored, to)
+	g.stored, g.departed = earliest(g.stored, to), reading{}
 	for _, r := range g.rules {
 		r.at, r.stored, r.meanwhileAt = earliest(r.at, to), earliest(r.stored, to), time.Time{}
 		r.setAlertsBack(to)

@@ -72,6 +72,11 @@ func (r *Ruler) exists(tenant string, id uint64) bool {
 			return true
 		}
 	}
+	for _, s := range r.ruleSet().Groups {
+		if s.FormerID == id {
+			return true
+		}
+	}
 	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant)
 }
 
@@ -136,13 +141,15 @@ func (s *search) consider(ctx context.Context, tenant string, marks promql.Serie
 	}
 	s.running.Go(func() {
 		defer s.ending.Delete(id)
+		for !s.exists(tenant, id) && outOfReach(g.endDefinitions(ctx, last.Add(-g.interval))) && sleep.For(ctx, helloPeriod) {
+		}
 		g.endLeftovers(ctx, last.Add(-g.interval), g.stateSelector(markParts), func(string, mark) bool { return !s.exists(tenant, id) })
 	})
 }
 
-// remnant returns a group that has no rules, and serves only to read what is stored.
+// remnant returns a group that has no rules, and serves only to read.
 func (r *Ruler) remnant(s *rulefile.Group) *group {
-	return &group{ruler: r, spec: s, interval: r.intervalOf(s)}
+	return &group{ruler: r, spec: s, interval: r.intervalOf(s), offset: r.offsetOf(s), logger: r.config.Logger}
 }
 
 // endLeftRules retires, in the background, the rules that have left the group, unless something else does so first.
@@ -175,32 +182,52 @@ func (g *group) endLeftovers(ctx context.Context, from time.Time, selector []*la
 	if err != nil || len(found) == 0 {
 		return
 	}
-	var last time.Time
-	for _, m := range found {
-		last, g.offset = latest(last, m.at), max(g.offset, m.offset)
+	var last reading
+	for key, m := range found {
+		if key != wholeGroup && m.at.After(last.at) {
+			last = reading{m.at, m.offset}
+		}
 	}
-	t := g.retirement(nil, slices.Collect(maps.Keys(found))...)
-	t.since = g.ruler.justBefore(last)
-	t.patience += 2 * deadAfter // A node that still has them in memory goes first.
-	t.whenDue(ctx, func(ctx context.Context, now time.Time) error {
-		return g.ruler.catchingUp.do(ctx, func() error {
-			marks, err := find()
-			left := t
-			left.series, left.at = seriesSet{}, earliest(t.at, last.Add(g.interval-g.offset))
-			for key, m := range marks {
-				if err == nil && m.at.Equal(found[key].at) {
-					err = g.addSeriesOf(ctx, left.series, key, m)
-				}
+	g.offset = last.offset
+	t := g.retirement(seriesSet{}, slices.Collect(maps.Keys(found))...)
+	t.late = max(t.at.Sub(latest(last.at, from).Add(-last.offset).Add(g.interval)), 0)
+	readSeries := func() error {
+		marks, err := find()
+		for key, m := range marks {
+			if err == nil && m.at.Equal(found[key].at) {
+				err = g.addSeriesOf(ctx, t.series, key, m)
 			}
-			if err != nil {
-				return err
+		}
+		return err
+	}
+	// A node that still has them in memory goes first.
+	for t.wait(ctx, t.patience+2*deadAfter, nil) && outOfReach(g.ruler.catchingUp.do(ctx, readSeries)) {
+		t.patience = 0
+	}
+	for key, s := range t.series { // A later sample is a successor's, which may be due at the same times.
+		if !s.isState() {
+			t.series[key] = series{s.labels, min(s.last, t.at.UnixMilli())}
+		}
+	}
+	t.patience = 0
+	t.run(ctx)
+}
+
+// endDefinitions ends those of a group that is gone, as retireAll does.
+func (g *group) endDefinitions(ctx context.Context, from time.Time) error {
+	now, _ := g.ruler.cluster.Clocks()
+	ended := seriesSet{}
+	err := g.ruler.read(ctx, g.spec.Tenant, from, now, true, g.stateSelector(definitionPart), func(s promql.Series) {
+		for _, p := range s.Floats[max(len(s.Floats)-1, 0):] {
+			if !value.IsStaleNaN(p.F) && !g.ruler.ruleSet().Has(identityOf(s.Metric.Get(ruleLabel)), uint64(p.F)) {
+				ended.note(s.Metric, timeOf(p.T))
 			}
-			for key, s := range left.series { // A later sample is a successor's, which may be due at the same times.
-				left.series[key] = series{s.labels, min(s.last, t.at.UnixMilli())}
-			}
-			return left.mark(ctx, now)
-		})
+		}
 	})
+	if err == nil {
+		_, err = g.ruler.record(ctx, g.spec.Tenant, ended.staleMarkers(time.Time{}))
+	}
+	return err
 }
 
 // addSeriesOf adds a mark to a set, with the series that are known to be its rule's.

@@ -2,9 +2,11 @@ package rules
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -17,10 +19,7 @@ func (r *Ruler) update(a *assignment, s *rulefile.Group, live map[string]member)
 		a.since = time.Now()
 		return
 	}
-	lags := func(to *rulefile.Group) bool {
-		theirs := live[r.owner(to.ID, live, true)].GetProgress()[to.ID].GetContents()
-		return theirs != 0 && theirs != to.Contents
-	}
+	lags := func(to *rulefile.Group) bool { return r.lags(to, live) }
 	stay := map[string]int{}
 	for _, text := range s.Rules {
 		stay[text.Identity]++
@@ -38,14 +37,39 @@ func (r *Ruler) update(a *assignment, s *rulefile.Group, live map[string]member)
 	}
 }
 
-// hasMoved reports whether a rule that has just left the group goes on in another. Their files may have been loaded a moment apart.
-func (g *group) hasMoved(r *rule) bool {
-	return len(g.ruler.ruleSet().MovedTo(r.text.Key(), r.text.Definition, g.spec.ID, latest(r.joinedAt, time.Now().Add(-handover)))) > 0
+// lags reports whether the node that runs a group has other rules in it than this one.
+func (r *Ruler) lags(s *rulefile.Group, live map[string]member) bool {
+	theirs := live[r.owner(s.ID, live, true)].GetProgress()[s.ID].GetContents()
+	return theirs != 0 && theirs != s.Contents
 }
 
-// hadMoved is hasMoved for a rule of which only the last mark is known.
-func (g *group) hadMoved(key string, m mark) bool {
-	return len(g.ruler.ruleSet().MovedTo(identityOf(key), 0, g.spec.ID, g.ruler.justBefore(m.at))) > 0
+// keepLeaving is update for a group that has just come to this node, and knows only by its marks which rules it has lost.
+func (g *group) keepLeaving(marks map[string]mark) {
+	left := maps.Clone(marks)
+	for _, r := range g.rules {
+		delete(left, r.key)
+	}
+	r, s := g.ruler, g.spec
+	r.mu.Lock()
+	if a, live := r.groups[s.ID], r.live(); a != nil && a.group == g && a.spec == s {
+		var leaving []*rulefile.Rule
+		for key, m := range left {
+			for _, c := range r.ruleSet().Candidates(identityOf(key), s.ID) {
+				if !m.at.IsZero() && r.lags(c.Group, live) && !slices.Contains(leaving, c.Rule) {
+					// They keep the order of their new group, since one may read another.
+					place, _ := slices.BinarySearchFunc(leaving, c.Rule, func(x, y *rulefile.Rule) int { return slices.Index(c.Group.Rules, x) - slices.Index(c.Group.Rules, y) })
+					leaving = slices.Insert(leaving, place, c.Rule)
+					break
+				}
+			}
+		}
+		s = s.Keeping(s, leaving)
+		a.spec = s
+	}
+	r.mu.Unlock()
+	if s != g.spec {
+		g.install(s)
+	}
 }
 
 // identityOf returns the hash of the identity in a rule's key.
@@ -55,19 +79,38 @@ func identityOf(key string) uint64 {
 	return hash
 }
 
-// justBefore returns a moment before an evaluation, on the node's monotonic clock.
-func (r *Ruler) justBefore(at time.Time) time.Time {
-	now, _ := r.cluster.Clocks()
-	return time.Now().Add(at.Sub(now) - deadAfter)
+// A departure is a rule that has left its group.
+type departure struct {
+	key        string
+	definition uint64    // 0 if that is not known
+	series     seriesSet // with its mark
+	last       reading
 }
 
-// dismiss ends the series and the mark of a rule that has left the group: with the next evaluation or, if it has moved, unless its successor writes them.
-func (g *group) dismiss(ctx context.Context, key string, series seriesSet, moved bool) {
-	if !moved {
-		g.orphans.add(series)
-		return
+// dismiss ends the series of such rules with the next evaluation. Those that a successor gives are retired instead.
+func (g *group) dismiss(ctx context.Context, departures []departure) {
+	set, passed := g.ruler.ruleSet(), make([]seriesSet, len(departures))
+	var trials sync.WaitGroup
+	for i, d := range departures {
+		if passed[i] = (seriesSet{}); set.Has(identityOf(d.key), d.definition) {
+			passed[i].add(d.series)
+			continue
+		}
+		trials.Go(func() {
+			for _, s := range g.ruler.successors(ctx, set.Candidates(identityOf(d.key), g.spec.ID), d.series) {
+				passed[i].add(s.series)
+				passed[i].add(d.series.state())
+			}
+		})
 	}
-	t := g.retirement(series, key)
-	t.since = earliest(t.since, g.ruler.justBefore(g.due.Add(-g.interval)))
-	g.ruler.running.Go(func() { t.run(ctx) })
+	trials.Wait()
+	for i, d := range departures {
+		if d.last.through().After(g.departed.through()) {
+			g.departed = d.last
+		}
+		d.series.remove(passed[i])
+		g.orphans.add(d.series)
+		t := g.retirement(passed[i], d.key)
+		g.ruler.running.Go(func() { t.run(ctx) })
+	}
 }

@@ -8,17 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAnEditedRuleIsNotCountedTwice(t *testing.T) {
-	const rules = `groups: [{name: one, interval: 10s, rules: [{record: x, expr: 'label_replace(vector(1), "of", "one", "", "")', labels: {%s}}]},
+const twoTeams = `groups: [{name: one, interval: 10s, rules: [{record: x, expr: 'label_replace(vector(1), "of", "one", "", "")', labels: {%s}}]},
 		{name: two, interval: 10s, rules: [{record: x, expr: vector(2)}]}, {name: total, rules: [{record: total, expr: sum(x)}]}]`
+
+func TestAnEditedRuleIsNotCountedTwice(t *testing.T) {
 	for _, takeover := range []bool{false, true} {
 		inWorld(t, func(w *world) {
-			w.save("rules", rules, "")
+			w.save("rules", twoTeams, "")
 			w.start("a", "b")
 			time.Sleep(time.Minute)
 			time.Sleep(11*time.Second - w.behind(`x{of="one"}`))
 			began := time.Now()
-			w.save("rules", rules, "team: new")
+			w.save("rules", twoTeams, "team: new")
 			time.Sleep(3 * time.Second)
 			for _, node := range []string{"a", "b"} {
 				for _, g := range w.status(node).Groups {
@@ -35,7 +36,11 @@ func TestAnEditedRuleIsNotCountedTwice(t *testing.T) {
 	}
 }
 
-func TestAMovedRuleRunsThroughoutARollout(t *testing.T) {
+func TestAMovedRuleRunsThroughoutARollout(t *testing.T) { testRollout(t, false) }
+
+func TestAMovedRuleRunsThroughoutARollingRestart(t *testing.T) { testRollout(t, true) }
+
+func testRollout(t *testing.T, restarts bool) {
 	inWorld(t, func(w *world) {
 		save := func(node, home string) {
 			var groups string
@@ -59,6 +64,10 @@ func TestAMovedRuleRunsThroughoutARollout(t *testing.T) {
 		began := time.Now()
 		for _, node := range []string{"a", "b"} {
 			save(node, to)
+			if restarts {
+				w.kill(node)
+				w.start(node)
+			}
 			time.Sleep(time.Minute)
 		}
 		w.requireWhole("x", began, 1)
@@ -115,4 +124,62 @@ func TestARemovedGroupBringsNoDeletedSeriesBack(t *testing.T) {
 		require.True(t, w.isStale("z"))
 		w.set(func() { require.Nil(t, w.series[x]) })
 	})
+}
+
+func TestARuleThatIsEditedByARestartIsNotCountedTwice(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", twoTeams, "")
+		w.start("a")
+		time.Sleep(time.Minute)
+		began := time.Now()
+		w.kill("a")
+		w.save("rules", twoTeams, "team: new")
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.requireOnly("total", began, 3)
+	})
+}
+
+func TestARuleThatIsCopiedAndThenRemovedKeepsItsSeries(t *testing.T) {
+	const rules = `groups: [{name: old, rules: [{record: beat, expr: vector(1)}, %s]}, {name: new, interval: 1m, rules: [{record: x, expr: (vector(1))}]}]`
+	inWorld(t, func(w *world) {
+		w.save("rules", rules, "{record: x, expr: vector(1)}")
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		w.save("rules", rules, "")
+		time.Sleep(3 * time.Minute)
+		w.requireOnly("x", time.Time{}, 1)
+	})
+}
+
+func TestAGroupThatIsRemovedByARestartDoesNotPageOnItsReturn(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: broken == 1}]}]`
+	inWorld(t, func(w *world) {
+		w.storm("", 1, 125*time.Second, 200*time.Second)
+		for _, text := range []string{rules, "groups: []", rules} {
+			w.killAll()
+			w.save("rules", "%s", text)
+			w.start("a")
+			time.Sleep(2 * time.Minute)
+		}
+		w.requireFiring()
+	})
+}
+
+func TestAnEditOfOffsetAndLabelsReadsNoTimeTwice(t *testing.T) {
+	const rules = `groups: [{name: g, query_offset: %s, labels: {%s}, rules: [{alert: A, expr: broken == 1}]}]`
+	for _, restarts := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.save("rules", rules, "2s", "")
+			w.storm("", 1, 20*time.Second, 30*time.Second)
+			w.start("a")
+			time.Sleep(time.Minute)
+			if w.save("rules", rules, "50s", "team: new"); restarts {
+				w.kill("a")
+				w.start("a")
+			}
+			time.Sleep(2 * time.Minute)
+			w.set(func() { require.Equal(t, 1, w.fired["A0"]) })
+		})
+	}
 }

@@ -33,11 +33,18 @@ func (r *Ruler) offsetOf(s *rulefile.Group) time.Duration {
 	return defaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow) + r.stagger(s.ID)
 }
 
+// A reading is an evaluation, with the query offset that it had.
+type reading struct {
+	at     time.Time
+	offset time.Duration
+}
+
+func (r reading) through() time.Time { return r.at.Add(-r.offset) }
+
 // wouldReadAgain reports whether the evaluation that is due has a sample time that the group has already passed under a smaller offset.
 func (g *group) wouldReadAgain() bool {
-	return slices.ContainsFunc(g.rules, func(r *rule) bool {
-		return r.offset < g.offset && !g.due.Add(-g.offset).After(r.at.Add(-r.offset))
-	})
+	passed := func(last reading) bool { return last.offset < g.offset && !g.due.Add(-g.offset).After(last.through()) }
+	return passed(g.departed) || slices.ContainsFunc(g.rules, func(r *rule) bool { return passed(reading{r.at, r.offset}) })
 }
 
 // followOffset prepares a rule's alerts for an evaluation with some offset. If that has grown, the difference

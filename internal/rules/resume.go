@@ -41,6 +41,7 @@ func (g *group) resume(ctx context.Context) error {
 		g.due = g.firstDue()
 	}
 	if !g.placed() {
+		g.keepLeaving(marks)
 		g.placedAt = time.Now()
 		g.endLeftRules(ctx)
 	}
@@ -52,13 +53,15 @@ func (g *group) resume(ctx context.Context) error {
 		delete(marks, r.key)
 	}
 	delete(marks, wholeGroup)
+	var departures []departure
 	for key, m := range marks { // These rules have left the group while this node did not have it.
 		if !m.at.IsZero() && m.writer != g.writer {
 			if left := (seriesSet{}); g.addSeriesOf(ctx, left, key, m) == nil {
-				g.dismiss(ctx, key, left, g.hadMoved(key, m))
+				departures = append(departures, departure{key: key, series: left, last: reading{m.at, m.offset}})
 			}
 		}
 	}
+	g.dismiss(ctx, departures)
 	// After resumeBy the group does without them, or each evaluation that it owes would wait for a read that fails.
 	patient := g.resumeBy.IsZero() || time.Now().Before(g.resumeBy)
 	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); err != nil && patient && failure.KindOf(err) != failure.Execution { // That would fail again.
@@ -225,7 +228,9 @@ func (g *group) setState(ctx context.Context, r *rule, s state, whole bool) {
 	for hash, a := range s.alerts {
 		old := known[hash]
 		if old != nil && old.State == a.State && old.FiredAt.Equal(a.FiredAt) {
-			a.LastSentAt = old.LastSentAt
+			a.LastSentAt, a.hearsay = old.LastSentAt, old.hearsay
+		} else {
+			a.hearsay = !a.active() && (old == nil || old.State != prom.StateFiring)
 		}
 		if !a.Annotations.IsEmpty() {
 			continue
@@ -301,7 +306,7 @@ func (g *group) takeBack(ctx context.Context) {
 	for _, r := range g.rules {
 		var ended []*prom.Alert
 		for _, a := range r.alerts() {
-			if !a.active() && !r.untold(a) && a.LastSentAt.IsZero() {
+			if !a.active() && !r.untold(a) && r.isFiringOrNews(a) {
 				ended = append(ended, new(a.Alert))
 			}
 		}

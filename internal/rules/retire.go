@@ -12,22 +12,22 @@ import (
 // A retirement ends the series of a group that is gone, or of rules that have left it for another.
 //
 // A group that was renamed writes the same series under its new name, at other times. So, as in Prometheus, the series are
-// left alone for two intervals, and also until each group that has gained one of the rules has been evaluated. Those that nothing has
+// left alone for two intervals, and also until each successor has been evaluated. Those that nothing has
 // written by then are marked as stale. The rules' marks end last, so another node can finish the job; see leftovers.go.
 type retirement struct {
 	ruler    *Ruler
 	tenant   string
-	rules    []string  // their keys
-	since    time.Time // they were still in their group then, on the node's monotonic clock
+	rules    []string // their keys
 	series   seriesSet
-	at       time.Time // the sample time at which they end
+	at       time.Time     // the sample time at which they were found to be gone
+	late     time.Duration // how long before that they end
 	patience time.Duration
 }
 
 func (g *group) retirement(series seriesSet, rules ...string) retirement {
 	now, _ := g.ruler.cluster.Clocks()
 	return retirement{
-		ruler: g.ruler, tenant: g.spec.Tenant, rules: rules, since: time.Now().Add(-handover), series: series, at: now.Add(-g.offset),
+		ruler: g.ruler, tenant: g.spec.Tenant, rules: rules, series: series, at: now.Add(-g.offset),
 		patience: 2*g.interval + g.offset + deadAfter, // Another node may load the files a little later.
 	}
 }
@@ -40,7 +40,7 @@ func (g *group) retireAll(ctx context.Context) {
 		keys = append(keys, r.key)
 		all.add(r.series)
 		all.add(r.lastMark())
-		if r.alerting != nil && !r.at.IsZero() && !g.ruler.ruleSet().HasEdition(r.text.Edition) {
+		if r.alerting != nil && !r.at.IsZero() && !g.ruler.ruleSet().Has(r.text.Key(), r.text.Definition) {
 			definitions.note(g.stateSeries(r.key, definitionPart), r.at)
 		}
 	}
@@ -71,47 +71,46 @@ func (r *rule) lastMark() seriesSet {
 }
 
 func (t retirement) run(ctx context.Context) {
-	if len(t.series) > 0 {
-		t.whenDue(ctx, t.mark)
+	if len(t.series) == 0 || !t.wait(ctx, t.patience, nil) {
+		return
+	}
+	var late []rulefile.Placed
+	for _, key := range t.rules {
+		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0), func(c rulefile.Placed) bool { return t.isPassedBy(c.Group) })...)
+	}
+	for _, s := range t.ruler.successors(ctx, late, t.series) {
+		t.wait(ctx, outageTolerance, s.Group)
+	}
+	for ctx.Err() == nil && outOfReach(t.mark(ctx)) {
+		t.wait(ctx, helloPeriod, nil)
 	}
 }
 
-// whenDue waits until the series may end, and then repeats some work until the cluster is in reach.
-func (t retirement) whenDue(ctx context.Context, work func(_ context.Context, now time.Time) error) {
+// wait lets some time pass, unless a successor, which may be nil, gets past the series' end. It reports whether ctx has lasted.
+func (t retirement) wait(ctx context.Context, d time.Duration, successor *rulefile.Group) bool {
 	// Its series count toward the node's memory, but not toward the part for groups, where a successor keeps the same.
 	account, size := t.ruler.config.Pool.Lasting().Scope(), t.series.bytes()
 	defer account.Close()
-	// Time counts only while rules run, since the successor waits for the same things.
-	for waited := time.Duration(0); sleep.For(ctx, helloPeriod); {
+	for d > 0 && (successor == nil || !t.isPassedBy(successor)) && sleep.For(ctx, helloPeriod) {
 		_ = account.Reserve(size - account.Held()) // If requests hold the memory, the next round asks again.
+		// Time counts only while rules run, since a successor waits for the same things.
 		now, _ := t.ruler.cluster.Clocks()
-		if horizon, _ := t.ruler.horizon(0); horizon.Before(now) {
-			continue
-		}
-		waited += helloPeriod
-		if waited >= t.patience && (waited > outageTolerance || !t.awaitsSuccessor()) && !outOfReach(work(ctx, now)) {
-			return
+		if horizon, _ := t.ruler.horizon(0); !horizon.Before(now) {
+			d -= helloPeriod
 		}
 	}
+	return ctx.Err() == nil
 }
 
-// awaitsSuccessor reports whether some group that has gained one of the rules has yet to record for a time after their end.
-func (t retirement) awaitsSuccessor() bool {
+// isPassedBy reports whether a group has recorded for a time after the series' end.
+func (t retirement) isPassedBy(s *rulefile.Group) bool {
 	r := t.ruler
-	return slices.ContainsFunc(t.rules, func(key string) bool {
-		return slices.ContainsFunc(r.ruleSet().MovedTo(identityOf(key), 0, 0, t.since), func(s *rulefile.Group) bool {
-			return !r.standingOf(s.ID).due.Add(-r.intervalOf(s) - r.offsetOf(s)).After(t.at)
-		})
-	})
+	return r.standingOf(s.ID).due.Add(-r.intervalOf(s) - r.offsetOf(s)).After(t.at)
 }
 
-func (t retirement) mark(ctx context.Context, now time.Time) error {
-	public, state := seriesSet{}, seriesSet{}
-	for key, s := range t.series {
-		if s.isState() {
-			state[key] = s
-		}
-	}
+func (t retirement) mark(ctx context.Context) error {
+	now, _ := t.ruler.cluster.Clocks()
+	public := seriesSet{}
 	err := t.ruler.lastSamples(ctx, t.tenant, t.series, 0, now, func(key string, last int64) {
 		if last <= t.series[key].last {
 			public[key] = t.series[key]
@@ -120,10 +119,10 @@ func (t retirement) mark(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err // Unmarked series end with the lookback.
 	}
-	at := latest(t.at, timeOf(t.ruler.cluster.View().Seal).Add(handover))
+	at := latest(t.at.Add(-t.late), timeOf(t.ruler.cluster.View().Seal).Add(handover))
 	if _, err := t.ruler.record(ctx, t.tenant, public.staleMarkers(at)); outOfReach(err) {
 		return err
 	}
-	_, err = t.ruler.record(ctx, t.tenant, state.staleMarkers(at))
+	_, err = t.ruler.record(ctx, t.tenant, t.series.state().staleMarkers(at))
 	return err
 }

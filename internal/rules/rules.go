@@ -38,6 +38,7 @@
 //	deputy.go    the copy of firing alerts that the next owner holds
 //	copies.go    such copies, in memory and on disk
 //	moves.go     rules that leave a group, for another or for good
+//	successors.go which other rules go on with their series
 //	retire.go    the end of series whose rule is gone
 //	leftovers.go the same, if the node that had the rule is gone too
 //	deleted.go   what rules must not write again after a deletion

@@ -108,17 +108,19 @@ func (g *group) show() {
 type report struct {
 	Groups   []GroupStatus
 	Warnings []string
+	Resumed  []uint64 // the ids of the groups that were asked for, and have all their alerts
 }
 
 // Status returns the groups of the whole cluster, by file and name, and warns of what is missing.
 func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (groups []GroupStatus, warnings []string, err error) {
+	r.mu.Lock()
+	live := r.live()
+	r.mu.Unlock()
 	own, err := r.report(f, account)
 	if err != nil {
 		return nil, nil, err
 	}
-	r.mu.Lock()
-	nodes := slices.AppendSeq([]string{r.config.Name}, maps.Keys(r.live()))
-	r.mu.Unlock()
+	nodes := slices.AppendSeq([]string{r.config.Name}, maps.Keys(live))
 	reports, failures := make([]report, len(nodes)), make([]error, len(nodes))
 	reports[0] = own
 	var calls sync.WaitGroup
@@ -135,11 +137,43 @@ func (r *Ruler) Status(ctx context.Context, f Filter, account *budget.Account) (
 		}
 		groups, warnings = append(groups, reports[i].Groups...), append(warnings, reports[i].Warnings...)
 	}
+	if n := r.unaccounted(f, reports, live); n > 0 {
+		warnings = append(warnings, fmt.Sprintf("the alerts of %d groups may be missing, since no query node in reach has read their state yet", n))
+	}
 	// While a group moves, two nodes have it. The later evaluation counts.
 	slices.SortFunc(groups, func(a, b GroupStatus) int {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.File, b.File), cmp.Compare(a.Name, b.Name), b.LastEvaluation.Compare(a.LastEvaluation))
 	})
 	return slices.CompactFunc(groups, func(a, b GroupStatus) bool { return a.Tenant == b.Tenant && a.File == b.File && a.Name == b.Name }), warnings, nil
+}
+
+// unaccounted counts the groups with alerting rules that a filter asks for, and that no node is known to have resumed.
+func (r *Ruler) unaccounted(f Filter, reports []report, live map[string]member) (count int) {
+	resumed := map[uint64]bool{}
+	for _, one := range reports {
+		for _, id := range one.Resumed {
+			resumed[id] = true
+		}
+	}
+	for _, m := range live { // The reports of release 0.2.0 do not say.
+		for id, p := range m.Progress {
+			resumed[id] = resumed[id] || p.Resumed
+		}
+	}
+	for id, s := range r.ruleSet().Groups {
+		if !resumed[id] && !resumed[s.FormerID] && f.asksFor(s) && slices.ContainsFunc(s.Rules, func(r *rulefile.Rule) bool { return r.Alert != "" }) {
+			count++
+		}
+	}
+	return count
+}
+
+func among(wanted []string, name string) bool {
+	return len(wanted) == 0 || slices.Contains(wanted, name)
+}
+
+func (f Filter) asksFor(s *rulefile.Group) bool {
+	return f.isFor(s.Tenant) && among(f.Files, s.File) && among(f.Groups, s.Name)
 }
 
 func (r *Ruler) askForReport(ctx context.Context, node string, f Filter, account *budget.Account) (reply report, err error) {
@@ -189,11 +223,13 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 		own.Warnings = append(own.Warnings, err.Error())
 	}
 
-	among := func(wanted []string, name string) bool { return len(wanted) == 0 || slices.Contains(wanted, name) }
 	for _, a := range groups {
 		s := a.group.shown.Load()
-		if !f.isFor(s.spec.Tenant) || !among(f.Files, s.spec.File) || !among(f.Groups, s.spec.Name) {
+		if !f.asksFor(s.spec) {
 			continue
+		}
+		if s.progress.Resumed {
+			own.Resumed = append(own.Resumed, s.spec.ID)
 		}
 		status := GroupStatus{
 			Name: s.spec.Name, File: s.spec.File, Tenant: s.spec.Tenant, Interval: s.interval.Seconds(), Limit: s.spec.Limit,

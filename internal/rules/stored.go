@@ -58,7 +58,9 @@ func (r *Ruler) updateStored(ctx context.Context) (state *rulestore.State, err e
 		state, err = r.stored.state.Load().Update(func(request *rulestore.Request) (*rulestore.Reply, error) {
 			return r.config.Ingest.CallRuleStore(ctx, request)
 		})
-		r.stored.state.Store(state)
+		if err == nil {
+			r.stored.state.Store(cmp.Or(state, new(rulestore.State)))
+		}
 		return err
 	})
 	return state, err

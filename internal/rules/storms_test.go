@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/query"
@@ -138,6 +139,58 @@ func TestANodeThatIsCutOffRepeatsNoEnd(t *testing.T) {
 		for range 200 {
 			time.Sleep(time.Second)
 			require.True(t, w.firing("A0"))
+		}
+	})
+}
+
+// The node takes the group without a quorum, and finds an end in a replica that is behind.
+func TestANodeSendsNoEndThatItKnowsOnlyFromOneReplica(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: broken == 1}]}]`)
+		w.storm("", 1, 0, 20*time.Second)
+		w.storm("", 1, time.Minute, 6*time.Minute)
+		w.start("a")
+		time.Sleep(59 * time.Second)
+		w.set(func() { w.lagsAt = time.Now().UnixMilli() })
+		time.Sleep(7 * time.Second)
+		w.kill("a")
+		w.setQuorum(false)
+		w.start("b")
+		time.Sleep(time.Minute)
+		w.set(func() { require.True(t, w.validUntil["A0"].After(time.Now())) })
+	})
+}
+
+func TestInfoReadsWhatTheRuleBeforeItHasRecorded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{record: target_info, expr: up, labels: {zone: z}}, {record: x, expr: info(up)}]}]`)
+		w.put(time.Now(), 1, "up", "job", "j", "instance", "i")
+		w.before = func(string, promql.Vector) error { time.Sleep(queryTime); return nil }
+		w.start("a")
+		time.Sleep(time.Minute)
+		require.Equal(t, w.points(`x{zone="z"}`, time.Time{}), w.points("x", time.Time{}))
+	})
+}
+
+func TestAlertsAreNeverMissingWithoutAWarning(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: vector(1)}]}]`)
+		w.start("a", "b")
+		time.Sleep(time.Minute)
+		owner, other := "a", "b"
+		if len(w.status(owner).Groups) == 0 {
+			owner, other = other, owner
+		}
+		w.kill(owner)
+		r := w.ruler(other)
+		account := r.config.Pool.Open()
+		defer account.Close()
+		for i := range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			groups, warnings, err := r.Status(w.Context(), Filter{OnlyActive: true}, account)
+			require.NoError(t, err)
+			require.NotZero(t, len(groups)+len(warnings))
+			require.True(t, i < 999 || len(warnings) == 0)
 		}
 	})
 }

@@ -45,6 +45,8 @@ const (
 	queryTime = 20 * time.Millisecond
 )
 
+var worldParser = parser.NewParser(parser.Options{EnableExperimentalFunctions: true})
+
 var errNoQuorum = failure.New(failure.Unavailable, "shard 0 has no quorum")
 
 // A world is the stores, the senders and an Alertmanager, on a fake clock, around real rulers.
@@ -139,7 +141,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 	bubble.Test(t, func(t *testing.T) {
 		w := &world{
 			T: t, dir: dir, memory: 1 << 30, lateWindow: 2 * time.Hour,
-			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute}),
+			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: worldParser}),
 			rulers: map[string]*Ruler{}, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{},
 			pausedTill: map[string]time.Time{}, cut: map[string]*feed.View{},
 			recordedAt: map[string]time.Time{}, writable: time.Now().UnixMilli(),
@@ -332,7 +334,7 @@ func (w *world) start(names ...string) {
 		}
 		r := start(Config{
 			Options: Options{Files: []string{filepath.Join(dir, "*")}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
-			Name:    name, Parser: parser.NewParser(parser.Options{}), Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
+			Name:    name, Parser: worldParser, Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
 			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(dir),
 		}, fakeNode{w, name})
 		w.set(func() { w.rulers[name] = r })

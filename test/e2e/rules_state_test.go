@@ -49,6 +49,7 @@ func TestAlertsOutlastSwitchingTenantsOn(t *testing.T) {
 	postGroup(c.Client, "alerts", fmt.Sprintf(namesakes, "Loaded")).OK()
 	postGroup(c.Client, "beat", "{name: g, interval: 1s, rules: [{record: beat, expr: vector(1)}]}").OK()
 	awaitValue(t, c.Client, "count(ALERTS_FOR_STATE)", 4)
+	awaitBeat(t, c.Client)
 	began := c.Strong().Query("sum(ALERTS_FOR_STATE)", time.Now()).OK().Vector()[0].Value
 	c.Stop()
 

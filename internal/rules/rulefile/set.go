@@ -57,9 +57,21 @@ type Edition struct {
 }
 
 func newRule(g *Group, text rulefmt.Rule, expr parser.Expr) *Rule {
-	r := &Rule{Rule: text, Parsed: expr, Selectors: parser.ExtractSelectors(expr), AllLabels: prom.FromMaps(g.text.Labels, text.Labels), tenant: g.Tenant}
+	r := &Rule{Rule: text, Parsed: expr, Selectors: selectorsOf(expr), AllLabels: prom.FromMaps(g.text.Labels, text.Labels), tenant: g.Tenant}
 	r.Edition = r.editionFor(g.Tenant)
 	return r
+}
+
+// selectorsOf returns those that an expression has, and the one that info() implies.
+func selectorsOf(expr parser.Expr) [][]*labels.Matcher {
+	selectors := parser.ExtractSelectors(expr)
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == "info" {
+			selectors = append(selectors, SelectorOf(labels.FromStrings(model.MetricNameLabel, "target_info")))
+		}
+		return nil
+	})
+	return selectors
 }
 
 func (r *Rule) editionFor(tenant string) Edition {

@@ -1,0 +1,86 @@
+package rules
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+)
+
+// A rule of another group may have the identity of one that is gone. Neither its text nor its age says whether it
+// is that rule's *successor*, or a namesake with series of its own. So it is run once, to see which series it gives.
+
+// trialTime bounds that. A rule that takes longer, or fails, may give any series.
+const trialTime = 2 * deadAfter
+
+// A successor is a group that goes on with some series.
+type successor struct {
+	*rulefile.Group
+	series seriesSet
+}
+
+// successors returns the groups of those candidates that give any of some series.
+func (r *Ruler) successors(ctx context.Context, candidates []rulefile.Placed, set seriesSet) (found []successor) {
+	ctx, cancel := context.WithTimeout(ctx, trialTime)
+	defer cancel()
+	given := make([]seriesSet, len(candidates))
+	var trials sync.WaitGroup
+	for i, c := range candidates {
+		trials.Go(func() {
+			g := r.remnant(c.Group)
+			if g.safely(func() (err error) { given[i], err = g.try(ctx, r.compileRule(c.Rule), set); return err }) != nil {
+				given[i] = set
+			}
+		})
+	}
+	trials.Wait()
+	for i, c := range candidates {
+		if len(given[i]) > 0 {
+			found = append(found, successor{c.Group, given[i]})
+		}
+	}
+	return found
+}
+
+// try returns those of some series that a rule gives now. Its alerts may be in any state.
+func (g *group) try(ctx context.Context, r *rule, set seriesSet) (seriesSet, error) {
+	now, _ := g.ruler.cluster.Clocks()
+	if horizon, why := g.ruler.horizon(g.offset); horizon.Before(now) {
+		return nil, why
+	}
+	e := &evaluation{group: g, at: now}
+	vector, account, err := e.query(ctx, r.Query().String(), now.Add(-g.offset), 0)
+	if err != nil {
+		return nil, err
+	}
+	defer account.Close()
+	given := seriesSet{}
+	note := func(result promql.Vector) {
+		for _, s := range result {
+			if key := string(s.Metric.Bytes(nil)); set.has(key) {
+				given[key] = set[key]
+			}
+		}
+	}
+	if r.alerting == nil {
+		result, err := r.Eval(ctx, g.offset, now, func(context.Context, string, time.Time) (promql.Vector, error) { return vector, nil }, nil, 0)
+		note(result)
+		return given, err
+	}
+	x := e.expander(r)
+	defer x.Close()
+	for _, sample := range vector {
+		own, err := x.labelsOf(ctx, sample, now)
+		if err != nil {
+			return nil, err
+		}
+		for _, state := range []prom.AlertState{prom.StatePending, prom.StateFiring} {
+			note(alerts{0: {Alert: prom.Alert{State: state, Labels: own}}}.samples(r.Labels(), now))
+		}
+	}
+	return given, nil
+}
