@@ -158,6 +158,24 @@ func (l *costLedger) note(now time.Time, c *call, query string, cpuSeconds float
 	}
 }
 
+// forgetQueries drops the text of some tenants' queries, which may have labels that they have deleted.
+func (l *costLedger) forgetQueries(of tenant.Scope) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	isOwn := func(key costKey, _ Cost) bool {
+		return slices.ContainsFunc(strings.Split(key.tenant, "|"), of.Includes)
+	}
+	for _, p := range l.periods {
+		maps.DeleteFunc(p.Queries, isOwn)
+		for key, c := range p.Panels {
+			if isOwn(key, c) {
+				c.Query = ""
+				p.Panels[key] = c
+			}
+		}
+	}
+}
+
 // nameIn returns the start of a header's value, which may be percent-encoded.
 func nameIn(h http.Header, header string) string {
 	name := h.Get(header)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +13,14 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // deletionRoutes adds the part of Prometheus's admin API that deletes.
 func (s *server) deletionRoutes() {
 	const path, flag = "/api/v1/admin/tsdb/", "--web.enable-admin-api"
+	deletion.ServeLeftovers(s.Server, s.leftovers)
 	s.handle(OneTenant, administering, path+"delete_series", only(s.EnableAdminAPI, flag, s.serve(s.deleteSeries)), http.MethodPost, http.MethodPut)
 	s.handle(OneTenant, administering, path+"clean_tombstones", only(s.EnableAdminAPI, flag, takingOnly(withoutBody(s.serve(s.awaitPurge)), "timeout")), http.MethodPost, http.MethodPut)
 }
@@ -30,12 +33,14 @@ func (s *server) deleteSeries(c *call) error {
 	lookup := c.encodeLookup(l)
 	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
 	defer cancel()
+	metrics, _ := s.metricsOf(ctx, c, l.Matchers) // or else only the selectors name them
 	series, err := s.Ingest.DeleteSeries(ctx, lookup)
 	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
 		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
 	}
 	if series > 0 || err == nil {
 		_, _, _ = s.allExemplars(c, methodDropExemplars, lookup) // or else see withoutDeleted
+		err = cmp.Or(err, s.eraseMetadata(ctx, c, l.Matchers, metrics))
 	}
 	c.body.status = http.StatusNoContent
 	return err
@@ -102,16 +107,4 @@ func (s *server) blameSelector(selectors []string, err error) error {
 		}
 	}
 	return err
-}
-
-// awaitPurge stands for clean_tombstones. The stores purge unasked, so it only waits for them.
-func (s *server) awaitPurge(c *call) error {
-	timeout := min(s.Timeout, c.timeout())
-	if c.err != nil {
-		return c.err
-	}
-	ctx, cancel := context.WithTimeout(c.Context(), timeout)
-	defer cancel()
-	c.body.status = http.StatusNoContent
-	return s.Ingest.AwaitPurge(ctx)
 }

@@ -10,10 +10,12 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
@@ -22,6 +24,9 @@ const methodExemplars, methodDropExemplars = "exemplars", "exemplars.drop"
 
 // exemplarReplyBytes bounds one node's answer to about 4,000 exemplars, which are more than a graph can show.
 const exemplarReplyBytes = 512 << 10
+
+// seriesAtOnce is how many series one look-up names in full.
+const seriesAtOnce = 256
 
 func (s *server) offerExemplars() {
 	for _, method := range []string{methodExemplars, methodDropExemplars} {
@@ -48,6 +53,7 @@ func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte)
 	}
 	q := exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}
 	if method == methodDropExemplars {
+		s.costs.forgetQueries(q.Tenants) // since this is how a node hears whose series were deleted
 		return exemplars.Found{}, s.dropExemplars(ctx, q, account)
 	}
 	return s.Exemplars.Find(q, exemplarReplyBytes, account)
@@ -56,18 +62,48 @@ func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte)
 // dropExemplars forgets those of the selected series that the stores no longer have. An exemplar's time does not show that.
 func (s *server) dropExemplars(ctx context.Context, q exemplars.Query, account *budget.Account) error {
 	q.MinT, q.MaxT = minTime, maxTime
-	return s.Exemplars.Drop(q, func() (map[labels.Labels]bool, error) {
+	return s.Exemplars.Drop(q, func(series []labels.Labels) (map[labels.Labels]bool, error) {
 		read, err := s.Query.Begin(ctx, q.MinT, q.MaxT, query.Options{Tenants: q.Tenants, Strong: true, NoStore: true}, account)
 		if err != nil {
 			return nil, err
 		}
-		found, err := root.LookUp(ctx, plan.SendSeries, plan.Lookup{Matchers: q.Selectors, MinT: q.MinT, MaxT: q.MaxT}, s.Query.Sources(read), account)
-		stored := map[labels.Labels]bool{}
-		for _, row := range found.Rows {
-			stored[row.Labels] = true
-		}
-		return stored, err
+		return s.stillStored(ctx, read, plan.Lookup{Matchers: q.Selectors, MinT: q.MinT, MaxT: q.MaxT}, series, account)
 	}, account)
+}
+
+// stillStored finds which of some series a look-up returns. If that is over a budget, it asks for just those series.
+func (s *server) stillStored(ctx context.Context, read *dispatch.Read, l plan.Lookup, series []labels.Labels, account *budget.Account) (map[labels.Labels]bool, error) {
+	stored, from := map[labels.Labels]bool{}, s.Query.Sources(read)
+	for _, ls := range series {
+		stored[ls] = false
+	}
+	look := func() error {
+		scope := account.Scope()
+		defer scope.Close()
+		found, err := root.LookUp(ctx, plan.SendSeries, l, from, scope)
+		for _, row := range found.Rows {
+			if _, asked := stored[row.Labels]; asked {
+				stored[row.Labels.Copy()] = true
+			}
+		}
+		return err
+	}
+	if err := look(); failure.KindOf(err) != failure.Execution {
+		return stored, err
+	}
+	from.Cache = nil // which would keep the labels of those that were deleted
+	for some := range slices.Chunk(series, seriesAtOnce) {
+		l.Matchers = make([][]*labels.Matcher, len(some))
+		for i, ls := range some {
+			ls.Range(func(label labels.Label) {
+				l.Matchers[i] = append(l.Matchers[i], labels.MustNewMatcher(labels.MatchEqual, label.Name, label.Value))
+			})
+		}
+		if err := look(); err != nil {
+			return nil, err
+		}
+	}
+	return stored, nil
 }
 
 // allExemplars has every query node find or drop the exemplars of a look-up.
@@ -139,18 +175,17 @@ func (s *server) withoutDeleted(ctx context.Context, all []exemplars.Series, l p
 	suspect := func(series exemplars.Series) bool {
 		return deletedAt != 0 && series.Exemplars[0].T <= deletedAt+2*write.MaxAhead.Milliseconds()
 	}
-	if !slices.ContainsFunc(all, suspect) {
+	var suspects []labels.Labels
+	for _, series := range all {
+		if suspect(series) {
+			suspects = append(suspects, series.Labels)
+		}
+	}
+	if len(suspects) == 0 {
 		return all, read.Stats(), nil
 	}
-	stored, err := root.LookUp(ctx, plan.SendSeries, l, s.Query.Sources(read), account)
-	deleted := map[labels.Labels]bool{}
-	for _, series := range all {
-		deleted[series.Labels] = suspect(series)
-	}
-	for _, row := range stored.Rows {
-		delete(deleted, row.Labels)
-	}
-	return slices.DeleteFunc(all, func(series exemplars.Series) bool { return deleted[series.Labels] }), read.Stats(), err
+	stored, err := s.stillStored(ctx, read, l, suspects, account)
+	return slices.DeleteFunc(all, func(series exemplars.Series) bool { return suspect(series) && !stored[series.Labels] }), read.Stats(), err
 }
 
 func (e *encoder) exemplars(series exemplars.Series) {

@@ -2,9 +2,18 @@ package api
 
 import (
 	"cmp"
+	"context"
+	"slices"
 	"strconv"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/root"
 )
 
 func (s *server) metadata(c *call) error {
@@ -30,4 +39,48 @@ func (s *server) metadata(c *call) error {
 		families[name] = append(families[name], e)
 	}
 	return c.replyWith(families)
+}
+
+// metricsOf returns the names of the stored series that match any of some selectors, or of all.
+func (s *server) metricsOf(ctx context.Context, c *call, selectors [][]*labels.Matcher) (names []string, _ error) {
+	defer c.account.ForgetWork()
+	read, err := s.Query.Begin(ctx, minTime, maxTime, query.Options{Tenants: c.tenants, Strong: true, NoStore: true}, c.account)
+	if err != nil {
+		return nil, err
+	}
+	l := plan.Lookup{Name: model.MetricNameLabel, Matchers: selectors, MinT: minTime, MaxT: maxTime}
+	found, err := root.LookUp(ctx, plan.SendLabelValues, l, s.Query.Sources(read), c.account)
+	for _, row := range found.Rows {
+		names = append(names, root.Text(row))
+	}
+	return names, err
+}
+
+// eraseMetadata forgets the families of which a deletion has left no series. metrics are those that its selectors had matched.
+func (s *server) eraseMetadata(ctx context.Context, c *call, selectors [][]*labels.Matcher, metrics []string) error {
+	for _, m := range slices.Concat(selectors...) {
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual { // An earlier try may have deleted its series.
+			metrics = append(metrics, m.Value)
+		}
+	}
+	s.Metadata.Sync(ctx)
+	entries, err := s.Metadata.Entries(c.tenants, c.account)
+	gone := map[string]bool{}
+	mark := func(metrics []string, as bool) {
+		for _, metric := range metrics {
+			for _, family := range metadata.Families(metric) {
+				gone[family] = as
+			}
+		}
+	}
+	if mark(metrics, true); slices.ContainsFunc(entries, func(e metadata.Entry) bool { return gone[e.Name] }) {
+		if metrics, err = s.metricsOf(ctx, c, nil); err == nil {
+			mark(metrics, false)
+			s.Metadata.Erase(c.tenants.Stored(), gone)
+		}
+	}
+	if err != nil {
+		return failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", err)
+	}
+	return nil
 }

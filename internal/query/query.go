@@ -416,6 +416,9 @@ func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Lo
 	n.cache.Persist(ctx, dir, n.config.Topology.Cluster+" "+build, n.View, log)
 }
 
+// CacheIsPurged is cache.Cache.IsPurged.
+func (n *Node) CacheIsPurged(deletedAt int64) bool { return n.cache.IsPurged(deletedAt) }
+
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a
 // look-up of series or labels, or a remote read.
 func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*dispatch.Read, error) {

@@ -80,6 +80,8 @@ type standing struct {
 	panels map[panelKey]*panel
 	room   int64 // bytes
 	busyAt time.Time
+
+	deletedAt int64 // as in the last view
 }
 
 func newStanding(bytes int64, registerer prometheus.Registerer) *standing {
@@ -138,12 +140,15 @@ func (s *standing) add(key panelKey, entry plan.Key) *panel {
 }
 
 // list forgets the panels that no longer stand, and returns those that may be renewed now, the most asked for first.
-func (s *standing) list() (panels []*panel) {
+// None outlasts a deletion, since its text may have a deleted label, which a renewal would put back on disk.
+func (s *standing) list(deletedAt int64) (panels []*panel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := monotonic.Now()
+	deleted := deletedAt != s.deletedAt
+	s.deletedAt = deletedAt
 	for key, p := range s.panels {
-		if p.renewals <= 0 || now.Sub(p.asked) > standsFor || now.Sub(s.busyAt) > busyFor {
+		if deleted || p.renewals <= 0 || now.Sub(p.asked) > standsFor || now.Sub(s.busyAt) > busyFor {
 			delete(s.panels, key)
 			s.room += p.size
 		} else if !p.renewing && now.Sub(p.renewed) >= panelGap {
@@ -158,7 +163,7 @@ func (s *standing) list() (panels []*panel) {
 func (n *Node) renewPanels(ctx context.Context) {
 	places := make(chan struct{}, renewalsAtOnce)
 	for sleep.For(ctx, sweepEvery) {
-		for _, p := range n.standing.list() {
+		for _, p := range n.standing.list(n.View().DeletedAt) {
 			g, due := n.isDue(p)
 			if !due {
 				continue

@@ -86,6 +86,17 @@ func TestNobodyWaitsForAStandingPanel(t *testing.T) {
 	})
 }
 
+func TestNoPanelStandsThroughADeletion(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		f := startLateFleet(t)
+		f.ask(f.nodes[0], 0)
+		f.ask(f.nodes[0], 0)
+		require.NotEmpty(t, f.nodes[0].standing.list(0))
+		require.Empty(t, f.nodes[0].standing.list(1))
+	})
+}
+
 func TestRenewalsArePaidForByRequests(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
@@ -97,7 +108,7 @@ func TestRenewalsArePaidForByRequests(t *testing.T) {
 		f.ask(f.nodes[0], 0)
 		f.pass(150)
 		require.EqualValues(t, renewalsPerAsk, f.renewals())
-		require.Empty(t, f.nodes[0].standing.list())
+		require.Empty(t, f.nodes[0].standing.list(0))
 	})
 }
 

@@ -1,6 +1,11 @@
 package replica
 
-import "slices"
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+)
 
 // An Eraser is a Machine whose entries can delete data. The entries that had brought that data are then
 // dropped from the node's disk as soon as that is safe, and not only once the log is long.
@@ -61,4 +66,25 @@ func (g *Group) HasUnpurgedCopies() bool {
 // EndUnpurgedOffers ends those of them that their readers seem to have abandoned.
 func (g *Group) EndUnpurgedOffers() {
 	g.core.offers.EndUnpurged(g.shard, g.machine.(Eraser).ErasedAt())
+}
+
+// Leftovers names something that the store still has of a shard that has left it, or returns "". It ends abandoned offers of such shards.
+func (n *Node) Leftovers(ctx context.Context) (string, error) {
+	var left string // read only after done, since the core may answer a caller that has left
+	err := n.post(ctx, func(done func(error)) {
+		c := n.core
+		for shard, l := range c.tombstones {
+			c.offers.EndUnpurged(shard, math.MaxUint64)
+			if l.lingers() || slices.ContainsFunc(c.archive.files, func(f archiveFile) bool { return f.shard == shard }) {
+				left = fmt.Sprintf("the log of shard %d, which has left it", shard)
+			} else if c.offers.Unpurged(shard, math.MaxUint64) {
+				left = fmt.Sprintf("a snapshot of shard %d, which has left it", shard)
+			}
+		}
+		done(nil)
+	})
+	if err != nil {
+		return "", err
+	}
+	return left, nil
 }

@@ -22,7 +22,8 @@ func (n *Node) serveDeletions() {
 	}
 	n.config.Server.Handle(deletion.MethodPurged, n.handlePurged)
 	n.config.Server.Handle(deletion.MethodRecent, n.handleRecent)
-	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged, deletion.MethodRecent)
+	deletion.ServeLeftovers(n.config.Server, func(ctx context.Context, _ int64) (string, error) { return n.raft.Leftovers(ctx) })
+	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged, deletion.MethodRecent, deletion.MethodLeftovers)
 }
 
 func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {

@@ -20,6 +20,8 @@ const (
 	MethodDelete = "deletion.delete" // likewise
 	MethodPurged = "deletion.purged"
 	MethodRecent = "deletion.recent"
+
+	MethodLeftovers = "deletion.leftovers" // Query nodes serve this too.
 )
 
 // Purged returns once no file of a replica has anything of the series that have been deleted from it.
@@ -27,4 +29,25 @@ func Purged(ctx context.Context, holder *transport.Peer, shard int) (topology.Co
 	var e wire.Encoder
 	e.Int(shard)
 	return write.AskToConfirm(ctx, holder, MethodPurged, e.B)
+}
+
+// Leftovers asks any node what, outside the replicas that it holds, may still have series that were deleted up to a stamp. It returns "" for nothing.
+func Leftovers(ctx context.Context, node *transport.Peer, deletedAt int64) (string, error) {
+	var e wire.Encoder
+	e.Varint(deletedAt)
+	reply, err := node.Call(ctx, MethodLeftovers, e.B)
+	return string(reply), err
+}
+
+// ServeLeftovers has a server answer the calls of Leftovers.
+func ServeLeftovers(server *transport.Server, find func(ctx context.Context, deletedAt int64) (string, error)) {
+	server.Handle(MethodLeftovers, func(ctx context.Context, request []byte) ([]byte, error) {
+		d := wire.NewDecoder(request)
+		deletedAt := d.Varint()
+		if err := d.Finish(); err != nil {
+			return nil, err
+		}
+		left, err := find(ctx, deletedAt)
+		return []byte(left), err
+	})
 }

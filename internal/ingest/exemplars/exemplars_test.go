@@ -98,13 +98,13 @@ func TestDroppingBesideWritesAndReadsLeavesNothingBehind(t *testing.T) {
 	require.Empty(t, table.shelves)
 }
 
-func noneStored() (map[labels.Labels]bool, error) { return nil, nil }
+func noneStored([]labels.Labels) (map[labels.Labels]bool, error) { return nil, nil }
 
 func TestDropKeepsTheSeriesThatAreStillStored(t *testing.T) {
 	table, q, kept := NewTable(32<<10), allOf(t, "a"), labels.FromStrings("__name__", "m", "i", "1")
 	add(table, "a", "m", 0, 1)
 	add(table, "a", "m", 1, 1)
-	require.NoError(t, table.Drop(q, func() (map[labels.Labels]bool, error) { return map[labels.Labels]bool{kept: true}, nil }, nil))
+	require.NoError(t, table.Drop(q, func([]labels.Labels) (map[labels.Labels]bool, error) { return map[labels.Labels]bool{kept: true}, nil }, nil))
 	found, err := table.Find(q, 1<<10, nil)
 	require.NoError(t, err)
 	require.Len(t, found.Series, 1)

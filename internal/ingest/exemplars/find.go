@@ -158,12 +158,16 @@ func Merge(answers []Found) (merged Found) {
 }
 
 // Drop forgets the series that have an exemplar which q picks, but for those that stored returns, by the labels that the tenants see.
-func (t *Table) Drop(q Query, stored func() (map[labels.Labels]bool, error), account *budget.Account) error {
+func (t *Table) Drop(q Query, stored func([]labels.Labels) (map[labels.Labels]bool, error), account *budget.Account) error {
 	matches, err := t.match(q, account)
 	if err != nil || len(matches) == 0 {
 		return err
 	}
-	kept, err := stored()
+	shown := make([]labels.Labels, len(matches))
+	for i, m := range matches {
+		shown[i] = q.Tenants.Show(m.Labels)
+	}
+	kept, err := stored(shown)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,12 @@ type Table struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	syncing sync.Mutex
+	known   map[string]uint64 // the version that was last merged from each node
+	saved   uint64            // the version in the file
+
 	mu      sync.RWMutex
+	marks   map[uint64]mark
 	days    map[Entry]int64 // on which each was last reported, since the epoch
 	bytes   int64
 	byOwner map[string]int64 // bytes
@@ -87,6 +92,7 @@ type Table struct {
 type state struct {
 	Version uint64
 	Entries []datedEntry
+	Marks   map[uint64]mark `json:",omitempty"`
 }
 
 type datedEntry struct {
@@ -94,9 +100,13 @@ type datedEntry struct {
 	Day int64
 }
 
+func newTable(config Config) *Table {
+	return &Table{config: config, known: map[string]uint64{}, marks: map[uint64]mark{}, days: map[Entry]int64{}, byOwner: map[string]int64{}}
+}
+
 // Open loads the table, and keeps it in step with the other query nodes until Close.
 func Open(config Config) *Table {
-	t := &Table{config: config, days: map[Entry]int64{}, byOwner: map[string]int64{}}
+	t := newTable(config)
 	text, err := os.ReadFile(config.File)
 	if err == nil {
 		_, err = t.merge(text)
@@ -122,11 +132,11 @@ func (t *Table) today() int64 { return t.config.Now().Unix() / day }
 // Report notes that a sender has given an entry. It keeps no reference to the entry's strings.
 func (t *Table) Report(e Entry) {
 	if t != nil && e.Name != "" && e.size() <= int64(entryBytes+Longest+len(e.Owner)) {
-		t.add(e, t.today())
+		t.add(e, t.today(), true)
 	}
 }
 
-func (t *Table) add(e Entry, day int64) {
+func (t *Table) add(e Entry, day int64, fromSender bool) {
 	t.mu.RLock()
 	last, known := t.days[e]
 	t.mu.RUnlock()
@@ -138,8 +148,12 @@ func (t *Table) add(e Entry, day int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if last, known = t.days[e]; !known {
-		if !t.hasRoomFor(e) {
-			return // until expire has made room
+		erased := len(t.marks) > 0 && t.marks[e.hash()].erased()
+		if erased && !fromSender || !t.hasRoomFor(e) { // until expire has made room
+			return
+		}
+		if erased {
+			t.turn(e.hash())
 		}
 		t.charge(e.Owner, e.size())
 	}
@@ -150,8 +164,17 @@ func (t *Table) add(e Entry, day int64) {
 
 // hasRoomFor has a tenant leave the others a quarter as much room as it has itself. The caller holds mu, as for charge.
 func (t *Table) hasRoomFor(e Entry) bool {
-	room, own := t.config.Bytes-t.bytes-e.size(), t.byOwner[e.Owner]
+	room, own := t.room()-e.size(), t.byOwner[e.Owner]
 	return room >= 0 && (e.Owner == "" && own == t.bytes || own <= 4*room)
+}
+
+func (t *Table) room() int64 { return t.config.Bytes - t.size() }
+
+func (t *Table) size() int64 { return t.bytes + markBytes*int64(len(t.marks)) }
+
+func (t *Table) drop(e Entry) {
+	delete(t.days, e)
+	t.charge(e.Owner, -e.size())
 }
 
 func (t *Table) charge(owner string, bytes int64) {
@@ -166,13 +189,13 @@ func (t *Table) expire() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	oldest := t.today() - keptDays
-	if t.bytes > t.config.Bytes/8*7 {
+	maps.DeleteFunc(t.marks, func(_ uint64, m mark) bool { return m.Day < oldest })
+	if t.size() > t.config.Bytes/8*7 {
 		oldest = t.today() - 1
 	}
 	for e, day := range t.days {
 		if day < oldest {
-			delete(t.days, e)
-			t.charge(e.Owner, -e.size())
+			t.drop(e)
 		}
 	}
 }
@@ -208,10 +231,10 @@ func (t *Table) encodeUnless(version uint64, account *budget.Account) ([]byte, u
 	if t.version == version {
 		return nil, version, nil
 	}
-	if err := account.Reserve(copies * t.bytes); err != nil {
+	if err := account.Reserve(copies * t.size()); err != nil {
 		return nil, version, err
 	}
-	s := state{Version: t.version}
+	s := state{Version: t.version, Marks: t.marks}
 	for e, day := range t.days {
 		s.Entries = append(s.Entries, datedEntry{e, day})
 	}
@@ -224,9 +247,10 @@ func (t *Table) merge(text []byte) (version uint64, err error) {
 	if err := json.Unmarshal(text, &s); err != nil {
 		return 0, err
 	}
+	t.mergeMarks(s.Marks)
 	for _, e := range s.Entries {
 		if day := min(e.Day, t.today()); day > 0 { // A wrong clock must not keep it for ever.
-			t.add(e.Entry, day)
+			t.add(e.Entry, day, false)
 		}
 	}
 	return s.Version, nil
@@ -249,14 +273,8 @@ func (t *Table) serve(ctx context.Context, request []byte) ([]byte, error) {
 }
 
 func (t *Table) run(ctx context.Context) {
-	var saved uint64
-	known := map[string]uint64{} // the version that was last merged from each node
 	for tick, round := time.Tick(syncPeriod), 0; ctx.Err() == nil; round++ {
-		for _, node := range t.config.Topology().WithRole(topology.Query) {
-			if node.Name != t.config.Name {
-				known[node.Name] = t.pull(ctx, node.Name, known[node.Name])
-			}
-		}
+		t.Sync(ctx)
 		if round%1000 == 0 {
 			t.expire()
 		}
@@ -264,40 +282,58 @@ func (t *Table) run(ctx context.Context) {
 		case <-tick:
 		case <-ctx.Done():
 		}
-		saved = t.save(saved)
 	}
+	t.Sync(ctx)
 }
 
-// pull merges another node's table, unless it has the known version. It returns the version that is known afterwards.
-func (t *Table) pull(ctx context.Context, node string, known uint64) uint64 {
+// Sync merges the tables of the other query nodes that are in reach, and reports whether the file then has the result.
+func (t *Table) Sync(ctx context.Context) bool {
+	var pulls sync.WaitGroup
+	for _, node := range t.config.Topology().WithRole(topology.Query) {
+		if node.Name != t.config.Name && ctx.Err() == nil {
+			pulls.Go(func() { t.pull(ctx, node.Name) })
+		}
+	}
+	pulls.Wait()
+	return t.save()
+}
+
+// pull merges another node's table, if that has changed.
+func (t *Table) pull(ctx context.Context, node string) {
 	ctx, cancel := context.WithTimeout(ctx, syncPeriod)
 	defer cancel()
 	var request wire.Encoder
-	request.Uvarint(known)
+	t.syncing.Lock()
+	request.Uvarint(t.known[node])
+	t.syncing.Unlock()
 	text, err := t.config.Peers.Get(node).Call(ctx, method, request.B)
+	t.syncing.Lock() // so that only one is decoded at a time
+	defer t.syncing.Unlock()
 	account := t.config.Pool.Open()
 	defer account.Close()
 	decoded := int64(2*len(text) + entryBytes*bytes.Count(text, []byte(",")))
 	if err != nil || len(text) == 0 || account.Reserve(decoded) != nil {
-		return known
+		return
 	}
 	if version, err := t.merge(text); err == nil {
-		return version
+		t.known[node] = version
 	}
-	return known
 }
 
-// save writes the table, unless the file has its version already. It returns the version in the file.
-func (t *Table) save(saved uint64) uint64 {
+// save writes the table, unless the file has its version already.
+func (t *Table) save() (ok bool) {
+	t.syncing.Lock()
+	defer t.syncing.Unlock()
 	account := t.config.Pool.Open()
 	defer account.Close()
-	text, version, err := t.encodeUnless(saved, account)
+	text, version, err := t.encodeUnless(t.saved, account)
 	if err == nil && text != nil {
 		err = renameio.WriteFile(t.config.File, text, 0o644)
 	}
 	if err != nil {
 		t.config.Logger.Debug("cannot save the metadata yet", "err", err)
-		return saved
+		return false
 	}
-	return version
+	t.saved = version
+	return true
 }

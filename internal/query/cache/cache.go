@@ -111,6 +111,7 @@ type Cache struct {
 	crowd     atomic.Int64                    // see Crowd
 	warmth    atomic.Int64                    // see warm
 	loading   atomic.Pointer[context.Context] // ends once the entries on disk are loaded, or no longer worth a wait
+	purged    atomic.Int64                    // no file is from before the deletion with this stamp
 	asked     *lru.Cache[string, sighting]    // the latest look-ups
 
 	mu         sync.Mutex

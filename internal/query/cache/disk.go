@@ -186,7 +186,11 @@ func (f *folder) purge(deletedAt int64) {
 			f.forget(key)
 		}
 	}
+	f.purged.Store(deletedAt)
 }
+
+// IsPurged reports whether all files from before the deletion with some stamp are gone.
+func (c *Cache) IsPurged(deletedAt int64) bool { return c.purged.Load() >= deletedAt }
 
 // survey sorts out the entries that have changed since it last ran.
 func (f *folder) survey(generation uint64) (due, evicted []entryKey) {

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+)
+
+// Each node is asked every leftoversEvery, and has leftoversPatience to answer.
+const leftoversEvery, leftoversPatience = 200 * time.Millisecond, 5 * time.Second
+
+// awaitPurge stands for clean_tombstones. The nodes purge unasked, so it only waits for them.
+func (s *server) awaitPurge(c *call) error {
+	timeout := min(s.Timeout, c.timeout())
+	if c.err != nil {
+		return c.err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), timeout)
+	defer cancel()
+	c.body.status = http.StatusNoContent
+	if err := s.Ingest.AwaitPurge(ctx); err != nil {
+		return err
+	}
+	s.Query.CatchUp(ctx)
+	deletedAt := s.Query.View().DeletedAt
+	var nodes errgroup.Group
+	for _, node := range s.Topology().Nodes {
+		if deletedAt != 0 && (node.Name == s.Name || s.Peers.Version().Get() >= version.V3) {
+			nodes.Go(func() error { return s.awaitNode(ctx, node, deletedAt) })
+		}
+	}
+	if err := nodes.Wait(); err != nil {
+		return failure.New(failure.Unavailable, "the purge goes on in the background: %v", err)
+	}
+	return nil
+}
+
+// awaitNode returns once a node has no leftovers, or is known not to run. A retired store need not answer.
+func (s *server) awaitNode(ctx context.Context, node topology.Node, deletedAt int64) (problem error) {
+	for refused := false; ; {
+		left, err := s.leftoversOf(ctx, node.Name, deletedAt)
+		refusedBefore := refused // The first refusal may be of a connection from before the call.
+		refused = err != nil && s.Peers.Apart(node.Name).Refused()
+		switch {
+		case err == nil && left == "", err != nil && ctx.Err() == nil && (node.Retired || refused && refusedBefore):
+			return nil
+		case err == nil:
+			problem = errors.New(node.Name + " has yet to purge " + left)
+		case problem == nil || ctx.Err() == nil:
+			problem = fmt.Errorf("%s does not confirm it: %w", node.Name, err)
+		}
+		if !sleep.For(ctx, leftoversEvery) {
+			return problem
+		}
+	}
+}
+
+func (s *server) leftoversOf(ctx context.Context, node string, deletedAt int64) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, leftoversPatience)
+	defer cancel()
+	if node == s.Name {
+		return s.leftovers(ctx, deletedAt)
+	}
+	return deletion.Leftovers(ctx, s.Peers.Apart(node), deletedAt)
+}
+
+// leftovers is this node's answer to deletion.Leftovers.
+func (s *server) leftovers(ctx context.Context, deletedAt int64) (string, error) {
+	if s.Query.CatchUp(ctx); !s.Query.CacheIsPurged(deletedAt) {
+		return "its cache", nil
+	}
+	if !s.Metadata.Sync(ctx) {
+		return "its metadata", nil
+	}
+	return "", nil
+}

@@ -1,0 +1,19 @@
+# K52: running nodes kept deleted labels after the purge
+
+**Found by** the developers of 0.2.0, whose manual listed the places.
+
+**How it showed.** `clean_tombstones` answered 204 while the label could be in the log of a store that the shard had left, in a query node's cache, in `metadata.json` and in `/api/v1/status/costs`.
+
+**Cause.** The purge asked only the present replicas, and nothing erased metadata or the text of queries.
+
+**Fix.** `clean_tombstones` also asks every listed node what it has left (`deletion.Leftovers`). A store answers for the logs and snapshots of shards that have left it, and a query node for its cache and metadata.
+A deletion erases the metadata of the metrics of which it leaves no series. The tables pass on a count for each erased entry's hash, so a node that was away cannot bring it back, and a sender can.
+It also drops the text of the tenant's queries from the ledger of costs, and ends all standing panels, whose renewals would save their text again.
+
+**Failed attempts.** One refused connection first counted as proof that a node had stopped. It could be 100 ms old, and the test got 204 beside a node that had just started. It now takes two.
+Dropping all metadata without series would need no counts, but would take other tenants' entries.
+
+**Cost.** One or two look-ups of metric names for each deletion. `clean_tombstones` takes up to a second longer, and gets 503 while a query node is paused or cut off.
+A query node that was out of reach keeps the text of queries in its memory for the rest of the hour.
+
+**Tests.** `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.
