@@ -6,11 +6,11 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 )
@@ -34,8 +34,8 @@ const (
 type sentExemplars struct {
 	list  []sentExemplar
 	bytes int64
-	// leftOut has the series of which a sample was not stored, and whether that was only for being a standby's.
-	leftOut map[topology.Hash]bool
+	// leftOut has, by a hash of their keys, the series of which a sample was not stored, and whether that was only for being a standby's.
+	leftOut map[uint64]bool
 }
 
 type sentExemplar struct {
@@ -121,14 +121,14 @@ func (r *request) dropExemplars() {
 }
 
 // noteLeftOut is told of each sample that is not stored.
-func (s *sentExemplars) noteLeftOut(series topology.Hash, reason write.Reason) {
+func (s *sentExemplars) noteLeftOut(key []byte, reason write.Reason) {
 	if len(s.list) == 0 {
 		return
 	}
 	if s.leftOut == nil {
-		s.leftOut = map[topology.Hash]bool{}
+		s.leftOut = map[uint64]bool{}
 	}
-	s.leftOut[series] = reason == write.Standby
+	s.leftOut[xxhash.Sum64(key)] = reason == write.Standby
 }
 
 // keepExemplars keeps those of a finished request's series whose samples are all stored. It returns how many
@@ -136,7 +136,7 @@ func (s *sentExemplars) noteLeftOut(series topology.Hash, reason write.Reason) {
 func (r *Router) keepExemplars(samples *request) (written int) {
 	for _, e := range samples.exemplars.list {
 		series := &samples.series[e.series]
-		switch standby, leftOut := samples.exemplars.leftOut[series.hash]; {
+		switch standby, leftOut := samples.exemplars.leftOut[xxhash.Sum64(samples.at(series.key))]; {
 		case standby:
 			written++
 		case !leftOut && r.exemplars != nil && e.T <= time.Now().Add(write.MaxAhead).UnixMilli():

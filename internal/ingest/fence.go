@@ -18,6 +18,8 @@ import (
 // bring them back. So a batch claims to be no newer than its oldest request, and a shard that has deleted series since asks for
 // it again (write.Receipt.Again). The queue then finds the requests that the deletion has overtaken, and fails those that
 // could undo it. Nothing is dropped: they get 503, and what a sender sends again is a new write.
+//
+// The same goes for samples that a limit on series has refused meanwhile, and would now take.
 const (
 	// heldAfter is the age from which an overtaken request fails even if the shard has all its series, which may have been written anew.
 	heldAfter = time.Second
@@ -28,13 +30,17 @@ const (
 	pulseEvery, leastStall, stallDrain = 200 * time.Millisecond, 600 * time.Millisecond, time.Second
 )
 
-var errOvertaken = errors.New("series were deleted while these samples were on their way")
+var (
+	errOvertaken = errors.New("series were deleted, or a limit on series got room, while these samples were on their way")
+	errUnread    = errors.New("this node was too late in reading the request, so send it again")
+)
 
 // A sending is what is known of when a request was sent.
 type sending struct {
 	arrived time.Time       // on this machine, at the earliest, by package monotonic
 	sender  context.Context // ends when the sender leaves; may be nil
 	left    bool            // the sender had, before the request was read
+	unread  time.Duration   // how long it lay in its socket, at least
 }
 
 type socketKey struct{}
@@ -50,7 +56,7 @@ func (p *pulse) sendingOf(ctx context.Context) sending {
 	if socket, ok := ctx.Value(socketKey{}).(syscall.Conn); ok {
 		now := monotonic.Now()
 		age, closed := askSocket(socket)
-		s.arrived, s.left = earlier(s.arrived, now.Add(-age)), closed
+		s.arrived, s.left, s.unread = earlier(s.arrived, now.Add(-age)), closed, age
 	}
 	return s
 }
@@ -67,6 +73,11 @@ func (s sending) earliest() time.Time {
 		return s.arrived.Add(-longestTransit)
 	}
 	return s.arrived
+}
+
+// isAbandoned reports whether the request lay unread until its sender may have had another node's answer. No shard knows what a tenant's limits have refused.
+func (s sending) isAbandoned() bool {
+	return s.unread >= writeTimeout || s.left && s.unread >= lastChance
 }
 
 func (s sending) isHeldUp() bool { return monotonic.Since(s.earliest()) >= heldAfter }
@@ -127,31 +138,41 @@ func (l *shardQueue) after(parts []*part) int64 {
 	return after
 }
 
-// markOvertaken finds the parts of the batch that may have been sent before a deletion of one of their series, up to the stamp of a receipt that has just come.
+// markOvertaken finds the parts of the batch that may have been sent before a deletion of one of their series or a
+// refusal that has lapsed, up to the stamp of a receipt that has just come.
 func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	clock := clockReading{stamp, monotonic.Now()}
 	deleted, heard, err := l.router.histories.LastDeletion(ctx, l.shard, stamp)
-	if err != nil || deleted == 0 {
+	if err != nil {
 		return err
 	}
-	var older []*part
-	from := deleted
-	for _, p := range l.batch {
-		if sent := p.request.sent.earliest(); sent.Before(heard) && clock.at(sent) <= deleted {
-			older, from = append(older, p), min(from, clock.at(sent))
-		}
+	isOlder := func(p *part) bool {
+		sent := p.request.sent.earliest()
+		return deleted != 0 && sent.Before(heard) && clock.at(sent) <= deleted
 	}
-	if len(older) == 0 {
+	var doubted []*part
+	from := deleted + 1
+	for _, p := range l.batch {
+		if isOlder(p) {
+			from = min(from, clock.at(p.request.sent.earliest()))
+		} else if !p.request.sent.isHeldUp() {
+			continue
+		}
+		doubted = append(doubted, p)
+	}
+	if len(doubted) == 0 {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, rollCallTimeout)
 	defer cancel()
-	marks, err := deletion.Recent(asking, l.router.peers.Apart(l.leader), l.shard, from, deleted)
+	recent, err := deletion.Recent(asking, l.router.peers.Apart(l.leader), l.shard, from, deleted)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	for _, p := range older {
-		p.overtaken = err != nil || p.hasAny(marks)
+	for _, p := range doubted {
+		sent := p.request.sent
+		p.overtaken = p.overtaken || isOlder(p) && (err != nil || p.hasAny(recent.Deleted)) ||
+			recent.Eased != 0 && sent.isHeldUp() && clock.at(sent.earliest()) <= recent.Eased
 	}
 	return nil
 }

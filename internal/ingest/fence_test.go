@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -121,6 +122,39 @@ func TestADeletionFailsNoWriteOfOtherSeries(t *testing.T) {
 		c.router.ServeWrite(reply, httptest.NewRequest(http.MethodPost, "/", body))
 		requireStatus(t, http.StatusNoContent, reply)
 		c.requireStored(map[string][]float64{"b": {2}})
+	})
+}
+
+func TestAnOldWriteStoresNothingThatALimitHasRefusedSince(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startWatchedCluster(t), time.Now().UnixMilli()
+		w := c.watch("query-1")
+		limit := func(series int64) {
+			_, err := c.router.ChangeSettings(t.Context(), w, SettingsChange{Values: settings.Values{"max-series": series}})
+			require.NoError(t, err)
+		}
+		limit(1)
+		var series []prompb.TimeSeries
+		for _, instance := range "abcdefghij" {
+			series = append(series, point(string(instance), now, 1))
+		}
+		body, sender := io.Pipe()
+		reply, done := httptest.NewRecorder(), make(chan struct{})
+		go func() {
+			defer close(done)
+			c.router.ServeWrite(reply, httptest.NewRequest(http.MethodPost, "/", body))
+		}()
+		time.Sleep(heldAfter)
+		requireStatus(t, http.StatusBadRequest, c.write(series...))
+		limit(100)
+		for _, instance := range "klmnopqrst" {
+			requireStatus(t, http.StatusNoContent, c.write(point(string(instance), now, 1)))
+		}
+		_, _ = sender.Write(compress(&prompb.WriteRequest{Timeseries: series}))
+		sender.Close()
+		<-done
+		requireStatus(t, http.StatusServiceUnavailable, reply)
+		requireStatus(t, http.StatusNoContent, c.write(series...))
 	})
 }
 

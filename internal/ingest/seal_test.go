@@ -13,6 +13,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 type toldSeal struct {
@@ -49,5 +50,20 @@ func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
 		defer takeAll(t, c.pool)()
 		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", now+4, 1)))
 		require.Equal(t, 2, seal.turnedAway, "there is no memory to read the body")
+	})
+}
+
+type overItsRate struct{ noTenants }
+
+func (overItsRate) AdmitSamples(tenant.Scope, int) (time.Duration, error) {
+	return time.Second, errBehind
+}
+
+func TestKnownTheSealWaitsForATenantOverItsRate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, seal := startCluster(t), &toldSeal{}
+		c.router.seal, c.router.tenants = seal, overItsRate{}
+		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", time.Now().UnixMilli(), 1)))
+		known.Bug(t, "K28", func(t known.T) { require.Positive(t, seal.turnedAway) })
 	})
 }

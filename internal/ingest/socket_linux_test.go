@@ -27,6 +27,8 @@ func TestARequestIsAsOldAsItsSocketSays(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(ask().earliest()), leastStall/3)
 	require.Less(t, time.Since(ask().earliest()), longestTransit)
 
+	require.False(t, ask().isAbandoned())
 	require.NoError(t, sender.Close())
 	require.Eventually(t, func() bool { return time.Since(ask().earliest()) >= longestTransit }, time.Minute, time.Millisecond)
+	require.True(t, ask().isAbandoned())
 }

@@ -118,3 +118,18 @@ func TestALogFallsShortOfAMarkThatCoversAnyMore(t *testing.T) {
 		require.Equal(t, name == "nothing", b.process.group(0).log.reaches(marks.Logs[0]), name)
 	}
 }
+
+func TestKnownAMachineThatIsRestoredWithItsMemoryLosesNothing(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	w.manyHistories = true
+	disk, marks := a.disk.clone(), a.marks
+	c.kill()
+	w.run(time.Second)
+	a.kill()
+	b.kill()
+	a.disk, a.marks = disk, marks
+	a.start()
+	c.start()
+	a.expectServed("K25", w.books[0].writes)
+}

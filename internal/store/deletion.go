@@ -27,12 +27,12 @@ func (n *Node) serveDeletions() {
 }
 
 func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
-	return deletion.ServeRecent(request, func(id int, from, through int64) ([]deletion.Mark, error) {
+	return deletion.ServeRecent(request, func(id int, from, through int64) (deletion.Changes, error) {
 		r, err := n.serving(id)
 		if err != nil {
-			return nil, err
+			return deletion.Changes{}, err
 		}
-		return r.RecentlyDeleted(from, through)
+		return r.RecentChanges(from, through)
 	})
 }
 

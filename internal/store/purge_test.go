@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -85,21 +86,24 @@ func (c *scraped) filesWithSecret() (paths []string) {
 	return paths
 }
 
+// move takes all shards from the first store to the fourth, or back.
+func (c *scraped) move() {
+	next := *c.Layout
+	next.Version, next.Shards = next.Version+1, slices.Clone(next.Shards)
+	to := map[bool]int{true: 3}[len(c.Stores[3].Shards()) == 0]
+	for i := range next.Shards {
+		next.Shards[i] = []string{next.Stores()[to], next.Stores()[1], next.Stores()[2]}
+	}
+	next.Record(c.Layout)
+	c.SetTopology(c.t, &next)
+	time.Sleep(15 * time.Second)
+	require.Empty(c.t, c.Stores[3-to].Shards())
+}
+
 func TestAPurgeLeavesNoLabelAfterAnyTwoOperations(t *testing.T) {
 	operations := map[string]func(*scraped){
-		"split": func(c *scraped) { c.SplitTo(c.t, len(c.Layout.Shards)+3) },
-		"move": func(c *scraped) {
-			next := *c.Layout
-			next.Version, next.Shards = next.Version+1, slices.Clone(next.Shards)
-			to := map[bool]int{true: 3}[len(c.Stores[3].Shards()) == 0]
-			for i := range next.Shards {
-				next.Shards[i] = []string{next.Stores()[to], next.Stores()[1], next.Stores()[2]}
-			}
-			next.Record(c.Layout)
-			c.SetTopology(c.t, &next)
-			time.Sleep(15 * time.Second)
-			require.Empty(c.t, c.Stores[3-to].Shards())
-		},
+		"split":            func(c *scraped) { c.SplitTo(c.t, len(c.Layout.Shards)+3) },
+		"move":             (*scraped).move,
 		"abandoned backup": func(c *scraped) { c.Stores[1].AbandonBackup(c.t) },
 		"restart":          func(c *scraped) { c.Restart(c.t, 2, c.Stores[2].Folder) },
 	}
@@ -130,6 +134,26 @@ func TestAPurgeEndsAlthoughItsShardSplits(t *testing.T) {
 		c.deleteSecret()
 		c.SplitTo(t, 9)
 		c.awaitPurge()
+		require.Empty(t, c.filesWithSecret())
+	})
+}
+
+func TestAStoreAnswersForWhatItHasOfAShardThatHasLeft(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startScraped(t, 4)
+		c.plantSecret()
+		c.Stores[0].AbandonBackup(t)
+		c.move()
+		c.deleteSecret()
+		time.Sleep(time.Second)
+		c.awaitPurge()
+		require.NotEmpty(t, c.filesWithSecret())
+		peers := c.Peers("query-0")
+		defer peers.Close()
+		require.Eventually(t, func() bool {
+			left, err := deletion.Leftovers(t.Context(), peers.Get("store-0"), 0)
+			return err == nil && left == ""
+		}, time.Minute, 10*time.Millisecond)
 		require.Empty(t, c.filesWithSecret())
 	})
 }

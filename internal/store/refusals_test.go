@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // watchOnly starts the feed of a query node that reaches some stores, and no other query node.
@@ -61,5 +62,22 @@ func TestTheSealWaitsForASenderWhoseQueryNodeSharesNoStore(t *testing.T) {
 
 		time.Sleep(10 * time.Second)
 		require.Subset(t, moving(), []int{3, 4, 5}, "one refusal must not be renewed as it goes round")
+	})
+}
+
+func TestKnownTheSealWaitsForASenderWhoseQueryNodeIsCutOff(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.Start(t)
+		watchOnly(t, c, "query-0", 0, 1, 2)
+		apart := watchOnly(t, c, "query-1")
+		sealAfterRefusals := func() int64 {
+			for range 10 {
+				apart.TurnedAway()
+				time.Sleep(time.Second)
+			}
+			return c.Stores[0].Shard(0).Status().Seal
+		}
+		before, after := sealAfterRefusals(), sealAfterRefusals()
+		known.Bug(t, "K2", func(t known.T) { require.Equal(t, before, after) })
 	})
 }

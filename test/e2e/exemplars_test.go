@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const exemplarsWritten, noExemplars = "X-Prometheus-Remote-Write-Exemplars-Written", `{"status":"success","data":[]}`
@@ -124,4 +125,41 @@ func TestExemplarsOfEveryProtocolBelongToTheirSeries(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestExemplarsShareTheFateOfTheirOwnSeries(t *testing.T) {
+	t.Parallel()
+	c, now := small(t, "--web.enable-admin-api"), time.Now().Truncate(time.Second)
+	c.Write(harness.Sample(now, 1, "gauge", "job", "j")).OK()
+	sent := traced(harness.Sample(now, 1, "latency_bucket", "job", "j", "le", "1"), "old")
+	sent.Exemplars[0].Timestamp -= 5000
+	require.Equal(t, http.StatusBadRequest, c.Write(harness.Sample(now, 2, "gauge", "job", "j"), sent).Code)
+	require.Contains(t, exemplarsOf(c.Client, "latency_bucket"), "old")
+
+	deleteSeries(t, c.Client, "match[]", "latency_bucket", "start", harness.Seconds(now))
+	c.Write(harness.Sample(now, 2, "latency_bucket", "job", "j", "le", "1")).OK()
+	require.Equal(t, noExemplars, exemplarsOf(c.Strong(), "latency_bucket"))
+}
+
+func TestKnownDeletedExemplarsDoNotComeBackFromANodeThatWasAway(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now()
+	c.Via("query-1").Write(traced(harness.Sample(now, 1, "m"), "deleted")).OK()
+	c.Signal(syscall.SIGSTOP, "query-1")
+	deleteSeries(t, c.Client, "match[]", "m")
+	c.Backfill(harness.Sample(now, 2, "m")).OK()
+	c.Signal(syscall.SIGCONT, "query-1")
+	awaitValue(t, c.Via("query-1"), "m", 2)
+	found := exemplarsOf(c.Via("query-1"), "m")
+	known.Bug(t, "K39", func(t known.T) { require.NotContains(t, found, "deleted") })
+}
+
+func TestKnownExemplarsOutliveARestart(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	c.Write(traced(harness.Sample(time.Now(), 1, "m"), "kept")).OK()
+	kill(t, c, "query-0")
+	c.Restart("query-0")
+	found := exemplarsOf(c.Client, "m")
+	known.Bug(t, "K24", func(t known.T) { require.Contains(t, found, "kept") })
 }

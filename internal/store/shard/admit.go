@@ -135,7 +135,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 			return write.Accepted, err
 		}
 		if reason != write.Accepted {
-			a.limitedAt = a.stamp
+			a.limitedAt, a.refusedAt = a.stamp, a.stamp
 			return a.refuseUnlessStored(r, reason)
 		}
 	}

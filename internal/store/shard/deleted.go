@@ -53,18 +53,19 @@ func (r *recentDeletions) add(stamp int64, db *samples.DB, ids *index.Set) {
 	}
 }
 
-// RecentlyDeleted is deletion.Recent.
-func (r *Replica) RecentlyDeleted(from, through int64) (marks []deletion.Mark, _ error) {
+// RecentChanges is deletion.Recent.
+func (r *Replica) RecentChanges(from, through int64) (c deletion.Changes, _ error) {
 	recent := &r.machine.recentDeletions
 	recent.mu.Lock()
 	defer recent.mu.Unlock()
 	if recent.forgotten != 0 && from <= recent.forgotten || r.DeletedAt() < through {
-		return nil, failure.New(failure.Unavailable, "this replica of shard %d does not know which series those were", r.ID)
+		return c, failure.New(failure.Unavailable, "this replica of shard %d does not know which series those were", r.ID)
 	}
 	for _, d := range recent.list {
 		if d.stamp >= from {
-			marks = append(marks, d.marks...)
+			c.Deleted = append(c.Deleted, d.marks...)
 		}
 	}
-	return marks, nil
+	c.Eased = r.machine.eased.Load()
+	return c, nil
 }

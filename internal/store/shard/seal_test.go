@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const (
@@ -284,4 +285,14 @@ func TestSealWaitsForASendersNextTryAcrossAnUpgrade(t *testing.T) {
 		s.run(s.recovery()-67*second, true)
 		require.Zero(t, s.lag(), late)
 	}
+}
+
+func TestKnownTheSealWaitsForAWriteThatIsYetToBeRefused(t *testing.T) {
+	s := newTicking(t, time.Hour)
+	s.run(minute, true)
+	oldest := s.through + 5*second
+	s.run(8*second, true) // for which the write waits in a busy shard's queue
+	s.news.turnedAway = s.now
+	s.run(second, true)
+	known.Bug(t, "K29", func(t known.T) { require.Less(t, s.through, oldest) })
 }

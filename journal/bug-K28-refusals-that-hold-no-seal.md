@@ -1,0 +1,11 @@
+# K28: the seal passes a sender that is refused for its own fault
+
+**Found by** the developers of 0.2.0, by reasoning. It stays open.
+
+**How it shows.** A sender is over its tenant's rate, or has a wrong path, tenant or password, for longer than the late window. Its oldest samples then get 400.
+
+**Cause.** Such refusals do not hold the seal.
+
+**Why there is no fix.** A shard has one seal. If they held it, any client could stop it for everybody, which `e2e.TestATenantOverItsRateHoldsUpNobodysSeal` forbids. A seal for each tenant would cover the rate, and was not tried. It could not cover a sender whose tenant is unknown.
+
+**Test.** `ingest.TestKnownTheSealWaitsForATenantOverItsRate`.
