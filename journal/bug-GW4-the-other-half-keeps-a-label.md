@@ -8,6 +8,6 @@
 
 **Fix.** A split counts as a deletion of the other half's series, in both halves: it drops those labels, and has the log cut. A checkpoint whose last split lies beyond its last deletion was written by 0.2.0, and gets the same when it is loaded. Segments with dropped entries are cut at once.
 
-**Cost.** Each split, and each move off a store, costs one checkpoint of each of that store's shards. `clean_tombstones` does not wait for a store that the shard has left.
+**Cost.** Each split, and each move off a store, costs one checkpoint of each of that store's shards.
 
 **Tests.** `TestAPurgeLeavesNoLabelAfterAnyTwoOperations` and `TestASplitOfVersion2IsPurgedWhenItIsLoaded`.

@@ -16,4 +16,4 @@ Dropping all metadata without series would need no counts, but would take other 
 **Cost.** One or two look-ups of metric names for each deletion. `clean_tombstones` takes up to a second longer, and gets 503 while a query node is paused or cut off.
 A query node that was out of reach keeps the text of queries in its memory for the rest of the hour.
 
-**Tests.** `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.
+**Tests.** `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `store.TestAStoreAnswersForWhatItHasOfAShardThatHasLeft`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.

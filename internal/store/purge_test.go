@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
 const secret = "s3cret"
@@ -86,8 +88,8 @@ func (c *scraped) filesWithSecret() (paths []string) {
 	return paths
 }
 
-// move takes all shards from the first store to the fourth, or back.
-func (c *scraped) move() {
+// beginMove takes all shards from the first store to the fourth, or back.
+func (c *scraped) beginMove() (from *storetest.Store) {
 	next := *c.Layout
 	next.Version, next.Shards = next.Version+1, slices.Clone(next.Shards)
 	to := map[bool]int{true: 3}[len(c.Stores[3].Shards()) == 0]
@@ -96,14 +98,17 @@ func (c *scraped) move() {
 	}
 	next.Record(c.Layout)
 	c.SetTopology(c.t, &next)
-	time.Sleep(15 * time.Second)
-	require.Empty(c.t, c.Stores[3-to].Shards())
+	return c.Stores[3-to]
 }
 
 func TestAPurgeLeavesNoLabelAfterAnyTwoOperations(t *testing.T) {
 	operations := map[string]func(*scraped){
-		"split":            func(c *scraped) { c.SplitTo(c.t, len(c.Layout.Shards)+3) },
-		"move":             (*scraped).move,
+		"split": func(c *scraped) { c.SplitTo(c.t, len(c.Layout.Shards)+3) },
+		"move": func(c *scraped) {
+			from := c.beginMove()
+			time.Sleep(15 * time.Second)
+			require.Empty(c.t, from.Shards())
+		},
 		"abandoned backup": func(c *scraped) { c.Stores[1].AbandonBackup(c.t) },
 		"restart":          func(c *scraped) { c.Restart(c.t, 2, c.Stores[2].Folder) },
 	}
@@ -139,21 +144,24 @@ func TestAPurgeEndsAlthoughItsShardSplits(t *testing.T) {
 }
 
 func TestAStoreAnswersForWhatItHasOfAShardThatHasLeft(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startScraped(t, 4)
-		c.plantSecret()
-		c.Stores[0].AbandonBackup(t)
-		c.move()
-		c.deleteSecret()
-		time.Sleep(time.Second)
-		c.awaitPurge()
-		require.NotEmpty(t, c.filesWithSecret())
-		peers := c.Peers("query-0")
-		defer peers.Close()
-		require.Eventually(t, func() bool {
-			left, err := deletion.Leftovers(t.Context(), peers.Get("store-0"), 0)
-			return err == nil && left == ""
-		}, time.Minute, 10*time.Millisecond)
-		require.Empty(t, c.filesWithSecret())
-	})
+	for _, snapshot := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			c := startScraped(t, 4)
+			c.plantSecret()
+			if snapshot {
+				c.Stores[3].AbandonBackup(t)
+			}
+			from := c.beginMove()
+			require.Eventually(t, func() bool { return len(from.Shards()) == 0 }, time.Minute, time.Millisecond)
+			isThere := func(path string) bool { return strings.HasPrefix(path, from.Folder) }
+			require.True(t, slices.ContainsFunc(c.filesWithSecret(), isThere))
+			peers := c.Peers("query-0")
+			defer peers.Close()
+			require.Eventually(t, func() bool {
+				left, err := deletion.Leftovers(t.Context(), peers.Get("store-3"), 0)
+				return err == nil && left == ""
+			}, time.Minute, time.Millisecond)
+			require.False(t, slices.ContainsFunc(c.filesWithSecret(), isThere))
+		})
+	}
 }

@@ -17,5 +17,8 @@ func (m *Machine) whyPurgeFails() string {
 	if err := m.db.PurgeErr(); err != nil {
 		return fmt.Sprintf("its purge of deleted or split-off series keeps failing (%v): free some space or replace the disk", err)
 	}
+	if err := m.flushErr.Load(); err != nil && *err != nil && m.db.Purging() {
+		return "its purge of deleted or split-off series waits for a checkpoint"
+	}
 	return ""
 }

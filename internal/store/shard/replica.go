@@ -1,12 +1,12 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -47,7 +47,11 @@ func (r *Replica) Status() Status {
 	if err := r.machine.flushErr.Load(); err != nil && *err != nil && s.Problem == "" {
 		s.Problem = fmt.Sprintf("cannot write a checkpoint, so the store's log keeps growing (%v): free some space or replace the disk", *err)
 	}
-	s.Risk = cmp.Or(s.Risk, r.machine.whyPurgeFails())
+	if why := r.machine.whyPurgeFails(); why != "" && s.Problem != "" { // which is shown in place of a risk
+		s.Problem += "; " + why
+	} else if why != "" {
+		s.Risk = strings.TrimPrefix(s.Risk+"; "+why, "; ")
+	}
 	return s
 }
 
