@@ -6,7 +6,7 @@ TESTFLAGS ?=
 .PHONY: build dist demo test tiny lint lint-scripts web
 
 build:
-	go build -o bin/ ./cmd/...
+	go run ./deploy/build
 
 # Builds a release into dist/: binaries for Linux on amd64 and arm64, and an image. See docs/installing.md.
 dist:

@@ -49,7 +49,8 @@ type hello struct {
 	oldest, newest uint64
 	from           certs.Subject
 	to             string
-	prerelease     int // of newest
+	prerelease     int    // of newest
+	arithmetic     uint64 // 0 if it is not stated
 }
 
 func (h hello) encode() []byte {
@@ -60,6 +61,7 @@ func (h hello) encode() []byte {
 		e.String(text)
 	}
 	e.Int(h.prerelease)
+	e.Uint64(h.arithmetic)
 	return e.B
 }
 
@@ -69,6 +71,9 @@ func decodeHello(b []byte) (hello, error) {
 	h.from, h.to = certs.Subject{Cluster: d.String(), Role: topology.Role(d.String()), Node: d.String()}, d.String()
 	if len(d.B) > 0 { // version 1 ends here
 		h.prerelease = d.Int()
+	}
+	if len(d.B) > 0 { // and version 2 here
+		h.arithmetic = d.Uint64()
 	}
 	return h, d.Err()
 }
@@ -82,7 +87,7 @@ func (id Identity) introduce(conn net.Conn, to topology.Node) (net.Conn, error) 
 	}
 	self := certs.Subject{Cluster: id.Cluster, Role: id.Role, Node: id.Node}
 	oldest, newest := id.versions()
-	if err := writeGreeting(conn, hello{oldest, newest, self, to.Name, version.Prerelease}.encode()); err != nil {
+	if err := writeGreeting(conn, hello{oldest, newest, self, to.Name, version.Prerelease, arithmetic}.encode()); err != nil {
 		return nil, err
 	}
 	answer, err := readGreeting(conn)
@@ -144,6 +149,8 @@ func (id Identity) admit(h hello, certified certs.Subject) (spoken uint64, err e
 		return 0, fmt.Errorf("that address belongs to %s: check the topology file", id.Node)
 	case h.from != certified:
 		return 0, fmt.Errorf("%s has shown the certificate of %s", h.from, certified)
+	case h.arithmetic != 0 && h.arithmetic != arithmetic:
+		return 0, fmt.Errorf("%s and %s round some results differently, so their answers would differ: give both a binary from `make dist`", h.from.Node, id.Node)
 	}
 	return spoken, nil
 }

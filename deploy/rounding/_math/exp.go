@@ -1,4 +1,4 @@
-// This file takes the place of arm64's assembly in Go's package math when a release is built. See roundAsAMD64.
+// This file takes the place of the assembly in Go's package math. See package rounding.
 
 package math
 
@@ -7,7 +7,7 @@ const haveArchExp, haveArchExp2 = true, true
 // archExp2 is the portable code, which is what amd64 runs.
 func archExp2(x float64) float64 { return exp2(x) }
 
-// archExp goes by Shibata's method, and rounds at the same points as amd64 does with it.
+// archExp goes by Shibata's method, and rounds at the same points as amd64 does with FMA.
 // With x = k·ln 2 + 16·r, it sums the series of e^r − 1, doubles the argument four times, and scales by 2^k.
 func archExp(x float64) float64 {
 	const (
