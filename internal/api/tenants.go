@@ -88,6 +88,12 @@ func (s *server) tenantsOf(r *http.Request) (tenant.Scope, error) {
 	if errors.Is(err, tenancy.ErrNoTenant) {
 		return scope, nil
 	}
+	if failure.KindOf(err) == failure.Unavailable { // The settings are unknown, so some shard has not been heard.
+		if _, err := s.Query.CouldCover(r.Context()); err != nil {
+			return scope, err
+		}
+		return s.Tenants.ScopeOf(r.Header)
+	}
 	return scope, err
 }
 

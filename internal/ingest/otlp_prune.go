@@ -147,10 +147,16 @@ func (p *pruner) admitPoint(point dataPoint) (flaw string) {
 
 // admit returns why attributes could not be the labels of a series, or counts them.
 func (p *pruner) admit(attributes pcommon.Map) (flaw string) {
+	namer := otlptranslator.LabelNamer{
+		UTF8Allowed: p.settings.AllowUTF8, PreserveMultipleUnderscores: p.settings.LabelNamePreserveMultipleUnderscores,
+		UnderscoreLabelSanitization: p.settings.LabelNameUnderscoreSanitization,
+	}
 	plain, other := 0, 0
 	for key, value := range attributes.All() {
-		if key == "" || !p.settings.AllowUTF8 && !strings.ContainsFunc(key, isAlphanumeric) {
-			return "an attribute's name has no letter or digit"
+		if !strings.ContainsFunc(key, isAlphanumeric) { // The namer takes any other.
+			if _, err := namer.Build(key); err != nil {
+				return "an attribute's name has no letter or digit"
+			}
 		}
 		if other += len(key); value.Type() == pcommon.ValueTypeStr {
 			plain += len(value.Str())

@@ -118,6 +118,16 @@ func TestABadOTLPPointIsRefusedByItself(t *testing.T) {
 	})
 }
 
+func TestAnAttributeThatPrometheusRenamesIsTaken(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		for _, name := range []string{"区", ".", "_"} {
+			gauge := fmt.Sprintf(`{"name": "up", "gauge": {"dataPoints": [%s]}}`, otlpPoint(time.Now(), name, name))
+			requireStatus(t, http.StatusOK, post(c.router.ServeOTLP, "application/json", otlpJSON(gauge)))
+		}
+	})
+}
+
 func receiverWith(options OTLPOptions) *otlpReceiver {
 	return newOTLPReceiver(options, newSenderWatch(slog.New(slog.DiscardHandler), nil))
 }

@@ -27,8 +27,20 @@ func TestArm64GivesTheSameBytesAsAmd64(t *testing.T) {
 		t.Skip("it emulates arm64 on amd64")
 	}
 	t.Parallel()
-	emulated := []string{harness.Need(t, emulator), binary(t, "arm64")}
-	c := harness.UpInstalled(t, binary(t, "amd64"), t.TempDir(), "--stores", "3", "--enable-feature", "promql-experimental-functions")
+	requireSameBytes(t, binary(t, "amd64"), harness.Need(t, emulator), binary(t, "arm64"))
+}
+
+func TestAReleaseWithoutFMAGivesTheSameBytes(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("only amd64 can lack FMA")
+	}
+	t.Parallel()
+	requireSameBytes(t, binary(t, "amd64"), "env", "GODEBUG=cpu.fma=off", binary(t, "amd64"))
+}
+
+// requireSameBytes compares the answers of a program with those of nodes that another command runs.
+func requireSameBytes(t *testing.T, program string, emulated ...string) {
+	c := harness.UpInstalled(t, program, t.TempDir(), "--stores", "3", "--enable-feature", "promql-experimental-functions")
 	for _, name := range []string{"store-2", "query-1"} {
 		c.Signal(syscall.SIGTERM, name)
 		c.Node(name).Argv = slices.Concat(emulated, c.Node(name).Argv[1:])

@@ -151,3 +151,19 @@ func TestUnfinishedHandshakesGiveWay(t *testing.T) {
 		require.LessOrEqual(t, open.Load(), int64(room))
 	})
 }
+
+func TestANodeThatRoundsDifferentlyIsRefused(t *testing.T) {
+	id := Identity{Cluster: "c", Node: "callee"}
+	oldest, newest := id.versions()
+	for digest, welcome := range map[uint64]bool{arithmetic: true, arithmetic + 1: false, 0: true} {
+		h := hello{oldest: oldest, newest: newest + 1, to: "callee", arithmetic: digest}
+		h.from.Cluster = "c"
+		h, err := decodeHello(h.encode())
+		require.NoError(t, err)
+		if _, err = id.admit(h, h.from); welcome {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "round some results differently")
+		}
+	}
+}

@@ -6,6 +6,7 @@ package exemplars
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
@@ -26,7 +27,7 @@ type Exemplar struct {
 }
 
 // These are what a table takes beside the text of labels, with the slack of its maps and lists.
-const exemplarBytes, seriesBytes, metricBytes, shelfBytes = 96, 160, 352, 1024
+const exemplarBytes, digestBytes, seriesBytes, metricBytes, shelfBytes = 96, 32, 160, 352, 1024
 
 // Size returns the memory that an exemplar takes in a list.
 func (e Exemplar) Size() int64 { return exemplarBytes + int64(e.Labels.ByteSize()) }
@@ -42,6 +43,16 @@ func (s *Series) size() int64 { return seriesBytes + int64(s.Labels.ByteSize())*
 
 func (s *Series) metric() string { return s.Labels.Get(model.MetricNameLabel) }
 
+var digestSeed = maphash.MakeSeed()
+
+// digest tells an exemplar of a table's series from all others.
+func (s *Series) digest(e Exemplar) uint64 {
+	return maphash.Comparable(digestSeed, struct {
+		of *Series
+		Exemplar
+	}{s, e})
+}
+
 // A Table is safe for concurrent use.
 type Table struct {
 	limit int64
@@ -55,32 +66,34 @@ type Table struct {
 type shelf struct {
 	owner    string
 	metrics  map[string]map[labels.Labels]*Series
-	arrivals []*Series // one for each exemplar, oldest first
+	arrivals []*Series           // one for each exemplar, oldest first
+	digests  map[uint64]struct{} // one for each exemplar
 	bytes    int64
 }
 
 // NewTable returns one that takes up to limit bytes.
 func NewTable(limit int64) *Table { return &Table{limit: limit, shelves: map[string]*shelf{}} }
 
-// Add keeps an exemplar of the series with some key, unless that has just been sent the same one.
+// Add keeps an exemplar of the series with some key, unless that has the same one.
 func (t *Table) Add(key []byte, e Exemplar) {
-	const compared = 8
 	series := samples.KeyLabels(key)
 	owner := series.Get(tenant.StoredLabel)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	own := t.shelves[owner]
 	if own == nil {
-		own = &shelf{owner: strings.Clone(owner), metrics: map[string]map[labels.Labels]*Series{}}
+		own = &shelf{owner: strings.Clone(owner), metrics: map[string]map[labels.Labels]*Series{}, digests: map[uint64]struct{}{}}
 		t.shelves[own.owner] = own
 		t.charge(own, shelfBytes)
 	}
 	s := t.seriesOn(own, series)
-	if slices.Contains(s.Exemplars[max(len(s.Exemplars)-compared, 0):], e) {
+	digest := s.digest(e)
+	if _, has := own.digests[digest]; has {
 		return
 	}
+	own.digests[digest] = struct{}{}
 	s.Exemplars, own.arrivals = append(s.Exemplars, e), append(own.arrivals, s)
-	t.charge(own, e.Size())
+	t.charge(own, e.Size()+digestBytes)
 	for t.bytes > t.limit {
 		t.evict()
 	}
@@ -123,7 +136,8 @@ func (t *Table) shorten(own *shelf, losses map[*Series]int) {
 	shrunk := map[string]bool{}
 	for s, n := range losses {
 		for _, e := range s.Exemplars[:n] {
-			t.charge(own, -e.Size())
+			delete(own.digests, s.digest(e))
+			t.charge(own, -e.Size()-digestBytes)
 		}
 		if s.Exemplars = slices.Clone(s.Exemplars[n:]); len(s.Exemplars) == 0 {
 			delete(own.metrics[s.metric()], s.Labels)
@@ -131,6 +145,7 @@ func (t *Table) shorten(own *shelf, losses map[*Series]int) {
 			t.charge(own, -s.size())
 		}
 	}
+	own.digests = maps.Collect(maps.All(own.digests))
 	if len(shrunk) > 0 {
 		metrics := map[string]map[labels.Labels]*Series{}
 		for metric, series := range own.metrics {

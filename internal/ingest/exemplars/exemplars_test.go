@@ -110,3 +110,29 @@ func TestDropKeepsTheSeriesThatAreStillStored(t *testing.T) {
 	require.Len(t, found.Series, 1)
 	require.Equal(t, kept, found.Series[0].Labels)
 }
+
+func TestResentExemplarsAreKeptOnce(t *testing.T) {
+	table := NewTable(256 << 10)
+	for i := range 100_000 {
+		add(table, "a", "m", 0, i%500)
+	}
+	found, err := table.Find(allOf(t, "a"), 100<<10, nil)
+	require.NoError(t, err)
+	require.False(t, found.Thinned)
+	require.Len(t, found.Series[0].Exemplars, 500)
+}
+
+func TestThinningLeavesSomeOfEveryBucket(t *testing.T) {
+	const buckets = 16
+	table := NewTable(4 << 20)
+	for i := range 10_000 {
+		add(table, "a", "m", 0, i)
+	}
+	found, err := table.Find(allOf(t, "a"), 20<<10, nil)
+	require.NoError(t, err)
+	seen := map[int64]bool{}
+	for _, e := range found.Series[0].Exemplars {
+		seen[e.T%buckets] = true
+	}
+	require.Len(t, seen, buckets)
+}

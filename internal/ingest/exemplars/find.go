@@ -2,6 +2,7 @@ package exemplars
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -112,6 +113,12 @@ func (t *Table) Find(q Query, most int64, account *budget.Account) (Found, error
 	}
 }
 
+// placeIn returns which of a run of n exemplars is picked. It moves from run to run, since a histogram's buckets come in turn.
+func placeIn(run, n int) int {
+	_, fraction := math.Modf(float64(run+1) * math.Phi)
+	return int(fraction * float64(n))
+}
+
 func everyNth(q Query, matches []match, n int, room int64) (all []Series, fits bool) {
 	count := 0
 	for _, m := range matches {
@@ -120,7 +127,7 @@ func everyNth(q Query, matches []match, n int, room int64) (all []Series, fits b
 			if !q.covers(e) {
 				continue
 			}
-			if count++; count%n == 0 && room >= 0 {
+			if count++; count%n == placeIn(count/n, n) && room >= 0 {
 				picked, room = append(picked, e), room-e.Size()
 			}
 		}
