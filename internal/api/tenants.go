@@ -60,7 +60,13 @@ func (s *server) forAudience(audience Audience, needs permission, h http.Handler
 	}
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Add("Vary", tenant.Header)
-		switch status, err := s.checkAudience(audience, r); {
+		status, err := s.checkAudience(audience, r)
+		if needs != writing && status == http.StatusServiceUnavailable { // The settings are unknown, so some shard has not been heard.
+			if _, err = s.Query.CouldCover(r.Context()); err == nil {
+				status, err = s.checkAudience(audience, r)
+			}
+		}
+		switch {
 		case err == nil:
 			if audience == OneTenant && r.Method != http.MethodGet {
 				s.recordTenants()
@@ -87,12 +93,6 @@ func (s *server) tenantsOf(r *http.Request) (tenant.Scope, error) {
 	scope, err := s.Tenants.ScopeOf(r.Header)
 	if errors.Is(err, tenancy.ErrNoTenant) {
 		return scope, nil
-	}
-	if failure.KindOf(err) == failure.Unavailable { // The settings are unknown, so some shard has not been heard.
-		if _, err := s.Query.CouldCover(r.Context()); err != nil {
-			return scope, err
-		}
-		return s.Tenants.ScopeOf(r.Header)
 	}
 	return scope, err
 }

@@ -391,3 +391,16 @@ func TestThePageAsksForATenant(t *testing.T) {
 	b.do(chromedp.SendKeys(chromedp.CSS("#tenant input"), "a\r"))
 	b.sees("#result", "4711")
 }
+
+func TestATenantsReadNamesTheLostShardsAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--tenants")
+	c.Signal(syscall.SIGKILL, "store-0", "store-1", "store-2", "query-0")
+	c.Start("query-0")
+	harness.Eventually(t, func() error {
+		if r := of(c.Via("query-0"), "a").Query("up", time.Now()); !strings.Contains(r.Body, "can vouch for shard") {
+			return fmt.Errorf("the answer is %d %s", r.Code, r.Body)
+		}
+		return nil
+	})
+}
