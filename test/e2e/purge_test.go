@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -21,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/faults"
 	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const leak = "leaked_hunter2"
@@ -177,7 +179,7 @@ func TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped(t *testing.T) {
 	awaitMetadata(t, l.Via("query-1"), "m", kept)
 	harness.Eventually(t, func() error {
 		if !strings.Contains(l.Get("/api/v1/metadata").Body, leak) {
-			return fmt.Errorf("the metadata has yet to spread")
+			return errors.New("the metadata has yet to spread")
 		}
 		return nil
 	})
@@ -201,4 +203,35 @@ func TestExemplarsOfABroadQueryOutlastADeletion(t *testing.T) {
 	deleteSeries(t, c.Client, "match[]", `{job="`+leak+`"}`)
 	require.Equal(t, http.StatusUnprocessableEntity, c.Get("/api/v1/series", "match[]", "m").Code)
 	require.Equal(t, before, exemplarsOf(c.Client, "m"))
+}
+
+func TestAPurgeTakesWhatRulesHaveMadeOfALabel(t *testing.T) {
+	t.Parallel()
+	l, alertmanager := &leaky{archived: archived{t: t}, planted: time.Now()}, newReceiver(t)
+	l.upIn(t.TempDir(), "--stores", "3", "--alertmanager-url", alertmanager.URL)
+	l.Write(harness.Sample(l.planted.Add(-time.Minute), 1, "m", "job", leak)).OK()
+	postGroup(l.Client, "n", `{name: g, interval: 1s, query_offset: 0s, rules: [{record: "r:m", expr: m}, {alert: Leak, expr: m}]}`).OK()
+	alertmanager.awaitFiring(t, "Leak", l.planted)
+	awaitValue(t, l.Client, "count(r:m) + count(ALERTS)", 2)
+	deleteSeries(t, l.Client, "match[]", "m")
+	awaitValue(t, l.Client, "absent(r:m) + absent(ALERTS)", 2)
+	harness.Eventually(t, func() error { // The evaluation that wrote those markers may still be running.
+		if strings.Contains(l.Get("/api/v1/alerts").Body+l.Via("query-1").Get("/api/v1/alerts").Body, leak) {
+			return errors.New("the alert still fires")
+		}
+		return nil
+	})
+	l.delete()
+	l.planted = time.Now()
+	l.requirePurged()
+}
+
+func TestKnownAPurgeTakesTheLabelsOfAnHATarget(t *testing.T) {
+	t.Parallel()
+	l := startLeaky(t)
+	l.Write(harness.Sample(l.planted, 1, "up", "cluster", "c", "__replica__", "a", "job", leak, "instance", "i")).OK()
+	l.delete()
+	l.Post(cleanPath).OK()
+	files := faults.FilesWith(l.Node("store-1").Data, leak)
+	known.Bug(t, "K52", func(t known.T) { require.Empty(t, files) })
 }
