@@ -33,7 +33,7 @@ var errStarting = errors.New("the node is starting")
 func (n *node) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
 	n.handleProbes(mux, error.Error)
-	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+	metrics := promhttp.HandlerForTransactional(newBoundedGatherer(n.registry), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 	api.Handle(mux, n.users.ForReaders(func(w http.ResponseWriter, r *http.Request) {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTimeout)) // Every connection here has deadlines.
 		metrics.ServeHTTP(w, r)
