@@ -108,7 +108,9 @@ func (s *State) Update(call func(*Request) (*Reply, error)) (*State, error) {
 			request.Known, known[g.Hash] = append(request.Known, g.Hash), g
 		}
 		request.WantsGroups = true
-		reply, err = call(request)
+		for reply, err = call(request); err == nil && request.learn(reply, known); {
+			reply, err = call(request)
+		}
 	}
 	if err != nil || reply.StateHash == s.GetHash() {
 		return s, err
