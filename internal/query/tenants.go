@@ -31,6 +31,9 @@ func (n *Node) CountSeries(ctx context.Context, o Options, from, to int64) (int6
 	return int64(result.Count.Series), nil
 }
 
+// Seal returns the least of the shards' seals, as far as this node has heard.
+func (n *Node) Seal() int64 { return n.View().Seal }
+
 // OtherQueryNodes names those of the topology.
 func (n *Node) OtherQueryNodes() (names []string) {
 	for _, other := range n.topology.Load().WithRole(topology.Query) {

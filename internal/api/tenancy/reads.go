@@ -16,7 +16,6 @@ type Read struct {
 	meters    []*meter
 	surging   *meter // one of those that is beyond its usual rate, if any
 	leaveGate func()
-	began     time.Time // zero if it was refused
 }
 
 // BeginRead counts a read against each of its tenants, or fails with failure.Shed. It may wait. The caller must end the read.
@@ -38,7 +37,6 @@ func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Rea
 		r.End(query.Stats{})
 		return nil, err
 	}
-	r.began = time.Now()
 	return r, nil
 }
 
@@ -75,9 +73,6 @@ func (r *Read) End(stats query.Stats) {
 		m.usage.Running--
 		m.usage.CPUSeconds += stats.CPUSeconds / float64(len(r.meters))
 		m.mu.Unlock()
-	}
-	if !isProbe && !r.began.IsZero() {
-		r.gate.rest(r.meters, time.Since(r.began))
 	}
 	if r.leaveGate != nil {
 		r.leaveGate()

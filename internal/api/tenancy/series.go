@@ -63,8 +63,7 @@ func (d *Directory) LimitsSeries(sender tenant.Scope) bool {
 // ActiveFrom returns the time from which a sample makes a series count against one that begins at some time. A late sender
 // thus meets its own late series. Samples behind the seal make no series, and must not make every old one count.
 func (d *Directory) ActiveFrom(begins int64) int64 {
-	s, now := d.cluster.Settings(), d.now()
-	return min(max(begins, now.Add(-s.LateWindow).UnixMilli()), now.UnixMilli()) - s.SeriesIdleAfter.Milliseconds()
+	return min(max(begins, d.cluster.Seal(), 0), d.now().UnixMilli()) - d.cluster.Settings().SeriesIdleAfter.Milliseconds()
 }
 
 // GrantSeries says which of some new series a tenant may begin, given the time of each one's first sample.

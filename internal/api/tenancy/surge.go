@@ -15,15 +15,16 @@ import (
 // one tenant's surge of reads is held back before that, as far as it slows the other tenants.
 //
 // A read is a surge's if its tenant is beyond twice its usual rate. Those share one window, by turns. The small fragments of
-// all other tenants are the probes: the window closes when one takes much longer than is usual, and otherwise opens. See journal 287.
+// all other tenants are the probes: the window closes when one is slow, and otherwise opens. See journal 287 and 441.
 const (
 	// A tenant's usual rate is its mean over usualMemory. Beyond twice that it may always have leastRate, and a dashboard at once.
 	usualMemory          = 10 * time.Minute
 	leastRate, dashboard = 2, 24
 
 	probeSamples = 200_000 // the most that a probe's fragment reads
-	// A probe is slow if it takes slowFactor times as long as nine in ten usually do, and slowSlack more.
-	slowFactor, slowSlack = 1.25, time.Millisecond
+	// A probe is slow if it takes slowFactor times as long as 99 in 100 usually do, and longer than harmless. A surge gives
+	// way to keep the others' panels quick, and not to save them a few milliseconds while cores idle.
+	slowFactor, harmless = 1.25, 25 * time.Millisecond
 	// Nothing is held back before so many probes have shown what is usual, or if no other tenant has had one for probesMissed.
 	leastProbes, probesMissed = 20, 10 * time.Second
 
@@ -62,19 +63,19 @@ func (h *habit) note(now time.Time, heldBack bool) bool {
 // A surgeGate is the window that surges share. It is safe for concurrent use.
 type surgeGate struct {
 	mu      sync.Mutex
-	window  float64 // below 1 it still has one place: see flood.go
+	window  float64 // at least 1 counts
 	running int
 	turns   []*surge // the tenants that wait, the next first
 
 	probes int
-	usual  float64 // seconds that nine probes in ten stay under
-	tail   float64 // and 99 in 100
+	usual  float64 // seconds that 99 probes in 100 stay under
 
 	prober *meter // of the last probe
 	// probedAt is the time of that probe, and otherProbedAt that of the last by another tenant.
 	probedAt, otherProbedAt time.Time
 
 	slowAt              time.Time // when a probe last closed the window; zero if none has during this surge
+	feltFrom            time.Time // when the last probe left, if it took longer than is usual
 	doubledAt, waitedAt time.Time
 }
 
@@ -87,9 +88,8 @@ func (g *surgeGate) lastProbeBeside(m *meter) time.Time {
 
 // A surge is one tenant's waiting reads, the oldest first. Each has a place once its channel is closed.
 type surge struct {
-	of         *meter
-	waiting    []chan struct{}
-	restsUntil time.Time
+	of      *meter
+	waiting []chan struct{}
 }
 
 // isHolding reports whether what reads meet just now says nothing of what is usual. The caller holds mu, as for release.
@@ -103,23 +103,24 @@ func (g *surgeGate) holdsBack() bool {
 	return g.isHolding(time.Now())
 }
 
+// mayDouble reports whether the window is due to double. Once a surge is felt, each doubling waits for a probe that left after the last.
+func (g *surgeGate) mayDouble(now time.Time) bool {
+	return g.slowAt.IsZero() && now.Sub(g.doubledAt) >= doublingTime && (g.feltFrom.IsZero() || g.feltFrom.After(g.doubledAt))
+}
+
 // release gives places to those that wait.
 func (g *surgeGate) release(now time.Time) {
 	if now.Sub(g.waitedAt) >= calmAfter {
 		g.slowAt = time.Time{}
 	}
-	if len(g.turns) > 0 && g.running+1 >= int(g.window) && g.slowAt.IsZero() && now.Sub(g.doubledAt) >= doublingTime {
+	if len(g.turns) > 0 && g.running+1 >= int(g.window) && g.mayDouble(now) {
 		g.window, g.doubledAt = max(2*g.window, 2), now
 	}
 	for len(g.turns) > 0 && g.running < max(int(g.window), 1) {
-		i := slices.IndexFunc(g.turns, func(s *surge) bool { return !s.isResting(now) })
-		if i < 0 {
-			break
-		}
-		next := g.turns[i]
+		next := g.turns[0]
 		close(next.waiting[0])
 		g.running++
-		if g.turns, next.waiting = slices.Delete(g.turns, i, i+1), next.waiting[1:]; len(next.waiting) > 0 {
+		if g.turns, next.waiting = g.turns[1:], next.waiting[1:]; len(next.waiting) > 0 {
 			g.turns = append(g.turns, next)
 		}
 	}
@@ -208,20 +209,16 @@ func (g *surgeGate) noteProbe(by *meter, seconds float64) {
 		g.usual *= 1 + min(now.Sub(g.probedAt), probesMissed).Seconds()/usualMemory.Seconds() // in case the cluster has become slower for good
 		g.adjust(seconds, now)
 	}
+	if g.feltFrom = (time.Time{}); g.isHolding(now) && seconds > slowFactor*g.usual {
+		g.feltFrom = now.Add(-time.Duration(seconds * float64(time.Second)))
+	}
 	g.prober, g.probedAt, g.otherProbedAt = by, now, g.lastProbeBeside(by)
 	g.release(now)
 }
 
 // adjust closes the window once for each round trip: a probe that left before it last closed says nothing new.
 func (g *surgeGate) adjust(seconds float64, now time.Time) {
-	slow, flooded := slowFactor*g.usual+slowSlack.Seconds(), slices.ContainsFunc(g.turns, (*surge).isFlood)
-	if !flooded {
-		g.window = max(g.window, 1)
-	}
-	harmed := seconds > max(slow, harmFactor*g.tail)
-	switch {
-	case g.window < 1, g.window < 2 && flooded && harmed:
-		g.adjustRests(seconds, harmed, now)
+	switch slow := max(slowFactor*g.usual, harmless.Seconds()); {
 	case seconds <= slow && len(g.turns) > 0:
 		g.window *= opening
 	case seconds > slow && now.Sub(g.slowAt).Seconds() >= seconds:
@@ -229,23 +226,15 @@ func (g *surgeGate) adjust(seconds float64, now time.Time) {
 	}
 }
 
-// learn moves usual and tail by steps that shrink as probes add up.
+// learn moves usual towards the 99th percentile: up by 99 steps or down by one, which shrink as probes add up.
 func (g *surgeGate) learn(seconds float64) {
 	g.probes++
-	if g.probes == 1 {
-		g.usual = max(seconds, slowSlack.Seconds())
-		g.tail = g.usual
-		return
+	switch step := max(0.06/math.Sqrt(float64(g.probes)), 0.001); {
+	case g.probes == 1:
+		g.usual = min(max(seconds, time.Millisecond.Seconds()), harmless.Seconds()) // The first may be a cold one, and usual falls slowly.
+	case seconds > g.usual:
+		g.usual = min(g.usual*math.Exp(99*step), seconds)
+	default:
+		g.usual = max(g.usual*math.Exp(-step), time.Millisecond.Seconds())
 	}
-	step := max(0.3/math.Sqrt(float64(g.probes)), 0.005)
-	g.usual = towardsQuantile(g.usual, seconds, step, 9)
-	g.tail = towardsQuantile(g.tail, seconds, step/5, 99)
-}
-
-// towardsQuantile moves an estimate down by one step, or up by odds steps. It settles where odds times as many samples are below it as above.
-func towardsQuantile(estimate, sample, step, odds float64) float64 {
-	if sample > estimate {
-		return min(estimate*math.Exp(odds*step), sample)
-	}
-	return estimate * math.Exp(-step)
 }

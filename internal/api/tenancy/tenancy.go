@@ -7,8 +7,7 @@
 //	meter.go    what each tenant has used on this node
 //	rates.go    the limits on samples and queries, which nodes share
 //	reads.go    a read's way in
-//	surge.go    holds back a surge of reads, whatever the limits
-//	flood.go    has the largest surges rest between their reads
+//	surge.go    holds back a flood of reads, whatever the limits
 //	series.go   the limit on series, by counts from the stores
 package tenancy
 
@@ -62,6 +61,8 @@ func NamedBy(header http.Header) (string, error) {
 // A Cluster is what a Directory needs of the other nodes.
 type Cluster interface {
 	Settings() settings.Settings
+	// Seal returns a time up to which no shard takes a sender's samples.
+	Seal() int64
 	// CountSeries counts the series that have a sample between two times.
 	CountSeries(_ context.Context, _ query.Options, from, to int64) (int64, error)
 	// OtherQueryNodes names them, and CallQueryNode calls one.

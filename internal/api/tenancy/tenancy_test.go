@@ -3,6 +3,7 @@ package tenancy
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type world struct {
 	nodes    []*Directory
 	cores    chan struct{}
 	series   atomic.Int64
+	age      time.Duration // of their samples
 	counts   atomic.Int64
 	// lag, unless it is nil, is added to each read.
 	lag func() time.Duration
@@ -41,8 +43,13 @@ type view struct {
 
 func (w *world) Settings() settings.Settings { return w.settings }
 
-func (w *world) CountSeries(context.Context, query.Options, int64, int64) (int64, error) {
+func (w *world) Seal() int64 { return 0 }
+
+func (w *world) CountSeries(_ context.Context, _ query.Options, from, to int64) (int64, error) {
 	w.counts.Add(1)
+	if at := time.Now().Add(-w.age).UnixMilli(); at < from || at > to {
+		return 0, nil
+	}
 	return w.series.Load(), nil
 }
 
@@ -199,4 +206,47 @@ func TestQueryNodesTogetherPassALimitOnSeriesByLittle(t *testing.T) {
 			require.Less(t, w.counts.Load(), int64(60*nodes))
 		})
 	}
+}
+
+// The seal waits while a quorum is lost, so a backlog can be older than the late window.
+func TestABacklogKeepsToALimitOnSeries(t *testing.T) {
+	inWorld(t, 1, 1, map[settings.Limit]int64{settings.ActiveSeries: 10}, func(t *testing.T, w *world) {
+		w.age = 2 * w.settings.LateWindow
+		for range 50 {
+			grant, err := w.nodes[0].GrantSeries(t.Context(), named("a"), []int64{time.Now().Add(-w.age).UnixMilli()})
+			require.NoError(t, err)
+			if !grant.Denied[0] {
+				w.series.Add(1)
+			}
+			grant.Settle()
+		}
+		require.EqualValues(t, 10, w.series.Load())
+	})
+}
+
+func TestASurgeThatFitsIsNotRefusedWhileOthersStayFast(t *testing.T) {
+	inWorld(t, 1, 1000, nil, func(t *testing.T, w *world) {
+		w.lag = func() time.Duration { return time.Duration(min(len(w.cores), 1)) * 15 * ms } // Any read slows all others.
+		p99 := w.beside(10*ms, func() {
+			_, refused := w.reads("surge", 2*ms, 40*ms, time.Minute)
+			assert.Zero(t, refused)
+		})
+		require.Less(t, p99, 100*ms)
+	})
+}
+
+func TestASurgeIsNotHeldBackForATailThatIsUsual(t *testing.T) {
+	inWorld(t, 1, 1000, nil, func(t *testing.T, w *world) {
+		var reads atomic.Uint64
+		w.lag = func() time.Duration {
+			if rand.NewPCG(reads.Add(1), 0).Uint64()%20 == 0 {
+				return 200 * ms
+			}
+			return 0
+		}
+		w.beside(10*ms, func() {
+			_, refused := w.reads("surge", 2*ms, 40*ms, time.Minute)
+			assert.Zero(t, refused)
+		})
+	})
 }
