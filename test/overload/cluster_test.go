@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,31 +63,52 @@ func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(
 			}
 		}
 		var network transporttest.Network
-		var nodes []*query.Node
-		faults := new(faults)
+		l := &load{t: t, faults: new(faults)}
 		for _, n := range layout.Nodes {
-			id := transport.Identity{Node: n.Name}
-			server, peers := transport.NewServer(id), transport.NewPeers(id, layout)
-			peers.Dial = network.Dial
-			t.Cleanup(peers.Close)
-			t.Cleanup(server.Close)
 			switch {
-			case n.Role == topology.Store && n.Zone == layout.Nodes[0].Zone:
-				startStore(t, server, peers, 0, faults)
-			case n.Role == topology.Store:
-				startStore(t, server, peers, lag, faults)
+			case n.Role == topology.Query:
+				l.nodes = append(l.nodes, l.startQueryNode(n, layout, &network))
+			case n.Zone == layout.Nodes[0].Zone:
+				join(t, n, layout, &network, func(server *transport.Server, peers *transport.Peers) { startStore(t, server, peers, 0, l.faults) })
 			default:
-				node := query.New(query.Config{Name: n.Name, Topology: layout, Peers: peers, Server: server, CacheBytes: 1 << 30, Timeout: 2 * time.Minute, Now: time.Now})
-				t.Cleanup(node.Close)
-				nodes = append(nodes, node)
+				join(t, n, layout, &network, func(server *transport.Server, peers *transport.Peers) { startStore(t, server, peers, lag, l.faults) })
 			}
-			go server.Serve(network.Listen(n.RPC))
 		}
-		for _, node := range nodes {
+		for _, node := range l.nodes {
 			require.Eventually(t, node.Ready, time.Minute, time.Second)
 		}
-		test(t, &load{t: t, nodes: nodes, faults: faults, began: time.Now()})
+		l.began = time.Now()
+		test(t, l)
 	})
+}
+
+// join puts a node on the network, once start has given it its handlers.
+func join(t *testing.T, n topology.Node, layout *topology.Topology, network *transporttest.Network, start func(*transport.Server, *transport.Peers)) (leave func()) {
+	id := transport.Identity{Node: n.Name}
+	server, peers := transport.NewServer(id), transport.NewPeers(id, layout)
+	peers.Dial = network.Dial
+	leave = sync.OnceFunc(func() {
+		server.Close()
+		peers.Close()
+	})
+	t.Cleanup(leave)
+	start(server, peers)
+	go server.Serve(network.Listen(n.RPC))
+	return leave
+}
+
+func (l *load) startQueryNode(n topology.Node, layout *topology.Topology, network *transporttest.Network) (node *query.Node) {
+	leave := join(l.t, n, layout, network, func(server *transport.Server, peers *transport.Peers) {
+		node = query.New(query.Config{Name: n.Name, Topology: layout, Peers: peers, Server: server, CacheBytes: 1 << 30, Timeout: 2 * time.Minute, Now: time.Now})
+	})
+	stop := sync.OnceFunc(node.Close)
+	l.t.Cleanup(stop)
+	l.upgrades = append(l.upgrades, func() *query.Node {
+		stop()
+		leave()
+		return l.startQueryNode(n, layout, network)
+	})
+	return node
 }
 
 // faults befall all stores.

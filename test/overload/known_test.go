@@ -3,8 +3,11 @@
 package overload
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,4 +36,59 @@ func TestKnownAColdCacheFailsNoRequest(t *testing.T) {
 		l.wait()
 	})
 	known.Bug(t, "B19", func(t known.T) { require.Zero(t, len(all.outcomes.where(outcome.failed))) })
+}
+
+// Each query node is drained, replaced, and given requests again once it is ready.
+func TestKnownAnUpgradeFailsNoPanel(t *testing.T) {
+	const from = 200 * second
+	var all *stream
+	simulate(t, 2, func(t *testing.T, l *load) {
+		all = l.send("dashboards", 0, from+60*second, 4, func(i int, random *rand.Rand) query.Request {
+			return panel(named.any(random), taking(second, i%80))
+		})
+		time.Sleep(from)
+		for _, upgrade := range l.upgrades {
+			l.nodes = l.nodes[1:]
+			time.Sleep(clientTimeout)
+			node := upgrade()
+			require.Eventually(t, node.Ready, time.Hour, second)
+			l.nodes = append(l.nodes, node)
+		}
+		l.wait()
+	})
+	require.Empty(t, all.outcomes.where(func(o outcome) bool { return o.failed() && o.sent > from-20*second && o.sent < from+20*second }))
+	known.Bug(t, "K14", func(t known.T) {
+		require.Zero(t, len(all.outcomes.where(func(o outcome) bool { return o.sent > from && (o.failed() || o.took > goodWithin) })))
+	})
+}
+
+// Panels that were on the stores when their clients left keep their turns there.
+func TestKnownPanelsThatWereAbandonedOnTheStoresSlowNobody(t *testing.T) {
+	var alone, after outcome
+	simulate(t, 1, func(t *testing.T, l *load) {
+		alone = l.ask(l.nodes[0], panel("another", taking(8*second, 3)))
+		ctx, hangUp := context.WithCancel(t.Context())
+		time.AfterFunc(second, hangUp)
+		_, _ = l.nodes[0].Query(ctx, panel("a dashboard", taking(19*second, 0)), nil)
+		time.Sleep(10 * second)
+		after = l.ask(l.nodes[0], panel("another", taking(8*second, 4)))
+	})
+	require.NoError(t, alone.err)
+	known.Bug(t, "B15", func(t known.T) {
+		require.NoError(t, after.err)
+		require.Less(t, after.took, alone.took*5/4)
+	})
+}
+
+func TestKnownAMildSurgeLeavesGoodputAtTheCapacityOnEverySeed(t *testing.T) {
+	least := 1.0
+	for seed := range 12 {
+		least = min(least, goodputOfAMildSurge(t, fmt.Sprint("surge ", seed)))
+	}
+	known.Race(t, "B20", func(t known.T) { require.GreaterOrEqual(t, least, 0.85) })
+}
+
+func TestKnownAShortTimeoutAtTheStartOfASurgeIsPutDownToIt(t *testing.T) {
+	unexplained := unexplainedTimeouts(t, second/4, second/4)
+	known.Bug(t, "K58", func(t known.T) { require.Empty(t, unexplained) })
 }

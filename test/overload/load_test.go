@@ -43,6 +43,8 @@ type load struct {
 	faults  *faults
 	began   time.Time
 	clients sync.WaitGroup
+	// upgrades replace each query node by one with an empty cache.
+	upgrades []func() *query.Node
 }
 
 // A stream is requests of one kind, and what became of them.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -121,6 +122,12 @@ func TestARequestThatHasWaitedOutwaitsStoresWithoutMemory(t *testing.T) {
 // The API turns a timeout into a 429 if the node says that it is overloaded. All requests have one owner, which
 // is the node that is asked, or the other.
 func TestAShortTimeoutInASurgeIsPutDownToTheSurge(t *testing.T) {
+	assert.Empty(t, unexplainedTimeouts(t, second, second/2))
+}
+
+// unexplainedTimeouts returns when those were sent, of the requests after some time.
+func unexplainedTimeouts(t *testing.T, timeout, after time.Duration) (sent []time.Duration) {
+	var mu sync.Mutex
 	for asked := range 2 {
 		simulate(t, 2, func(t *testing.T, l *load) {
 			l.nodes = l.nodes[asked:]
@@ -130,28 +137,36 @@ func TestAShortTimeoutInASurgeIsPutDownToTheSurge(t *testing.T) {
 					r, arrived := panel(fmt.Sprint(i), sumOf(heavy.price, "job=", 0)), time.Now()
 					back := int64(i) * 2 * panelSteps * r.Step
 					r.Start, r.End = r.Start-back, r.End-back
-					if o := l.within(second, r); failure.KindOf(o.err) == failure.Timeout && o.sent > second/2 {
-						assert.True(t, l.nodes[0].Overloaded(arrived), "sent at %s", o.sent)
+					if o := l.within(timeout, r); failure.KindOf(o.err) == failure.Timeout && o.sent > after && !l.nodes[0].Overloaded(arrived) {
+						mu.Lock()
+						defer mu.Unlock()
+						sent = append(sent, o.sent)
 					}
 				})
 			}
 			l.wait()
 		})
 	}
+	return sent
 }
 
 // Each query node has one of these on the stores, so one that also waits on its query node is answered too late to be of use.
 func TestAMildSurgeLeavesGoodputAtTheCapacity(t *testing.T) {
+	require.GreaterOrEqual(t, goodputOfAMildSurge(t, "the surge"), 0.85)
+}
+
+// goodputOfAMildSurge returns a share of the capacity. The surge's name is its seed.
+func goodputOfAMildSurge(t *testing.T, name string) float64 {
 	const each, from, over = 3 * time.Second, 20 * second, 80 * second
 	var surge *stream
 	simulate(t, 3, func(t *testing.T, l *load) {
-		surge = l.send("the surge", 0, over, 1.5/each.Seconds(), func(i int, random *rand.Rand) query.Request {
+		surge = l.send(name, 0, over, 1.5/each.Seconds(), func(i int, random *rand.Rand) query.Request {
 			return panel(named.any(random), taking(each, i))
 		})
 		l.wait()
 	})
 	t.Logf("goodput: %.0f%% of the capacity", 100*surge.goodput(from, over)*each.Seconds())
-	require.GreaterOrEqual(t, surge.goodput(from, over)*each.Seconds(), 0.85)
+	return surge.goodput(from, over) * each.Seconds()
 }
 
 // Work that nobody waits for goes last on its own stores, which would not help a new panel in another zone.

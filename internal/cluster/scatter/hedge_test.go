@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // taking returns a store that answers pings, and works for so long. It counts its calls.
@@ -44,6 +45,14 @@ func TestAZoneWhoseReadsHangIsHedgedInEveryClass(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownAStoreWhoseReadsHangUnnoticedStallsNoQuery(t *testing.T) {
+	var took time.Duration
+	bubble.Test(t, func(t *testing.T) {
+		took = start(t, 3, unless(taking(time.Minute, new(atomic.Int32)), func(store int) bool { return store == 0 })).timeOf(t, Light)
+	})
+	known.Bug(t, "K61", func(t known.T) { require.Less(t, took, time.Second) })
 }
 
 func TestAStoreThatSaysItIsStuckIsHedgedAtOnce(t *testing.T) {
