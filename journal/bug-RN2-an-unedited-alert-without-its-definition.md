@@ -11,7 +11,7 @@
 **Open.** In the first two cases no fix is possible with what is stored and in reach: a rule that was added or edited during the stop looks the same, and making up for that one fires false alerts.
 Waiting for the definitions without end would hold back all the group's rules.
 
-For the third, looking an hour back was tried. The moved rule was then on time, but one that had been removed 6 minutes before the stop, and put back during it, fired for a time at which it did not exist.
-To tell them apart, a definition would have to store its group's interval, or its end. That change of format was not tried: a late alert is the lesser harm.
+**Mended.** For the third, only looking an hour back was tried first. The moved rule was then on time, but one that had been removed 6 minutes before the stop, and put back during it, fired for a time at which it did not exist.
+Now a removed rule's definition ends at once, and an older one holds only if its group has no mark since. That costs one more read, and a write when an alerting rule is removed.
 
 **Test.** `rules.TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition`.

@@ -40,7 +40,7 @@ type cluster interface {
 	samples(ctx context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error)
 	// record reports whether some series had another value at that time, which stays.
 	record(promql.Vector) (conflict bool, _ error)
-	notify(expr string, alerts []*prom.Alert, validity time.Duration)
+	notify(expr string, alerts []*prom.Alert, validity time.Duration, stands notify.Stands)
 
 	// others names the other query nodes.
 	others() []string
@@ -142,12 +142,12 @@ func (n node) record(samples promql.Vector) (conflict bool, _ error) {
 	return n.config.Ingest.Record(scope, request.Bytes())
 }
 
-func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration) {
+func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration, stands notify.Stands) {
 	link := n.config.ExternalURL.String() + strutil.TableLinkForExpression(expr)
 	if n.tenant != "" {
 		link += "&tenant=" + url.QueryEscape(n.tenant)
 	}
-	n.alertmanagers.Send(n.tenant, alerts, link, validity)
+	n.alertmanagers.Send(n.tenant, alerts, link, validity, stands)
 }
 
 func (n node) others() []string { return n.OtherQueryNodes() }

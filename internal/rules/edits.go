@@ -3,17 +3,20 @@ package rules
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/cache"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -78,10 +81,13 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 			if len(s.Floats) == 0 {
 				return
 			}
-			definition := uint64(s.Floats[len(s.Floats)-1].F)
-			if r := byKey[s.Metric.Get(ruleLabel)]; r == nil {
+			last, r := s.Floats[len(s.Floats)-1], byKey[s.Metric.Get(ruleLabel)]
+			switch definition := uint64(last.F); {
+			case r == nil:
 				ofGone[definition] = true
-			} else if r.text.Definition == definition || r.text.Former().Definition == definition {
+			case value.IsStaleNaN(last.F):
+				r.noteAbsence(timeOf(last.T))
+			case r.text.Definition == definition || r.text.Former().Definition == definition:
 				r.inForce = true
 			}
 		})
@@ -96,11 +102,58 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 	if err := read(g.stateSelector(definitionPart)...); err != nil || len(unknown()) == 0 {
 		return err
 	}
-	return read(
-		labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, samples.RuleState),
-		labels.MustNewMatcher(labels.MatchEqual, partLabel, definitionPart),
-		labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(unknown(), "|")),
-	)
+	return g.readMovedDefinitions(ctx, unknown(), from, until)
+}
+
+// readMovedDefinitions looks for some rules in other groups. One may be much slower, so a definition
+// from before the time in question holds too, if that group was not evaluated in between.
+func (g *group) readMovedDefinitions(ctx context.Context, keys []string, from, until time.Time) error {
+	type origin struct {
+		group string
+		at    int64
+	}
+	found := map[origin][]*rule{}
+	selector := rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState, partLabel, definitionPart))
+	selector = append(selector, labels.MustNewMatcher(labels.MatchRegexp, ruleLabel, strings.Join(keys, "|")))
+	err := g.ruler.read(ctx, g.spec.Tenant, from.Add(-outageTolerance), until, true, selector, func(s promql.Series) {
+		i := slices.IndexFunc(g.rules, func(r *rule) bool { return r.key == s.Metric.Get(ruleLabel) })
+		if last := len(s.Floats) - 1; last >= 0 && uint64(s.Floats[last].F) == g.rules[i].text.Definition {
+			o := origin{strings.Clone(s.Metric.Get(groupLabel)), s.Floats[last].T}
+			found[o] = append(found[o], g.rules[i])
+		}
+	})
+	for o, rules := range found {
+		var evaluated bool
+		if err == nil && o.at < from.UnixMilli() {
+			marks := labels.NewBuilder(g.stateSeries(wholeGroup, markPart)).Set(groupLabel, o.group).Labels()
+			err = g.ruler.read(ctx, g.spec.Tenant, timeOf(o.at+1), from, true, rulefile.SelectorOf(marks), func(s promql.Series) { evaluated = len(s.Floats) > 0 })
+		}
+		for _, r := range rules {
+			r.inForce = r.inForce || err == nil && !evaluated
+		}
+	}
+	return err
+}
+
+// endDefinitionsOf ends at once those of some rules that no group has any more. If one comes back, it is not evaluated for the time in which it was gone.
+func (g *group) endDefinitionsOf(ctx context.Context, rules []*rule) error {
+	ended := seriesSet{}
+	for _, r := range rules {
+		if r.alerting != nil && !r.at.IsZero() && !g.ruler.ruleSet().Has(r.text.Key(), r.text.Definition) &&
+			!slices.ContainsFunc(g.rules, func(other *rule) bool { return other.text.Definition == r.text.Definition }) {
+			ended.note(g.stateSeries(r.key, definitionPart), r.at)
+		}
+	}
+	_, err := g.ruler.record(ctx, g.spec.Tenant, ended.staleMarkers(time.Time{}))
+	return err
+}
+
+// noteAbsence is for a rule that was removed at some time, and is back. Its alerts from before then are
+// neither carried nor announced, and only those that fired go on, if its next evaluation has them.
+func (r *rule) noteAbsence(since time.Time) {
+	if r.wasAbsent = since.After(r.at); r.wasAbsent {
+		r.shown.Store(new(r.alerts().without(func(a *alert) bool { return a.State == prom.StatePending })))
+	}
 }
 
 func (e *evaluation) computeOrCarry(ctx context.Context, r *rule) (promql.Vector, alerts, error) {

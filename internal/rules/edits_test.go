@@ -231,7 +231,7 @@ func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
 			g := newGroup(r, groups[slices.IndexFunc(groups, func(s *rulefile.Group) bool { return s.Name == "g" })], time.Time{})
 			defer g.memory.account.Close()
 			began := used()
-			_, err := g.readALERTS(w.Context(), g.rules[0], time.Now().Add(-time.Hour), time.Now(), true)
+			_, err := g.readALERTS(w.Context(), g.rules[0], nil, time.Now().Add(-time.Hour), time.Now(), true)
 			took = used() - began
 			require.NoError(w, err)
 		})

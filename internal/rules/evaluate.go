@@ -47,15 +47,16 @@ type rule struct {
 
 	labelTemplates, annotationTemplates []templates.Template
 
-	inForce  bool                   // its definition is known to hold from the evaluation that is due
-	resumed  bool                   // its state is from a strong read, or its own evaluations
-	at       time.Time              // the evaluation that its state is of
-	offset   time.Duration          // the query offset that its state goes by
-	stored   time.Time              // its last mark that is known
-	shown    atomic.Pointer[alerts] // each evaluation makes new ones
-	series   seriesSet              // to be marked as stale if they vanish
-	marked   labels.Labels          // the series of its last mark
-	leftCopy leftCopy
+	inForce   bool                   // its definition is known to hold from the evaluation that is due
+	wasAbsent bool                   // see noteAbsence
+	resumed   bool                   // its state is from a strong read, or its own evaluations
+	at        time.Time              // the evaluation that its state is of
+	offset    time.Duration          // the query offset that its state goes by
+	stored    time.Time              // its last mark that is known
+	shown     atomic.Pointer[alerts] // each evaluation makes new ones
+	series    seriesSet              // to be marked as stale if they vanish
+	marked    labels.Labels          // the series of its last mark
+	leftCopy  leftCopy
 
 	meanwhileAt  time.Time // if its state is from a wait for the wall clock, it owes the evaluations after this
 	lookedAt     time.Time // when it last found out samplesAhead
@@ -98,7 +99,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.leftCopy, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.leftCopy, old.bytes
-	r.offset, r.meanwhileAt = old.offset, old.meanwhileAt
+	r.offset, r.meanwhileAt, r.wasAbsent = old.offset, old.meanwhileAt, old.wasAbsent
 	r.inForce = old.inForce && r.text.Definition == old.text.Definition
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
@@ -195,7 +196,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 			return nil
 		case !r.resumed || !r.at.Before(e.at): // Resume has said why not, or the rule has made this evaluation.
 			return nil
-		case !r.inForce && r.at.IsZero(): // It has no alerts to carry.
+		case !r.inForce && (r.at.IsZero() || r.wasAbsent): // It has no alerts to carry.
 			return nil
 		}
 		err := e.evaluate(ctx, r)
@@ -214,7 +215,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 		unreachable = errs[i]
 	}
 	for _, r := range g.rules {
-		g.orphans.remove(r.series)
+		maps.DeleteFunc(g.orphans, func(key string, _ series) bool { return r.series[key].last >= e.at.Add(-g.offset).UnixMilli() })
 	}
 	ending, err := g.withoutDeleted(ctx, g.orphans)
 	unreachable = cmp.Or(unreachable, err)
@@ -337,7 +338,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		return err
 	} // Otherwise a new alert cannot wait for the cluster.
 	g.notify(ctx, r, r.unheard(next))
-	r.at, r.meanwhileAt = e.at, time.Time{}
+	r.at, r.meanwhileAt, r.wasAbsent = e.at, time.Time{}, false
 	r.shown.Store(&next)
 	if failed != nil || outOfReach(err) {
 		g.tell(ctx, r, r.isFiringOrNews)

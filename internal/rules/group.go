@@ -33,11 +33,12 @@ const (
 
 // A group is one that this node evaluates. Its goroutine owns all but the first block of fields.
 type group struct {
-	ruler   *Ruler
-	changes chan *rulefile.Group // holds at most the latest
-	shown   atomic.Pointer[snapshot]
-	standby atomic.Bool            // another node has its state, and speaks for it
-	deputy  atomic.Pointer[string] // the node that would take it over, or ""
+	ruler      *Ruler
+	changes    chan *rulefile.Group // holds at most the latest
+	shown      atomic.Pointer[snapshot]
+	standby    atomic.Bool                // another node has its state, and speaks for it
+	handedOver *atomic.Pointer[time.Time] // once another node has the group: its first evaluation that this one has left out
+	deputy     atomic.Pointer[string]     // the node that would take it over, or ""
 
 	spec      *rulefile.Group
 	interval  time.Duration
@@ -84,7 +85,7 @@ type cost struct {
 func newGroup(r *Ruler, s *rulefile.Group, reached time.Time) *group {
 	g := &group{
 		ruler: r, changes: make(chan *rulefile.Group, 1), orphans: seriesSet{}, logger: r.config.Logger.With("file", s.File, "group", s.Name),
-		writer: rand.Uint32N(1 << writerBits), phase: resuming, outdated: true,
+		writer: rand.Uint32N(1 << writerBits), phase: resuming, outdated: true, handedOver: new(atomic.Pointer[time.Time]),
 	}
 	g.memory.ruler, g.memory.account = r, r.kept.Scope()
 	g.install(s)
@@ -172,6 +173,7 @@ func (g *group) run(ctx, owned context.Context) {
 		}
 	}
 	if ctx.Err() == nil {
+		g.handedOver.Store(new(g.due))
 		g.takeBack(ctx)
 	}
 }
@@ -180,7 +182,9 @@ func (g *group) run(ctx, owned context.Context) {
 func (g *group) change(ctx context.Context, s *rulefile.Group) {
 	previous := g.due.Add(-g.interval)
 	var departures []departure
-	for _, r := range g.install(s) {
+	gone := g.install(s)
+	_ = g.endDefinitionsOf(ctx, gone) // Otherwise the next evaluation shows that they are gone.
+	for _, r := range gone {
 		r.series.add(r.lastMark())
 		departures = append(departures, departure{r.key, r.text.Definition, r.series, reading{r.at, r.offset}})
 	}
@@ -190,7 +194,8 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 		keys[r.key] = true
 	}
 	maps.DeleteFunc(g.orphans, func(_ string, s series) bool { return keys[s.labels.Get(ruleLabel)] })
-	g.due = g.dueAfter(previous)
+	now, _ := g.ruler.cluster.Clocks()
+	g.due = g.dueAfter(latest(previous, earliest(now, g.due).Add(-g.interval))) // A shorter interval does not reach into the past.
 }
 
 // announce tells Alertmanager what the last owner may have stored of some rules, and not told. If their next evaluation
@@ -198,7 +203,7 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 func (g *group) announce(ctx context.Context, rules []*rule, next time.Time) {
 	now, _ := g.ruler.cluster.Clocks()
 	for _, r := range rules {
-		if r.resumed && now.Before(next) {
+		if r.resumed && !r.wasAbsent && now.Before(next) {
 			g.tell(ctx, r, r.isDue)
 		}
 	}

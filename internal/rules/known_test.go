@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	prom "github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/known"
@@ -114,7 +115,42 @@ func TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
 				time.Sleep(7 * time.Minute)
 				late = w.lastHeard("A").FiredAt.Sub(owed)
 			})
+			if how == "moved" {
+				require.LessOrEqual(t, late, 10*time.Second)
+				return
+			}
 			known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
 		})
 	}
+}
+
+// The source has yet to record for the time that the reader reads.
+func TestKnownAReaderWaitsForASourceWithAGreaterOffset(t *testing.T) {
+	var ages []promql.FPoint
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: source, query_offset: 1m, rules: [{record: x, expr: vector(time())}]}, {name: reader, rules: [{record: age, expr: time() - x}]}]`)
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		ages = w.points("age", time.Now().Add(-time.Minute))
+	})
+	known.Bug(t, "K37", func(t known.T) { require.Zero(t, ages[0].F) })
+}
+
+// A request is held up between its node's last check and Alertmanager, while the next owner ends the alert.
+func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
+	var fired int
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: broken == 1}]}]`)
+		w.storm("", 1, 0, 30*time.Second)
+		w.start("a")
+		time.Sleep(20 * time.Second)
+		heldUp := w.lastHeard("A")
+		w.kill("a")
+		w.start("b")
+		time.Sleep(time.Minute)
+		require.False(t, w.firing("A0"))
+		fakeNode{world: w}.notify("", []*prom.Alert{&heldUp}, 0, nil)
+		w.set(func() { fired = w.fired["A0"] })
+	})
+	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }

@@ -143,7 +143,7 @@ func (s *search) consider(ctx context.Context, tenant string, marks promql.Serie
 		defer s.ending.Delete(id)
 		for !s.exists(tenant, id) && outOfReach(g.endDefinitions(ctx, last.Add(-g.interval))) && sleep.For(ctx, helloPeriod) {
 		}
-		g.endLeftovers(ctx, last.Add(-g.interval), g.stateSelector(markParts), func(string, mark) bool { return !s.exists(tenant, id) })
+		g.endLeftovers(ctx, last.Add(-g.interval-leastHole)) // A rule may have been failing.
 	})
 }
 
@@ -152,27 +152,27 @@ func (r *Ruler) remnant(s *rulefile.Group) *group {
 	return &group{ruler: r, spec: s, interval: r.intervalOf(s), offset: r.offsetOf(s), logger: r.config.Logger}
 }
 
-// endLeftRules retires, in the background, the rules that have left the group, unless something else does so first.
-func (g *group) endLeftRules(ctx context.Context) {
-	if g.stored.IsZero() {
-		return
+// addLeftMarks adds, to a group's last marks, the earlier ones of rules that have left it. Those had been failing, or were being retired.
+func (g *group) addLeftMarks(ctx context.Context, marks map[string]mark, until time.Time) (unreachable error) {
+	if marks[wholeGroup].at.IsZero() {
+		return nil
 	}
 	keys := []string{wholeGroup}
 	for _, r := range g.rules {
 		keys = append(keys, r.key)
 	}
-	rest, from := g.ruler.remnant(g.spec), g.oldestState
-	g.ruler.running.Go(func() {
-		rest.endLeftovers(ctx, from, append(rest.stateSelector(markParts), excluding(ruleLabel, keys)), func(key string, _ mark) bool { return !slices.Contains(keys, key) })
-	})
+	left, err := g.selectMarks(ctx, g.oldestState, until, true, append(g.stateSelector(markParts), excluding(ruleLabel, keys)))
+	maps.Copy(marks, g.ofDeparted(left))
+	return ifOutOfReach(err)
 }
 
-// endLeftovers retires those of some marks, with their series, that are left over both now and when that is due.
-func (g *group) endLeftovers(ctx context.Context, from time.Time, selector []*labels.Matcher, isLeft func(key string, m mark) bool) {
+// endLeftovers retires the marks of a group that is gone, with their series, unless it has come back when that is due.
+func (g *group) endLeftovers(ctx context.Context, from time.Time) {
 	find := func() (map[string]mark, error) {
 		_, later := g.ruler.cluster.Clocks()
-		marks, err := g.selectMarks(ctx, from, later.Add(clockTolerance), true, selector)
-		maps.DeleteFunc(marks, func(key string, m mark) bool { return m.at.IsZero() || !isLeft(key, m) })
+		marks, err := g.readMarks(ctx, from, later.Add(clockTolerance), true)
+		isBack := g.ruler.exists(g.spec.Tenant, g.spec.ID)
+		maps.DeleteFunc(marks, func(_ string, m mark) bool { return m.at.IsZero() || isBack })
 		return marks, err
 	}
 	found, err := find()

@@ -18,12 +18,7 @@ func TestSeriesOfRulesThatAreGoneEndThoughTheirNodeStops(t *testing.T) {
 					w.save("rules", groups, "g", rules+stays, "")
 					w.start("a", "b")
 					time.Sleep(time.Minute)
-					owner := "b"
-					for _, g := range w.status("a").Groups {
-						if g.Name == "g" {
-							owner = "a"
-						}
-					}
+					owner, _ := w.ownerOf("g")
 					w.save("rules", groups, edit...)
 					if time.Sleep(after); stop == "takeover" {
 						w.kill(owner)
@@ -59,4 +54,21 @@ func TestARuleThatMovesToASlowerGroupLeavesNoHole(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARemovedRulesSeriesEndBesideARuleThatFails(t *testing.T) {
+	const rules = `groups: [{name: g, limit: 1, rules: [{record: x, expr: broken == 1}, %s]}]`
+	inWorld(t, func(w *world) {
+		w.save("rules", rules, `{record: x, expr: 'broken{of="0"}'}, {record: z, expr: broken == 1}`)
+		w.storm("", 1, 0, 4*time.Minute)
+		w.storm("more", 1, 20*time.Second, 4*time.Minute)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.kill("a")
+		w.save("rules", rules, "")
+		w.start("a")
+		time.Sleep(5 * time.Second)
+		require.True(t, w.isStale("x"))
+		require.True(t, w.isStale("z"))
+	})
 }

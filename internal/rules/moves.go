@@ -45,17 +45,13 @@ func (r *Ruler) lags(s *rulefile.Group, live map[string]member) bool {
 
 // keepLeaving is update for a group that has just come to this node, and knows only by its marks which rules it has lost.
 func (g *group) keepLeaving(marks map[string]mark) {
-	left := maps.Clone(marks)
-	for _, r := range g.rules {
-		delete(left, r.key)
-	}
 	r, s := g.ruler, g.spec
 	r.mu.Lock()
 	if a, live := r.groups[s.ID], r.live(); a != nil && a.group == g && a.spec == s {
 		var leaving []*rulefile.Rule
-		for key, m := range left {
+		for key := range g.ofDeparted(marks) {
 			for _, c := range r.ruleSet().Candidates(identityOf(key), s.ID) {
-				if !m.at.IsZero() && r.lags(c.Group, live) && !slices.Contains(leaving, c.Rule) {
+				if r.lags(c.Group, live) && !slices.Contains(leaving, c.Rule) {
 					// They keep the order of their new group, since one may read another.
 					place, _ := slices.BinarySearchFunc(leaving, c.Rule, func(x, y *rulefile.Rule) int { return slices.Index(c.Group.Rules, x) - slices.Index(c.Group.Rules, y) })
 					leaving = slices.Insert(leaving, place, c.Rule)
@@ -87,17 +83,39 @@ type departure struct {
 	last       reading
 }
 
+// ofDeparted returns those marks whose rules have left the group while this node did not have it.
+func (g *group) ofDeparted(marks map[string]mark) map[string]mark {
+	left := maps.Clone(marks)
+	for _, r := range g.rules {
+		delete(left, r.key)
+	}
+	maps.DeleteFunc(left, func(key string, m mark) bool { return key == wholeGroup || m.at.IsZero() || m.writer == g.writer })
+	return left
+}
+
+// departures reads the series of such rules.
+func (g *group) departures(ctx context.Context, marks map[string]mark) (found []departure) {
+	for key, m := range g.ofDeparted(marks) {
+		if left := (seriesSet{}); g.addSeriesOf(ctx, left, key, m) == nil {
+			found = append(found, departure{key: key, series: left, last: reading{m.at, m.offset}})
+		}
+	}
+	return found
+}
+
 // dismiss ends the series of such rules with the next evaluation. Those that a successor gives are retired instead.
 func (g *group) dismiss(ctx context.Context, departures []departure) {
 	set, passed := g.ruler.ruleSet(), make([]seriesSet, len(departures))
 	var trials sync.WaitGroup
 	for i, d := range departures {
-		if passed[i] = (seriesSet{}); set.Has(identityOf(d.key), d.definition) {
+		candidates := set.Candidates(identityOf(d.key), g.spec.ID)
+		passed[i] = seriesSet{}
+		if slices.ContainsFunc(candidates, func(c rulefile.Placed) bool { return c.Rule.Definition == d.definition }) {
 			passed[i].add(d.series)
 			continue
 		}
 		trials.Go(func() {
-			for _, s := range g.ruler.successors(ctx, set.Candidates(identityOf(d.key), g.spec.ID), d.series) {
+			for _, s := range g.ruler.successors(ctx, candidates, d.series) {
 				passed[i].add(s.series)
 				passed[i].add(d.series.state())
 			}

@@ -183,3 +183,64 @@ func TestAnEditOfOffsetAndLabelsReadsNoTimeTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleThatIsEditedAsANamesakeComesIsNotCountedTwice(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", twoTeams, "")
+		w.start("a")
+		time.Sleep(time.Minute)
+		began := time.Now()
+		w.save("rules", twoTeams, "team: new")
+		w.save("more", `groups: [{name: three, rules: [{record: x, expr: none}]}]`)
+		time.Sleep(time.Minute)
+		w.requireOnly("total", began, 3)
+	})
+}
+
+func TestAnAlertThatLosesALabelByARestartDoesNotAdoptItsOldSelf(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, own := range []string{"pager: loud", ""} {
+			w.killAll()
+			w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: vector(1), keep_firing_for: 1h, labels: {%s}}]}]`, own)
+			w.start("a")
+			time.Sleep(time.Minute)
+		}
+		require.True(t, w.isStale(`ALERTS{pager="loud"}`))
+	})
+}
+
+func TestAnAlertDoesNotFireWhileItsGroupIsBrieflyGone(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: broken == 1}]}]`
+	inWorld(t, func(w *world) {
+		w.save("rules", rules)
+		w.storm("", 1, 0, 185*time.Second)
+		w.start("a")
+		time.Sleep(3 * time.Minute)
+		w.save("rules", "groups: []")
+		time.Sleep(100 * time.Second)
+		w.set(func() { w.heard = nil })
+		w.save("rules", rules)
+		time.Sleep(2 * time.Minute)
+		for _, p := range w.points("ALERTS", time.Now().Add(-215*time.Second)) {
+			require.NotEqual(t, 1.0, p.F)
+		}
+		w.set(func() {
+			for _, a := range w.heard {
+				require.NotZero(t, a.ResolvedAt)
+			}
+		})
+	})
+}
+
+func TestAShorterIntervalDoesNotReachIntoThePast(t *testing.T) {
+	const rules = `groups: [{name: g, interval: %s, rules: [{alert: A, expr: broken == 1}]}]`
+	inWorld(t, func(w *world) {
+		w.save("rules", rules, "1d")
+		w.storm("", 1, time.Minute, 80*time.Second)
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		w.save("rules", rules, "5s")
+		time.Sleep(time.Minute)
+		w.requireFiring()
+	})
+}

@@ -29,6 +29,9 @@ func (g *group) resume(ctx context.Context) error {
 	// If the wall clock has been set back, the last state is ahead of it. The shards' clock has not gone back.
 	now, later := g.ruler.cluster.Clocks()
 	marks, err := g.lastMarks(ctx, later.Add(clockTolerance), true)
+	if err == nil && !g.placed() {
+		err = g.addLeftMarks(ctx, marks, later.Add(clockTolerance))
+	}
 	if err != nil {
 		return err
 	}
@@ -43,22 +46,12 @@ func (g *group) resume(ctx context.Context) error {
 	if !g.placed() {
 		g.keepLeaving(marks)
 		g.placedAt = time.Now()
-		g.endLeftRules(ctx)
 	}
-	errs := g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, now.Add(clockTolerance), true) })
+	departures := g.departures(ctx, marks)
+	errs := g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, departures, now.Add(clockTolerance), true) })
 	for i, r := range g.rules {
 		if errs[i] != nil && ctx.Err() == nil {
 			g.judge(r, errs[i])
-		}
-		delete(marks, r.key)
-	}
-	delete(marks, wholeGroup)
-	var departures []departure
-	for key, m := range marks { // These rules have left the group while this node did not have it.
-		if !m.at.IsZero() && m.writer != g.writer {
-			if left := (seriesSet{}); g.addSeriesOf(ctx, left, key, m) == nil {
-				departures = append(departures, departure{key: key, series: left, last: reading{m.at, m.offset}})
-			}
 		}
 	}
 	g.dismiss(ctx, departures)
@@ -119,7 +112,7 @@ func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (ma
 }
 
 // load gives a rule its stored state, unless it has that or a later one.
-func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until time.Time, strong bool) (err error) {
+func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, departures []departure, until time.Time, strong bool) (err error) {
 	m, marked := marks[r.key]
 	var s state
 	switch news := m.at.After(r.stored) && (m.writer != g.writer || m.at.After(r.at)); {
@@ -128,7 +121,7 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until 
 	case news || strong && !r.resumed && !m.at.IsZero():
 		s, err = g.readState(ctx, m, strong)
 	case !marked && !r.resumed && r.alerting != nil && (strong || r.at.IsZero()):
-		s, err = g.readALERTS(ctx, r, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
+		s, err = g.readALERTS(ctx, r, departures, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
 	default:
 		r.resumed = r.resumed || strong
 		return nil
@@ -158,7 +151,7 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, until 
 
 // addRefused adds to a state the alerts whose members the stores have refused, as far as their public series show them.
 func (g *group) addRefused(ctx context.Context, r *rule, s state) error {
-	public, err := g.readALERTS(ctx, r, s.at, s.at, true)
+	public, err := g.readALERTS(ctx, r, nil, s.at, s.at, true)
 	if outOfReach(err) {
 		return err
 	}
@@ -287,7 +280,7 @@ func (g *group) recall(ctx context.Context) (news bool) {
 		marks, err = g.lastMarks(ctx, until, false)
 	}
 	if err == nil {
-		g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, until, false) }) // After an error, the rule goes on with what it knows.
+		g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, nil, until, false) }) // After an error, the rule goes on with what it knows.
 	}
 	for i, r := range g.rules {
 		news = news || r.stored.After(before[i])

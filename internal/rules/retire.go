@@ -34,15 +34,12 @@ func (g *group) retirement(series seriesSet, rules ...string) retirement {
 
 // retireAll ends the group's series and its state, so that it starts over if it comes back.
 func (g *group) retireAll(ctx context.Context) {
-	all, definitions := g.orphans, seriesSet{}
+	all, gone := g.orphans, g.rules
 	var keys []string
 	for _, r := range g.rules {
 		keys = append(keys, r.key)
 		all.add(r.series)
 		all.add(r.lastMark())
-		if r.alerting != nil && !r.at.IsZero() && !g.ruler.ruleSet().Has(r.text.Key(), r.text.Definition) {
-			definitions.note(g.stateSeries(r.key, definitionPart), r.at)
-		}
 	}
 	if last := g.due.Add(-g.interval); g.placed() {
 		all.note(g.groupMark(last).Metric, last)
@@ -52,11 +49,7 @@ func (g *group) retireAll(ctx context.Context) {
 	g.show()
 	g.memory.settle(nil, g.due) // A successor needs the room.
 	t := g.retirement(all, keys...)
-	// These end at once. If the group comes back, its alerts are not evaluated for the time in which it was gone.
-	for {
-		if _, err := g.ruler.record(ctx, t.tenant, definitions.staleMarkers(time.Time{})); !outOfReach(err) || !sleep.For(ctx, helloPeriod) {
-			break
-		}
+	for outOfReach(g.endDefinitionsOf(ctx, gone)) && sleep.For(ctx, helloPeriod) {
 	}
 	t.run(ctx)
 }

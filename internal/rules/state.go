@@ -296,7 +296,7 @@ func (g *group) readState(ctx context.Context, m mark, strong bool) (state, erro
 
 // readALERTS is for an alerting rule that has no stored state: an earlier version has evaluated it, or its file has been
 // renamed. As Prometheus does after a restart, it goes by the public series, but only by those that no other rule may have written.
-func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, strong bool) (state, error) {
+func (g *group) readALERTS(ctx context.Context, r *rule, departures []departure, from, to time.Time, strong bool) (state, error) {
 	s := state{mark: mark{offset: g.offset}, alerts: alerts{}, series: seriesSet{}}
 	set, firing := g.ruler.ruleSet(), map[uint64]bool{}
 	err := g.ruler.read(ctx, g.spec.Tenant, from.Add(-g.offset), to.Add(-g.offset), strong, []*labels.Matcher{
@@ -304,6 +304,9 @@ func (g *group) readALERTS(ctx context.Context, r *rule, from, to time.Time, str
 		labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, r.Name()),
 	}, func(stored promql.Series) {
 		if len(stored.Floats) == 0 || !r.text.Fits(stored.Metric) || set.FitsAnother(g.spec.ID, r.text, stored.Metric) {
+			return
+		}
+		if key := string(stored.Metric.Bytes(nil)); slices.ContainsFunc(departures, func(d departure) bool { return d.series.has(key) }) {
 			return
 		}
 		last := stored.Floats[len(stored.Floats)-1]

@@ -177,10 +177,7 @@ func TestAlertsAreNeverMissingWithoutAWarning(t *testing.T) {
 		w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: vector(1)}]}]`)
 		w.start("a", "b")
 		time.Sleep(time.Minute)
-		owner, other := "a", "b"
-		if len(w.status(owner).Groups) == 0 {
-			owner, other = other, owner
-		}
+		owner, other := w.ownerOf("g")
 		w.kill(owner)
 		r := w.ruler(other)
 		account := r.config.Pool.Open()

@@ -252,6 +252,6 @@ func TestAllAlertsOfALargeRuleAreSent(t *testing.T) {
 	for i := range alerts {
 		alerts[i] = &prom.Alert{Labels: labels.FromStrings("i", fmt.Sprint(i))}
 	}
-	node{config: config, alertmanagers: manager}.notify("up", alerts, time.Hour)
+	node{config: config, alertmanagers: manager}.notify("up", alerts, time.Hour, func(bool) bool { return true })
 	require.Eventually(t, func() bool { return heard.Load() == int64(len(alerts)) }, time.Minute, 10*time.Millisecond)
 }

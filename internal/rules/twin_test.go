@@ -42,7 +42,7 @@ func (w *world) unbroken(waves promql.Matrix, times []promql.FPoint, offset time
 	for _, s := range waves {
 		twin.series[s.Metric.String()] = &s
 	}
-	n := fakeNode{twin, ""}
+	n := fakeNode{world: twin}
 	ask := func(ctx context.Context, text string, at time.Time) (promql.Vector, error) {
 		account := budget.NewPool("", 1).Open()
 		vector, _, err := n.query(ctx, query.Request{Text: text, Start: at.UnixMilli()}, account)

@@ -33,10 +33,12 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules/notify"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -53,12 +55,13 @@ var errNoQuorum = failure.New(failure.Unavailable, "shard 0 has no quorum")
 // Prometheus's engine answers their queries.
 type world struct {
 	*testing.T
-	dir    string
-	engine *promql.Engine
-	memory int64         // of each node's pool
-	offset time.Duration // the default query offset of the nodes that start
-	log    journal       // of all nodes
-	story  journal       // what the test has done to them
+	dir        string
+	engine     *promql.Engine
+	memory     int64         // of each node's pool
+	offset     time.Duration // the default query offset of the nodes that start
+	hasTenants bool
+	log        journal // of all nodes
+	story      journal // what the test has done to them
 	// These make queries cost what they do in a cluster.
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
@@ -87,7 +90,8 @@ type world struct {
 	fails        func(query.Request) error
 	takes        func(context.Context, query.Request) time.Duration // unless it is canceled
 	failsToRead  func(labels.Selector) error
-	heard        []prom.Alert // by Alertmanager
+	heard        []prom.Alert  // by Alertmanager
+	stands       notify.Stands // of the last of those
 	lateWindow   time.Duration
 	view         feed.View
 	writable     int64 // as the shards last heard it from a query node
@@ -332,11 +336,15 @@ func (w *world) start(names ...string) {
 		if _, err := os.Stat(w.ownDir(name)); err == nil {
 			dir = w.ownDir(name)
 		}
+		files := "*"
+		if w.hasTenants {
+			files = "*/*"
+		}
 		r := start(Config{
-			Options: Options{Files: []string{filepath.Join(dir, "*")}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
+			Options: Options{Files: []string{filepath.Join(dir, files)}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
 			Name:    name, Parser: worldParser, Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
-			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(dir),
-		}, fakeNode{w, name})
+			Dir: filepath.Join(filepath.Dir(w.dir), name), ShelfDir: filepath.Join(filepath.Dir(w.dir), name+"-shelf"), root: filepath.Dir(dir), HasTenants: w.hasTenants,
+		}, fakeNode{world: w, name: name})
 		w.set(func() { w.rulers[name] = r })
 	}
 }
@@ -389,6 +397,14 @@ func (w *world) status(name string) report {
 	return own
 }
 
+// ownerOf returns which of the nodes a and b has a group.
+func (w *world) ownerOf(group string) (owner, other string) {
+	if slices.ContainsFunc(w.status("a").Groups, func(g GroupStatus) bool { return g.Name == group }) {
+		return "a", "b"
+	}
+	return "b", "a"
+}
+
 // points returns the samples of a selector's one series since a time.
 func (w *world) points(selector string, since time.Time) []promql.FPoint {
 	w.Helper()
@@ -439,7 +455,7 @@ func (w *world) requireFiring(names ...string) {
 // A fakeNode is the world as one query node sees it.
 type fakeNode struct {
 	*world
-	name string
+	name, tenant string
 }
 
 // run waits while the node is paused, and reports whether it reaches the cluster.
@@ -565,6 +581,7 @@ func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
 	}
 	before := n.conflicts
 	for _, s := range samples {
+		s.Metric = withTenant(s.Metric, n.tenant)
 		if err = cmp.Or(err, n.store(s)); n.readLag > 0 {
 			n.recordedAt[fmt.Sprint(s.Metric, s.T)] = time.Now()
 		}
@@ -572,11 +589,13 @@ func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
 	return n.conflicts > before, err
 }
 
-func (n fakeNode) notify(_ string, alerts []*prom.Alert, _ time.Duration) {
+func (n fakeNode) notify(_ string, alerts []*prom.Alert, _ time.Duration, stands notify.Stands) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.stands = stands
 	for _, a := range alerts {
 		n.heard = append(n.heard, *a)
+		n.heard[len(n.heard)-1].Labels = withTenant(a.Labels, n.tenant)
 		name := a.Labels.Get(labels.AlertName) + a.Labels.Get("of")
 		if !a.ResolvedAt.IsZero() {
 			delete(n.validUntil, name)
@@ -589,7 +608,23 @@ func (n fakeNode) notify(_ string, alerts []*prom.Alert, _ time.Duration) {
 	}
 }
 
-func (n fakeNode) of(string) cluster { return n }
+func (n fakeNode) of(tenant string) cluster { return fakeNode{n.world, n.name, tenant} }
+
+func withTenant(own labels.Labels, name string) labels.Labels {
+	return labels.NewBuilder(own).Set(tenant.StoredLabel, name).Labels()
+}
+
+// selected is the world's, for the node's tenant.
+func (n fakeNode) selected(mint, maxt int64, selector labels.Selector) promql.Matrix {
+	if n.tenant == "" {
+		return n.world.selected(mint, maxt, selector)
+	}
+	matrix := n.world.selected(mint, maxt, append(slices.Clip(selector), labels.MustNewMatcher(labels.MatchEqual, tenant.StoredLabel, n.tenant)))
+	for i, s := range matrix {
+		matrix[i].Metric = withTenant(s.Metric, "")
+	}
+	return matrix
+}
 
 func (n fakeNode) others() []string {
 	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })

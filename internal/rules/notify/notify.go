@@ -1,7 +1,7 @@
 // Package notify sends alerts to Alertmanagers.
 //
-// Each has its own bounded queue, so one that hangs holds up no other. An alert that does not
-// arrive is counted and logged, and Problems tells of it until a request succeeds again.
+// Each has its own bounded queue, so one that hangs holds up no other. A request that fails is
+// counted, logged and tried again, and Problems tells of it until one succeeds.
 package notify
 
 import (
@@ -33,6 +33,8 @@ const (
 	// postTime and alertsInAPost are Prometheus's.
 	postTime                    = 10 * time.Second
 	alertsInAPost, bytesInAPost = 256, 1 << 20
+	// retryPause is how long the alerts of a failed request wait.
+	retryPause = time.Second
 	// longestReason is how much of a refusal is quoted.
 	longestReason = 300
 	// overflowShowsFor is how long Problems tells of a queue that has dropped alerts.
@@ -44,7 +46,12 @@ type notice struct {
 	alert   *sentAlert // all queues share it
 	hash    uint64     // of its labels
 	expires time.Time  // by then Alertmanager has ended the alert by itself
+	stands  Stands
+	retryAt time.Time // zero unless a request with it has failed
 }
+
+// Stands reports whether a firing, or an end, may still be sent.
+type Stands func(isEnd bool) bool
 
 // A sentAlert never changes.
 type sentAlert struct {
@@ -56,7 +63,8 @@ type sentAlert struct {
 
 func (a *sentAlert) size() int64 { return int64(256 + a.labels.ByteSize() + a.annotations.ByteSize()) }
 
-func (a *sentAlert) MarshalJSON() ([]byte, error) {
+func (n *notice) MarshalJSON() ([]byte, error) {
+	a := n.alert
 	const millis = "2006-01-02T15:04:05.000Z07:00"
 	return json.Marshal(map[string]any{
 		"labels": a.labels, "annotations": a.annotations, "startsAt": a.startsAt.Format(millis), "endsAt": a.endsAt.Format(millis), "generatorURL": a.link,
@@ -80,7 +88,9 @@ type outbox struct {
 	bytes      int64
 	sweptAt    time.Time
 	sending    bool
-	failure    error // of the last request
+	posting    bool      // a request is under way
+	loggedAt   time.Time // the last failure that was logged
+	failure    error     // of the last request
 	failedAt   time.Time
 	overflowAt time.Time // when alerts last left the queue unsent
 }
@@ -105,7 +115,7 @@ func New(c Config) (all Notifier, _ error) {
 		return m.NewCounterVec(prometheus.CounterOpts{Name: "prometheus_notifications_" + name, Help: help}, by)
 	}
 	sent, errors := counter("sent_total", "Alerts that were sent."), counter("errors_total", "Alerts whose request failed.")
-	dropped := counter("dropped_total", "Alerts whose request failed, or that left the queue unsent.")
+	dropped := counter("dropped_total", "Alerts that were refused, that still failed when they were repeated, or that left the queue unsent.")
 	length := m.NewGaugeVec(prometheus.GaugeOpts{Name: "prometheus_notifications_queue_length", Help: "Alerts that wait to be sent."}, by)
 	for _, text := range c.URLs {
 		u, err := typed.APIURL(text)
@@ -133,14 +143,14 @@ func New(c Config) (all Notifier, _ error) {
 // Send queues a tenant's alerts for every Alertmanager. Those that are not sent within validity, nor repeated, are dropped.
 //
 // A tenant, unless it is "", is named in a header as Mimir's Alertmanager wants. It is also in a label, or any other would merge two tenants' alerts.
-func (all Notifier) Send(owner string, alerts []*prom.Alert, link string, validity time.Duration) {
+func (all Notifier) Send(owner string, alerts []*prom.Alert, link string, validity time.Duration, stands Stands) {
 	if len(all) == 0 {
 		return
 	}
 	notices, expires := make([]notice, len(alerts)), time.Now().Add(validity)
 	for i, a := range alerts {
 		own := all[0].labelsOf(a, owner)
-		notices[i] = notice{&sentAlert{own, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, owner, !a.ResolvedAt.IsZero()}, own.Hash(), expires}
+		notices[i] = notice{&sentAlert{own, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, owner, !a.ResolvedAt.IsZero()}, own.Hash(), expires, stands, time.Time{}}
 	}
 	for _, o := range all {
 		o.add(notices)
@@ -159,7 +169,7 @@ func (o *outbox) labelsOf(a *prom.Alert, owner string) labels.Labels {
 	return b.Labels()
 }
 
-// Flush waits until the queues are empty and the last requests answered, but only for so long.
+// Flush waits until each alert has been tried once, but only for so long.
 func (all Notifier) Flush(longest time.Duration) {
 	for until := time.Now().Add(longest); slices.ContainsFunc(all, (*outbox).busy) && time.Now().Before(until); {
 		time.Sleep(10 * time.Millisecond)
@@ -169,7 +179,7 @@ func (all Notifier) Flush(longest time.Duration) {
 func (o *outbox) busy() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.sending
+	return o.posting || slices.ContainsFunc(o.queue, func(n *notice) bool { return n.retryAt.IsZero() })
 }
 
 func (o *outbox) add(notices []notice) {
@@ -179,6 +189,9 @@ func (o *outbox) add(notices []notice) {
 		waiting := o.last[n.hash]
 		if waiting != nil && waiting.alert.resolved == n.alert.resolved && labels.Equal(waiting.alert.labels, n.alert.labels) {
 			o.bytes -= waiting.alert.size()
+			if !waiting.retryAt.IsZero() {
+				o.dropped.Inc()
+			}
 		} else {
 			waiting = new(notice)
 			o.queue, o.last[n.hash] = append(o.queue, waiting), waiting
@@ -220,8 +233,8 @@ func (o *outbox) noteDropped(before int) {
 	o.length.Set(float64(len(o.queue)))
 }
 
-// next returns the alerts for one request. If there are none, the caller must stop.
-func (o *outbox) next() (batch []*sentAlert) {
+// next returns the alerts for one request, or else how long to wait for them. If there is neither, the caller must stop.
+func (o *outbox) next() (batch []*notice, wait time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if now, before := time.Now(), len(o.queue); now.Sub(o.sweptAt) >= postTime {
@@ -235,37 +248,63 @@ func (o *outbox) next() (batch []*sentAlert) {
 		o.noteDropped(before)
 	}
 	for size := int64(0); len(o.queue) > 0 && len(batch) < alertsInAPost && size < bytesInAPost; {
-		if len(batch) > 0 && o.queue[0].alert.tenant != batch[0].tenant {
+		wait = max(time.Until(o.queue[0].retryAt), 0)
+		if wait > 0 || len(batch) > 0 && o.queue[0].alert.tenant != batch[0].alert.tenant {
 			break
 		}
-		a := o.pop().alert
-		batch, size = append(batch, a), size+a.size()+int64(len(a.link)) // A rule's alerts share their link only in the queue.
+		if n := o.pop(); n.stands(n.alert.resolved) {
+			batch, size = append(batch, n), size+n.alert.size()+int64(len(n.alert.link)) // A rule's alerts share their link only in the queue.
+		}
 	}
-	if o.sending = len(batch) > 0; !o.sending {
+	o.posting = len(batch) > 0
+	if o.sending = o.posting || wait > 0; !o.sending {
 		o.queue, o.last = nil, map[uint64]*notice{} // They never shrink.
 	}
 	o.length.Set(float64(len(o.queue)))
-	return batch
+	return batch, wait
 }
 
-// drain sends until the queue is empty. As in Prometheus no request is tried again, since the groups repeat their alerts.
+// drain sends until the queue is empty.
 func (o *outbox) drain() {
-	for batch := o.next(); len(batch) > 0; batch = o.next() {
-		err := o.post(batch)
-		o.mu.Lock()
-		o.failure, o.failedAt = err, time.Now()
-		o.mu.Unlock()
-		if count := float64(len(batch)); err == nil {
-			o.sent.Add(count)
-		} else {
-			o.errors.Add(count)
-			o.dropped.Add(count)
-			o.logger.Error("alerts could not be sent", "count", len(batch), "err", err)
+	for {
+		switch batch, wait := o.next(); {
+		case len(batch) > 0:
+			o.conclude(batch, o.post(batch))
+		case wait > 0:
+			time.Sleep(wait)
+		default:
+			return
 		}
 	}
 }
 
-func (o *outbox) post(batch []*sentAlert) error {
+// A refusal is an error that the same request would get again.
+type refusal struct{ error }
+
+// conclude counts a request. If it may succeed later, its alerts go to the back of the queue, unless later news of them is waiting there.
+func (o *outbox) conclude(batch []*notice, err error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.posting, o.failure, o.failedAt = false, err, time.Now()
+	if err == nil {
+		o.sent.Add(float64(len(batch)))
+		return
+	}
+	o.errors.Add(float64(len(batch)))
+	if time.Since(o.loggedAt) >= postTime {
+		o.loggedAt = time.Now()
+		o.logger.Error("alerts could not be sent", "count", len(batch), "err", err)
+	}
+	_, refused := err.(refusal)
+	again := slices.DeleteFunc(batch, func(n *notice) bool { return refused || o.last[n.hash] != nil })
+	o.dropped.Add(float64(len(batch) - len(again)))
+	for _, n := range again {
+		n.retryAt = o.failedAt.Add(retryPause)
+		o.queue, o.last[n.hash], o.bytes = append(o.queue, n), n, o.bytes+n.alert.size()
+	}
+}
+
+func (o *outbox) post(batch []*notice) error {
 	body, err := json.Marshal(batch)
 	if err != nil {
 		return err
@@ -277,7 +316,7 @@ func (o *outbox) post(batch []*sentAlert) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if owner := batch[0].tenant; owner != "" {
+	if owner := batch[0].alert.tenant; owner != "" {
 		request.Header.Set(tenant.Header, owner)
 	}
 	response, err := o.client.Do(request)
@@ -289,11 +328,14 @@ func (o *outbox) post(batch []*sentAlert) error {
 	_, _ = io.Copy(io.Discard, response.Body)                             // so that the connection is used again
 	switch last := response.Request; {
 	case last != nil && last.Method != http.MethodPost: // A login page answers 200, and so does Alertmanager's own list of alerts.
-		return fmt.Errorf("the request was redirected to %s, which drops its alerts", (&url.URL{Scheme: last.URL.Scheme, Host: last.URL.Host, Path: last.URL.Path}).String())
+		return refusal{fmt.Errorf("the request was redirected to %s, which drops its alerts", (&url.URL{Scheme: last.URL.Scheme, Host: last.URL.Host, Path: last.URL.Path}).String())}
 	case response.StatusCode/100 != 2:
-		return fmt.Errorf("the reply is %s: %q", response.Status, bytes.TrimSpace(reason))
+		err = fmt.Errorf("the reply is %s: %q", response.Status, bytes.TrimSpace(reason))
+		if code := response.StatusCode; code < http.StatusInternalServerError && code != http.StatusTooManyRequests && code != http.StatusRequestTimeout {
+			return refusal{err}
+		}
 	}
-	return nil
+	return err
 }
 
 // URLs returns where alerts are sent.

@@ -63,6 +63,8 @@ func withManagers(t *testing.T, queueBytes int64, test func(t *testing.T, n Noti
 	})
 }
 
+func always(bool) bool { return true }
+
 func named(count int, prefix, text string) (alerts []*prom.Alert) {
 	for i := range count {
 		alerts = append(alerts, &prom.Alert{Labels: labels.FromStrings("name", fmt.Sprint(prefix, i)), Annotations: labels.FromStrings("text", text)})
@@ -81,7 +83,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 		const count = 2000
 		for minute := range 3 {
 			time.Sleep(time.Minute + time.Second)
-			n.Send("", named(count, "a", fmt.Sprint(minute)), "", time.Hour)
+			n.Send("", named(count, "a", fmt.Sprint(minute)), "", time.Hour, always)
 			waiting, _ := n[0].waiting()
 			require.LessOrEqual(t, waiting, count)
 		}
@@ -92,7 +94,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 		for i, resolved := range []time.Time{{}, time.Now(), time.Now(), {}} {
 			a := named(1, "flaps", fmt.Sprint(i))
 			a[0].ResolvedAt = resolved
-			n.Send("", a, "", time.Hour)
+			n.Send("", a, "", time.Hour, always)
 		}
 		hanging.hangs.Store(false)
 		time.Sleep(postTime)
@@ -108,7 +110,7 @@ func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
 func TestAlertsThatNobodyRepeatsLeaveTheQueue(t *testing.T) {
 	withManagers(t, 1<<20, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		for round := range 3 {
-			n[:1].Send("", named(2000, fmt.Sprint(round), ""), "", 2*postTime)
+			n[:1].Send("", named(2000, fmt.Sprint(round), ""), "", 2*postTime, always)
 			_, bytes := n[0].waiting()
 			require.LessOrEqual(t, bytes, int64(1<<20))
 		}
@@ -127,7 +129,7 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 			within time.Duration
 		}{{n[1:], time.Second}, {n, 5 * time.Second}} {
 			heard, began := len(sound.all()), time.Now()
-			c.Send("", named(1000, "a", ""), "", time.Hour)
+			c.Send("", named(1000, "a", ""), "", time.Hour, always)
 			c.Flush(2500 * time.Millisecond)
 			require.Equal(t, heard+1000, len(sound.all()))
 			require.Less(t, time.Since(began), c.within)
@@ -138,8 +140,9 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
 	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, _ *slowManager) {
 		n[0].sending = true // so that the test takes the batch
-		n[:1].Send("", named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour)
-		body, err := json.Marshal(n[0].next())
+		n[:1].Send("", named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour, always)
+		batch, _ := n[0].next()
+		body, err := json.Marshal(batch)
 		require.NoError(t, err)
 		require.Less(t, len(body), 2*bytesInAPost)
 	})
@@ -158,7 +161,7 @@ func TestAFailedDeliveryShowsUntilOneSucceeds(t *testing.T) {
 	require.NoError(t, err)
 	problemsAfter := func(code int64) string {
 		status.Store(code)
-		n.Send("", named(1, "a", ""), "", time.Hour)
+		n.Send("", named(1, "a", ""), "", time.Hour, always)
 		n.Flush(time.Minute)
 		return strings.Join(n.Problems(), "")
 	}
@@ -168,4 +171,15 @@ func TestAFailedDeliveryShowsUntilOneSucceeds(t *testing.T) {
 	server.Close()
 	require.Contains(t, problemsAfter(http.StatusOK), "do not reach Alertmanager at "+server.URL)
 	require.NotContains(t, problemsAfter(http.StatusOK), "secret")
+}
+
+func TestAFailedAlertIsTriedAgainWhileItStands(t *testing.T) {
+	withManagers(t, 1<<30, func(t *testing.T, n Notifier, hanging, _ *slowManager) {
+		n.Send("", named(1, "true", "still"), "", time.Hour, always)
+		n.Send("", named(1, "outdated", ""), "", time.Hour, func(bool) bool { return hanging.hangs.Load() })
+		time.Sleep(postTime * 5 / 2)
+		hanging.hangs.Store(false)
+		time.Sleep(postTime + 2*retryPause)
+		require.Equal(t, []string{"true0 still"}, hanging.all())
+	})
 }
