@@ -61,7 +61,7 @@ func (g *Group) steerYielding() {
 	c.host.discard(g.shard)
 
 	successor := newGroup(c, g.shard, l, g.machine)
-	successor.wanted, successor.preferredLeaders, successor.panel = g.wanted, g.preferredLeaders, g.panel
+	successor.wanted, successor.preferredLeaders = g.wanted, g.preferredLeaders
 	groups := slices.Clone(c.held())
 	groups[slices.Index(groups, g)] = successor
 	c.groups.Store(&groups)

@@ -69,6 +69,8 @@ type host interface {
 	// fetchSnapshot copies a snapshot from one of the sources, preferably the first,
 	// into a folder. What a failed call has copied is kept for the next, until discard.
 	fetchSnapshot(shard int, sources []string, atLeast uint64, done func(from, dir string, at base, err error))
+	// callRoll has a store call the roll, and passes on what it has found.
+	callRoll(caller topology.Node, done func(*replicapb.Roll, error))
 	// copyOf describes the snapshot that is being copied, if there is one.
 	copyOf(shard int) (transfer.Copy, bool)
 	discard(shard int)
@@ -112,16 +114,15 @@ type core struct {
 	peers       []*peer                  // by name
 	groups      atomic.Pointer[[]*Group] // by shard; replaced, not changed
 
-	topology   *topology.Topology
-	listing    int64  // of the topology
-	recorded   uint64 // see topology.Recorded
-	bystanders int    // in each panel; see witness.go
+	topology *topology.Topology
+	listing  int64  // of the topology
+	recorded uint64 // see topology.Recorded
+	roll     *rollCall
 
-	advisedOfEdit bool  // EditedTopologyAdvice has been logged
-	unborn        []int // the shards that it wants here, and that await their birth
-	unlisted      bool  // it lacks this store. Each round asks, and would have to go through all nodes
-	unplaced      bool  // a shard that it wants here could not be opened
-	cramped       bool  // see roomToSplit
+	unborn   []int // the shards that it wants here, and that await their birth
+	unlisted bool  // it lacks this store. Each round asks, and would have to go through all nodes
+	unplaced bool  // a shard that it wants here could not be opened
+	cramped  bool  // see roomToSplit
 
 	marks               replicapb.Marks
 	changesAfterParting map[string]uint64 // by peer; see resumeAfterParting
@@ -190,6 +191,9 @@ func (c *core) close() error {
 // has them report afresh.
 func (c *core) newIncarnation() {
 	c.incarnation = c.rand.Uint64() | 1
+	if c.topology != nil {
+		c.roll = newRollCall(c.topology, c.name)
+	}
 	for _, p := range c.peers {
 		p.reports, p.foreign, p.outbox, p.owed = nil, nil, nil, true
 	}
@@ -277,6 +281,9 @@ func (c *core) missesAny() bool {
 
 // place takes in where the topology wants each shard.
 func (c *core) place(t *topology.Topology) (err error) {
+	if t != c.topology {
+		c.roll = newRollCall(t, c.name)
+	}
 	c.topology, c.listing, c.recorded, c.unborn = t, listingOf(t), t.Recorded(), nil
 	c.unlisted = !c.lists(c.name)
 	c.measureRoom()
@@ -289,7 +296,7 @@ func (c *core) place(t *topology.Topology) (err error) {
 			err = errors.Join(err, c.add(shard))
 		}
 		if g := c.group(shard); g != nil {
-			g.wanted, g.preferredLeaders, g.panel = stores, preferredLeaders[shard], c.panelOf(shard)
+			g.wanted, g.preferredLeaders = stores, preferredLeaders[shard]
 		}
 	}
 	return err

@@ -1073,8 +1073,8 @@ func TestRecoverIsRefusedUntilThePartnerHasTheSameTopology(t *testing.T) {
 func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
 	t.Parallel()
 	for name, involve := range map[string]func(*world){
-		"it stands by":                   func(w *world) { w.store("c").process.bystanders = 1 },
-		"the topology is edited by hand": func(w *world) { w.byHand = true },
+		"the topology has never given it a shard": func(*world) {},
+		"the topology is edited by hand":          func(w *world) { w.byHand = true },
 		"a topology that no store in reach has read gave it the shards": func(w *world) {
 			shards := w.shards
 			w.shards = slices.Repeat([][]string{{"d", "b", "c"}}, 3)
@@ -1099,19 +1099,4 @@ func TestRecoverWaitsForAStoreThatSeemsToHaveNoPart(t *testing.T) {
 			c.requireRecovered()
 		})
 	}
-}
-
-func TestFoundingAndRecoveryDoWithoutAStoreThatNeverHadAPart(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, "d")
-	a, b, c := w.store("a"), w.store("b"), w.store("c")
-	w.store("d").kill()
-	w.load()
-	w.untilBack(5*time.Second, a, b, c)
-	a.restartWith(emptyDisk())
-	b.restartWith(emptyDisk())
-	w.manyHistories = true // the last writes may be lost
-	w.run(5 * time.Second)
-	c.recoverAll()
-	c.requireRecovered()
 }

@@ -30,7 +30,6 @@ type Group struct {
 	raft             *raft.RawNode // nil until it has joined and has a log, and while the disk fails
 	wanted           []string      // the stores that the topology names
 	preferredLeaders []string      // the same, by their claim to lead
-	panel            []string      // see core.panelOf
 	clock            shardClock
 	announced        summary
 	acked            position // the term and index of the last acknowledgement sent
@@ -118,6 +117,9 @@ func (g *Group) meetPeers() {
 	}
 	for _, name := range with(g.survey().witnesses(), g.log.backs.store) {
 		g.core.peer(name)
+	}
+	if len(g.survey().uncalled()) > 0 {
+		g.core.askForRoll()
 	}
 	for _, name := range g.mayHaveChild {
 		g.core.peer(name)

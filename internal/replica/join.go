@@ -120,6 +120,10 @@ func (s survey) poll() poll {
 				p.silent = append(p.silent, name)
 			}
 		}
+		uncalled := s.uncalled()
+		for _, name := range uncalled[:min(len(uncalled), fewStores+1)] { // which is enough for a message
+			p.silent = with(p.silent, name)
+		}
 	}
 	if s.mayHaveBeenLeftOut() {
 		for _, name := range s.listedStores() {
@@ -264,10 +268,5 @@ func (g *Group) noSoundCopy() bool {
 }
 
 func (s survey) whyNotPolled() string {
-	silent := s.poll().silent
-	why := awaitingLogs + someOf(silent, "and")
-	if s.waitsForAnEdit(silent) {
-		why += ", since " + EditedTopology
-	}
-	return why
+	return awaitingLogs + someOf(s.poll().silent, "and")
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
@@ -63,9 +64,11 @@ type Node struct {
 	core    *core
 	started time.Time
 
-	offers    *transfer.Offers
-	downloads *transfer.Downloads
-	pacer     *transfer.Pacer
+	offers     *transfer.Offers
+	downloads  *transfer.Downloads
+	pacer      *transfer.Pacer
+	rolls      singleflight.Group
+	rollsBegun atomic.Int64
 
 	round      chan func() // see postInRound
 	roundBegun atomic.Bool
@@ -89,7 +92,7 @@ func Found(dir, name string, shards [][]string) error {
 // Start opens the store's replicas and has them join their groups.
 func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, started: monotonic.Now(), inbox: make(chan func(), inboxSize), round: make(chan func(), inboxSize), idle: make(chan func() func())}
-	n.core = &core{stepTimes: newStepTimes(), name: cfg.Name, host: n, bystanders: bystanders, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	n.core = &core{stepTimes: newStepTimes(), name: cfg.Name, host: n, logger: cfg.Logger, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	n.core.archive.disk = wal.Dir(filepath.Join(cfg.Dir, "archive"))
 	n.pacer = transfer.NewPacer(cfg.Peers, cfg.CatchUpRate)
 	n.downloads = transfer.NewDownloads(cfg.Dir, n.pacer)
@@ -112,6 +115,7 @@ func Start(cfg Config) (*Node, error) {
 	cfg.Server.Receive(methodRaft, n.receive)
 	cfg.Server.Handle(methodEntries, n.serveExcerpt)
 	cfg.Server.InTurn(methodEntries)
+	n.serveRollCalls()
 	n.offers.Serve(cfg.Server, n.offerToPeer)
 	for _, shard := range n.downloads.Shards() {
 		if n.Group(shard) == nil {

@@ -23,6 +23,7 @@
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
 //	witness.go            whom it must ask before it founds or forks
+//	rollcall.go           how all stores of a large cluster ask each other at once
 //	statelog.go           what it tells the operator of its state
 //	split.go, birth.go    how a new shard splits off, and what a fork must keep of that
 //	unborn.go             what a child's replicas must show before files from before its split are deleted

@@ -75,6 +75,9 @@ func (s survey) notRestored() []string {
 }
 
 func (s survey) unheardWitnesses() []string {
+	if uncalled := s.uncalled(); len(uncalled) > 0 {
+		return uncalled
+	}
 	return slices.DeleteFunc(s.witnesses(), func(name string) bool { return s.lastWord(name) != nil })
 }
 

@@ -31,7 +31,7 @@ var commandBounds = flag.String("commands", "", "search within each of these bou
 
 // In these bounds, restarts counts the operator's acts. With "rest", an act or a split comes only at the end of a routine, and
 // with "timers" before any timer. With "+skew", the stores that an act starts have clocks that are hours off, each time the other way.
-// With "+stale", those of a, b and c have the first version of the topology. No replica could tell if the bystanders had it too.
+// With "+stale", those of a, b and c have the first version of the topology.
 func TestSearchOfCommands(t *testing.T) {
 	for _, p := range []scenario{
 		{name: "steady", stores: 3, brief: "2,0,0,rest+skew"},
@@ -41,7 +41,7 @@ func TestSearchOfCommands(t *testing.T) {
 		// In these three, no disk that an act leaves on a, b and c need know of the store that has the shard.
 		{name: "move-back", stores: 4, movedTo: "dbc", moveTo: "abc", apart: 0b1000, brief: "1,0,0,rest"},
 		{name: "move-back-by-hand", stores: 4, movedTo: "dbc", moveTo: "abc", apart: 0b1000, byHand: true, brief: "1,0,0,rest"},
-		{name: "moved", stores: 5, movedTo: "ebc", moveTo: "ebc", apart: 0b10000, bystanders: 1, brief: "1,0,0,rest+stale"},
+		{name: "moved", stores: 5, movedTo: "ebc", moveTo: "ebc", apart: 0b10000, brief: "1,0,0,rest+stale"},
 	} {
 		for _, text := range strings.Fields(cmp.Or(*commandBounds, p.brief)) {
 			t.Run(p.name+"/"+text, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/replicapb"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
@@ -266,7 +267,7 @@ func (r *runner) replay(m *processState) *searchHost {
 		return h
 	}
 	h := &searchHost{store: m.store, starts: m.incarnation, skew: m.skew, disk: m.disk.log.Clone(), hasMachine: m.disk.machine, savedMarks: m.marks}
-	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), bystanders: r.scene.bystanders, logger: slog.New(slog.DiscardHandler)}
+	h.core = &core{name: storeName(m.store), host: h, rand: rand.New(h), logger: slog.New(slog.DiscardHandler)}
 	h.archive.disk = &waltest.Disk{}
 	if r.scene.childOn != "" {
 		saved := [2]halves{m.disk.halves, m.disk.child.halves}
@@ -522,8 +523,12 @@ func (h *searchHost) postInRound(ctx context.Context, f func(func(error))) error
 
 func (h *searchHost) post(context.Context, func(func(error))) error { panic("it has one goroutine") }
 
-func (h *searchHost) now() int64             { return epoch + h.skew.Milliseconds() }
-func (h *searchHost) uptime() time.Duration  { return 0 }
+func (h *searchHost) now() int64            { return epoch + h.skew.Milliseconds() }
+func (h *searchHost) uptime() time.Duration { return 0 }
+func (*searchHost) callRoll(topology.Node, func(*replicapb.Roll, error)) {
+	panic("so few stores all ask each other")
+}
+
 func (h *searchHost) saveMarks(marks []byte) { h.savedMarks = marks }
 func (*searchHost) rest(string)              {}
 

@@ -67,7 +67,6 @@ type scenario struct {
 	// commit at once, and a leap of two has polls ask more stores. Either can hide a flaw of a move.
 	unversioned bool
 	byHand      bool // the topologies are edited by hand, and so do not record where the shard has been
-	bystanders  int  // see witness.go. With the real number, so few stores would all be asked
 }
 
 var searchScenarios = []scenario{

@@ -27,10 +27,6 @@ func (g *Group) logState(serving bool, problem string) {
 	if last.serving == serving && last.problem == problem {
 		return
 	}
-	if strings.HasSuffix(problem, EditedTopology) && !g.core.advisedOfEdit {
-		g.core.advisedOfEdit = true
-		g.core.logger.Warn("waiting for all stores, since "+EditedTopology, "advice", EditedTopologyAdvice)
-	}
 	if strings.HasPrefix(last.problem, awaitingLogs) && strings.HasPrefix(problem, awaitingLogs) && g.core.ticks < last.tick+awaitedEveryTicks {
 		return
 	}

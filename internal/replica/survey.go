@@ -56,13 +56,12 @@ type survey struct {
 	newest   configuration // see Group.newestConfiguration
 	wanted   []string
 	topology *topology.Topology
-	recorded uint64   // see topology.Recorded
-	panel    []string // see core.panelOf
-	recovers bool     // an operator has asked this replica to
+	roll     *rollCall
+	recovers bool // an operator has asked this replica to
 }
 
 func (g *Group) survey() survey {
-	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.recorded, g.panel, g.recovery.term != 0}
+	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.roll, g.recovery.term != 0}
 }
 
 func (s survey) lists(store string) bool {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/replica/replicapb"
 	"github.com/fanoutdb/fanout/internal/replica/transfer"
 	"github.com/fanoutdb/fanout/internal/replica/wal"
 	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
@@ -250,7 +251,7 @@ func (s *store) start() {
 	if *replay != 0 {
 		logger = slog.New(slog.NewTextHandler(s.Output(), &slog.HandlerOptions{ReplaceAttr: s.simulatedTime})).With("store", s.name)
 	}
-	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger} // with no bystanders, or so few stores would all be asked
+	p.core = &core{name: s.name, host: p, rand: s.rand, logger: logger}
 	p.archive.disk = s.disk.archive
 	s.disk.log.OnSync = func() {
 		if s.syncTime != nil {
@@ -504,3 +505,27 @@ func (*process) rest(string) {}
 func (p *process) hangUp(string) {}
 
 func (p *process) saveMarks(marks []byte) { p.store.marks = marks }
+
+func (p *process) callRoll(caller topology.Node, done func(*replicapb.Roll, error)) {
+	w := p.store.world
+	reached := func(from, to string) *process {
+		if w.isCut(from, to) || w.isCut(to, from) {
+			return nil
+		}
+		return w.store(to).process
+	}
+	p.later(time.Millisecond, func() {
+		q := reached(p.name, caller.Name)
+		if q == nil {
+			done(nil, context.DeadlineExceeded)
+			return
+		}
+		answers := make([]*replicapb.Roll, len(q.topology.Stores()))
+		for i, name := range q.topology.Stores() {
+			if r := reached(q.name, name); r != nil {
+				answers[i] = r.answerRoll()
+			}
+		}
+		done(sumUpRoll(q.topology, answers), nil)
+	})
+}

@@ -166,7 +166,7 @@ func TestUpKeepsATopologyThatWasHandedToItsNodes(t *testing.T) {
 	require.Equal(t, handed.Shards, harness.UpIn(t, c.Dir).Shards)
 }
 
-func TestAFirstStartNamesAnEditedTopologyAsTheCauseOfItsWait(t *testing.T) {
+func TestAFirstStartWaitsForEveryStoreAndNamesIt(t *testing.T) {
 	t.Parallel()
 	const stores = 9
 	layout, err := topology.New(stores, 1)
@@ -174,7 +174,6 @@ func TestAFirstStartNamesAnEditedTopologyAsTheCauseOfItsWait(t *testing.T) {
 	for i := range layout.Nodes {
 		layout.Nodes[i].HTTP, layout.Nodes[i].RPC = harness.FreeAddress(t), harness.FreeAddress(t)
 	}
-	layout.Cluster = "renamed-by-hand"
 	path := file(t, "%s", layout.Text())
 	start := func(n topology.Node) *launch.Process {
 		id := []string{"--name", n.Name, "--topology", path, "--data", filepath.Join(t.TempDir(), n.Name)}
@@ -198,15 +197,14 @@ func TestAFirstStartNamesAnEditedTopologyAsTheCauseOfItsWait(t *testing.T) {
 		await("compare logs with "+n.Name, whyNotReady)
 		start(n)
 	}
-	await("with store-8, since the topology was edited by hand", whyNotReady)
+	await("with store-8", whyNotReady)
 	start(layout.Nodes[stores])
 	status := fanout("status", "--url", "http://"+layout.Nodes[stores].HTTP)
-	await("begin again on empty folders", func() string {
+	await("compare logs with store-8", func() string {
 		out, _ := harness.Run(t, status...)
 		return out
 	})
 	log := first.Tail(1000)
-	require.Equal(t, 1, strings.Count(log, "begin again on empty folders"), log)
 	require.LessOrEqual(t, strings.Count(log, "compare logs"), topology.Replicas*(1+int(time.Since(began)/(30*time.Second))), log)
 
 	start(layout.Nodes[stores-1])

@@ -83,17 +83,11 @@ var flaws = map[string]flaw{
 		{"replica/restore.go", "	l.seed, l.machineCorrupt =", "	l.base.configuration.fork = fork{}\n	l.seed, l.machineCorrupt ="},
 	}},
 
-	"the topology forgets the stores that a shard has left": {"move-back", "1,0,0,rest", unheard, []edit{
-		{"base/topology/past.go", "if len(left) == 0 {", "if true {"},
+	"only the wanted stores are witnesses": {"move-back", "1,0,0,rest", unheard, []edit{
+		{"replica/witness.go", "if !s.goesByRoll() {", "if s.doubts(s.wanted) {"},
 	}},
-	"a topology that was edited by hand is believed": {"move-back-by-hand", "1,0,0,rest", unheard, []edit{
-		{"base/topology/past.go", "t.Past.Checksum == strconv.FormatUint(sum, 16)", "true"},
-	}},
-	"a witness with another topology raises no doubt": {"moved", "1,0,0,rest+stale", unheard, []edit{
-		{"replica/witness.go", "p.recorded != s.recorded || ", ""},
-	}},
-	"no bystander is asked": {"moved", "1,0,0,rest+stale", unheard, []edit{
-		{"replica/witness.go", " + c.bystanders", ""},
+	"an old topology says where a shard has been": {"moved", "1,0,0,rest+stale", unheard, []edit{
+		{"replica/witness.go", "asked = s.topology.Stores()", "asked = s.topology.MayHold(s.shard)"},
 	}},
 
 	"a replica that gives way keeps no copy": {"steady", "2,0,0,rest", "erases", []edit{
@@ -168,7 +162,7 @@ var flawsOfSplits = map[string]flaw{
 		{"replica/restore.go", ` || g.overlap() != ""`, ""},
 	}},
 	"a fork asks none of the child's stores": {"child-moves", "0,0,0,heal+rollback", overlap, []edit{
-		{"replica/witness.go", "s.shard); planned {", "s.shard); planned && false {"},
+		{"replica/witness.go", "if !s.goesByRoll() {", "if false {"},
 	}},
 	"a backup may have a child and its unsplit parent": {"in-place", "0,0,0,heal+restore", overlap, []edit{
 		{"replica/core.go", " || len(l.seed.births) > 0", ""},

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 // mostListed is how many stores, shards or problems a short status names in one list.
@@ -41,9 +40,6 @@ func printStatus(w io.Writer, c api.ClusterStatus, most int) (healthy bool) {
 	printStores(table, c.Stores, most)
 	fmt.Fprintln(table)
 	printSome(table, most, func(w io.Writer) { printProblems(w, c.Stores) })
-	if slices.ContainsFunc(c.Stores, waitsForAnEdit) {
-		fmt.Fprintln(table, replica.EditedTopologyAdvice)
-	}
 	printAlertProblems(table, c.AlertProblems)
 	printGap(table, c.Settings)
 	report := func(shards []int, what string) {
@@ -128,10 +124,6 @@ func printProblems(w io.Writer, stores []api.StoreStatus) {
 			}
 		}
 	}
-}
-
-func waitsForAnEdit(s api.StoreStatus) bool {
-	return slices.ContainsFunc(s.Replicas, func(r api.ReplicaStatus) bool { return strings.HasSuffix(r.Problem, replica.EditedTopology) })
 }
 
 func printAlertProblems(w io.Writer, byNode map[string][]string) {

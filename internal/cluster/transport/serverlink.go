@@ -269,7 +269,7 @@ func (sl *serverLink) run(c call) (reply []byte, err error) {
 	case h == nil && c.method == MethodEcho:
 		return nil, nil
 	case h == nil:
-		return nil, failure.New(failure.Unavailable, "%s has no method %q; it has %s", sl.server.id.Node, c.method, strings.Join(sl.server.methods(), ", "))
+		return nil, failure.New(failure.Unavailable, "%s"+unknownMethod+"%q; it has %s", sl.server.id.Node, c.method, strings.Join(sl.server.methods(), ", "))
 	case !sl.mayUse(c.method):
 		return nil, fmt.Errorf("%s takes calls of %q only from %s nodes", sl.server.id.Node, c.method, sl.server.id.Role)
 	}
@@ -296,4 +296,12 @@ func (sl *serverLink) cancelAll() {
 	for _, cancel := range calls {
 		cancel()
 	}
+}
+
+// unknownMethod is the same in all releases.
+const unknownMethod = " has no method "
+
+// IsUnknownMethod reports whether a call has reached a node that lacks its method, as one of an earlier release may.
+func IsUnknownMethod(err error) bool {
+	return err != nil && strings.Contains(err.Error(), unknownMethod)
 }
