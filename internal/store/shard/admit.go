@@ -39,7 +39,8 @@ type entryWriter struct {
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric
 
-	electing elections.Entry
+	electing  elections.Entry
+	sampleSum uint64 // see hashSample
 
 	outcome
 }
@@ -75,6 +76,7 @@ func (a *entryWriter) run(encoded []byte) error {
 			if err != nil {
 				return err
 			}
+			a.hashSample(&records[i])
 			if reason != write.Accepted {
 				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number, Reason: reason})
 			}

@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
@@ -54,6 +58,9 @@ func (a *entryWriter) checkAgreement() {
 			sum = combine(sum, uint64(verdict))
 		}
 	}
+	if a.version >= version.V3 {
+		sum = combine(combine(sum, a.sampleSum), a.sumOfRulings())
+	}
 	if a.deleted != nil {
 		sum = combine(sum, uint64(a.deleted.Series))
 	}
@@ -64,4 +71,24 @@ func (a *entryWriter) checkAgreement() {
 		sum = combine(sum, state)
 	}
 	a.setHash(applyHash{a.index, sum})
+}
+
+// hashSample adds a sample as the replica has read it. The refusals say whether it was stored.
+func (a *entryWriter) hashSample(r *write.Record) {
+	value := math.Float64bits(r.F)
+	if r.Histogram != nil {
+		value = xxhash.Sum64(r.Histogram)
+	}
+	a.sampleSum = combine(a.sampleSum, combine(combine(uint64(r.ID), uint64(r.T)), value))
+}
+
+// sumOfRulings covers what decides, beside the verdicts, which samples of HA senders are stored.
+func (a *entryWriter) sumOfRulings() uint64 {
+	sum := uint64(a.takeovers)
+	for i, ruling := range a.rulings.GetRulings() {
+		for series, span := range ruling.Taken { // in any order
+			sum += combine(combine(series+uint64(i), uint64(span.GetFrom())), uint64(span.GetThrough()))
+		}
+	}
+	return sum
 }

@@ -6,7 +6,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 )
 
@@ -40,4 +43,32 @@ func TestAReplicaStopsAtAnUpgradeThatItsBuildLacks(t *testing.T) {
 	require.ErrorContains(t, err, "run the newer release")
 	require.Equal(t, before, l.settings)
 	require.Equal(t, version.Oldest, l.Version())
+}
+
+func TestAReplicaNoticesThatItHasStoredAnotherSample(t *testing.T) {
+	l := newLeader(t, testLimits)
+	l.change(func(s *settings.Settings) { s.ClusterVersion = version.V3 })
+	entryOf := func(r write.Record) []byte {
+		var e wire.Encoder
+		var batch write.RecordWriter
+		l.header(write.Origin{After: l.now}).encode(&e)
+		batch.Write(&r)
+		return append(e.B, batch.B...)
+	}
+	// As if other builds read the entry so.
+	readings := [][]byte{entryOf(float("a", epoch, 1)), entryOf(float("a", epoch, 2)), entryOf(float("a", epoch+1, 1))}
+	require.Equal(t, 1, l.commit(readings[0]).stored)
+	disputed := l.applied
+	l.wait(second)
+	for i, reading := range readings {
+		follower := found(t, testLimits)
+		for _, e := range l.log {
+			if e.Index == disputed {
+				e.Data = reading
+			}
+			_, err := follower.Apply(e)
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, min(i, 1), testutil.ToFloat64(follower.config.Metrics.disagreements))
+	}
 }
