@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -14,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/certs"
 	"github.com/fanoutdb/fanout/internal/cluster/spread"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/store"
 )
 
 // firstTopology returns the topology to start with, which is the newer of --topology and the last one
@@ -29,18 +31,26 @@ func (f *nodeFlags) firstTopology(ctx context.Context, role topology.Role, log *
 			return nil, nil, err
 		}
 	}
-	handed, err := spread.Saved(f.data)
-	if err != nil {
-		log.Warn("starting without the saved topology, which peers will supply again", "err", err)
+	handed, damage := spread.Saved(f.data)
+	if damage != nil {
+		log.Warn("starting without the saved topology, which peers will supply again", "err", damage)
 	} else if handed != nil {
 		if t, err = topology.Newer(t, handed.Topology); err != nil {
 			return nil, nil, fmt.Errorf("--topology %s disagrees with %s, which this node was handed (`fanout topology --url` prints the cluster's): %w", f.topology, spread.SavedIn(f.data), err)
 		}
 	}
-	if len(f.join) == 0 {
+	addresses := slices.Clone(f.join)
+	if t != nil && (damage != nil || store.HasLaterShards(f.data, t)) {
+		for _, peer := range t.Nodes {
+			if peer.Name != f.name {
+				addresses = append(addresses, peer.RPC)
+			}
+		}
+	}
+	if len(addresses) == 0 {
 		return t, handed, nil
 	}
-	fetched, err := f.fetchTopology(ctx, role, t)
+	fetched, err := f.fetchTopology(ctx, role, t, addresses)
 	switch {
 	case err == nil:
 		return fetched.Topology, fetched, nil
@@ -51,8 +61,9 @@ func (f *nodeFlags) firstTopology(ctx context.Context, role topology.Role, log *
 	return t, handed, nil
 }
 
-// fetchTopology asks the nodes of --join in turn, until one has a topology that can replace known, which may be nil.
-func (f *nodeFlags) fetchTopology(ctx context.Context, role topology.Role, known *topology.Topology) (*spread.Document, error) {
+// fetchTopology asks some nodes in turn, until one has a topology that suits this node and can replace known, which may be nil.
+// If none suits it, it returns one all the same, so that the start can say why.
+func (f *nodeFlags) fetchTopology(ctx context.Context, role topology.Role, known *topology.Topology, addresses []string) (*spread.Document, error) {
 	var cluster string
 	if f.credentials != "" {
 		subject, err := certs.File(f.credentials).Subject()
@@ -62,7 +73,8 @@ func (f *nodeFlags) fetchTopology(ctx context.Context, role topology.Role, known
 		cluster = subject.Cluster
 	}
 	var failures []error
-	for _, address := range f.join {
+	var unsuited *spread.Document
+	for _, address := range addresses {
 		id, err := f.identity(cluster, topology.Node{Name: f.name, Role: role}, address)
 		if err != nil {
 			return nil, err
@@ -73,10 +85,16 @@ func (f *nodeFlags) fetchTopology(ctx context.Context, role topology.Role, known
 		if err == nil && known != nil {
 			err = d.CheckReplaces(known)
 		}
-		if err == nil {
+		if err != nil {
+			failures = append(failures, fmt.Errorf("--join %s: %w", address, err))
+		} else if _, listed := d.Node(f.name); listed && !store.HasLaterShards(f.data, d.Topology) {
 			return d, nil
+		} else {
+			unsuited = d
 		}
-		failures = append(failures, fmt.Errorf("--join %s: %w", address, err))
+	}
+	if unsuited != nil {
+		return unsuited, nil
 	}
 	return nil, errors.Join(failures...)
 }
@@ -88,12 +106,14 @@ func rpcAddress(text string) (string, error) {
 }
 
 // followTopology adopts the topology file if it has changed since it was last seen.
-func (n *node) followTopology(seen os.FileInfo) os.FileInfo {
+func (n *node) followTopology(ctx context.Context, seen os.FileInfo) os.FileInfo {
 	info, err := os.Stat(n.topology)
 	if err != nil || seen != nil && os.SameFile(info, seen) && info.ModTime().Equal(seen.ModTime()) && info.Size() == seen.Size() {
 		return seen
 	}
-	if err := n.reloadTopology(); err != nil {
+	if err := n.reloadTopology(ctx); errors.Is(err, errPutOff) {
+		return seen
+	} else if err != nil {
 		n.log.Error("keeping the topology in use", "version", n.current.Load().Version, "err", err)
 		if errors.As(err, new(*os.PathError)) {
 			return seen // What could not be read has not been seen.
@@ -102,10 +122,15 @@ func (n *node) followTopology(seen os.FileInfo) os.FileInfo {
 	return info
 }
 
-func (n *node) reloadTopology() error {
+var errPutOff = errors.New("query nodes have yet to get the topology")
+
+func (n *node) reloadTopology(ctx context.Context) error {
 	next, err := topology.Load(n.topology)
 	if err != nil {
 		return err
+	}
+	if n.keeper.PutsOff(ctx, next) {
+		return errPutOff
 	}
 	return n.keeper.FollowFile(next)
 }

@@ -18,11 +18,11 @@ func TestATopologyFileThatCouldNotBeReadIsTriedAgain(t *testing.T) {
 	n := &node{nodeFlags: new(nodeFlags), log: slog.New(slog.DiscardHandler)}
 	n.current.Store(new(topology.Topology))
 	n.topology = dir // not even root can read a folder
-	require.Nil(t, n.followTopology(nil))
+	require.Nil(t, n.followTopology(t.Context(), nil))
 
 	n.topology = filepath.Join(dir, "topology.yaml")
 	require.NoError(t, os.WriteFile(n.topology, []byte("nonsense"), 0o644))
-	require.NotNil(t, n.followTopology(nil), "one that is wrong is reported once")
+	require.NotNil(t, n.followTopology(t.Context(), nil), "one that is wrong is reported once")
 }
 
 func TestAStoreKeepsItsTopologyIfTheNextGivesItMoreReplicasThanFit(t *testing.T) {
@@ -41,6 +41,6 @@ func TestAStoreKeepsItsTopologyIfTheNextGivesItMoreReplicasThanFit(t *testing.T)
 	n.keeper = spread.New(spread.Config{Topology: old, Check: n.checkRoomFor, Adopt: n.adoptTopology})
 	require.NoError(t, n.checkRoomFor(old))
 	require.NoError(t, next.Save(n.topology))
-	require.ErrorContains(t, n.reloadTopology(), "--memory-limit 75MiB or more")
+	require.ErrorContains(t, n.reloadTopology(t.Context()), "--memory-limit 75MiB or more")
 	require.Same(t, old, n.current.Load())
 }

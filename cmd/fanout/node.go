@@ -273,7 +273,7 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 	for err == nil && ctx.Err() == nil {
 		select {
 		case <-ticker.C:
-			seen = n.followTopology(seen)
+			seen = n.followTopology(ctx, seen)
 		case err = <-broken:
 		case <-ctx.Done():
 		}

@@ -28,8 +28,9 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var wait time.Duration
 	cmd.Flag("wait", "Wait up to this long for the cluster to be whole, and to stay so for 3 s.").PlaceHolder("10m").SetValue(duration{&wait, 0})
 	all := cmd.Flag("all", "List every store, shard and problem, even in a cluster of over 30 stores.").Bool()
+	version := cmd.Flag("topology-version", "Count the cluster as whole only under this version of the topology, or a later one.").PlaceHolder("N").Int()
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		s := statusAsker{c, terminal.PrintShortStatus}
+		s := statusAsker{c, terminal.PrintShortStatus, *version}
 		if *all {
 			s.print = terminal.PrintStatus
 		}
@@ -41,8 +42,9 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 }
 
 type statusAsker struct {
-	client *client.Client
-	print  func(io.Writer, api.ClusterStatus) (whole bool)
+	client  *client.Client
+	print   func(io.Writer, api.ClusterStatus) (whole bool)
+	version int // the least of the topology
 }
 
 func (s statusAsker) show(ctx context.Context, out io.Writer) error {
@@ -52,6 +54,9 @@ func (s statusAsker) show(ctx context.Context, out io.Writer) error {
 	}
 	if !s.print(out, status) {
 		return errors.New("the cluster is not whole: do not restart a store that is serving")
+	}
+	if status.TopologyVersion < s.version {
+		return fmt.Errorf("%s has yet to take version %d of the topology", status.Node, s.version)
 	}
 	return nil
 }

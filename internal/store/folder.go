@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -135,6 +136,15 @@ func samplesDirs(dir string) (paths []string, err error) {
 		}
 	}
 	return paths, nil
+}
+
+// HasLaterShards reports whether a data folder has a shard that a topology lacks.
+func HasLaterShards(dir string, t *topology.Topology) bool {
+	paths, _ := samplesDirs(dir) // Open reports the error.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		id, err := strconv.Atoi(strings.TrimPrefix(filepath.Base(path), samplesPrefix))
+		return err == nil && id >= len(t.Shards)
+	})
 }
 
 // Seed gives a shard its history, between Init and the store's first start. It

@@ -84,7 +84,7 @@ var flaws = map[string]flaw{
 	}},
 
 	"only the wanted stores are witnesses": {"move-back", "1,0,0,rest", unheard, []edit{
-		{"replica/witness.go", "if !s.goesByRoll() {", "if s.doubts(s.wanted) {"},
+		{"replica/witness.go", "asked = s.topology.Stores()", "if s.doubts(asked) { asked = s.topology.Stores() }"},
 	}},
 	"an old topology says where a shard has been": {"moved", "1,0,0,rest+stale", unheard, []edit{
 		{"replica/witness.go", "asked = s.topology.Stores()", "asked = s.topology.MayHold(s.shard)"},
@@ -162,7 +162,7 @@ var flawsOfSplits = map[string]flaw{
 		{"replica/restore.go", ` || g.overlap() != ""`, ""},
 	}},
 	"a fork asks none of the child's stores": {"child-moves", "0,0,0,heal+rollback", overlap, []edit{
-		{"replica/witness.go", "if !s.goesByRoll() {", "if false {"},
+		{"replica/witness.go", "asked = s.topology.Stores()", ""},
 	}},
 	"a backup may have a child and its unsplit parent": {"in-place", "0,0,0,heal+restore", overlap, []edit{
 		{"replica/core.go", " || len(l.seed.births) > 0", ""},

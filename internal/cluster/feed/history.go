@@ -50,7 +50,7 @@ func (r Replica) doubted(why string) Replica {
 
 // unvouched reports whether a history is new to this node, and none of the stores that should have the shard has it.
 func (w *Watcher) unvouched(shard int, history uint64) bool {
-	return history != 0 && history != w.shards[shard].history && w.ownStoresWith(shard, history) == 0
+	return history != 0 && history != w.shards[shard].history && history != w.shards[shard].recalled.history && w.ownStoresWith(shard, history) == 0
 }
 
 // ownStoresWith counts the stores that should have a shard, and were last heard to have that history of it.

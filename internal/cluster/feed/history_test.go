@@ -57,6 +57,20 @@ func TestAStoreThatShouldNotHaveAShardNeedsTheWordOfOneThatShould(t *testing.T) 
 	}
 }
 
+func TestARestartedNodeGoesOnWithTheHistoryThatItRemembers(t *testing.T) {
+	for remembered, used := range map[uint64]bool{0: false, 1: false, 2: true} {
+		bubble.Test(t, func(t *testing.T) {
+			w, own, left := watcherOfFour()
+			w.shards[0].recalled = memory{history: remembered, timeline: Timeline{{1, 1}}}
+			for _, s := range own {
+				w.take(s, report{}, monotonic.Now(), io.EOF)
+			}
+			w.take(left, report{replicas: []Replica{{History: 2, Timeline: Timeline{{1, 5}}, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
+			require.Equal(t, used, left.replicas[0].Serving)
+		})
+	}
+}
+
 // Old disks of stores that the shard has left go on in the same history, and one of those stores answers early.
 func TestANewNodeGoesByTheLogOfTheShardsOwnStores(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -55,7 +55,7 @@ func (k *Keeper) Run(ctx context.Context) {
 // catchUp saves what has yet to be saved, and asks one peer for a newer topology.
 func (k *Keeper) catchUp(ctx context.Context) (answered bool, problem error) {
 	k.mu.Lock()
-	unsaved := k.save()
+	unsaved := cmp.Or(k.save(), k.savePromises())
 	after := k.current.Version - 1 // A node that has read a version from its file still lacks the signature.
 	if k.handed != nil {
 		after = max(after, k.handed.Version)

@@ -21,7 +21,7 @@ import (
 // Only if none refuses do they take it. So of two hand-overs at once at most one succeeds, if any node hears of both.
 //
 // A higher version mends any two that succeed on two sides of a partition, unless they have different splits, which cannot be
-// taken back. So new splits need the promises of most stores, and a promise of splits does not lapse.
+// taken back. So new splits need the promises of most stores, and a promise of splits does not lapse (promises.go).
 
 const (
 	methodPropose = "topology/propose"
@@ -48,16 +48,17 @@ type Outcome struct {
 
 // A Straggler is a node that has not taken a topology.
 type Straggler struct {
-	Name    string `json:"name"`
-	Problem string `json:"problem"`
-	refused bool   // as opposed to silent
+	Name     string `json:"name"`
+	Problem  string `json:"problem"`
+	refused  bool   // as opposed to silent
+	rivalled bool   // see errRivalled
 }
 
 // HandOver gives the result of Propose to every node of the topology in use and of the new one. It can be repeated.
 func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) {
-	d, err := k.promise(request)
-	if err != nil {
-		return Outcome{}, failure.New(failure.BadData, "nothing was changed: %w", err)
+	d, objection := k.promise(request)
+	if d == nil {
+		return Outcome{}, failure.New(failure.BadData, "nothing was changed: %w", objection)
 	}
 	ctx = context.WithoutCancel(ctx) // or a client that hangs up would leave promises behind
 	others := k.othersWith(d.Nodes)
@@ -65,6 +66,17 @@ func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) 
 	defer peers.Close()
 
 	willing, behind := callAll(ctx, peers, others, methodPropose, request)
+	if objection != nil {
+		behind = append(behind, Straggler{k.config.Name, objection.Error(), true, true})
+	}
+	for _, n := range others {
+		if slices.ContainsFunc(behind, func(s Straggler) bool { return s.rivalled && s.Name == n.Name }) {
+			willing = append(willing, n)
+		}
+	}
+	if !slices.ContainsFunc(behind, func(s Straggler) bool { return !s.rivalled }) {
+		behind = nil // Every node has promised, so none has taken the other splits.
+	}
 	refusals := slices.DeleteFunc(slices.Clone(behind), func(s Straggler) bool { return !s.refused })
 	if err := k.checkMajority(d, willing); err != nil {
 		refusals = append(refusals, Straggler{Name: k.config.Name, Problem: err.Error()})
@@ -128,7 +140,7 @@ func callAll(ctx context.Context, peers *transport.Peers, nodes []topology.Node,
 			if err = cmp.Or(err, wire.Unmarshal(reply, &v)); err != nil {
 				results[i] = Straggler{Name: n.Name, Problem: err.Error()}
 			} else {
-				results[i] = Straggler{Name: n.Name, Problem: v.Refusal, refused: v.Refusal != ""}
+				results[i] = Straggler{Name: n.Name, Problem: v.Refusal, refused: v.Refusal != "", rivalled: v.Rivalled}
 			}
 		})
 	}
@@ -150,7 +162,7 @@ func withVerdict(step func(request []byte) error) transport.Handler {
 		if err := step(request); errors.Is(err, errStopped) {
 			return nil, failure.New(failure.Unavailable, "%w", err)
 		} else if err != nil {
-			v.Refusal = fmt.Sprintf("%.900s", err)
+			v.Refusal, v.Rivalled = fmt.Sprintf("%.900s", err), errors.Is(err, errRivalled)
 		}
 		return wire.Marshal(&v), nil
 	}
@@ -161,7 +173,7 @@ func (k *Keeper) consider(request []byte) error {
 	return err
 }
 
-// promise is a node's part in the first phase.
+// promise is a node's part in the first phase. With errRivalled, it has promised all the same.
 func (k *Keeper) promise(request []byte) (*Document, error) {
 	text, err := unpack(request)
 	if err != nil {
@@ -179,30 +191,8 @@ func (k *Keeper) promise(request []byte) (*Document, error) {
 	if p := k.proposed; p.Document != nil && p.Version > k.current.Version && time.Since(p.at) < promiseLasts && !bytes.Equal(p.Digest(), d.Digest()) {
 		return nil, fmt.Errorf("another topology, of version %d, is being handed over: try again in %s", p.Version, promiseLasts)
 	}
-	if err := k.promiseSplits(d); err != nil {
-		return nil, err
-	}
 	k.proposed = proposal{d, time.Now()}
-	return d, nil
-}
-
-// promiseSplits refuses new splits that differ from any that nodes out of reach may have made. The caller holds k.mu.
-func (k *Keeper) promiseSplits(d *Document) error {
-	made := len(k.current.Splits)
-	k.undecided = slices.DeleteFunc(k.undecided, func(old *Document) bool { return len(old.Splits) <= made })
-	if len(d.Splits) == made {
-		return nil
-	}
-	for _, old := range k.undecided {
-		if n := min(len(old.Splits), len(d.Splits)); !slices.Equal(old.Splits[:n], d.Splits[:n]) && old.CheckShardsAfter(k.current) == nil {
-			return fmt.Errorf("it has agreed to the splits of another version %d, and has not heard what became of that: hand that topology over again. "+
-				"If no node has taken it, restart the nodes that refuse", old.Version)
-		}
-	}
-	if !slices.ContainsFunc(k.undecided, func(old *Document) bool { return slices.Equal(old.Splits, d.Splits) }) {
-		k.undecided = append(k.undecided, d)
-	}
-	return nil
+	return d, k.promiseSplits(d)
 }
 
 // decide is its part in the second.
@@ -222,7 +212,7 @@ func (k *Keeper) decide(request []byte) error {
 	}
 	k.proposed = proposal{}
 	if !decision.Take {
-		k.undecided = slices.DeleteFunc(k.undecided, func(old *Document) bool { return old == d })
+		k.dropPromise(d)
 		return nil
 	}
 	return k.take(d)

@@ -22,20 +22,31 @@ func heading(text []byte) string {
 	return fmt.Sprintf("# The node keeps this copy. Do not edit it. Checksum: %016x", xxhash.Sum64(text))
 }
 
-// saveIn replaces a data folder's copy, whole or not at all.
-func (d *Document) saveIn(dataDir string) error {
-	contents := fmt.Appendf(nil, "%s\n%s", heading(d.text), d.text)
-	if old, _ := os.ReadFile(SavedIn(dataDir)); !bytes.Equal(old, contents) {
-		if err := renameio.WriteFile(SavedIn(dataDir), contents, 0o644, renameio.WithTempDir(dataDir)); err != nil {
-			return err
-		}
-	}
-	return fsync.Path(dataDir)
-}
+func (d *Document) saveIn(dataDir string) error { return writeChecked(SavedIn(dataDir), d.text) }
 
 // Saved returns a data folder's copy, or nil if it has none. The node checked its signature before it saved it.
 func Saved(dataDir string) (*Document, error) {
-	contents, err := os.ReadFile(SavedIn(dataDir))
+	text, err := readChecked(SavedIn(dataDir))
+	if text == nil {
+		return nil, err
+	}
+	return open(text, "")
+}
+
+// writeChecked replaces a file, whole or not at all.
+func writeChecked(path string, text []byte) error {
+	contents, dir := fmt.Appendf(nil, "%s\n%s", heading(text), text), filepath.Dir(path)
+	if old, _ := os.ReadFile(path); !bytes.Equal(old, contents) {
+		if err := renameio.WriteFile(path, contents, 0o644, renameio.WithTempDir(dir)); err != nil {
+			return err
+		}
+	}
+	return fsync.Path(dir)
+}
+
+// readChecked returns nil if there is no such file.
+func readChecked(path string) ([]byte, error) {
+	contents, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -43,7 +54,7 @@ func Saved(dataDir string) (*Document, error) {
 	}
 	first, text, _ := bytes.Cut(contents, []byte("\n"))
 	if string(first) != heading(text) {
-		return nil, fmt.Errorf("%s fails its checksum", SavedIn(dataDir))
+		return nil, fmt.Errorf("%s fails its checksum", path)
 	}
-	return open(text, "")
+	return text, nil
 }

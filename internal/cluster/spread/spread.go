@@ -9,10 +9,13 @@
 //	document.go  the text that travels, and its signature
 //	saved.go     the copy in a node's data folder
 //	handover.go  from the operator to every node in reach
+//	promises.go  the splits that a node has agreed to, and that others may have made
+//	file.go      when a store follows its own file
 //	ask.go       to a node that was away, or is new
 package spread
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -46,14 +49,14 @@ type Keeper struct {
 	handed   *Document
 	saved    *Document // is not handed while the disk refuses that
 	proposed proposal
-	// undecided are the proposals with new splits that this node has agreed to, and that may have been taken elsewhere.
-	undecided []*Document
-	stopped   bool
+	putOff   putOff
+	promises promises
+	stopped  bool
 }
 
 // New returns a Keeper. The caller has it Serve, and then Run.
 func New(config Config) *Keeper {
-	return &Keeper{config: config, current: config.Topology, digest: config.Topology.Digest(), handed: config.Handed}
+	return &Keeper{config: config, current: config.Topology, digest: config.Topology.Digest(), handed: config.Handed, promises: loadPromises(config)}
 }
 
 // Serve has the node answer other nodes' Keepers.
@@ -109,7 +112,7 @@ func (k *Keeper) adopt(t *topology.Topology) error {
 //
 // It goes on if the disk refuses, since a new topology is how a full store is relieved. Run saves it later.
 func (k *Keeper) take(d *Document) error {
-	if err := k.check(d.Topology); err != nil {
+	if err := cmp.Or(k.check(d.Topology), k.checkNotSuperseded(d)); err != nil {
 		return err
 	}
 	k.handed = d

@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/spread/spreadpb"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A fleet is Keepers on a network in memory. A node's address is its name.
@@ -223,21 +224,71 @@ func TestOnlyAMajorityOfTheStoresTakesNewSplits(t *testing.T) {
 // The node that leads a hand-over is cut off between its phases, with some stores that have made the splits.
 func TestAPromiseOfSplitsDoesNotLapse(t *testing.T) {
 	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
-		one, err := f.first.SplitTo(4)
-		require.NoError(t, err)
-		other, err := f.first.SplitTo(4)
-		require.NoError(t, err)
-		other.Splits[0].From++
+		one, other := f.rivalSplits()
 		require.NoError(t, f.keepers[0].consider(f.propose(one)))
 		time.Sleep(10 * promiseLasts)
-		_, err = f.keepers[3].HandOver(t.Context(), f.propose(f.next(1)))
+		_, err := f.keepers[3].HandOver(t.Context(), f.propose(f.next(1)))
 		require.NoError(t, err)
 		one.Version, other.Version = 3, 3
+		f.keepers[4].stopped = true
+		f.keepers[0].promises = New(f.keepers[0].config).promises // nor does a restart end it
 		_, err = f.keepers[3].HandOver(t.Context(), f.propose(other))
 		require.ErrorContains(t, err, "store-0 says: it has agreed to the splits of another version 2")
 		_, err = f.keepers[3].HandOver(t.Context(), f.propose(one))
 		require.NoError(t, err)
 	})
+}
+
+func TestOtherSplitsMayFollowAHandOverThatNoNodeHasTaken(t *testing.T) {
+	inFleet(t, 3, false, func(t *testing.T, f *fleet) {
+		one, other := f.rivalSplits()
+		for _, k := range f.keepers {
+			require.NoError(t, k.consider(f.propose(one)))
+		}
+		time.Sleep(promiseLasts)
+		require.ErrorIs(t, f.keepers[0].consider(f.propose(other)), errRivalled)
+		require.ErrorContains(t, f.keepers[0].learn(&spreadpb.Answer{Text: one.Text()}), "has since agreed", "from a node that only the first lists")
+		_, err := f.keepers[3].HandOver(t.Context(), f.propose(other))
+		require.NoError(t, err)
+		require.Equal(t, 5, f.having(other))
+	})
+}
+
+func (f *fleet) rivalSplits() (one, other *topology.Topology) {
+	one, err := f.first.SplitTo(4)
+	require.NoError(f.t, err)
+	other, err = f.first.SplitTo(4)
+	require.NoError(f.t, err)
+	other.Splits[0].From++
+	return one, other
+}
+
+func TestStoresFollowAFileWithNewStoresAfterTheQueryNodes(t *testing.T) {
+	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
+		grown := f.first.WithNodes(append(slices.Clone(f.first.Nodes), topology.Node{Name: "new", Role: topology.Store}))
+		require.False(t, f.keepers[0].PutsOff(t.Context(), f.next(1)), "it adds no store")
+		require.True(t, f.keepers[0].PutsOff(t.Context(), grown))
+		time.Sleep(copyTime)
+		require.False(t, f.keepers[0].PutsOff(t.Context(), grown))
+		for _, query := range f.keepers[3:] {
+			require.True(t, f.keepers[1].PutsOff(t.Context(), grown))
+			require.False(t, query.PutsOff(t.Context(), grown))
+			require.NoError(t, query.FollowFile(grown))
+		}
+		require.False(t, f.keepers[1].PutsOff(t.Context(), grown))
+	})
+}
+
+func TestKnownANodeWithoutAFileGetsAVersionThatWasCopied(t *testing.T) {
+	var having int
+	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
+		for _, k := range f.keepers[1:] {
+			require.NoError(t, k.FollowFile(f.next(1)))
+		}
+		_, _ = f.keepers[0].catchUp(t.Context())
+		having = f.having(f.next(1))
+	})
+	known.Bug(t, "K45", func(t known.T) { require.Equal(t, 5, having) })
 }
 
 func TestAPromiseLapses(t *testing.T) {

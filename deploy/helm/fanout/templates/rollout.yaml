@@ -11,6 +11,7 @@ args:
   - status
   - --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
   - {{ print "--wait=" .Values.rollout.wait | quote }}
+  - --topology-version={{ (fromYaml .Values.topology).version | int }}
   {{- if .Values.http.clientSecret }}
   - --http.config.file=/client/client.yaml
 volumeMounts: [{name: client, mountPath: /client}]

@@ -123,6 +123,7 @@ func (x *Decision) GetTake() bool {
 type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Rivalled      bool                   `protobuf:"varint,2,opt,name=rivalled,proto3" json:"rivalled,omitempty"` // it has promised, and refuses only because some node may have taken other splits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +163,13 @@ func (x *Verdict) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Verdict) GetRivalled() bool {
+	if x != nil {
+		return x.Rivalled
+	}
+	return false
 }
 
 // A Question is the request of the call "topology/ask".
@@ -279,9 +287,10 @@ const file_internal_cluster_spread_spreadpb_spread_proto_rawDesc = "" +
 	"\x04text\x18\x01 \x01(\fR\x04text\"6\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04take\x18\x02 \x01(\bR\x04take\"#\n" +
+	"\x04take\x18\x02 \x01(\bR\x04take\"?\n" +
 	"\aVerdict\x12\x18\n" +
-	"\arefusal\x18\x01 \x01(\tR\arefusal\" \n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1a\n" +
+	"\brivalled\x18\x02 \x01(\bR\brivalled\" \n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\"N\n" +
 	"\x06Answer\x12\x18\n" +
