@@ -6,4 +6,4 @@ Found by a model that tested the fixes of rules, on `0eb8c8c2`.
 - **Cause:** The next evaluation was counted from the last one at the old interval.
 - **Fix:** It is no more than one new interval before the edit, or before the evaluation that was owed.
 - **What is left:** The interval is not stored. If the edit comes by a restart, the time since the last evaluation is made up for like an outage.
-- **Test:** `TestAShorterIntervalDoesNotReachIntoThePast`.
+- **Test:** `TestAShorterIntervalDoesNotReachIntoThePast`. `TestKnownAnIntervalThatARestartShortensDoesNotReachIntoThePast` is expected to fail.

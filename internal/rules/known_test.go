@@ -154,3 +154,9 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	})
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
+
+// The old interval is not stored, so the time since the last evaluation looks like an outage.
+func TestKnownAnIntervalThatARestartShortensDoesNotReachIntoThePast(t *testing.T) {
+	pages := pagesOnShortening(t, true)
+	known.Bug(t, "RU14", func(t known.T) { require.Zero(t, pages) })
+}

@@ -232,15 +232,27 @@ func TestAnAlertDoesNotFireWhileItsGroupIsBrieflyGone(t *testing.T) {
 	})
 }
 
-func TestAShorterIntervalDoesNotReachIntoThePast(t *testing.T) {
-	const rules = `groups: [{name: g, interval: %s, rules: [{alert: A, expr: broken == 1}]}]`
+// pagesOnShortening returns how many alerts fire for an incident that was over before the interval was shortened.
+func pagesOnShortening(t *testing.T, restarts bool) (pages int) {
+	const rules = `groups: [{name: g, interval: %s, rules: [{alert: A, expr: broken == 1}, {record: beat, expr: vector(1)}]}]`
 	inWorld(t, func(w *world) {
-		w.save("rules", rules, "1d")
-		w.storm("", 1, time.Minute, 80*time.Second)
+		w.save("rules", rules, "4m")
 		w.start("a")
-		time.Sleep(2 * time.Minute)
-		w.save("rules", rules, "5s")
+		for len(w.selected(0, time.Now().UnixMilli(), nil)) == 0 {
+			time.Sleep(time.Second)
+		}
+		w.storm("", 1, 10*time.Second, 20*time.Second)
+		time.Sleep(30 * time.Second)
+		if w.save("rules", rules, "5s"); restarts {
+			w.kill("a")
+			w.start("a")
+		}
 		time.Sleep(time.Minute)
-		w.requireFiring()
+		w.set(func() { pages = len(w.fired) })
 	})
+	return pages
+}
+
+func TestAShorterIntervalDoesNotReachIntoThePast(t *testing.T) {
+	require.Zero(t, pagesOnShortening(t, false))
 }
