@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // inTwoStages is 1. The count is a build side, so it is read first.
@@ -175,7 +176,7 @@ func TestRulesThatAreDueTogetherShareAPinAndAreFused(t *testing.T) {
 }
 
 // askSlowly asks a query that waits a minute before each of its two reads, while a sender adds series to its window.
-func askSlowly(t *testing.T, account *budget.Account, writes int) (restarts float64) {
+func askSlowly(t *testing.T, account *budget.Account, writes int) (restarts float64, _ error) {
 	c, n := startBusy(t)
 	at := time.Now()
 	writeOne(t, c, 0, at, write.Origin{})
@@ -187,10 +188,11 @@ func askSlowly(t *testing.T, account *budget.Account, writes int) (restarts floa
 		}
 	})
 	result, err := n.Query(t.Context(), Request{Text: inTwoStages, Start: at.UnixMilli(), Options: Options{Linger: time.Minute}}, account)
-	require.NoError(t, err)
-	require.Len(t, result.Value, 1)
-	assertOnes(t, result, inTwoStages)
-	return testutil.ToFloat64(n.repinned)
+	if err == nil {
+		require.Len(t, result.Value, 1)
+		assertOnes(t, result, inTwoStages)
+	}
+	return testutil.ToFloat64(n.repinned), err
 }
 
 func TestTheStoresKeepThePinOfALongQuery(t *testing.T) {
@@ -198,14 +200,33 @@ func TestTheStoresKeepThePinOfALongQuery(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		account := budget.NewPool("query-0", 1<<30).Open()
 		defer account.Close()
-		require.Zero(t, askSlowly(t, account, 100))
+		restarts, err := askSlowly(t, account, 100)
+		require.NoError(t, err)
+		require.Zero(t, restarts)
 	})
 }
 
 // Nothing holds the pin of a query without an account.
 func TestAQueryWhosePinIsForgottenBeginsAgain(t *testing.T) {
 	t.Parallel()
-	bubble.Test(t, func(t *testing.T) { require.Equal(t, 1.0, askSlowly(t, nil, 30)) })
+	bubble.Test(t, func(t *testing.T) {
+		restarts, err := askSlowly(t, nil, 30)
+		require.NoError(t, err)
+		require.Equal(t, 1.0, restarts)
+	})
+}
+
+// Here the stores forget each pin because nothing holds it. A flood of writes does the same, by filling their undo lists.
+func TestKnownAQueryThatLosesEveryPinIsAnswered(t *testing.T) {
+	t.Parallel()
+	var err error
+	bubble.Test(t, func(t *testing.T) {
+		const writes = 250
+		over := time.After(writes * 2 * time.Second)
+		_, err = askSlowly(t, nil, writes)
+		<-over
+	})
+	known.Bug(t, "K59", func(t known.T) { require.NoError(t, err) })
 }
 
 // writeWithoutAFollower writes m{1} while a follower is cut off from its peers, and returns that store once the pin has the write.

@@ -26,11 +26,26 @@ func TestKnownTheWeekMixHoldsOnOneMachine(t *testing.T) {
 		t.Skipf("known issue PX3: it takes Linux, 32 cores and 120 GiB to see it, and this has %d and %d", cores, memory>>30)
 	}
 	run := exec.CommandContext(t.Context(), "sh", "-c", `make build && REPORT="$0" scripts/measure.sh one-machine --late-region --checks=10`, filepath.Join(t.TempDir(), "report"))
+	requireHolds(t, "PX3", run)
+}
+
+var fullLoad = flag.String("full-load", "", "a shell command that runs `fanout-lab load` against 150 million series, and cuts a zone off meanwhile")
+
+// It needs the machines of docs/benchmarks.md, so the caller says how to load them.
+func TestKnownTheDayMixHoldsAtFullSizeWithoutAZone(t *testing.T) {
+	if *fullLoad == "" {
+		t.Skip("known issue K15: give -full-load to see it")
+	}
+	requireHolds(t, "K15", exec.CommandContext(t.Context(), "sh", "-c", *fullLoad+" --mix=day --checks=10"))
+}
+
+// requireHolds runs a load, whose limits a bug may miss. A wrong answer, or a run that does not end, fails the test.
+func requireHolds(t *testing.T, bug string, run *exec.Cmd) {
 	run.Dir = "../.."
 	out, err := run.CombinedOutput()
 	summary := string(out[max(len(out)-2000, 0):])
 	require.Regexp(t, `[1-9]\d* answers checked, 0 wrong\. (HOLDS|MISSES)`, summary, "%v", err)
-	known.Race(t, "PX3", func(t known.T) { require.Contains(t, summary, "wrong. HOLDS") })
+	known.Race(t, bug, func(t known.T) { require.Contains(t, summary, "wrong. HOLDS") })
 	require.NoError(t, err)
 }
 
