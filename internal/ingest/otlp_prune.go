@@ -149,6 +149,7 @@ func (p *pruner) admitPoint(point dataPoint) (flaw string) {
 func (p *pruner) admit(attributes pcommon.Map) (flaw string) {
 	namer := otlptranslator.LabelNamer{
 		UTF8Allowed: p.settings.AllowUTF8, PreserveMultipleUnderscores: p.settings.LabelNamePreserveMultipleUnderscores,
+		//lint:ignore SA1019 Prometheus still sets it by default.
 		UnderscoreLabelSanitization: p.settings.LabelNameUnderscoreSanitization,
 	}
 	plain, other := 0, 0

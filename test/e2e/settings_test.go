@@ -242,7 +242,7 @@ func TestExpiredSamplesAreDeletedAfterADay(t *testing.T) {
 	leap(t, c, 23*time.Hour)
 	require.Equal(t, 60, seriesOn(t, c, "store-0"))
 	leap(t, c, 25*time.Hour)
-	require.Eventually(t, func() bool { return seriesOn(t, c, "store-0") == 30 }, harness.Patience, 50*time.Millisecond, "the other shards delete once shard 0 has")
+	require.Eventually(t, func() bool { return seriesOn(t, c, "store-0") == 30 }, 10*time.Second, 50*time.Millisecond, "the other shards delete once shard 0 has")
 	changeSettings(t, c.Client, "--retention", "30d")
 	h.requireCount(c.Client, 0)
 }

@@ -113,6 +113,28 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 	require.ErrorContains(t, err, "holds no TSDB block")
 }
 
+func TestProgressIntoOneClusterSkipsNothingInAnother(t *testing.T) {
+	dir := t.TempDir()
+	var series []storage.Series
+	for i := range testSeries {
+		series = append(series, storage.NewListSeries(labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), chunks.GenerateSamples(0, testSamples)))
+	}
+	_, err := tsdb.CreateBlock(series, dir, 0, quiet)
+	require.NoError(t, err)
+	c := &cluster{has: map[string][]bool{}, refuse: func(n int) int { return map[int]int{senders + 4: http.StatusBadRequest}[n] }}
+	cfg := Config{
+		Cluster: Cluster{Stored: emptyServer(t), Send: c.send, Target: "a"}, Since: math.MinInt64, Until: math.MaxInt64,
+		State: filepath.Join(t.TempDir(), "state"), Progress: func(float64) {}, Logger: quiet,
+	}
+	_, err = Run(t.Context(), cfg, []string{dir})
+	require.Error(t, err)
+
+	cfg.Target = "b"
+	sent, err := Run(t.Context(), cfg, []string{dir})
+	require.NoError(t, err)
+	require.EqualValues(t, testSeries*testSamples, sent.Sent)
+}
+
 func TestWhatWasRefusedIsNoProgress(t *testing.T) {
 	dir := t.TempDir()
 	_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)
