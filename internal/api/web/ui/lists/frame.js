@@ -66,6 +66,7 @@ async function follow(own) {
   const { load = api, refreshSeconds } = view;
   const { signal } = own.stop;
   while (!signal.aborted) {
+    const impatience = setTimeout(() => signal.aborted || draw({ ...own, error: `The query node has not answered for ${patienceSeconds} s` }), 1000 * patienceSeconds);
     try {
       // What is loaded on request may take as long as the server allows.
       own.reply = await load(own.source, { signal: refreshSeconds ? AbortSignal.any([signal, AbortSignal.timeout(1000 * patienceSeconds)]) : signal });
@@ -74,6 +75,7 @@ async function follow(own) {
     } catch (error) {
       own.error = error instanceof NoTenant ? "This cluster has tenants. Name one in the field at the top." : messageOf(error);
     }
+    clearTimeout(impatience);
     if (signal.aborted) return;
     draw(own);
     if (!refreshSeconds) return;

@@ -17,6 +17,8 @@ const switches = ["uncached", "strong"];
 const editor = newEditor($("editor"), submit);
 /** Ends the newest query. @type {AbortController | undefined} */
 let running;
+/** The parameters of the answer that is drawn. It stays only while the same is asked again. */
+let answered = "";
 
 export function showQuery() {
   $("query").hidden = false;
@@ -25,6 +27,8 @@ export function showQuery() {
   if (document.activeElement === document.body) editor.focus();
   fields.tab.value = ["table", "1"].includes(param("g0.tab") ?? "") ? "table" : "graph";
   for (const name of texts) fields[name].value = param(`g0.${name}`) ?? "";
+  fields.step_input.value ||= param("g0.res_step") ?? "";
+  if (fields.tab.value === "table") fields.end_input.value = param("g0.moment_input") ?? fields.end_input.value;
   for (const name of switches) fields[name].checked = param(`g0.${name}`) !== undefined;
   run();
 }
@@ -62,7 +66,8 @@ async function run() {
   form.dataset.tab = fields.tab.value;
   document.title = editor.get() ? `${editor.get()} · Fanout` : "Fanout";
   $("example").hidden = true;
-  clearMessages(); // The last answer stays until there is a new one.
+  clearMessages();
+  if (answered !== location.search) revealAnswer(false);
   document.body.classList.toggle("busy", editor.get().trim() !== "");
   try {
     if (editor.get().trim()) await ask(times(), signal);
@@ -120,6 +125,7 @@ function revealAnswer(visible) {
 /** @param {Range | {time?: number}} when @param {Reply<Answer>} answer @param {Stage} plan */
 function show(when, { data, warnings = [], infos = [] }, plan) {
   clearMessages();
+  answered = location.search;
   revealAnswer(true);
   $("notes").append(...warnings.map((text) => el("p.note.warning", text)), ...infos.map((text) => el("p.note", text)));
   if ("step" in when) drawGraph($("result"), /** @type {Series[]} */ (data.result), when, zoom);

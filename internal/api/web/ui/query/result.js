@@ -31,7 +31,7 @@ const valueText = (v) => (typeof v === "string" ? v : `histogram: count ${v.coun
 export function drawTable(parent, { resultType, result }) {
   const series = /** @type {Series[]} */ (resultType === "vector" || resultType === "matrix" ? result : [{ value: result }]);
   const rows = clear(parent, series, mostRows).map(({ metric, value, histogram, values = [], histograms = [] }) => {
-    const points = [...values, ...histograms].map(([t, v]) => `${valueText(v)} @ ${t}`);
+    const points = [...values, ...histograms].sort(([a], [b]) => a - b).map(([t, v]) => `${valueText(v)} @ ${t}`);
     const only = value ?? histogram;
     return el("tr", el("td", metric ? seriesName(metric) : resultType), el("td", only ? valueText(only[1]) : points.join("\n")));
   });
@@ -92,6 +92,8 @@ export function drawGraph(parent, matrix, range, zoom) {
     },
   }, [times, ...series.map((s) => column(s, range, times.length))], parent);
   plot.over.append(tip);
+  const undrawn = series.flatMap(({ values = [] }) => values).filter(([, v]) => !Number.isFinite(Number(v))).length;
+  if (undrawn) parent.append(el("p.aside", `Values that are NaN or infinite, and are not drawn: ${count(undrawn)}.`));
   parent.append(legend(plot, names));
 
   const { signal } = (undraw = new AbortController());
