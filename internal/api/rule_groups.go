@@ -6,11 +6,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -201,6 +204,7 @@ func (c *call) parseYAML(text []byte) (*yaml.Node, error) {
 	if err := c.account.Reserve(yamlCopies * int64(len(text))); err != nil {
 		return nil, err
 	}
+	text = respellJSON(text)
 	if typed.HasLaterDocuments(text) {
 		return nil, failure.New(failure.BadData, "the body has more than one YAML document: send one group at a time")
 	}
@@ -212,6 +216,24 @@ func (c *call) parseYAML(text []byte) (*yaml.Node, error) {
 	}
 	keepText(&document)
 	return document.Content[0], nil
+}
+
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// respellJSON writes JSON so that the YAML decoder reads the same in it, and returns any other text as it is. That decoder
+// knows neither \/ nor surrogate pairs, refuses or folds some bare characters, and allows less white space between tokens.
+func respellJSON(text []byte) []byte {
+	value := jsontext.Value(bytes.TrimPrefix(text, []byte("\ufeff"))).Clone()
+	if value.Compact() != nil {
+		return text
+	}
+	return jsonString.ReplaceAllFunc(value, func(quoted []byte) []byte {
+		plain, err := jsontext.AppendUnquote(nil, quoted)
+		if err != nil { // It is not Unicode, which the decoder reports.
+			return quoted
+		}
+		return strconv.AppendQuote(nil, string(plain))
+	})
 }
 
 // keepText gives each text a style that the encoder writes faithfully. It adds lines to a folded block,
