@@ -80,7 +80,8 @@ func amount(text string, allows func(unit string) bool) (int64, error) {
 	if strings.ContainsAny(digits, ",_") && (scaled || !inThousands.MatchString(digits)) {
 		return 0, errors.New("a comma may only separate thousands, in a number without a unit; write a fraction with a point")
 	}
-	if strings.Contains(digits, ".") && !scaled {
+	// Programs write a whole float as 3.0, but 3.000 may be three thousand.
+	if whole := strings.TrimSuffix(digits, ".0"); !scaled && (whole == "" || strings.Contains(whole, ".")) {
 		return 0, errors.New("a point marks a fraction, which needs a unit")
 	}
 	n, ok := new(big.Rat).SetString(strings.NewReplacer(",", "", "_", "").Replace(digits) + exponent)

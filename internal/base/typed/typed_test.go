@@ -26,7 +26,8 @@ func check[T any](t *testing.T, parse func(string) (T, error), cases map[string]
 func TestAmounts(t *testing.T) {
 	check(t, Count, map[string]string{
 		"0": "0", "010": "10", " 7\r": "7", "3,000,000": "3000000", "3_000_000": "3000000", "4M": "4000000", "4.1M": "4100000",
-		"500k": "500000", "2e+06": "2000000", "1.5e6": "1500000",
+		"500k": "500000", "2e+06": "2000000", "1.5e6": "1500000", "2500000.0": "2500000", "0.0": "0",
+		"2.5": "!fraction", ".0": "!fraction", "3.000.0": "!fraction",
 		"3.000": "!fraction", "3.000.000": "!fraction", "1,5M": "!comma", "1,500M": "!comma", "30,00": "!comma", "0,500": "!comma",
 		"4GiB": "!units", "2B": "!units", "-1": "!negative", "": "!one number", "0x10": "!one number", "1e30": "!too large",
 	})
