@@ -160,6 +160,7 @@ func TestTheChartRefusesWhatCannotWork(t *testing.T) {
 		"--kubernetes metrics":          helm(t, topologyFile(t, "--store", "m1,m2,m3", "--query", "m1")),
 		"each rule file needs a tenant": helm(t, good, "--set", "query.extraArgs={--tenants},rules.configMaps={ours}"),
 		"rules.tenants needs --tenants": helm(t, good, "--set", "rules.tenants.a.configMaps={ours}"),
+		"set rollout.wait":              helm(t, good, "--set", "rollout.wait=null"),
 		"set zones.c":                   helm(t, good, "--set", "zones.c="),
 		"the same value":                helm(t, good, "--set", "zones.c=east"),
 		"alertManager":                  helm(t, good, "--set", "alertManager.urls={http://am}"),

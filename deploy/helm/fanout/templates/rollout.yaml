@@ -10,7 +10,7 @@ resources: {{ toJson .Values.rollout.resources }}
 args:
   - status
   - --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
-  - {{ print "--wait=" .Values.rollout.wait | quote }}
+  - {{ print "--wait=" (required "set rollout.wait to a duration such as 30m" .Values.rollout.wait) | quote }}
   - --topology-version={{ (fromYaml .Values.topology).version | int }}
   {{- if .Values.http.clientSecret }}
   - --http.config.file=/client/client.yaml
