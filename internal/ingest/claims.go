@@ -37,8 +37,10 @@ type piece struct {
 
 	// See ha.Ruling.
 	contested, fromRules bool
+	scrapedIn            uint64
 	probe                *ha.Span
 	taken                map[uint64]*ha.Span
+	terms, ceded         *ha.Terms
 
 	// See ha.Claim.
 	probed  bool
@@ -89,6 +91,9 @@ func (r *request) cut() (pieces []*piece) {
 			k := key{series.sender, series.family + whole.partOf(r.at(series.key))}
 			if p = byKey[k]; p == nil || len(p.hashes) == mostInPiece || whole != nil && len(p.hashes) >= cmp.Or(whole.mostInPart, mostInPiece) {
 				p = &piece{sender: series.sender, kind: series.kind}
+				if whole != nil {
+					p.scrapedIn = whole.scrapedIn
+				}
 				byKey[k], pieces = p, append(pieces, p)
 			}
 			r.pieceOf[current], hash = p, ha.SeriesHash(r.at(series.key))

@@ -81,7 +81,10 @@ func scrapeVLLM(t *testing.T, upFirst bool) fleet {
 		f.write("a", at, 1, "vllm:running job=llm instance=1")
 		f.write("a", at, 1, "up job=llm instance=1")
 		if at < 150 || at >= 600 {
-			f.write("a", at+1, 1, "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=a")
+			f.write("a", at+1, 1, "vllm:running job=llm instance=2", briefVersion(at)+"a")
+			if at > 0 && at%30 == 0 {
+				f.write("a", at+1, math.Float64frombits(value.StaleNaN), briefVersion(at-30)+"a")
+			}
 			f.write("a", at+1, 1, "up job=llm instance=2")
 		} else {
 			f.write("a", at+1, 0, "up job=llm instance=2")
@@ -89,7 +92,10 @@ func scrapeVLLM(t *testing.T, upFirst bool) fleet {
 		if at == 0 && upFirst {
 			f.write("b", at+7, 1, "up job=llm instance=1")
 		}
-		f.write("b", at+7, 2, "vllm:running job=llm instance=1", "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=b")
+		f.write("b", at+7, 2, "vllm:running job=llm instance=1", "vllm:running job=llm instance=2", briefVersion(at))
+		if at > 0 && at%30 == 0 {
+			f.write("b", at+7, math.Float64frombits(value.StaleNaN), briefVersion(at-30))
+		}
 		f.write("b", at+7, 1, "up job=llm instance=1", "up job=llm instance=2")
 	}
 	require.LessOrEqual(t, f.longestGap("vllm:running job=llm instance=2", 900), int64(60))
@@ -99,9 +105,16 @@ func scrapeVLLM(t *testing.T, upFirst bool) fleet {
 	return f
 }
 
+// briefVersion lasts for two scrapes. One that lasted would be stored, whoever sent it.
+func briefVersion(at int64) string { return fmt.Sprint("vllm:info job=llm instance=2 v=", at/30) }
+
 func requireOneVersionOfVLLM(t *testing.T, f fleet) {
+	f.wait(10 * minute)
 	for at := int64(1); at < 900; at++ {
-		versions := f.reads("vllm:info job=llm instance=2 v=a", at) + f.reads("vllm:info job=llm instance=2 v=b", at)
+		versions := 0.0
+		for from := int64(0); from <= at; from += 30 {
+			versions += f.reads(briefVersion(from)+"a", at) + f.reads(briefVersion(from), at)
+		}
 		require.Equal(t, f.reads("vllm:running job=llm instance=2", at), versions, "at %d", at)
 	}
 }

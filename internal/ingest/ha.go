@@ -19,8 +19,8 @@ const (
 	// maxNameBytes limits the name of an HA group, and of each of its senders.
 	maxNameBytes = 512
 	senderBytes  = 2*maxNameBytes + 256
-	// scrapeBytes is the most that a sample adds to its piece, with the slack of a growing slice.
-	scrapeBytes = 2 * int64(unsafe.Sizeof(scrape{}))
+	// scrapeBytes is the most that a sample adds to its piece, with the slack of a growing slice, and its verdict.
+	scrapeBytes = int64(2*unsafe.Sizeof(scrape{}) + unsafe.Sizeof(ha.Verdict_KEEP))
 )
 
 var errTakeoverWaits = errors.New("another sender of this HA group may be about to deliver the same targets, since one of the two has just started or come back: send these samples again")

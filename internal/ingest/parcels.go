@@ -1,13 +1,19 @@
 package ingest
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"net/http"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/value"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -81,28 +87,88 @@ func appendBytesField(message []byte, tag uint64, field []byte) []byte {
 
 func ownerOf(order *ha.Order) string { return samples.KeyValue(order.Labels, tenant.StoredLabel) }
 
-// unpack fills an empty request with what is to be stored of an order's parcel.
-func (r *request) unpack(order *ha.Order) error {
+// unpack fills an empty request with what is to be stored of an order's parcel, and reports whether the rest may be forgotten.
+func (r *request) unpack(order *ha.Order, call leaderCall) (done bool, err error) {
 	d, parcel := &decoder{out: r}, order.Parcel
 	d.series.owner = ownerOf(order)
 	r.ruler = true
 	if err := r.fill(func() error { return d.version1(parcel.Samples) }); err != nil {
-		return err
+		return false, err
 	}
 	r.samples = slices.DeleteFunc(r.samples, func(s sample) bool { return !parcel.Keeps(r.at(r.series[s.series].key), s.t) })
-	return nil
+	if order.Terms == nil {
+		return true, nil
+	}
+	return r.appeal(order, call)
 }
 
-// storeParcel stores a parcel that has been released. Samples that their shards refuse are counted, as any others are, and not tried again.
-func (r *Router) storeParcel(order *ha.Order) error {
-	account := r.pool.Open()
-	defer account.Close()
-	samples := newRequest(r.splits.Layout(), account)
-	defer samples.release()
-	if err := samples.unpack(order); err != nil {
-		return err
+// appeal leaves those of a parcel's samples that are to be stored by now, and reports whether all are decided.
+func (r *request) appeal(order *ha.Order, call leaderCall) (decided bool, err error) {
+	if err := r.account.Reserve(int64(len(r.samples)) * 3 * sampleBytes); err != nil {
+		return false, err
 	}
-	owner, err := r.tenants.OwnerOf(ownerOf(order))
+	r.verdicts = make([]ha.Verdict, len(r.samples))
+	doubts := make([]doubt, len(r.samples))
+	for i, s := range r.samples {
+		doubts[i] = doubt{terms: order.Terms, group: topology.Hash(order.Group), hash: ha.SeriesHash(r.at(r.series[s.series].key)), sample: int32(i)}
+	}
+	if err := r.try(doubts, order.Parcel.Id, call); err != nil {
+		return false, err
+	}
+	var kept []sample
+	for i, s := range r.samples {
+		if doubts[i].muted {
+			kept = append(kept, s, sample{t: s.t + 1, f: math.Float64frombits(value.StaleNaN), series: s.series})
+		} else if r.verdicts[i] == ha.Verdict_KEEP {
+			kept = append(kept, s)
+		}
+	}
+	r.samples = kept
+	return !slices.Contains(r.verdicts, ha.Verdict_PUT_OFF), nil
+}
+
+// storeParcels stores what is due of some parcels, and returns what the deciding shard needs to hear of those that are done with.
+// It probes for all before it stores any, or one would pass for another sender's sample near the next.
+func (r *Router) storeParcels(ctx context.Context, orders []*ha.Order) (swept []*ha.Order, err error) {
+	call := func(to owner, method string, request proto.Message) (*ha.Reply, error) {
+		return r.callLeader(ctx, to, method, request)
+	}
+	requests, done := make([]*request, len(orders)), make([]bool, len(orders))
+	problems := make([]error, len(orders))
+	each := func(step func(i int) error) {
+		var steps errgroup.Group
+		steps.SetLimit(callsAtOnce)
+		for i := range orders {
+			if problems[i] == nil {
+				steps.Go(func() error { problems[i] = step(i); return problems[i] })
+			}
+		}
+		err = cmp.Or(steps.Wait(), err)
+	}
+	for i := range orders {
+		requests[i] = newRequest(r.splits.Layout(), r.pool.Open())
+	}
+	each(func(i int) (err error) {
+		done[i], err = requests[i].unpack(orders[i], call)
+		return err
+	})
+	each(func(i int) error { return r.storeFor(ownerOf(orders[i]), requests[i]) })
+	for i, order := range orders {
+		requests[i].account.Close()
+		requests[i].release()
+		if done[i] && problems[i] == nil {
+			swept = append(swept, &ha.Order{FamilyHash: order.FamilyHash, Target: order.Target, Parcel: &ha.Parcel{Id: order.Parcel.Id}})
+		}
+	}
+	return swept, err
+}
+
+// storeFor stores what has been unpacked. Samples that their shards refuse are counted, as any others are, and not tried again.
+func (r *Router) storeFor(tenant string, samples *request) error {
+	if len(samples.samples) == 0 {
+		return nil
+	}
+	owner, err := r.tenants.OwnerOf(tenant)
 	if err != nil {
 		return err
 	}
@@ -113,7 +179,7 @@ func (r *Router) storeParcel(order *ha.Order) error {
 	}
 	r.report(http.Header{}, samples)
 	if err := samples.refusals.err(); err != nil {
-		r.logger.Warn("some of the first samples of a new HA sender were refused", "err", err)
+		r.logger.Warn("some samples of an HA sender that had been set aside were refused", "err", err)
 	}
 	return nil
 }

@@ -169,7 +169,8 @@ func TestAParcelGivesBackItsTenantsSamples(t *testing.T) {
 	pieces[0].packing = toPack
 	require.NoError(t, sent.pack(pieces))
 	c := pieces[0].claim("cluster", pieces[0].scrapes)
-	require.NoError(t, got.unpack(&ha.Order{Labels: c.Family, Parcel: &ha.Parcel{Samples: c.Samples, Series: c.Series, Times: c.Times}}))
+	_, err = got.unpack(&ha.Order{Labels: c.Family, Parcel: &ha.Parcel{Samples: c.Samples, Series: c.Series, Times: c.Times}}, nil)
+	require.NoError(t, err)
 	require.Len(t, got.samples, 2)
 	require.Equal(t, contents(sent), contents(got))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -65,6 +66,7 @@ type request struct {
 	senders       []sender                         // of HA groups
 	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
 	pieceOf       []*piece                         // for each series, if any is of an HA group
+	verdicts      []ha.Verdict                     // likewise for each sample
 	standby       struct{ floats, histograms int } // dropped, since their targets have another sender
 	resend        error                            // why some samples must be sent again, if any must
 	conflict      bool                             // one of the ruler's samples met another value
@@ -293,7 +295,7 @@ func (r *request) split() {
 		series := &r.series[s.series]
 		if series.sender != 0 {
 			r.senders[series.sender-1].stored++ // until it is left out
-			if reason := r.ruledOut(s); reason != write.Accepted {
+			if reason := r.ruledOut(i); reason != write.Accepted {
 				r.leaveOut(s, reason, &part{})
 				continue
 			}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -104,7 +103,7 @@ func (r *request) settle(call leaderCall) error {
 			pieces = append(pieces, r.cut()...)
 		}
 	}
-	return nil
+	return r.prove(call)
 }
 
 // probe asks the shards of some pieces' series which of those they have.
@@ -209,7 +208,7 @@ func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 	for i, asked := range c.asked {
 		switch ruling := rulings[i]; {
 		case ruling.FromRules:
-			asked.piece.fromRules, asked.piece.split = true, ruleFamilyLabels
+			asked.piece.fromRules, asked.piece.split, asked.piece.scrapedIn = true, ruleFamilyLabels, ruling.ScrapedIn
 		case len(ruling.Split) > 0:
 			asked.piece.split = ruling.Split
 		case ruling.Probe != nil:
@@ -220,6 +219,9 @@ func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 			return errRulingsDoNotFit
 		default:
 			asked.piece.contested, asked.piece.taken = ruling.Contested, ruling.Taken
+			if ruling.Terms != nil {
+				asked.piece.terms, ruling.Terms.ScrapedIn = ruling.Terms, asked.piece.scrapedIn
+			}
 			if ruling.CollidesWith != 0 {
 				senders[asked.piece.sender-1].collidesWith = write.Sender(ruling.CollidesWith)
 			}
@@ -232,22 +234,14 @@ func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 }
 
 // verdictReasons gives the reason for which a sample with each verdict is not sent to its shard.
-var verdictReasons = map[ha.Verdict]write.Reason{ha.Verdict_PUT_OFF: write.TakeoverWaits, ha.Verdict_NO_ROOM: write.HALimit}
+var verdictReasons = map[ha.Verdict]write.Reason{ha.Verdict_DROP: write.Standby, ha.Verdict_PUT_OFF: write.TakeoverWaits, ha.Verdict_NO_ROOM: write.HALimit}
 
 // ruledOut returns why a sample of an HA sender is not to be stored, or write.Accepted.
-func (r *request) ruledOut(s *sample) write.Reason {
-	p := r.pieceOf[s.series]
-	switch verdict := p.verdictAt(s.t); verdict {
-	case ha.Verdict_KEEP:
-		if len(p.taken) > 0 && p.taken[ha.SeriesHash(r.at(r.series[s.series].key))].Has(s.t) {
-			return write.Standby
-		}
+func (r *request) ruledOut(sample int) write.Reason {
+	if r.verdicts[sample] == ha.Verdict_KEEP {
 		return write.Accepted
-	case ha.Verdict_DROP:
-		return write.Standby
-	default:
-		return verdictReasons[verdict]
 	}
+	return verdictReasons[r.verdicts[sample]]
 }
 
 // startSweeping calls sweepFor in the background, unless that is under way. If the shard splits, it goes on for both halves.
@@ -269,23 +263,22 @@ func (r *Router) startSweeping(deciding owner) {
 // log until all shards have done them, so if this node dies, the next that writes for any of its groups goes on.
 // If the shard splits first, it returns the layout after that.
 func (r *Router) sweepFor(deciding owner) *topology.Layout {
-	var swept []*ha.Order
+	var orders, swept []*ha.Order
 	for r.ctx.Err() == nil {
-		if len(swept) == 0 {
+		if len(orders) == 0 {
 			sleep(r.ctx, sweepPoll)
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, backfillTimeout)
-		reply, err := r.callLeader(ctx, deciding, ha.MethodRule, &ha.Request{WantsSweeps: true, Swept: swept})
-		swept = reply.GetOrders()
-		if len(swept) > 0 {
-			err = r.carryOut(ctx, swept)
+		reply, err := r.callLeader(ctx, deciding, ha.MethodRule, &ha.Request{WantsSweeps: true, Swept: swept, Finished: len(orders) > 0})
+		if orders, swept = reply.GetOrders(), nil; len(orders) > 0 {
+			swept, err = r.carryOut(ctx, orders)
 		}
 		cancel()
 		if split, ok := errors.AsType[splitError](err); ok {
 			return split.layout
 		}
 		if err != nil {
-			swept = nil
+			orders = nil
 			r.complain.Do(func() {
 				r.logger.Warn("series of an HA group cannot be swept after a takeover, so they may count twice until they are", "err", err)
 			})
@@ -296,26 +289,23 @@ func (r *Router) sweepFor(deciding owner) *topology.Layout {
 	return nil
 }
 
-// carryOut carries out some orders, and leaves of each parcel only what the deciding shard needs to hear.
-func (r *Router) carryOut(ctx context.Context, orders []*ha.Order) error {
-	var sweeps []*ha.Order
-	var stores errgroup.Group
-	stores.SetLimit(callsAtOnce)
+// carryOut carries out some orders, and returns what the deciding shard needs to hear of those that are done.
+func (r *Router) carryOut(ctx context.Context, orders []*ha.Order) (swept []*ha.Order, err error) {
+	var sweeps, parcels []*ha.Order
 	for _, order := range orders {
 		if order.Parcel == nil {
 			sweeps = append(sweeps, order)
-			continue
+		} else {
+			parcels = append(parcels, order)
 		}
-		stores.Go(func() error {
-			err := r.storeParcel(order)
-			order.Parcel = &ha.Parcel{Id: order.Parcel.Id}
-			return err
-		})
 	}
 	if len(sweeps) > 0 {
-		stores.Go(func() error { return r.sweep(ctx, sweeps) })
+		if err := r.sweep(ctx, sweeps); err != nil {
+			return nil, err
+		}
 	}
-	return stores.Wait()
+	stored, err := r.storeParcels(ctx, parcels)
+	return append(sweeps, stored...), err
 }
 
 // sweep has every shard carry out some orders.

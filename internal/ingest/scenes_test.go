@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -148,6 +150,14 @@ func TestASteadyPairWaitsForNoLogEntry(t *testing.T) {
 		settled := stage.clock + 45*second + 10*interval
 		s.requireNoFlaws(t, stage)
 		require.Less(t, slices.Max(stage.waits), settled)
+		for _, plea := range stage.pleas { // Only a standby waits, and only with a series that the holder has not just had.
+			for _, g := range stage.book.State().Groups {
+				preferred := !slices.ContainsFunc(slices.Collect(maps.Values(g.Senders)), func(s *ha.Sender) bool { return s.Rank < g.Senders[plea.Sender].Rank })
+				for i, at := range plea.Times {
+					require.True(t, at < settled || plea.Parcel != 0 || !preferred && plea.Newest[i] < at-10*second)
+				}
+			}
+		}
 	})
 }
 
@@ -159,6 +169,7 @@ func TestATargetThatIsDownWaitsForNoLogEntry(t *testing.T) {
 		require.False(t, s.scrape("b", host, at+7, "down"))
 	}
 	require.Less(t, slices.Max(s.waits), s.start+minute)
+	require.Empty(t, s.pleas)
 	require.True(t, s.scrape("a", host, 600, "down"))
 	require.False(t, s.scrape("b", host, 607, "up", "x"), "the standby is only the first to see it recover")
 	require.True(t, s.scrape("a", host, 615, "up", "x"))

@@ -43,7 +43,8 @@ type quickStage struct {
 	series         map[string]labels.Labels
 	names          map[samples.Digest]string
 	samples        map[string]history
-	waits          []int64 // when requests had to wait for the log
+	waits          []int64    // when requests had to wait for the log, for a ruling
+	pleas          []*ha.Plea // those that set samples aside, which takes the log too
 }
 
 func newQuickStage(t *testing.T) *quickStage {
@@ -73,15 +74,7 @@ func (s *quickStage) commit(request *ha.Request) (reply *ha.Reply) {
 func (s *quickStage) wait(millis int64) {
 	for end := s.clock + millis; s.clock < end; {
 		s.clock = min(s.clock+second, end)
-		orders := s.book.Orders(math.MaxInt)
-		for _, order := range orders {
-			if order.Parcel != nil {
-				s.storeParcel(order)
-			} else {
-				s.sweep(order)
-			}
-		}
-		s.commit(&ha.Request{Swept: orders})
+		s.commit(&ha.Request{Swept: s.carryOut(s.book.Orders(math.MaxInt))})
 		if s.clock%(97*second) == 0 {
 			s.follower.Load(proto.CloneOf(s.follower.State()))
 		}
@@ -119,27 +112,42 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	d := &decoder{out: r}
 	d.series = s.blankSeries()
 	require.NoError(s.t, r.fill(func() error { return d.version1(message) }))
-	require.NoError(s.t, r.settle(func(_ owner, _ string, request proto.Message) (*ha.Reply, error) {
-		if probe, ok := request.(*ha.Probe); ok {
-			return s.holds(probe), nil
-		}
-		return s.rule(request.(*ha.Request)), nil
-	}))
+	require.NoError(s.t, r.settle(s.call))
 	return s.storeKept(r)
 }
 
-func (s *quickStage) storeParcel(order *ha.Order) {
-	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())
-	defer r.release()
-	require.NoError(s.t, r.unpack(order))
-	require.Equal(s.t, http.StatusNoContent, s.storeKept(r))
+func (s *quickStage) call(_ owner, _ string, request proto.Message) (*ha.Reply, error) {
+	if probe, ok := request.(*ha.Probe); ok {
+		return s.holds(probe), nil
+	}
+	return s.rule(request.(*ha.Request)), nil
+}
+
+func (s *quickStage) carryOut(orders []*ha.Order) (swept []*ha.Order) {
+	var unpacked []*request
+	swept = slices.DeleteFunc(orders, func(order *ha.Order) bool {
+		if order.Parcel == nil {
+			s.sweep(order)
+			return false
+		}
+		r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", 1<<30).Open())
+		done, err := r.unpack(order, s.call)
+		require.NoError(s.t, err)
+		unpacked = append(unpacked, r)
+		return !done
+	})
+	for _, r := range unpacked {
+		require.Equal(s.t, http.StatusNoContent, s.storeKept(r))
+		r.release()
+	}
+	return swept
 }
 
 func (s *quickStage) storeKept(r *request) (status int) {
 	for i := range r.samples {
 		sample, reason := &r.samples[i], write.Accepted
 		if r.series[sample.series].sender != 0 {
-			reason = r.ruledOut(sample)
+			reason = r.ruledOut(i)
 		}
 		if reason == write.Accepted {
 			stored := samples.KeyLabels(r.at(r.series[sample.series].key))
@@ -171,12 +179,22 @@ func (s *quickStage) holds(probe *ha.Probe) *ha.Reply {
 	for i, digest := range probe.Digests {
 		h := s.samples[s.names[samples.Digest(digest)]]
 		reply.Held = append(reply.Held, len(h) > 0 && h[0].t <= probe.Spans[i].Through && h[len(h)-1].t >= probe.Spans[i].From)
+		stored := &ha.Stored{Newest: max(h.last(math.MaxInt64).t, 0)}
+		at, _ := slices.BinarySearchFunc(h, probe.Spans[i].From, func(p timedValue, t int64) int { return cmp.Compare(p.t, t) })
+		for ; at < len(h) && probe.Spans[i].Has(h[at].t); at++ {
+			stored.Add(h[at].t-probe.Spans[i].From, math.IsNaN(h[at].f))
+		}
+		reply.Stored = append(reply.Stored, stored)
 	}
 	return reply
 }
 
 func (s *quickStage) rule(request *ha.Request) *ha.Reply {
 	reply, news := s.book.Lookup(request)
+	if reply == nil && len(request.Pleas) > 0 {
+		s.pleas = append(s.pleas, request.Pleas...)
+		return s.commit(request)
+	}
 	if reply == nil {
 		s.waits = append(s.waits, s.clock)
 		return s.commit(request)

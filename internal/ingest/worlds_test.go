@@ -209,14 +209,8 @@ var worldKinds = map[string]func(*world){
 
 // openWorlds has the bug by which each of some kinds of world breaks an invariant.
 var openWorlds = map[string]string{
-	"a lone site beside a large pair":              "SN1",
-	"sites behind a relay":                         "SN2",
-	"a new shard":                                  "SN6",
 	"a pair without up that differs in one series": "SN7",
 	"alerts at several intervals":                  "SN8",
-	"shards that divide one target":                "K1",
-	"an exporter that sets the site's label":       "K21",
-	"a pair without up":                            "PA1",
 	"a lone server with failing targets":           "PA2",
 }
 

@@ -18,7 +18,9 @@ func (n *Node) handleRule(ctx context.Context, body []byte) ([]byte, error) {
 
 func (n *Node) handleProbe(ctx context.Context, body []byte) ([]byte, error) {
 	var probe ha.Probe
-	return n.asLeader(body, &probe, func(r *shard.Replica, _ topology.Range) (*ha.Reply, error) { return r.Holds(ctx, &probe) })
+	return n.asLeader(body, &probe, func(r *shard.Replica, _ topology.Range) (*ha.Reply, error) {
+		return r.Holds(ctx, &probe, n.config.Pool)
+	})
 }
 
 func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {

@@ -129,6 +129,9 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
+			for _, seen := range report.Sightings {
+				b.state.Families[seen.FamilyHash].sight(report.Sender, seen, b.now.Stamp)
+			}
 			sender := b.admit(report)
 			h := hearing{group: b.in(report.Group), report: report, sender: sender, backfill: backfill, tally: &tally, reply: reply}
 			h.learnPartial()
@@ -141,6 +144,9 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	hear(request.News, false)
 	reply.AskAgainAfter = 0
 	reply.Rulings = hear(request.Reports, request.Backfill)
+	for _, plea := range request.Pleas {
+		reply.Answers = append(reply.Answers, b.answer(plea))
+	}
 	reply.SweepsPending = len(b.busy) > 0
 	return reply, tally
 }
@@ -154,6 +160,12 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 		return nil, nil
 	}
 	reply = &Reply{SweepsPending: len(b.busy) > 0}
+	if len(request.Pleas) > 0 {
+		if !slices.ContainsFunc(request.Pleas, func(p *Plea) bool { return b.appealOf(p).isPutOff() }) {
+			return nil, nil
+		}
+		reply.Answers = slices.Repeat([]*Terms{{PutOff: true}}, len(request.Pleas))
+	}
 	for _, report := range request.Reports {
 		g := b.in(report.Group)
 		h := hearing{group: g, report: report, sender: g.senders[report.Sender]}
@@ -164,11 +176,14 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 				return nil, nil
 			}
 			reply.Rulings = append(reply.Rulings, ruling)
+			if seen := ruling.sighting(claim); seen != nil && h.isTimely(seen.Time) {
+				heard.Sightings = append(heard.Sightings, seen)
+			}
 			if note != nil {
 				heard.Claims = append(heard.Claims, note)
 			}
 		}
-		if len(heard.Claims)+len(heard.Partial) > 0 {
+		if len(heard.Claims)+len(heard.Partial)+len(heard.Sightings) > 0 {
 			news = append(news, heard)
 		}
 	}
@@ -179,7 +194,7 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 	hash := c.familyHash()
 	f := h.state.Families[hash]
 	if c.Colons && !f.scrapesColons(h.report.Sender, c) {
-		return &Ruling{FromRules: true}, nil
+		return &Ruling{FromRules: true, ScrapedIn: hash}, nil
 	}
 	if f == nil {
 		return nil, nil
@@ -221,6 +236,7 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 		}
 		return c.askToPack(series), nil
 	}
+	ruling.Terms = p.terms(tg, ruling)
 	switch {
 	case len(p.rivals) > 0 && isNews || watched: // It is placed again when it is logged, which takes all of its series.
 		note = c.note(hash, home, c.Series)
@@ -247,6 +263,11 @@ func (r *Request) Valid() bool {
 			}
 		}
 	}
+	for _, p := range r.Pleas {
+		if len(p.Times) == 0 || len(p.Series) != len(p.Times) || len(p.Standings) != len(p.Times) || len(p.Newest) != len(p.Times) {
+			return false
+		}
+	}
 	return !slices.ContainsFunc(r.Swept, func(o *Order) bool { return o.Sweep == nil && o.Parcel == nil })
 }
 
@@ -270,6 +291,7 @@ func (b *Book) forget() {
 				tg.Census = nil
 			}
 		}
+		f.forgetSingles(b.now)
 		return len(f.Targets) == 0 && len(f.Released) == 0
 	})
 	b.recount()

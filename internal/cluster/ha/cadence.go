@@ -44,6 +44,12 @@ func (c cadence) patience() int64 {
 	return cadence{interval: cmp.Or(c.interval, usualInterval)}.reach() + gap
 }
 
+// near is how far from a holder's scrape its turn keeps other senders out.
+func (c cadence) near() int64 { return c.reach() + gap }
+
+// takeover is the longest that one may last.
+func (c cadence) takeover() int64 { return 2*c.interval + 30*second }
+
 // cadence infers the interval around t. The senders that are scraping at about that time speak first, since the interval may have changed.
 func (tg *Target) cadence(t int64) cadence {
 	steps := make([]int64, 0, 4*mostSteps)

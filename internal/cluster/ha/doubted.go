@@ -30,7 +30,7 @@ func (tg *Target) firstTurn() (first *Turn) {
 // doubted returns the series to set aside of a claim that the home's turns have given some verdicts, sorted.
 func (p placement) doubted(verdicts []Verdict) []uint64 {
 	c, tg := p.claim, p.home
-	if !slices.Contains(verdicts, Verdict_DROP) || !p.isDoubted() || c.Packed && len(c.Samples) == 0 {
+	if !p.asV2() || !slices.Contains(verdicts, Verdict_DROP) || !p.isDoubted() || c.Packed && len(c.Samples) == 0 {
 		return nil
 	}
 	if size := parcelBytes(c.Samples, c.Series, c.Times); p.bytes+size > p.now.Room/4 || int64(bytesOf(tg.Doubted))+size > mostDoubtedBytes {

@@ -43,7 +43,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	hash := c.familyHash()
 	f := h.state.Families[hash]
 	if c.Colons && !f.scrapesColons(h.report.Sender, c) {
-		return &Ruling{FromRules: true}
+		return &Ruling{FromRules: true, ScrapedIn: hash}
 	}
 	if f == nil {
 		f = &Family{Key: bytes.Clone(c.Family), Group: h.report.Group}
@@ -90,7 +90,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	if tg == home {
 		doubt = p.trial()
 	}
-	if doubt != nil && !c.Packed && len(p.own(ruling.Taken)) > 0 {
+	if h.asV2() && doubt != nil && !c.Packed && len(p.own(ruling.Taken)) > 0 {
 		return &Ruling{Pack: true, Taken: ruling.Taken}
 	}
 	for i := range c.Times {
@@ -111,6 +111,9 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	}
 	kept := tg == home && slices.Contains(ruling.Verdicts, Verdict_KEEP)
 	switch {
+	case kept && doubt != nil && !h.asV2():
+		ruling.withhold()
+		kept = false
 	case kept && doubt != nil && c.Packed:
 		p.setAside(doubt, ruling)
 		kept = false
@@ -132,6 +135,12 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	if len(doubted) > 0 && !c.Packed { // It gets the same verdicts when it is made again.
 		return c.askToPack(doubted)
 	}
+	if ruling.Terms = p.terms(tg, ruling); ruling.Terms != nil && doubt != nil {
+		ruling.Terms.Rival = doubt.rival.Owner
+	}
+	if seen := ruling.sighting(c); seen != nil && c.Target == 0 && !h.backfill && h.isTimely(seen.Time) {
+		f.sight(h.report.Sender, seen, h.now.Stamp)
+	}
 	return ruling
 }
 
@@ -147,6 +156,9 @@ func (h *hearing) ruleByGroup(c *Claim) *Ruling {
 			}
 		}
 		ruling.Verdicts = append(ruling.Verdicts, verdict)
+	}
+	if !h.asV2() {
+		ruling.Terms = &Terms{Sender: h.report.Sender, Near: cadence{}.patience()}
 	}
 	return ruling
 }

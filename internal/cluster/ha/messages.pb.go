@@ -126,6 +126,55 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{1}
 }
 
+type Standing int32
+
+const (
+	Standing_ISOLATED Standing = 0
+	Standing_FLANKED  Standing = 1 // its series has a stored sample within a takeover of it
+	Standing_MARKER   Standing = 2 // it is a stale marker
+)
+
+// Enum value maps for Standing.
+var (
+	Standing_name = map[int32]string{
+		0: "ISOLATED",
+		1: "FLANKED",
+		2: "MARKER",
+	}
+	Standing_value = map[string]int32{
+		"ISOLATED": 0,
+		"FLANKED":  1,
+		"MARKER":   2,
+	}
+)
+
+func (x Standing) Enum() *Standing {
+	p := new(Standing)
+	*p = x
+	return p
+}
+
+func (x Standing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standing) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_ha_messages_proto_enumTypes[2].Descriptor()
+}
+
+func (Standing) Type() protoreflect.EnumType {
+	return &file_internal_cluster_ha_messages_proto_enumTypes[2]
+}
+
+func (x Standing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standing.Descriptor instead.
+func (Standing) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{2}
+}
+
 // A Request goes from a query node to the leader of a deciding shard. It is also the body of a log entry.
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,6 +183,8 @@ type Request struct {
 	WantsSweeps   bool                   `protobuf:"varint,3,opt,name=wants_sweeps,json=wantsSweeps,proto3" json:"wants_sweeps,omitempty"` // the query node offers to carry out the sweeps that are due
 	Swept         []*Order               `protobuf:"bytes,4,rep,name=swept,proto3" json:"swept,omitempty"`                                 // and has carried out these
 	News          []*Report              `protobuf:"bytes,5,rep,name=news,proto3" json:"news,omitempty"`                                   // only in the log: earlier reports that the leader has already answered
+	Pleas         []*Plea                `protobuf:"bytes,6,rep,name=pleas,proto3" json:"pleas,omitempty"`
+	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"` // the query node is done with its orders, though some may be neither carried out nor due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +254,20 @@ func (x *Request) GetNews() []*Report {
 	return nil
 }
 
+func (x *Request) GetPleas() []*Plea {
+	if x != nil {
+		return x.Pleas
+	}
+	return nil
+}
+
+func (x *Request) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
 // A Report describes one sender's samples in one write.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +275,8 @@ type Report struct {
 	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`   // the topology.Hash that picks the deciding shard
 	Partial       [][]byte               `protobuf:"bytes,3,rep,name=partial,proto3" json:"partial,omitempty"` // names of labels that only some of the series have, and which are therefore not external
 	Claims        []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
-	Lone          bool                   `protobuf:"varint,5,opt,name=lone,proto3" json:"lone,omitempty"` // the write has only one series of the sender, which shows nothing of its labels
+	Lone          bool                   `protobuf:"varint,5,opt,name=lone,proto3" json:"lone,omitempty"`          // the write has only one series of the sender, which shows nothing of its labels
+	Sightings     []*Sighting            `protobuf:"bytes,6,rep,name=sightings,proto3" json:"sightings,omitempty"` // only in news
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +346,90 @@ func (x *Report) GetLone() bool {
 	return false
 }
 
+func (x *Report) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+// A Sighting says that a sender has brought some series that have turns of their own.
+type Sighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FamilyHash    uint64                 `protobuf:"fixed64,1,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	InTurn        []uint64               `protobuf:"fixed64,3,rep,packed,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"` // hashes of those that their target's turns would keep
+	OutOfTurn     []uint64               `protobuf:"fixed64,4,rep,packed,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
+	Ended         map[uint64]int64       `protobuf:"bytes,5,rep,name=ended,proto3" json:"ended,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // as in a Claim
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sighting) GetFamilyHash() uint64 {
+	if x != nil {
+		return x.FamilyHash
+	}
+	return 0
+}
+
+func (x *Sighting) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Sighting) GetInTurn() []uint64 {
+	if x != nil {
+		return x.InTurn
+	}
+	return nil
+}
+
+func (x *Sighting) GetOutOfTurn() []uint64 {
+	if x != nil {
+		return x.OutOfTurn
+	}
+	return nil
+}
+
+func (x *Sighting) GetEnded() map[uint64]int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 // A Claim describes some series of one family, and asks for a verdict on each of their timestamps.
 type Claim struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -307,7 +457,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +469,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +482,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetFamily() []byte {
@@ -457,7 +607,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +619,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +632,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Span) GetFrom() int64 {
@@ -506,6 +656,8 @@ type Reply struct {
 	Orders        []*Order               `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
 	AskAgainAfter int64                  `protobuf:"varint,7,opt,name=ask_again_after,json=askAgainAfter,proto3" json:"ask_again_after,omitempty"` // unless 0, some scrapes of a new sender are put off so briefly that it is worth asking again after this long
 	Held          []bool                 `protobuf:"varint,8,rep,packed,name=held,proto3" json:"held,omitempty"`                                   // for each series of a Probe, whether the shard has it
+	Stored        []*Stored              `protobuf:"bytes,9,rep,name=stored,proto3" json:"stored,omitempty"`                                       // in place of that, if the probe is exact
+	Answers       []*Terms               `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`                                    // one for each plea
 	Moved         bool                   `protobuf:"varint,15,opt,name=moved,proto3" json:"moved,omitempty"`                                       // the call was cut for hashes that the shard no longer has all of, and nothing was done
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
@@ -517,7 +669,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +681,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +694,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetRulings() []*Ruling {
@@ -576,6 +728,20 @@ func (x *Reply) GetAskAgainAfter() int64 {
 func (x *Reply) GetHeld() []bool {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Reply) GetStored() []*Stored {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Reply) GetAnswers() []*Terms {
+	if x != nil {
+		return x.Answers
 	}
 	return nil
 }
@@ -615,17 +781,19 @@ type Ruling struct {
 	Split         [][]byte               `protobuf:"bytes,2,rep,name=split,proto3" json:"split,omitempty"`                                                                             // the series are of several targets: make a claim for each set of values of these labels
 	Contested     bool                   `protobuf:"varint,3,opt,name=contested,proto3" json:"contested,omitempty"`                                                                    // a sender that seemed unrelated may have stored the same series, so a conflict is only a duplicate
 	FromRules     bool                   `protobuf:"varint,4,opt,name=from_rules,json=fromRules,proto3" json:"from_rules,omitempty"`                                                   // the series are not scraped: make a claim for each metric
+	ScrapedIn     uint64                 `protobuf:"fixed64,10,opt,name=scraped_in,json=scrapedIn,proto3" json:"scraped_in,omitempty"`                                                 // with that, see Parcel
 	Probe         *Span                  `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`                                                                             // ask the series' own shards which of them they have at these times
 	Taken         map[uint64]*Span       `protobuf:"bytes,6,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the times at which a series is dropped whatever the verdict, since another target has it
 	CollidesWith  uint64                 `protobuf:"fixed64,7,opt,name=collides_with,json=collidesWith,proto3" json:"collides_with,omitempty"`                                         // an unrelated sender that has one of the very same series, if any
 	Pack          bool                   `protobuf:"varint,8,opt,name=pack,proto3" json:"pack,omitempty"`                                                                              // put the samples that are not taken into the claim
+	Terms         *Terms                 `protobuf:"bytes,9,opt,name=terms,proto3" json:"terms,omitempty"`                                                                             // from cluster version 3 on, if any sample is out of turn, or any series has turns of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +805,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +818,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ruling) GetVerdicts() []Verdict {
@@ -681,6 +849,13 @@ func (x *Ruling) GetFromRules() bool {
 	return false
 }
 
+func (x *Ruling) GetScrapedIn() uint64 {
+	if x != nil {
+		return x.ScrapedIn
+	}
+	return 0
+}
+
 func (x *Ruling) GetProbe() *Span {
 	if x != nil {
 		return x.Probe
@@ -709,7 +884,434 @@ func (x *Ruling) GetPack() bool {
 	return false
 }
 
-// A Parcel has samples that wait in the deciding shard until their sender has shown whether it is a standby.
+func (x *Ruling) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// Terms say what becomes of a sender's samples that its target's turns do not keep.
+type Terms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FamilyHash    uint64                 `protobuf:"fixed64,1,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
+	Target        uint64                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	Sender        uint64                 `protobuf:"fixed64,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Rival         uint64                 `protobuf:"fixed64,4,opt,name=rival,proto3" json:"rival,omitempty"`                                                                             // as in a Parcel
+	Ceded         bool                   `protobuf:"varint,11,opt,name=ceded,proto3" json:"ceded,omitempty"`                                                                             // likewise
+	ScrapedIn     uint64                 `protobuf:"fixed64,13,opt,name=scraped_in,json=scrapedIn,proto3" json:"scraped_in,omitempty"`                                                   // likewise
+	Near          int64                  `protobuf:"varint,5,opt,name=near,proto3" json:"near,omitempty"`                                                                                // a sample may be dropped if another sender's is stored within this time of it
+	Takeover      int64                  `protobuf:"varint,6,opt,name=takeover,proto3" json:"takeover,omitempty"`                                                                        // the longest that one may last
+	Own           []*Span                `protobuf:"bytes,7,rep,name=own,proto3" json:"own,omitempty"`                                                                                   // what is stored at these times is the sender's own
+	Moved         map[uint64]*Span       `protobuf:"bytes,12,rep,name=moved,proto3" json:"moved,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`  // and so it is at these, by hash, in the series that have gone to a target of the sender's own
+	Series        map[uint64]*Turns      `protobuf:"bytes,8,rep,name=series,proto3" json:"series,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the turns of single series, which overrule the target's
+	PutOff        bool                   `protobuf:"varint,9,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`                                                              // in the answer to a plea: some samples are neither decided nor taken in, so they must be pleaded again
+	Timely        *Span                  `protobuf:"bytes,10,opt,name=timely,proto3" json:"timely,omitempty"`                                                                            // likewise: its samples outside this span go to their shards, which say why they refuse them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Terms) GetFamilyHash() uint64 {
+	if x != nil {
+		return x.FamilyHash
+	}
+	return 0
+}
+
+func (x *Terms) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Terms) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Terms) GetRival() uint64 {
+	if x != nil {
+		return x.Rival
+	}
+	return 0
+}
+
+func (x *Terms) GetCeded() bool {
+	if x != nil {
+		return x.Ceded
+	}
+	return false
+}
+
+func (x *Terms) GetScrapedIn() uint64 {
+	if x != nil {
+		return x.ScrapedIn
+	}
+	return 0
+}
+
+func (x *Terms) GetNear() int64 {
+	if x != nil {
+		return x.Near
+	}
+	return 0
+}
+
+func (x *Terms) GetTakeover() int64 {
+	if x != nil {
+		return x.Takeover
+	}
+	return 0
+}
+
+func (x *Terms) GetOwn() []*Span {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *Terms) GetMoved() map[uint64]*Span {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
+func (x *Terms) GetSeries() map[uint64]*Turns {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+func (x *Terms) GetPutOff() bool {
+	if x != nil {
+		return x.PutOff
+	}
+	return false
+}
+
+func (x *Terms) GetTimely() *Span {
+	if x != nil {
+		return x.Timely
+	}
+	return nil
+}
+
+type Turns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Turns         []*Turn                `protobuf:"bytes,1,rep,name=turns,proto3" json:"turns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turns) Reset() {
+	*x = Turns{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turns) ProtoMessage() {}
+
+func (x *Turns) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turns.ProtoReflect.Descriptor instead.
+func (*Turns) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Turns) GetTurns() []*Turn {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
+// A Turn is a span in which one sender's scrapes are kept. It only ever grows.
+type Turn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"` // this reaches ahead, to cover the sender's next scrape
+	Last          int64                  `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`       // its newest scrape
+	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`     // its newest scrape that may have failed
+	Heir          uint64                 `protobuf:"fixed64,6,opt,name=heir,proto3" json:"heir,omitempty"`      // the preferred sender to which it is giving way, or 0
+	Muted         bool                   `protobuf:"varint,7,opt,name=muted,proto3" json:"muted,omitempty"`     // of a single series: each sample is stored with a stale marker a millisecond later
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turn) Reset() {
+	*x = Turn{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turn) ProtoMessage() {}
+
+func (x *Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
+func (*Turn) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Turn) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Turn) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Turn) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Turn) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Turn) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Turn) GetHeir() uint64 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
+func (x *Turn) GetMuted() bool {
+	if x != nil {
+		return x.Muted
+	}
+	return false
+}
+
+// A Plea has samples that are out of turn, and near which no other sender's is stored.
+type Plea struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FamilyHash uint64                 `protobuf:"fixed64,1,opt,name=family_hash,json=familyHash,proto3" json:"family_hash,omitempty"`
+	Target     uint64                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	Sender     uint64                 `protobuf:"fixed64,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Rival      uint64                 `protobuf:"fixed64,4,opt,name=rival,proto3" json:"rival,omitempty"`
+	Ceded      bool                   `protobuf:"varint,11,opt,name=ceded,proto3" json:"ceded,omitempty"`
+	ScrapedIn  uint64                 `protobuf:"fixed64,13,opt,name=scraped_in,json=scrapedIn,proto3" json:"scraped_in,omitempty"`
+	Parcel     uint64                 `protobuf:"varint,5,opt,name=parcel,proto3" json:"parcel,omitempty"`   // the id of the parcel in which they have waited, or 0 if they are new
+	Samples    []byte                 `protobuf:"bytes,6,opt,name=samples,proto3" json:"samples,omitempty"`  // as in a Parcel, if they are new
+	Overdue    bool                   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"` // another sender's samples of one of the series have just stopped without a stale marker
+	// These four have one element for each sample.
+	Series        []uint64   `protobuf:"fixed64,8,rep,packed,name=series,proto3" json:"series,omitempty"`
+	Times         []int64    `protobuf:"fixed64,9,rep,packed,name=times,proto3" json:"times,omitempty"`
+	Standings     []Standing `protobuf:"varint,10,rep,packed,name=standings,proto3,enum=fanout.ha.Standing" json:"standings,omitempty"`
+	Newest        []int64    `protobuf:"varint,12,rep,packed,name=newest,proto3" json:"newest,omitempty"` // see Stored
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Plea) Reset() {
+	*x = Plea{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Plea) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Plea) ProtoMessage() {}
+
+func (x *Plea) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Plea.ProtoReflect.Descriptor instead.
+func (*Plea) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Plea) GetFamilyHash() uint64 {
+	if x != nil {
+		return x.FamilyHash
+	}
+	return 0
+}
+
+func (x *Plea) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Plea) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Plea) GetRival() uint64 {
+	if x != nil {
+		return x.Rival
+	}
+	return 0
+}
+
+func (x *Plea) GetCeded() bool {
+	if x != nil {
+		return x.Ceded
+	}
+	return false
+}
+
+func (x *Plea) GetScrapedIn() uint64 {
+	if x != nil {
+		return x.ScrapedIn
+	}
+	return 0
+}
+
+func (x *Plea) GetParcel() uint64 {
+	if x != nil {
+		return x.Parcel
+	}
+	return 0
+}
+
+func (x *Plea) GetSamples() []byte {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+func (x *Plea) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
+func (x *Plea) GetSeries() []uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+func (x *Plea) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+func (x *Plea) GetStandings() []Standing {
+	if x != nil {
+		return x.Standings
+	}
+	return nil
+}
+
+func (x *Plea) GetNewest() []int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+// A Parcel has samples that wait in the deciding shard until it is clear whether they must be stored.
 type Parcel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -718,15 +1320,19 @@ type Parcel struct {
 	Times         []int64                `protobuf:"fixed64,4,rep,packed,name=times,proto3" json:"times,omitempty"`                                                                    // and only those at these times; sorted
 	Taken         map[uint64]*Span       `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in a Ruling; set when it is released
 	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`
-	Rival         uint64                 `protobuf:"fixed64,7,opt,name=rival,proto3" json:"rival,omitempty"`    // the sender whose standby that one may be
-	Arrived       int64                  `protobuf:"varint,8,opt,name=arrived,proto3" json:"arrived,omitempty"` // the deciding shard's stamp
+	Rival         uint64                 `protobuf:"fixed64,7,opt,name=rival,proto3" json:"rival,omitempty"`                           // the sender whose standby that one may be
+	Arrived       int64                  `protobuf:"varint,8,opt,name=arrived,proto3" json:"arrived,omitempty"`                        // the deciding shard's stamp
+	Adjourned     int64                  `protobuf:"varint,9,opt,name=adjourned,proto3" json:"adjourned,omitempty"`                    // unless 0, some of its samples were undecided when it was last heard, at this stamp
+	Ceded         bool                   `protobuf:"varint,11,opt,name=ceded,proto3" json:"ceded,omitempty"`                           // its samples are within their sender's turn, but another target has their series
+	ScrapedIn     uint64                 `protobuf:"fixed64,12,opt,name=scraped_in,json=scrapedIn,proto3" json:"scraped_in,omitempty"` // its series were taken for a rule's, and otherwise belong to the family with this hash
+	Hurried       bool                   `protobuf:"varint,10,opt,name=hurried,proto3" json:"hurried,omitempty"`                       // some of its series may have got turns since then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1344,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1357,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Parcel) GetId() uint64 {
@@ -810,18 +1416,47 @@ func (x *Parcel) GetArrived() int64 {
 	return 0
 }
 
+func (x *Parcel) GetAdjourned() int64 {
+	if x != nil {
+		return x.Adjourned
+	}
+	return 0
+}
+
+func (x *Parcel) GetCeded() bool {
+	if x != nil {
+		return x.Ceded
+	}
+	return false
+}
+
+func (x *Parcel) GetScrapedIn() uint64 {
+	if x != nil {
+		return x.ScrapedIn
+	}
+	return 0
+}
+
+func (x *Parcel) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
+}
+
 // A Probe asks a shard which of some series it has, each in some span.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"` // each is a samples.Digest
 	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`     // one for each
+	Exact         bool                   `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`    // it asks for the times of their samples
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1468,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1481,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Probe) GetDigests() [][]byte {
@@ -863,6 +1498,74 @@ func (x *Probe) GetSpans() []*Span {
 	return nil
 }
 
+func (x *Probe) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+// Stored is what a series has in a span.
+type Stored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offsets       []int64                `protobuf:"varint,1,rep,packed,name=offsets,proto3" json:"offsets,omitempty"` // of its samples from the span's start, ascending, without stale markers, and at most one a second
+	Ended         bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`            // a stale marker follows them
+	Newest        int64                  `protobuf:"varint,3,opt,name=newest,proto3" json:"newest,omitempty"`          // the last time at which the series has anything, in the span or not; or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stored) Reset() {
+	*x = Stored{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stored) ProtoMessage() {}
+
+func (x *Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stored.ProtoReflect.Descriptor instead.
+func (*Stored) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Stored) GetOffsets() []int64 {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
+func (x *Stored) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Stored) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
 type Orders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
@@ -872,7 +1575,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1587,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1600,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Orders) GetOrders() []*Order {
@@ -919,13 +1622,15 @@ type Order struct {
 	Colons        bool                   `protobuf:"varint,7,opt,name=colons,proto3" json:"colons,omitempty"`         // see Target
 	Spared        []uint64               `protobuf:"fixed64,8,rep,packed,name=spared,proto3" json:"spared,omitempty"` // hashes of series that may have the labels, but are another target's; sorted
 	Parcel        *Parcel                `protobuf:"bytes,9,opt,name=parcel,proto3" json:"parcel,omitempty"`
+	Terms         *Terms                 `protobuf:"bytes,10,opt,name=terms,proto3" json:"terms,omitempty"`   // if set, the parcel is not released, but is to be probed for and pleaded again
+	Group         uint64                 `protobuf:"fixed64,11,opt,name=group,proto3" json:"group,omitempty"` // with terms; see Report
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1642,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1655,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Order) GetFamilyHash() uint64 {
@@ -1016,6 +1721,20 @@ func (x *Order) GetParcel() *Parcel {
 	return nil
 }
 
+func (x *Order) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Order) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 // A Sweep ends the series that a target has lost unannounced. It looks at each series' last sample up to until.
 // If that is no stale marker and is not later than after, the series gets a stale marker at the time at.
 type Sweep struct {
@@ -1031,7 +1750,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1762,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1775,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Sweep) GetAfter() int64 {
@@ -1098,19 +1817,33 @@ var File_internal_cluster_ha_messages_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\xc4\x01\n" +
+	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\x87\x02\n" +
 	"\aRequest\x12+\n" +
 	"\areports\x18\x01 \x03(\v2\x11.fanout.ha.ReportR\areports\x12\x1a\n" +
 	"\bbackfill\x18\x02 \x01(\bR\bbackfill\x12!\n" +
 	"\fwants_sweeps\x18\x03 \x01(\bR\vwantsSweeps\x12&\n" +
 	"\x05swept\x18\x04 \x03(\v2\x10.fanout.ha.OrderR\x05swept\x12%\n" +
-	"\x04news\x18\x05 \x03(\v2\x11.fanout.ha.ReportR\x04news\"\x8e\x01\n" +
+	"\x04news\x18\x05 \x03(\v2\x11.fanout.ha.ReportR\x04news\x12%\n" +
+	"\x05pleas\x18\x06 \x03(\v2\x0f.fanout.ha.PleaR\x05pleas\x12\x1a\n" +
+	"\bfinished\x18\a \x01(\bR\bfinished\"\xc1\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
 	"\apartial\x18\x03 \x03(\fR\apartial\x12(\n" +
 	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\x12\x12\n" +
-	"\x04lone\x18\x05 \x01(\bR\x04lone\"\xf6\x03\n" +
+	"\x04lone\x18\x05 \x01(\bR\x04lone\x121\n" +
+	"\tsightings\x18\x06 \x03(\v2\x13.fanout.ha.SightingR\tsightings\"\xe8\x01\n" +
+	"\bSighting\x12\x1f\n" +
+	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
+	"familyHash\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x17\n" +
+	"\ain_turn\x18\x03 \x03(\x06R\x06inTurn\x12\x1e\n" +
+	"\vout_of_turn\x18\x04 \x03(\x06R\toutOfTurn\x124\n" +
+	"\x05ended\x18\x05 \x03(\v2\x1e.fanout.ha.Sighting.EndedEntryR\x05ended\x1a8\n" +
+	"\n" +
+	"EndedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x03\n" +
 	"\x05Claim\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\fR\x06family\x12\x16\n" +
 	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x18\n" +
@@ -1136,31 +1869,89 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\x9a\x02\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xf1\x02\n" +
 	"\x05Reply\x12+\n" +
 	"\arulings\x18\x01 \x03(\v2\x11.fanout.ha.RulingR\arulings\x12%\n" +
 	"\x0esweeps_pending\x18\x02 \x01(\bR\rsweepsPending\x12(\n" +
 	"\x06orders\x18\x03 \x03(\v2\x10.fanout.ha.OrderR\x06orders\x12&\n" +
 	"\x0fask_again_after\x18\a \x01(\x03R\raskAgainAfter\x12\x12\n" +
-	"\x04held\x18\b \x03(\bR\x04held\x12\x14\n" +
+	"\x04held\x18\b \x03(\bR\x04held\x12)\n" +
+	"\x06stored\x18\t \x03(\v2\x11.fanout.ha.StoredR\x06stored\x12*\n" +
+	"\aanswers\x18\n" +
+	" \x03(\v2\x10.fanout.ha.TermsR\aanswers\x12\x14\n" +
 	"\x05moved\x18\x0f \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xea\x02\n" +
+	"\x06in_era\x18\x06 \x01(\x04R\x05inEra\"\xb1\x03\n" +
 	"\x06Ruling\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x12.fanout.ha.VerdictR\bverdicts\x12\x14\n" +
 	"\x05split\x18\x02 \x03(\fR\x05split\x12\x1c\n" +
 	"\tcontested\x18\x03 \x01(\bR\tcontested\x12\x1d\n" +
 	"\n" +
-	"from_rules\x18\x04 \x01(\bR\tfromRules\x12%\n" +
+	"from_rules\x18\x04 \x01(\bR\tfromRules\x12\x1d\n" +
+	"\n" +
+	"scraped_in\x18\n" +
+	" \x01(\x06R\tscrapedIn\x12%\n" +
 	"\x05probe\x18\x05 \x01(\v2\x0f.fanout.ha.SpanR\x05probe\x122\n" +
 	"\x05taken\x18\x06 \x03(\v2\x1c.fanout.ha.Ruling.TakenEntryR\x05taken\x12#\n" +
 	"\rcollides_with\x18\a \x01(\x06R\fcollidesWith\x12\x12\n" +
-	"\x04pack\x18\b \x01(\bR\x04pack\x1aI\n" +
+	"\x04pack\x18\b \x01(\bR\x04pack\x12&\n" +
+	"\x05terms\x18\t \x01(\v2\x10.fanout.ha.TermsR\x05terms\x1aI\n" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xa7\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xb9\x04\n" +
+	"\x05Terms\x12\x1f\n" +
+	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
+	"familyHash\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\x06R\x06sender\x12\x14\n" +
+	"\x05rival\x18\x04 \x01(\x06R\x05rival\x12\x14\n" +
+	"\x05ceded\x18\v \x01(\bR\x05ceded\x12\x1d\n" +
+	"\n" +
+	"scraped_in\x18\r \x01(\x06R\tscrapedIn\x12\x12\n" +
+	"\x04near\x18\x05 \x01(\x03R\x04near\x12\x1a\n" +
+	"\btakeover\x18\x06 \x01(\x03R\btakeover\x12!\n" +
+	"\x03own\x18\a \x03(\v2\x0f.fanout.ha.SpanR\x03own\x121\n" +
+	"\x05moved\x18\f \x03(\v2\x1b.fanout.ha.Terms.MovedEntryR\x05moved\x124\n" +
+	"\x06series\x18\b \x03(\v2\x1c.fanout.ha.Terms.SeriesEntryR\x06series\x12\x17\n" +
+	"\aput_off\x18\t \x01(\bR\x06putOff\x12'\n" +
+	"\x06timely\x18\n" +
+	" \x01(\v2\x0f.fanout.ha.SpanR\x06timely\x1aI\n" +
+	"\n" +
+	"MovedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\x1aK\n" +
+	"\vSeriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fanout.ha.TurnsR\x05value:\x028\x01\".\n" +
+	"\x05Turns\x12%\n" +
+	"\x05turns\x18\x01 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xa0\x01\n" +
+	"\x04Turn\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
+	"\x04heir\x18\x06 \x01(\x06R\x04heir\x12\x14\n" +
+	"\x05muted\x18\a \x01(\bR\x05muted\"\xe7\x02\n" +
+	"\x04Plea\x12\x1f\n" +
+	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
+	"familyHash\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\x04R\x06target\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\x06R\x06sender\x12\x14\n" +
+	"\x05rival\x18\x04 \x01(\x06R\x05rival\x12\x14\n" +
+	"\x05ceded\x18\v \x01(\bR\x05ceded\x12\x1d\n" +
+	"\n" +
+	"scraped_in\x18\r \x01(\x06R\tscrapedIn\x12\x16\n" +
+	"\x06parcel\x18\x05 \x01(\x04R\x06parcel\x12\x18\n" +
+	"\asamples\x18\x06 \x01(\fR\asamples\x12\x18\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x16\n" +
+	"\x06series\x18\b \x03(\x06R\x06series\x12\x14\n" +
+	"\x05times\x18\t \x03(\x10R\x05times\x121\n" +
+	"\tstandings\x18\n" +
+	" \x03(\x0e2\x13.fanout.ha.StandingR\tstandings\x12\x16\n" +
+	"\x06newest\x18\f \x03(\x03R\x06newest\"\x94\x03\n" +
 	"\x06Parcel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\fR\asamples\x12\x16\n" +
@@ -1169,16 +1960,27 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05taken\x18\x05 \x03(\v2\x1c.fanout.ha.Parcel.TakenEntryR\x05taken\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05rival\x18\a \x01(\x06R\x05rival\x12\x18\n" +
-	"\aarrived\x18\b \x01(\x03R\aarrived\x1aI\n" +
+	"\aarrived\x18\b \x01(\x03R\aarrived\x12\x1c\n" +
+	"\tadjourned\x18\t \x01(\x03R\tadjourned\x12\x14\n" +
+	"\x05ceded\x18\v \x01(\bR\x05ceded\x12\x1d\n" +
+	"\n" +
+	"scraped_in\x18\f \x01(\x06R\tscrapedIn\x12\x18\n" +
+	"\ahurried\x18\n" +
+	" \x01(\bR\ahurried\x1aI\n" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"^\n" +
 	"\x05Probe\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12%\n" +
-	"\x05spans\x18\x02 \x03(\v2\x0f.fanout.ha.SpanR\x05spans\"2\n" +
+	"\x05spans\x18\x02 \x03(\v2\x0f.fanout.ha.SpanR\x05spans\x12\x14\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\"P\n" +
+	"\x06Stored\x12\x18\n" +
+	"\aoffsets\x18\x01 \x03(\x03R\aoffsets\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x16\n" +
+	"\x06newest\x18\x03 \x01(\x03R\x06newest\"2\n" +
 	"\x06Orders\x12(\n" +
-	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\x8b\x02\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xc9\x02\n" +
 	"\x05Order\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -1189,7 +1991,10 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06issued\x18\x06 \x01(\x03R\x06issued\x12\x16\n" +
 	"\x06colons\x18\a \x01(\bR\x06colons\x12\x16\n" +
 	"\x06spared\x18\b \x03(\x06R\x06spared\x12)\n" +
-	"\x06parcel\x18\t \x01(\v2\x11.fanout.ha.ParcelR\x06parcel\"k\n" +
+	"\x06parcel\x18\t \x01(\v2\x11.fanout.ha.ParcelR\x06parcel\x12&\n" +
+	"\x05terms\x18\n" +
+	" \x01(\v2\x10.fanout.ha.TermsR\x05terms\x12\x14\n" +
+	"\x05group\x18\v \x01(\x06R\x05group\"k\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -1206,7 +2011,12 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x04KEEP\x10\x01\x12\b\n" +
 	"\x04DROP\x10\x02\x12\v\n" +
 	"\aPUT_OFF\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x04B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
+	"\aNO_ROOM\x10\x04*1\n" +
+	"\bStanding\x12\f\n" +
+	"\bISOLATED\x10\x00\x12\v\n" +
+	"\aFLANKED\x10\x01\x12\n" +
+	"\n" +
+	"\x06MARKER\x10\x02B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
 
 var (
 	file_internal_cluster_ha_messages_proto_rawDescOnce sync.Once
@@ -1220,50 +2030,75 @@ func file_internal_cluster_ha_messages_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_messages_proto_rawDescData
 }
 
-var file_internal_cluster_ha_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_cluster_ha_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_cluster_ha_messages_proto_goTypes = []any{
-	(Health)(0),     // 0: fanout.ha.Health
-	(Verdict)(0),    // 1: fanout.ha.Verdict
-	(*Request)(nil), // 2: fanout.ha.Request
-	(*Report)(nil),  // 3: fanout.ha.Report
-	(*Claim)(nil),   // 4: fanout.ha.Claim
-	(*Span)(nil),    // 5: fanout.ha.Span
-	(*Reply)(nil),   // 6: fanout.ha.Reply
-	(*Ruling)(nil),  // 7: fanout.ha.Ruling
-	(*Parcel)(nil),  // 8: fanout.ha.Parcel
-	(*Probe)(nil),   // 9: fanout.ha.Probe
-	(*Orders)(nil),  // 10: fanout.ha.Orders
-	(*Order)(nil),   // 11: fanout.ha.Order
-	(*Sweep)(nil),   // 12: fanout.ha.Sweep
-	nil,             // 13: fanout.ha.Claim.EndedEntry
-	nil,             // 14: fanout.ha.Ruling.TakenEntry
-	nil,             // 15: fanout.ha.Parcel.TakenEntry
+	(Health)(0),      // 0: fanout.ha.Health
+	(Verdict)(0),     // 1: fanout.ha.Verdict
+	(Standing)(0),    // 2: fanout.ha.Standing
+	(*Request)(nil),  // 3: fanout.ha.Request
+	(*Report)(nil),   // 4: fanout.ha.Report
+	(*Sighting)(nil), // 5: fanout.ha.Sighting
+	(*Claim)(nil),    // 6: fanout.ha.Claim
+	(*Span)(nil),     // 7: fanout.ha.Span
+	(*Reply)(nil),    // 8: fanout.ha.Reply
+	(*Ruling)(nil),   // 9: fanout.ha.Ruling
+	(*Terms)(nil),    // 10: fanout.ha.Terms
+	(*Turns)(nil),    // 11: fanout.ha.Turns
+	(*Turn)(nil),     // 12: fanout.ha.Turn
+	(*Plea)(nil),     // 13: fanout.ha.Plea
+	(*Parcel)(nil),   // 14: fanout.ha.Parcel
+	(*Probe)(nil),    // 15: fanout.ha.Probe
+	(*Stored)(nil),   // 16: fanout.ha.Stored
+	(*Orders)(nil),   // 17: fanout.ha.Orders
+	(*Order)(nil),    // 18: fanout.ha.Order
+	(*Sweep)(nil),    // 19: fanout.ha.Sweep
+	nil,              // 20: fanout.ha.Sighting.EndedEntry
+	nil,              // 21: fanout.ha.Claim.EndedEntry
+	nil,              // 22: fanout.ha.Ruling.TakenEntry
+	nil,              // 23: fanout.ha.Terms.MovedEntry
+	nil,              // 24: fanout.ha.Terms.SeriesEntry
+	nil,              // 25: fanout.ha.Parcel.TakenEntry
 }
 var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
-	3,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
-	11, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
-	3,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
-	4,  // 3: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
-	13, // 4: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
-	0,  // 5: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
-	7,  // 6: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
-	11, // 7: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
-	1,  // 8: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
-	5,  // 9: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
-	14, // 10: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
-	15, // 11: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
-	5,  // 12: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
-	11, // 13: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	12, // 14: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	8,  // 15: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
-	5,  // 16: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
-	5,  // 17: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
+	18, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
+	4,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
+	13, // 3: fanout.ha.Request.pleas:type_name -> fanout.ha.Plea
+	6,  // 4: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
+	5,  // 5: fanout.ha.Report.sightings:type_name -> fanout.ha.Sighting
+	20, // 6: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
+	21, // 7: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
+	0,  // 8: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
+	9,  // 9: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
+	18, // 10: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
+	16, // 11: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
+	10, // 12: fanout.ha.Reply.answers:type_name -> fanout.ha.Terms
+	1,  // 13: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
+	7,  // 14: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
+	22, // 15: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
+	10, // 16: fanout.ha.Ruling.terms:type_name -> fanout.ha.Terms
+	7,  // 17: fanout.ha.Terms.own:type_name -> fanout.ha.Span
+	23, // 18: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
+	24, // 19: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
+	7,  // 20: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
+	12, // 21: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
+	2,  // 22: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
+	25, // 23: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
+	7,  // 24: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	18, // 25: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	19, // 26: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	14, // 27: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
+	10, // 28: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
+	7,  // 29: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	7,  // 30: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
+	11, // 31: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
+	7,  // 32: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }
@@ -1276,8 +2111,8 @@ func file_internal_cluster_ha_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_messages_proto_rawDesc), len(file_internal_cluster_ha_messages_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   14,
+			NumEnums:      3,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

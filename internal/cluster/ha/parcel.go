@@ -26,7 +26,7 @@ func (p placement) trial() *trial {
 	if len(p.rivals) == 0 || p.backfill || c.Target != 0 || home.HasUp || home.Owner != p.report.Sender {
 		return nil
 	}
-	if c.Packed && len(c.Samples) == 0 || p.bytes+parcelBytes(c.Samples, c.Series, c.Times)+listingBytes*int64(len(c.Series)) > p.now.Room/2 {
+	if p.asV2() && (c.Packed && len(c.Samples) == 0 || p.bytes+parcelBytes(c.Samples, c.Series, c.Times)+listingBytes*int64(len(c.Series)) > p.now.Room/2) {
 		return nil
 	}
 	first, last := c.Times[0], c.last()

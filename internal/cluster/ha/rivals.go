@@ -95,7 +95,7 @@ func (p placement) storedUntil(rival *Target, hash uint64) int64 {
 	if l := rival.Census.find(hash); l.stored {
 		return l.until
 	}
-	if _, held := slices.BinarySearch(p.claim.Held, hash); held && rival == p.uncounted && !p.isCounted(hash) {
+	if _, held := slices.BinarySearch(p.claim.Held, hash); held && rival == p.uncounted && !p.isCounted(hash) && len(p.family.Singles[hash].GetTurns()) == 0 {
 		return math.MaxInt64
 	}
 	return math.MinInt64

@@ -7,7 +7,7 @@ const senderBytes, familyBytes, targetBytes, memberBytes, itemBytes, copies = 35
 
 // bytes leaves out the family's targets.
 func (f *Family) bytes() int {
-	n := familyBytes + copies*len(f.Key) + bytesOf(f.Released)
+	n := familyBytes + copies*len(f.Key) + bytesOf(f.Released) + singleBytes*len(f.Singles)
 	for _, name := range f.Inner {
 		n += itemBytes/2 + copies*len(name)
 	}

@@ -191,6 +191,7 @@ type Sender struct {
 	Joined        int64                  `protobuf:"varint,11,opt,name=joined,proto3" json:"joined,omitempty"`                                 // the stamp at which it was first heard, or 0 if cluster version 1 knew it
 	JoinedSecond  bool                   `protobuf:"varint,12,opt,name=joined_second,json=joinedSecond,proto3" json:"joined_second,omitempty"` // another sender of its group had only just joined
 	RoundEnds     int64                  `protobuf:"varint,13,opt,name=round_ends,json=roundEnds,proto3" json:"round_ends,omitempty"`          // the stamp by which it should have sent a scrape of each of its targets
+	StuckUntil    int64                  `protobuf:"varint,14,opt,name=stuck_until,json=stuckUntil,proto3" json:"stuck_until,omitempty"`       // up to this stamp, one of its queues is taken to be stuck
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +317,13 @@ func (x *Sender) GetRoundEnds() int64 {
 	return 0
 }
 
+func (x *Sender) GetStuckUntil() int64 {
+	if x != nil {
+		return x.StuckUntil
+	}
+	return 0
+}
+
 // A Twin is another sender that has sent one of the same series.
 type Twin struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -432,10 +440,11 @@ type Family struct {
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`
 	Targets       []*Target              `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
-	Inner         [][]byte               `protobuf:"bytes,4,rep,name=inner,proto3" json:"inner,omitempty"`          // names of labels that are known not to tell senders apart, sorted
-	Apart         [][]byte               `protobuf:"bytes,5,rep,name=apart,proto3" json:"apart,omitempty"`          // names of the labels in which the targets' up series differ, sorted
-	Contested     int64                  `protobuf:"varint,6,opt,name=contested,proto3" json:"contested,omitempty"` // until this stamp, a target that is new may turn out to be another, or a scrape meet a failed one
-	Released      []*Parcel              `protobuf:"bytes,7,rep,name=released,proto3" json:"released,omitempty"`    // these wait for a query node to store them
+	Inner         [][]byte               `protobuf:"bytes,4,rep,name=inner,proto3" json:"inner,omitempty"`                                                                                 // names of labels that are known not to tell senders apart, sorted
+	Apart         [][]byte               `protobuf:"bytes,5,rep,name=apart,proto3" json:"apart,omitempty"`                                                                                 // names of the labels in which the targets' up series differ, sorted
+	Contested     int64                  `protobuf:"varint,6,opt,name=contested,proto3" json:"contested,omitempty"`                                                                        // until this stamp, a target that is new may turn out to be another, or a scrape meet a failed one
+	Released      []*Parcel              `protobuf:"bytes,7,rep,name=released,proto3" json:"released,omitempty"`                                                                           // these wait for a query node to store them
+	Singles       map[uint64]*Single     `protobuf:"bytes,8,rep,name=singles,proto3" json:"singles,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash; from cluster version 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +528,159 @@ func (x *Family) GetReleased() []*Parcel {
 	return nil
 }
 
+func (x *Family) GetSingles() map[uint64]*Single {
+	if x != nil {
+		return x.Singles
+	}
+	return nil
+}
+
+// A Single is a series that has been pleaded for.
+type Single struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stints        []*Stint               `protobuf:"bytes,1,rep,name=stints,proto3" json:"stints,omitempty"`
+	Turns         []*Turn                `protobuf:"bytes,2,rep,name=turns,proto3" json:"turns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Single) Reset() {
+	*x = Single{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Single) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Single) ProtoMessage() {}
+
+func (x *Single) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Single.ProtoReflect.Descriptor instead.
+func (*Single) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Single) GetStints() []*Stint {
+	if x != nil {
+		return x.Stints
+	}
+	return nil
+}
+
+func (x *Single) GetTurns() []*Turn {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
+// A Stint is one sender's samples of a single series, up to a stale marker or a long pause.
+type Stint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through       int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Samples       uint32                 `protobuf:"varint,4,opt,name=samples,proto3" json:"samples,omitempty"`
+	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`     // the time of its stale marker, or 0
+	Heard         int64                  `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`     // the stamp at which it last grew
+	Lasting       bool                   `protobuf:"varint,7,opt,name=lasting,proto3" json:"lasting,omitempty"` // it has proved to be no version of what the target's holder has
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stint) Reset() {
+	*x = Stint{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stint) ProtoMessage() {}
+
+func (x *Stint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stint.ProtoReflect.Descriptor instead.
+func (*Stint) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Stint) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Stint) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Stint) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Stint) GetSamples() uint32 {
+	if x != nil {
+		return x.Samples
+	}
+	return 0
+}
+
+func (x *Stint) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Stint) GetHeard() int64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *Stint) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
 // A Target is a set of series that reads as one sender's at a time.
 type Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +701,7 @@ type Target struct {
 	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`                                  // its first sender, or the last that has held it and is no guest
 	Parcels       []*Parcel              `protobuf:"bytes,16,rep,name=parcels,proto3" json:"parcels,omitempty"`                                // what its turns have kept while its owner may be a rival's standby
 	ParcelsDue    int64                  `protobuf:"varint,17,opt,name=parcels_due,json=parcelsDue,proto3" json:"parcels_due,omitempty"`       // the stamp at which those are released
-	Doubted       []*Parcel              `protobuf:"bytes,18,rep,name=doubted,proto3" json:"doubted,omitempty"`                                // what its turns have dropped of a sender that may be a stranger to the holder
+	Doubted       []*Parcel              `protobuf:"bytes,18,rep,name=doubted,proto3" json:"doubted,omitempty"`                                // what its turns have not kept, and may yet have to be stored
 	WatchedUntil  int64                  `protobuf:"varint,19,opt,name=watched_until,json=watchedUntil,proto3" json:"watched_until,omitempty"` // up to this stamp, its members may be strangers
 	DividedBy     uint64                 `protobuf:"fixed64,20,opt,name=divided_by,json=dividedBy,proto3" json:"divided_by,omitempty"`         // unless 0, it has only its up, since one of two strangers lacked the series with this hash
 	unknownFields protoimpl.UnknownFields
@@ -548,7 +710,7 @@ type Target struct {
 
 func (x *Target) Reset() {
 	*x = Target{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +722,7 @@ func (x *Target) String() string {
 func (*Target) ProtoMessage() {}
 
 func (x *Target) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +735,7 @@ func (x *Target) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Target.ProtoReflect.Descriptor instead.
 func (*Target) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Target) GetId() uint64 {
@@ -731,7 +893,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +905,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +918,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Census) GetHashes() []uint64 {
@@ -824,7 +986,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +998,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1011,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetSender() uint64 {
@@ -963,7 +1125,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1137,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1150,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetFrom() int64 {
@@ -1031,7 +1193,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1205,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1218,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trail) GetNewest() int64 {
@@ -1091,7 +1253,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1265,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1278,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Witness) GetHash() uint64 {
@@ -1129,91 +1291,6 @@ func (x *Witness) GetHash() uint64 {
 func (x *Witness) GetTime() int64 {
 	if x != nil {
 		return x.Time
-	}
-	return 0
-}
-
-// A Turn is a span in which one sender's scrapes are kept. It only ever grows.
-type Turn struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Through       int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"` // this reaches ahead, to cover the sender's next scrape
-	Last          int64                  `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`       // its newest scrape
-	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`     // its newest scrape that may have failed
-	Heir          uint64                 `protobuf:"fixed64,6,opt,name=heir,proto3" json:"heir,omitempty"`      // the preferred sender to which it is giving way, or 0
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Turn) Reset() {
-	*x = Turn{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Turn) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Turn) ProtoMessage() {}
-
-func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
-func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Turn) GetSender() uint64 {
-	if x != nil {
-		return x.Sender
-	}
-	return 0
-}
-
-func (x *Turn) GetFrom() int64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Turn) GetThrough() int64 {
-	if x != nil {
-		return x.Through
-	}
-	return 0
-}
-
-func (x *Turn) GetLast() int64 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
-func (x *Turn) GetEnded() int64 {
-	if x != nil {
-		return x.Ended
-	}
-	return 0
-}
-
-func (x *Turn) GetHeir() uint64 {
-	if x != nil {
-		return x.Heir
 	}
 	return 0
 }
@@ -1246,7 +1323,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\asenders\x18\x02 \x03(\v2\x1d.fanout.ha.Group.SendersEntryR\asenders\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\x87\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xa8\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -1262,7 +1339,9 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06joined\x18\v \x01(\x03R\x06joined\x12#\n" +
 	"\rjoined_second\x18\f \x01(\bR\fjoinedSecond\x12\x1d\n" +
 	"\n" +
-	"round_ends\x18\r \x01(\x03R\troundEnds\"\xab\x02\n" +
+	"round_ends\x18\r \x01(\x03R\troundEnds\x12\x1f\n" +
+	"\vstuck_until\x18\x0e \x01(\x03R\n" +
+	"stuckUntil\"\xab\x02\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
@@ -1276,7 +1355,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\vown_targets\x18\t \x01(\rR\n" +
 	"ownTargets\x12%\n" +
 	"\x0ecompared_until\x18\n" +
-	" \x01(\x03R\rcomparedUntilJ\x04\b\x05\x10\x06\"\xd6\x01\n" +
+	" \x01(\x03R\rcomparedUntilJ\x04\b\x05\x10\x06\"\xdf\x02\n" +
 	"\x06Family\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12+\n" +
@@ -1284,7 +1363,22 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05inner\x18\x04 \x03(\fR\x05inner\x12\x14\n" +
 	"\x05apart\x18\x05 \x03(\fR\x05apart\x12\x1c\n" +
 	"\tcontested\x18\x06 \x01(\x03R\tcontested\x12-\n" +
-	"\breleased\x18\a \x03(\v2\x11.fanout.ha.ParcelR\breleased\"\xfc\x04\n" +
+	"\breleased\x18\a \x03(\v2\x11.fanout.ha.ParcelR\breleased\x128\n" +
+	"\asingles\x18\b \x03(\v2\x1e.fanout.ha.Family.SinglesEntryR\asingles\x1aM\n" +
+	"\fSinglesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SingleR\x05value:\x028\x01\"Y\n" +
+	"\x06Single\x12(\n" +
+	"\x06stints\x18\x01 \x03(\v2\x10.fanout.ha.StintR\x06stints\x12%\n" +
+	"\x05turns\x18\x02 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xad\x01\n" +
+	"\x05Stint\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x18\n" +
+	"\asamples\x18\x04 \x01(\rR\asamples\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x14\n" +
+	"\x05heard\x18\x06 \x01(\x03R\x05heard\x12\x18\n" +
+	"\alasting\x18\a \x01(\bR\alasting\"\xfc\x04\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
@@ -1350,14 +1444,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\ascrapes\x18\x03 \x01(\rR\ascrapes\"1\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"\x8a\x01\n" +
-	"\x04Turn\x12\x16\n" +
-	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
-	"\x04heir\x18\x06 \x01(\x06R\x04heirB0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
+	"\x04time\x18\x02 \x01(\x03R\x04timeB0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
 
 var (
 	file_internal_cluster_ha_state_proto_rawDescOnce sync.Once
@@ -1371,61 +1458,68 @@ func file_internal_cluster_ha_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_state_proto_rawDescData
 }
 
-var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*State)(nil),   // 0: fanout.ha.State
 	(*Group)(nil),   // 1: fanout.ha.Group
 	(*Sender)(nil),  // 2: fanout.ha.Sender
 	(*Twin)(nil),    // 3: fanout.ha.Twin
 	(*Family)(nil),  // 4: fanout.ha.Family
-	(*Target)(nil),  // 5: fanout.ha.Target
-	(*Census)(nil),  // 6: fanout.ha.Census
-	(*Member)(nil),  // 7: fanout.ha.Member
-	(*Run)(nil),     // 8: fanout.ha.Run
-	(*Trail)(nil),   // 9: fanout.ha.Trail
-	(*Witness)(nil), // 10: fanout.ha.Witness
-	(*Turn)(nil),    // 11: fanout.ha.Turn
-	nil,             // 12: fanout.ha.State.SendersEntry
-	nil,             // 13: fanout.ha.State.FamiliesEntry
-	nil,             // 14: fanout.ha.State.GroupsEntry
-	nil,             // 15: fanout.ha.Group.SendersEntry
-	nil,             // 16: fanout.ha.Census.TakenOverEntry
-	(*Span)(nil),    // 17: fanout.ha.Span
-	(*Parcel)(nil),  // 18: fanout.ha.Parcel
-	(*Sweep)(nil),   // 19: fanout.ha.Sweep
+	(*Single)(nil),  // 5: fanout.ha.Single
+	(*Stint)(nil),   // 6: fanout.ha.Stint
+	(*Target)(nil),  // 7: fanout.ha.Target
+	(*Census)(nil),  // 8: fanout.ha.Census
+	(*Member)(nil),  // 9: fanout.ha.Member
+	(*Run)(nil),     // 10: fanout.ha.Run
+	(*Trail)(nil),   // 11: fanout.ha.Trail
+	(*Witness)(nil), // 12: fanout.ha.Witness
+	nil,             // 13: fanout.ha.State.SendersEntry
+	nil,             // 14: fanout.ha.State.FamiliesEntry
+	nil,             // 15: fanout.ha.State.GroupsEntry
+	nil,             // 16: fanout.ha.Group.SendersEntry
+	nil,             // 17: fanout.ha.Family.SinglesEntry
+	nil,             // 18: fanout.ha.Census.TakenOverEntry
+	(*Span)(nil),    // 19: fanout.ha.Span
+	(*Parcel)(nil),  // 20: fanout.ha.Parcel
+	(*Turn)(nil),    // 21: fanout.ha.Turn
+	(*Sweep)(nil),   // 22: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
-	12, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
-	13, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
-	14, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
-	15, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
-	17, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
+	13, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
+	14, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
+	15, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
+	16, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
+	19, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
 	3,  // 5: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
-	5,  // 6: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	18, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
-	7,  // 8: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	6,  // 9: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	11, // 10: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	11, // 11: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	19, // 12: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	18, // 13: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	18, // 14: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
-	16, // 15: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
-	8,  // 16: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	8,  // 17: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	10, // 18: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	17, // 19: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	9,  // 20: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	6,  // 21: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	2,  // 22: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 23: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 24: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 25: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 6: fanout.ha.Family.targets:type_name -> fanout.ha.Target
+	20, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	17, // 8: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
+	6,  // 9: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
+	21, // 10: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
+	9,  // 11: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	8,  // 12: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	21, // 13: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	21, // 14: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	22, // 15: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	20, // 16: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	20, // 17: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	18, // 18: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
+	10, // 19: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	10, // 20: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	12, // 21: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	19, // 22: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	11, // 23: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	8,  // 24: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	2,  // 25: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 26: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 27: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 28: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 29: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }
@@ -1440,7 +1534,7 @@ func file_internal_cluster_ha_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_state_proto_rawDesc), len(file_internal_cluster_ha_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,7 +147,9 @@ func (b *Book) settleDoubts() {
 			if len(tg.Parcels) > 0 && tg.ParcelsDue <= b.now.Stamp {
 				b.in(f.Group).release(f, tg)
 			}
-			b.in(f.Group).settleDoubted(f, tg)
+			if b.asV2() {
+				b.in(f.Group).settleDoubted(f, tg)
+			}
 			if held := lastOf(tg.Live); tg.Doubt != 0 && tg.Doubt <= b.now.Stamp {
 				tg.Doubt, held.Ended = 0, held.Last+1
 				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1})
@@ -173,6 +175,14 @@ func (b *Book) Orders(most int) (orders []*Order) {
 			}
 		}
 		for _, tg := range f.Targets {
+			for _, parcel := range tg.Doubted {
+				if order := b.summons(hash, f, tg, parcel); order != nil {
+					size += len(parcel.Samples)
+					if orders = append(orders, order); len(orders) == most || size >= MostParcelBytes {
+						return orders
+					}
+				}
+			}
 			for _, s := range tg.Sweeps {
 				if s.Due > b.state.Stamp {
 					continue
@@ -210,13 +220,18 @@ func (b *Book) selector(f *Family, tg *Target) (key []byte, absent [][]byte) {
 	return slices.Concat(f.Key, own(tg)), absent
 }
 
-// spared returns the series that a family's other targets store at the time of one target's sweep.
+// spared returns the series that a family's other targets store at the time of one target's sweep, or that have turns of their own.
 func (f *Family) spared(tg *Target, s *Sweep) (hashes []uint64) {
 	for _, other := range f.Targets {
 		for l := range other.Census.all() {
 			if other != tg && l.stored && l.until >= s.After-Lookback && !tg.Census.find(l.hash).stored {
 				hashes = append(hashes, l.hash)
 			}
+		}
+	}
+	for hash, single := range f.Singles {
+		if own, _ := around(single.Turns, s.At); own != nil && !own.Muted && s.At <= own.Through {
+			hashes = append(hashes, hash)
 		}
 	}
 	slices.Sort(hashes)
@@ -271,6 +286,10 @@ func (b *Book) finish(o *Order) {
 	defer b.closeTab()
 	if o.Parcel != nil {
 		f.Released = slices.DeleteFunc(f.Released, func(p *Parcel) bool { return p.Id == o.Parcel.Id })
+		if tg := f.withID(o.Target); tg != nil {
+			b.tab.touch(tg)
+			tg.Doubted = slices.DeleteFunc(tg.Doubted, func(p *Parcel) bool { return p.Id == o.Parcel.Id })
+		}
 		return
 	}
 	if tg := f.withID(o.Target); tg != nil {

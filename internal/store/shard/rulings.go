@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
-	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
@@ -58,28 +56,9 @@ func (r *Replica) Rule(ctx context.Context, groups topology.Range, request *ha.R
 		}
 	}
 	if request.WantsSweeps {
-		reply.Orders = m.docket.lease(&m.book, len(request.Swept) > 0)
+		reply.Orders = m.docket.lease(&m.book, request.Finished || len(request.Swept) > 0)
 	}
 	return reply, nil
-}
-
-// Holds answers a probe.
-func (r *Replica) Holds(ctx context.Context, probe *ha.Probe) (_ *ha.Reply, err error) {
-	if len(probe.Spans) != len(probe.Digests) || slices.ContainsFunc(probe.Digests, func(d []byte) bool { return len(d) != len(samples.Digest{}) }) {
-		return nil, failure.New(failure.BadData, "shard %d: a probe for an HA sender's series is malformed", r.ID)
-	}
-	if _, err := r.ReadIndex(ctx); err != nil {
-		return nil, err
-	}
-	view := r.machine.db.View()
-	defer view.Close()
-	defer view.Catch(debug.SetPanicOnFault(true), &err)
-	reply := &ha.Reply{}
-	for i, digest := range probe.Digests {
-		id, known := view.Lookup((*samples.Digest)(digest))
-		reply.Held = append(reply.Held, known && view.Overlaps(id, probe.Spans[i].From, probe.Spans[i].Through))
-	}
-	return reply, view.Verify()
 }
 
 // postpone has news logged soon, and reports whether there was room for it.

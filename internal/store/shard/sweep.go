@@ -122,14 +122,16 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 // lastSample returns the time of an iterator's last sample, and whether there is one that is no stale marker.
 func lastSample(it chunkenc.Iterator) (t int64, shows bool) {
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-		var v float64
-		if kind == chunkenc.ValFloat {
-			_, v = it.At()
-		} else {
-			_, h := it.AtFloatHistogram(nil)
-			v = h.Sum
-		}
-		t, shows = it.AtT(), !value.IsStaleNaN(v)
+		t, shows = it.AtT(), !isMarker(it, kind)
 	}
 	return t, shows
+}
+
+func isMarker(it chunkenc.Iterator, kind chunkenc.ValueType) bool {
+	if kind == chunkenc.ValFloat {
+		_, v := it.At()
+		return value.IsStaleNaN(v)
+	}
+	_, h := it.AtFloatHistogram(nil)
+	return value.IsStaleNaN(h.Sum)
 }

@@ -1,0 +1,225 @@
+package ha
+
+import (
+	"bytes"
+	"slices"
+)
+
+// The samples of a plea wait in the book, as a parcel, for as long as a takeover may last. A query node then probes for them
+// again, and pleads for those that still have no other sender's near them. They are stored, unless their series came and
+// went while another sender delivered the target: that is a version of something that the other has, and would count twice.
+
+// stuckFor is for how many takeovers parcels wait for a holder of which one queue seems stuck. Its backlog keeps the target one sender's.
+const stuckFor = 6
+
+// An appeal is about some samples of one sender and one target.
+type appeal struct {
+	group
+	family      *Family
+	target      *Target // nil if there was no room for it, or it has been merged since
+	plea        *Plea
+	first, last int64
+	cadence
+}
+
+func (b *Book) appealOf(p *Plea) appeal {
+	a := appeal{group: group{Book: b}, family: b.state.Families[p.FamilyHash], plea: p, first: slices.Min(p.Times), last: slices.Max(p.Times)}
+	if a.family != nil {
+		a.group, a.target = b.in(a.family.Group), a.family.withID(p.Target)
+	}
+	if a.target != nil {
+		a.cadence = a.family.paceOf(a.target, a.last)
+	}
+	return a
+}
+
+// isPressed reports whether the samples would be sealed if they waited any longer.
+func (a appeal) isPressed() bool { return a.first <= a.now.Seal+comebackWait }
+
+// hasRoom reports whether the samples fit into the book. They leave an eighth of it to new targets.
+func (a appeal) hasRoom() bool {
+	p := a.plea
+	return a.bytes+parcelBytes(p.Samples, p.Series, p.Times)+singleBytes*int64(len(p.Series)) <= a.now.Room/4*3
+}
+
+// isPutOff reports whether new samples must wait in their sender. They do so no longer than they would in the book, if there is room for their turns.
+func (a appeal) isPutOff() bool {
+	switch {
+	case a.plea.Parcel != 0 || !slices.ContainsFunc(a.plea.Times, a.isTimely):
+		return false
+	case a.target == nil:
+		return true
+	case a.hasRoom():
+		return false
+	}
+	fresh := slices.DeleteFunc(sortedSet(a.plea.Series), func(hash uint64) bool { return len(a.family.Singles[hash].GetTurns()) > 0 })
+	if len(fresh) == 0 {
+		return false
+	}
+	return a.bytes+singleBytes*int64(len(fresh)) > a.now.Room/8*7 || !a.isPressed() && a.state.Stamp < a.first+a.takeover()
+}
+
+func sortedSet[T int64 | uint64](list []T) []T {
+	return slices.Clone(slices.Compact(slices.Sorted(slices.Values(list))))
+}
+
+// isDue reports whether samples that arrived at some stamp have waited for long enough.
+func (a appeal) isDue(arrived int64) bool {
+	tg, now := a.target, a.state.Stamp
+	if a.isPressed() {
+		return true
+	}
+	if own := lastOf(tg.Live); len(tg.Members) == 1 && own != nil && own.Last > a.last && (a.plea.Rival == 0 || slices.Contains(tg.Census.GetStored(), true)) {
+		return true // The sender has the target to itself, and its later scrapes are being stored.
+	}
+	wait := a.takeover()
+	if a.interval == 0 {
+		wait = longestWait()
+	}
+	if a.plea.Rival != 0 && len(tg.Members) == 1 && now >= tg.Written+a.patience()-gap {
+		return true // A new sender has stopped without proving a standby.
+	}
+	return now >= max(arrived, a.state.Outage)+wait && now >= a.senders[a.holderAt(a.last).GetSender()].GetStuckUntil()
+}
+
+// holderAt returns the turn of another sender that has delivered the target within a takeover of t, or nil.
+func (a appeal) holderAt(t int64) *Turn {
+	for _, turns := range [...][]*Turn{a.target.Live, a.target.Failed} {
+		for _, u := range slices.Backward(turns[:turnAfter(turns, t+a.takeover())]) {
+			if max(u.Last, u.Ended) < t-a.takeover() {
+				break
+			}
+			if u.rivals(a.plea.Sender) {
+				return u
+			}
+		}
+	}
+	return nil
+}
+
+// isAlone reports whether no sender that may be a twin has delivered the target around t.
+func (a appeal) isAlone(t int64) bool {
+	if held := a.holderAt(t); held != nil {
+		return a.areStrangers(a.plea.Sender, held.Sender) && (a.target.isDivided() || !a.target.HasUp)
+	}
+	if slices.ContainsFunc(a.state.Families[a.plea.ScrapedIn].GetTargets(), func(tg *Target) bool { return tg.Colons && len(tg.Members) > 1 }) {
+		return false
+	}
+	h := hearing{group: a.group, sender: a.senders[a.plea.Sender]}
+	return a.plea.Rival == 0 || h.kinship(a.plea.Rival, t) != sharesUp
+}
+
+// lasts reports whether a stint is longer than any takeover, or the holder has had a scrape within it.
+func (a appeal) lasts(s *Stint) bool {
+	if s.Samples < leastLasting {
+		return false
+	}
+	if s.Through-s.From >= a.takeover() {
+		return true
+	}
+	held, _ := around(a.target.Live, s.Through)
+	m := a.target.member(held.GetSender())
+	if m == nil || m.Sender == s.Sender || slices.ContainsFunc(m.Barred, func(b *Span) bool { return b.From <= s.Through && s.From <= b.Through }) {
+		return false
+	}
+	return min(s.Through, held.Last)-max(s.From, held.From, m.Alive.From) > a.reach()
+}
+
+// answer rules on a committed plea.
+func (b *Book) answer(p *Plea) *Terms {
+	a := b.appealOf(p)
+	answer := &Terms{Sender: p.Sender, Timely: &Span{From: b.now.Seal + 1, Through: b.now.Newest}}
+	switch {
+	case !slices.ContainsFunc(p.Times, b.isTimely):
+		return answer
+	case a.target == nil || a.isPutOff():
+		return &Terms{PutOff: true}
+	}
+	b.openTab(p.FamilyHash, a.family)
+	defer b.closeTab()
+	b.tab.touch(a.target)
+	if p.Parcel == 0 {
+		pressed := a.isPressed() || !a.hasRoom()
+		if !a.decide(pressed, pressed) {
+			parcel := &Parcel{Samples: bytes.Clone(p.Samples), Series: sortedSet(p.Series), Times: sortedSet(p.Times), Sender: p.Sender}
+			parcel.Rival, parcel.Ceded, parcel.ScrapedIn = p.Rival, p.Ceded, p.ScrapedIn
+			a.target.Doubted = b.addParcel(a.target.Doubted, parcel)
+		}
+		a.suspectQueue()
+	} else if i := slices.IndexFunc(a.target.Doubted, func(parcel *Parcel) bool { return parcel.Id == p.Parcel }); i >= 0 {
+		parcel := a.target.Doubted[i]
+		due := a.isDue(parcel.Arrived)
+		if answer.PutOff = !a.decide(due, a.isPressed()); answer.PutOff {
+			if parcel.Hurried = false; due {
+				parcel.Adjourned = b.now.Stamp
+			}
+		}
+	}
+	answer.Series = a.family.turnsOf(p.Series)
+	return answer
+}
+
+// decide gives turns to the samples that are to be stored, and reports whether all the others may be dropped. If pressed, they may.
+func (a appeal) decide(due, pressed bool) (decided bool) {
+	p, now := a.plea, a.now.Stamp
+	stints := make([]*Stint, len(p.Times))
+	for i, t := range p.Times {
+		if a.isTimely(t) {
+			stints[i] = a.family.note(p, i, a.cadence, now)
+		}
+	}
+	decided, hurry := true, false
+	for i, stint := range stints {
+		if stint == nil {
+			continue
+		}
+		t, single := p.Times[i], a.family.Singles[p.Series[i]]
+		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
+		if !stint.Lasting && due && !alone && (a.lasts(stint) || pressed && open && p.Standings[i] == Standing_ISOLATED && now < stint.Heard+a.near()) {
+			stint.Lasting, hurry = true, true
+		}
+		switch {
+		case stint.Lasting && p.Standings[i] != Standing_MARKER:
+			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()), false)
+		case stint.Lasting, due && alone:
+			single.give(p.Sender, t, 0, false)
+		case !due, open && !pressed:
+			decided = false
+		case p.Standings[i] == Standing_ISOLATED && (open || stint.Samples >= leastLasting):
+			// It lived while the target had no scrapes, so the holder's last version still shows at that time.
+			single.give(p.Sender, t, 0, p.Parcel != 0)
+		}
+	}
+	for _, parcel := range a.target.Doubted {
+		parcel.Hurried = parcel.Hurried || hurry && parcel.Sender == p.Sender
+	}
+	return decided
+}
+
+// suspectQueue notes that the holder goes on without a series that it has not ended. Unless the target is beyond doubt, that is as likely another site's.
+func (a appeal) suspectQueue() {
+	if !a.plea.Overdue || !a.target.HasUp || len(a.family.Targets) > 1 {
+		return
+	}
+	if held := a.holderAt(a.last); held != nil && a.last <= held.Through+gap && a.senders[held.Sender] != nil {
+		if s := a.senders[held.Sender]; a.now.Stamp > s.StuckUntil+a.takeover() { // Parcels have their turn between two such waits.
+			s.StuckUntil = a.now.Stamp + stuckFor*a.takeover()
+		}
+	}
+}
+
+// summons returns the order to plead a parcel again, or nil if that is not due.
+func (b *Book) summons(hash uint64, f *Family, tg *Target, parcel *Parcel) *Order {
+	if b.asV2() {
+		return nil
+	}
+	a := b.appealOf(&Plea{FamilyHash: hash, Target: tg.Id, Sender: parcel.Sender, Rival: parcel.Rival, Times: parcel.Times})
+	if !parcel.Hurried && !a.isPressed() && (!a.isDue(parcel.Arrived) || b.state.Stamp < parcel.Adjourned+a.reach()) {
+		return nil
+	}
+	terms := f.newTerms(tg, parcel.Sender, parcel.Times)
+	terms.FamilyHash, terms.Rival, terms.Ceded, terms.Series = hash, parcel.Rival, parcel.Ceded, f.turnsOf(parcel.Series)
+	terms.ScrapedIn, terms.Moved = parcel.ScrapedIn, b.movedFrom(f, tg, parcel)
+	contents := &Parcel{Id: parcel.Id, Samples: parcel.Samples, Series: parcel.Series, Times: parcel.Times}
+	return &Order{FamilyHash: hash, Target: tg.Id, Group: f.Group, Labels: f.Key, Parcel: contents, Terms: terms}
+}

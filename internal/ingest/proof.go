@@ -1,0 +1,161 @@
+package ingest
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// This file is the only place that drops an HA sender's sample. It asks the series' own shard for another sender's, and pleads for those that have none.
+
+// A doubt is a sample that is out of its sender's turn.
+type doubt struct {
+	terms    *ha.Terms
+	group    topology.Hash
+	hash     uint64 // see ha.SeriesHash
+	sample   int32
+	evidence ha.Evidence
+	muted    bool // see ha.Terms.Mutes
+}
+
+// doubtBytes is what a doubt takes, with its probe and the answer.
+const doubtBytes = 384
+
+// prove gives each sample of an HA sender its last verdict, once the pieces have theirs.
+func (r *request) prove(call leaderCall) error {
+	r.verdicts = make([]ha.Verdict, len(r.samples))
+	var doubts []doubt
+	atOnce := int(min(max(r.account.Spare()/4/doubtBytes, 1), mostInPiece))
+	for i := range r.samples {
+		s := &r.samples[i]
+		p := r.pieceOf[s.series]
+		if p == nil {
+			continue
+		}
+		verdict := p.verdictAt(s.t)
+		if p.terms != nil || len(p.taken) > 0 {
+			hash, terms := ha.SeriesHash(r.at(r.series[s.series].key)), p.terms
+			if verdict == ha.Verdict_KEEP && p.taken[hash].Has(s.t) {
+				verdict = ha.Verdict_DROP
+			}
+			if terms != nil && p.taken[hash].Has(s.t) {
+				if p.ceded == nil {
+					p.ceded = terms.ForTaken()
+				}
+				terms = p.ceded
+			}
+			if verdict = terms.Overrule(verdict, hash, s.t); verdict == ha.Verdict_DROP && terms != nil && !r.backfill {
+				doubts = append(doubts, doubt{terms: terms, group: r.senders[p.sender-1].groupHash, hash: hash, sample: int32(i)})
+			}
+		}
+		if r.verdicts[i] = verdict; len(doubts) == atOnce {
+			if err := r.try(doubts, 0, call); err != nil {
+				return err
+			}
+			doubts = doubts[:0]
+		}
+	}
+	return r.try(doubts, 0, call)
+}
+
+// try gives verdicts to some doubts, which are new or else from a parcel.
+func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
+	if len(doubts) == 0 {
+		return nil
+	}
+	size := doubtBytes * int64(len(doubts))
+	if err := r.account.Reserve(size); err != nil {
+		return err
+	}
+	defer r.account.Release(size)
+	open := make([]*doubt, len(doubts))
+	for i := range doubts {
+		open[i] = &doubts[i]
+	}
+	seriesHash := func(d *doubt) topology.Hash { return r.series[r.samples[d.sample].series].hash }
+	if err := byOwner(r.layout, open, seriesHash, func(to owner, own []*doubt) error { return r.weigh(to, own, call) }); err != nil {
+		return err
+	}
+	open = slices.DeleteFunc(open, func(d *doubt) bool { return d.evidence.Proven })
+	groupHash := func(d *doubt) topology.Hash { return d.group }
+	return byOwner(r.layout, open, groupHash, func(to owner, own []*doubt) error { return r.plead(to, own, parcel, call) })
+}
+
+func (r *request) timeOf(d *doubt) int64 { return r.samples[d.sample].t }
+
+func (r *request) keyOf(d *doubt) []byte { return r.at(r.series[r.samples[d.sample].series].key) }
+
+// weigh gives some doubts the evidence that their series' shard has.
+func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
+	const doubtsAtOnce = 2048
+	for some := range slices.Chunk(doubts, doubtsAtOnce) {
+		probe := ha.Probe{Exact: true, Digests: make([][]byte, len(some)), Spans: make([]*ha.Span, len(some))}
+		digests, spans := make([]samples.Digest, len(some)), make([]ha.Span, len(some))
+		for i, d := range some {
+			digests[i] = samples.DigestOf(r.keyOf(d))
+			spans[i].From, spans[i].Through = d.terms.Around(r.timeOf(d))
+			probe.Digests[i], probe.Spans[i] = digests[i][:], &spans[i]
+		}
+		reply, err := call(to, ha.MethodProbe, &probe)
+		if err != nil || len(reply.Stored) != len(some) {
+			return cmp.Or(err, errRulingsDoNotFit)
+		}
+		for i, d := range some {
+			d.evidence = d.terms.Weigh(d.hash, r.timeOf(d), spans[i].From, reply.Stored[i])
+		}
+	}
+	return nil
+}
+
+// plead has a shard rule on some doubts of the groups that it decides for.
+func (r *request) plead(to owner, doubts []*doubt, parcel uint64, call leaderCall) error {
+	slices.SortStableFunc(doubts, func(a, b *doubt) int {
+		return cmp.Or(a.terms.Compare(b.terms), cmp.Compare(r.timeOf(a), r.timeOf(b)))
+	})
+	for len(doubts) > 0 {
+		request := &ha.Request{Pleas: r.firstPleas(doubts, parcel)}
+		size := 3 * int64(proto.Size(request)) // with the slack of its lists, and encoded
+		if err := r.account.Reserve(size); err != nil {
+			return err
+		}
+		reply, err := call(to, ha.MethodRule, request)
+		if r.account.Release(size); err != nil || len(reply.Answers) != len(request.Pleas) {
+			return cmp.Or(err, errRulingsDoNotFit)
+		}
+		for i, answer := range reply.Answers {
+			n := len(request.Pleas[i].Times)
+			for _, d := range doubts[:n] {
+				r.verdicts[d.sample], d.muted = answer.Verdict(d.hash, r.timeOf(d)), answer.Mutes(d.hash, r.timeOf(d))
+			}
+			doubts = doubts[n:]
+		}
+	}
+	return nil
+}
+
+// firstPleas returns one call's worth of pleas, for the first of some doubts.
+func (r *request) firstPleas(doubts []*doubt, parcel uint64) (pleas []*ha.Plea) {
+	const listedBytes = 64
+	var plea *ha.Plea
+	left := min(petitionBytes, r.account.Spare()/8) // or the copies could make the request too large for this node
+	for i, d := range doubts {
+		if i == 0 || d.terms.Compare(doubts[i-1].terms) != 0 {
+			plea = d.terms.NewPlea()
+			plea.Parcel, pleas = parcel, append(pleas, plea)
+		}
+		s, before := &r.samples[d.sample], len(plea.Samples)
+		plea.Add(d.hash, s.t, r.isStale(s), d.evidence)
+		if parcel == 0 {
+			plea.Samples = appendBytesField(plea.Samples, v1Series, encodeSeries(r.keyOf(d), s, r.at(s.histogram)))
+		}
+		if left -= int64(listedBytes + len(plea.Samples) - before); left <= 0 {
+			break
+		}
+	}
+	return pleas
+}
