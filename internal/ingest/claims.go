@@ -205,12 +205,13 @@ func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
 	c := &ha.Claim{Up: p.kind == upSeries, Colons: p.kind == colonSeries, Series: p.hashes, Ended: p.ended, Probed: p.probed, Held: p.held}
 	c.Packed, c.Samples = p.packing == packed, p.samples
 	namedBy := model.InstanceLabel
-	if p.kind == ruleSeries {
+	if p.kind == ruleSeries || p.kind == alertSeries {
 		namedBy = model.MetricNameLabel
 	}
 	for _, l := range p.labels {
 		switch {
-		case l.name == groupLabel || l.name == model.JobLabel || l.name == namedBy || l.name == tenant.StoredLabel:
+		case l.name == groupLabel || l.name == model.JobLabel || l.name == namedBy || l.name == tenant.StoredLabel,
+			l.name == model.AlertNameLabel && p.kind == alertSeries:
 			c.Family = samples.AppendLabel(c.Family, l.name, l.value)
 		case l.name == model.MetricNameLabel:
 		case l.varies || l.series < p.series:

@@ -7,12 +7,14 @@ import (
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
@@ -78,6 +80,7 @@ const (
 	scrapedSeries
 	colonSeries // with a job, an instance, and a colon in its name; the deciding shard says whether it is a rule's
 	ruleSeries  // a rule's, or any without an instance
+	alertSeries // from cluster version 3 on, each alerting rule has a family, since each has its own interval
 )
 
 // ownerHash puts a tenant into the hashes of its HA groups. That of a series has none.
@@ -121,6 +124,9 @@ func (s *series) joinGroup(pairs pairSet) {
 			s.kind, s.family = ruleSeries, s.ruleFamily
 		} else {
 			s.kind, s.family = colonSeries, ^s.family
+		}
+		if s.version >= version.V3 && strings.HasPrefix(s.metric, ha.AlertsPrefix) {
+			s.kind, s.family = alertSeries, s.family+xxhash.Sum64String(samples.KeyValue(s.key, model.AlertNameLabel))
 		}
 	case s.metric == "up":
 		s.kind, s.family = upSeries, xxhash.Sum64(s.key)

@@ -103,7 +103,7 @@ func (w *world) tenants() {
 	w.recorders("recorders")
 }
 
-// worldKinds draws each kind of world. Those that break an invariant are in openWorlds too.
+// worldKinds draws each kind of world.
 var worldKinds = map[string]func(*world){
 	"a pair":  func(w *world) { w.usual(w.afflictOne(w.site("", "", "0", "1"))) },
 	"sites":   func(w *world) { w.pairsOfSites("") },
@@ -207,13 +207,6 @@ var worldKinds = map[string]func(*world){
 	},
 }
 
-// openWorlds has the bug by which each of some kinds of world breaks an invariant.
-var openWorlds = map[string]string{
-	"a pair without up that differs in one series": "SN7",
-	"alerts at several intervals":                  "SN8",
-	"a lone server with failing targets":           "PA2",
-}
-
 // flawsOf returns the first flaws of each world of a kind that has any.
 func flawsOf(t *testing.T, kind string) (all []string) {
 	for seed := *haFirstWorld; seed < *haFirstWorld+*haWorlds; seed++ {
@@ -236,24 +229,11 @@ func flawsOf(t *testing.T, kind string) (all []string) {
 func TestWorldsKeepTheInvariants(t *testing.T) {
 	t.Parallel()
 	for kind := range worldKinds {
-		if openWorlds[kind] == "" {
-			t.Run(kind, func(t *testing.T) {
-				t.Parallel()
-				for _, flaw := range flawsOf(t, kind) {
-					t.Error(flaw)
-				}
-			})
-		}
-	}
-}
-
-func TestKnownWorldsKeepTheInvariants(t *testing.T) {
-	t.Parallel()
-	for kind, id := range openWorlds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			flaws := flawsOf(t, kind)
-			known.Bug(t, id, func(t known.T) { require.Empty(t, flaws) })
+			for _, flaw := range flawsOf(t, kind) {
+				t.Error(flaw)
+			}
 		})
 	}
 }

@@ -141,7 +141,7 @@ func (h *hearing) kinship(other uint64, t int64) kinship {
 		return unrelated
 	case until != 0 && bothUp <= until-twinsLast+partAfter:
 		return sharesUp
-	case bothUp != 0 || twin != nil && t <= twin.ApartUntil:
+	case bothUp != 0 || h.asV2() && twin != nil && t <= twin.ApartUntil: // Without ups, one target shows nothing of another.
 		return unrelated
 	}
 	return unproven

@@ -118,7 +118,7 @@ func (h *hearing) review(tg *Target) {
 	c := tg.cadence(held.Last)
 	saysGone := func(m *Member) bool { return m.Heard.Through > max(m.Alive.Through, held.Last-c.reach()) }
 	switch own := tg.member(h.report.Sender); {
-	case !slices.ContainsFunc(tg.Members, saysGone), !h.asV2() && tg.hasEndedItself(held):
+	case !slices.ContainsFunc(tg.Members, saysGone), !h.asV2() && (len(tg.Members) == 1 || tg.hasEndedItself(held)):
 		tg.Doubt = 0
 	case tg.Doubt == 0 || own.Alive.Through == own.Heard.Through:
 		tg.Doubt = h.now.Stamp + c.patience()
