@@ -72,6 +72,12 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64,
 	if s := surveyed.straddler; s != nil {
 		return 0, failure.New(failure.BadData, "only whole series can be deleted, and start and end cover just a part of %s. Nothing was deleted: leave out start and end, or narrow match[]", describeStraddler(s))
 	}
+	if err = r.eraseSetAside(ctx, lookup); err == nil {
+		surveyed, err = r.survey(ctx, lookup) // Samples that were set aside may have been stored since the first.
+	}
+	if err != nil {
+		return 0, failure.New(failure.Unavailable, "no stored series was deleted, so send the request again: %v", err)
+	}
 	deleted, err := r.ask(ctx, deletion.MethodDelete, func(to owner) (*deletion.Request, error) {
 		switch found := surveyed.of(to); {
 		case found == nil:

@@ -30,7 +30,7 @@ var errTakeoverWaits = errors.New("another sender of this HA group may be about 
 // A sender is one member of an HA group, as far as one request tells of it.
 type sender struct {
 	group, name     string
-	id              write.Sender
+	id, former      write.Sender // see ha.Report
 	groupLabel      string
 	groupHash       topology.Hash // of that label and the tenant; it picks the deciding shard
 	partial         [][]byte      // see ha.Report
@@ -92,6 +92,7 @@ func (s *series) joinGroup(pairs pairSet) {
 	own, first := s.labels[:s.count], pairs&-pairs
 	var hashes [roles]uint64
 	keeps := false
+	s.formerName = ""
 	for i := range own {
 		l := &own[i]
 		hashes[l.role] = uint64(l.hash)
@@ -139,6 +140,7 @@ func (s *series) joinGroup(pairs pairSet) {
 // Series that differ only in those become one, so they must be different senders'.
 func (s *series) nameByAll(pairs pairSet) {
 	first := s.sender
+	s.formerName = first
 	for i := range s.labels[:s.count] {
 		if l := &s.labels[i]; l.replicaOf&pairs != 0 && l.value != first {
 			s.sender, s.senderHash = s.sender+"/"+l.value, s.senderHash+uint64(l.hash)
@@ -162,6 +164,9 @@ func (r *request) senderOf(s *series) int32 {
 	}
 	label, group, name := strings.Clone(s.groupLabel), strings.Clone(s.group), strings.Clone(s.sender)
 	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name), groupLabel: label, groupHash: s.groupHash})
+	if s.formerName != "" && s.formerName != name {
+		r.senders[len(r.senders)-1].former = write.SenderOf(group, s.formerName)
+	}
 	r.senderNumbers[[3]string{label, group, name}] = int32(len(r.senders))
 	return int32(len(r.senders))
 }

@@ -51,6 +51,7 @@ type series struct {
 	groupLabel, group  string
 	groupHash          topology.Hash
 	senderHash, family uint64 // hashes that tell a request's pieces apart
+	formerName         string // of the sender before cluster version 3, if it may have been another
 	ruleFamily         uint64 // the family of a colonSeries that turns out to be a rule's
 	kind               seriesKind
 }

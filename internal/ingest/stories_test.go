@@ -35,6 +35,7 @@ type quickStage struct {
 	t              *testing.T
 	version        version.Cluster
 	owner          string // the tenant of the next request
+	lateWindow     int64
 	clock, room    int64
 	memory         int64 // for one request
 	book, follower ha.Book
@@ -65,7 +66,7 @@ func (s *quickStage) now() int64 { return s.clock }
 func (s *quickStage) commit(request *ha.Request) (reply *ha.Reply) {
 	request.News, s.news = s.news, nil
 	for _, b := range []*ha.Book{&s.follower, &s.book} {
-		b.Advance(ha.Now{Version: s.version, Stamp: s.clock, Seal: s.clock - 120*minute, Newest: s.clock + 10*minute, Room: s.room})
+		b.Advance(ha.Now{Version: s.version, Stamp: s.clock, Seal: s.clock - cmp.Or(s.lateWindow, 120*minute), Newest: s.clock + 10*minute, Room: s.room})
 		reply, _ = b.Apply(request)
 	}
 	return reply

@@ -237,7 +237,7 @@ func TestASmallPairsRuleHasOneResult(t *testing.T) { requireOneVersionOfASmallPa
 // Two unrelated sites send just the same.
 func TestKnownASmallPairThatDiffersInACommonTargetCountsNothingTwice(t *testing.T) {
 	f := newFleet(t)
-	known.Bug(t, "IX4", func(t known.T) { requireOneVersionOfASmallPair(t, f, "memory:sum job=self host=") })
+	known.Bug(t, "K7", func(t known.T) { requireOneVersionOfASmallPair(t, f, "memory:sum job=self host=") })
 }
 
 // A splittingStage is a troubledStage whose senders are a tenant's, and whose shards all split at some time.

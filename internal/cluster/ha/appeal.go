@@ -34,7 +34,9 @@ func (b *Book) appealOf(p *Plea) appeal {
 }
 
 // isPressed reports whether the samples would be sealed if they waited any longer.
-func (a appeal) isPressed() bool { return a.first <= a.now.Seal+comebackWait }
+func (a appeal) isPressed() bool {
+	return a.first <= a.now.Seal+min(max((a.state.Stamp-a.now.Seal)/4, comebackWait), Lookback)
+}
 
 // hasRoom reports whether the samples fit into the book. They leave an eighth of it to new targets.
 func (a appeal) hasRoom() bool {
@@ -132,7 +134,7 @@ func (b *Book) answer(p *Plea) *Terms {
 	switch {
 	case !slices.ContainsFunc(p.Times, b.isTimely):
 		return answer
-	case a.target == nil || a.isPutOff():
+	case a.target == nil || a.isPutOff() || a.isOutdated():
 		return &Terms{PutOff: true}
 	}
 	b.openTab(p.FamilyHash, a.family)
@@ -146,8 +148,8 @@ func (b *Book) answer(p *Plea) *Terms {
 			a.target.Doubted = b.addParcel(a.target.Doubted, parcel)
 		}
 		a.suspectQueue()
-	} else if i := slices.IndexFunc(a.target.Doubted, func(parcel *Parcel) bool { return parcel.Id == p.Parcel }); i >= 0 {
-		parcel := a.target.Doubted[i]
+	} else {
+		parcel := parcelOf(a.target.Doubted, p.Parcel)
 		due := a.isDue(parcel.Arrived)
 		if answer.PutOff = !a.decide(due, a.isPressed()); answer.PutOff {
 			if parcel.Hurried = false; due {
@@ -220,6 +222,5 @@ func (b *Book) summons(hash uint64, f *Family, tg *Target, parcel *Parcel) *Orde
 	terms := f.newTerms(tg, parcel.Sender, parcel.Times)
 	terms.FamilyHash, terms.Rival, terms.Ceded, terms.Series = hash, parcel.Rival, parcel.Ceded, f.turnsOf(parcel.Series)
 	terms.ScrapedIn, terms.Moved = parcel.ScrapedIn, b.movedFrom(f, tg, parcel)
-	contents := &Parcel{Id: parcel.Id, Samples: parcel.Samples, Series: parcel.Series, Times: parcel.Times}
-	return &Order{FamilyHash: hash, Target: tg.Id, Group: f.Group, Labels: f.Key, Parcel: contents, Terms: terms}
+	return &Order{FamilyHash: hash, Target: tg.Id, Group: f.Group, Labels: f.Key, Parcel: parcel.contents(), Terms: terms}
 }

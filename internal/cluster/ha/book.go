@@ -127,8 +127,12 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	for _, order := range request.Swept {
 		b.finish(order)
 	}
+	for _, order := range request.Erased {
+		b.erase(order)
+	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
+			b.rename(report)
 			for _, seen := range report.Sightings {
 				b.state.Families[seen.FamilyHash].sight(report.Sender, seen, b.now.Stamp)
 			}
@@ -136,7 +140,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 			h := hearing{group: b.in(report.Group), report: report, sender: sender, backfill: backfill, tally: &tally, reply: reply}
 			h.learnPartial()
 			for _, claim := range report.Claims {
-				rulings = append(rulings, h.rule(claim))
+				rulings = append(rulings, h.ruleTimely(claim))
 			}
 		}
 		return rulings
@@ -156,7 +160,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if request.Backfill || len(request.Swept) > 0 {
+	if request.Backfill || len(request.Swept)+len(request.Erased) > 0 {
 		return nil, nil
 	}
 	reply = &Reply{SweepsPending: len(b.busy) > 0}
@@ -168,6 +172,7 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 	}
 	for _, report := range request.Reports {
 		g := b.in(report.Group)
+		g.resolve(report)
 		h := hearing{group: g, report: report, sender: g.senders[report.Sender]}
 		heard := &Report{Sender: report.Sender, Group: report.Group, Partial: h.newPartial()}
 		for _, claim := range report.Claims {
@@ -196,7 +201,7 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 	if c.Colons && !f.scrapesColons(h.report.Sender, c) {
 		return &Ruling{FromRules: true, ScrapedIn: hash}, nil
 	}
-	if f == nil {
+	if f == nil || h.tooNewFrom(c) > 0 {
 		return nil, nil
 	}
 	home, split, settled := h.find(f, c)

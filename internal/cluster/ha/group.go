@@ -109,6 +109,21 @@ func (s *Sender) keepUpsWith(others []uint64) {
 	}
 }
 
+// rename lets the first sender that had some id before cluster version 3 keep it, with its turns.
+func (b *Book) rename(r *Report) {
+	g := b.in(r.Group)
+	if old := g.senders[r.Former]; !b.asV2() && old != nil && old.Renamed == 0 && g.senders[r.Sender] == nil {
+		old.Renamed = r.Sender
+	}
+	g.resolve(r)
+}
+
+func (g group) resolve(r *Report) {
+	if r.Former != 0 && g.senders[r.Former].GetRenamed() == r.Sender {
+		r.Sender, r.Former = r.Former, 0
+	}
+}
+
 // adopt moves a sender that only cluster version 1 knew into a group, with its twins.
 func (b *Book) adopt(hash, id uint64) {
 	if s := b.state.Senders[id]; s != nil {

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -34,6 +36,26 @@ type scrape struct {
 	health Health
 	cadence
 	backwards bool // its witness has had a later sample
+}
+
+// tooNewFrom returns the index of a claim's first time that shards refuse as too new, or -1.
+func (h *hearing) tooNewFrom(c *Claim) int {
+	return slices.IndexFunc(c.Times, func(t int64) bool { return !h.asV2() && t > h.now.Newest })
+}
+
+// ruleTimely is rule, except that a time which is too new has no bearing on the claim's others.
+func (h *hearing) ruleTimely(c *Claim) *Ruling {
+	n := h.tooNewFrom(c)
+	if n <= 0 {
+		return h.rule(c)
+	}
+	timely := proto.CloneOf(c)
+	timely.Times, timely.Healths, timely.Witnesses = c.Times[:n], c.Healths[:n], c.Witnesses[:n]
+	ruling := h.rule(timely)
+	if len(ruling.Verdicts) > 0 {
+		ruling.Verdicts = append(ruling.Verdicts, slices.Repeat([]Verdict{Verdict_KEEP}, len(c.Times)-n)...)
+	}
+	return ruling
 }
 
 func (h *hearing) rule(c *Claim) *Ruling {

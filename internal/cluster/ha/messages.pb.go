@@ -184,7 +184,9 @@ type Request struct {
 	Swept         []*Order               `protobuf:"bytes,4,rep,name=swept,proto3" json:"swept,omitempty"`                                 // and has carried out these
 	News          []*Report              `protobuf:"bytes,5,rep,name=news,proto3" json:"news,omitempty"`                                   // only in the log: earlier reports that the leader has already answered
 	Pleas         []*Plea                `protobuf:"bytes,6,rep,name=pleas,proto3" json:"pleas,omitempty"`
-	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"` // the query node is done with its orders, though some may be neither carried out nor due
+	ListFrom      uint64                 `protobuf:"varint,8,opt,name=list_from,json=listFrom,proto3" json:"list_from,omitempty"` // unless 0, this only asks for orders with the first parcels whose ids are no lower
+	Erased        []*Order               `protobuf:"bytes,9,rep,name=erased,proto3" json:"erased,omitempty"`                      // each has some series to take out of a parcel, and the samples that are left
+	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`                 // the query node is done with its orders, though some may be neither carried out nor due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,20 @@ func (x *Request) GetPleas() []*Plea {
 	return nil
 }
 
+func (x *Request) GetListFrom() uint64 {
+	if x != nil {
+		return x.ListFrom
+	}
+	return 0
+}
+
+func (x *Request) GetErased() []*Order {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
 func (x *Request) GetFinished() bool {
 	if x != nil {
 		return x.Finished
@@ -276,6 +292,7 @@ type Report struct {
 	Partial       [][]byte               `protobuf:"bytes,3,rep,name=partial,proto3" json:"partial,omitempty"` // names of labels that only some of the series have, and which are therefore not external
 	Claims        []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
 	Lone          bool                   `protobuf:"varint,5,opt,name=lone,proto3" json:"lone,omitempty"`          // the write has only one series of the sender, which shows nothing of its labels
+	Former        uint64                 `protobuf:"fixed64,7,opt,name=former,proto3" json:"former,omitempty"`     // the sender's id before cluster version 3, if that was another
 	Sightings     []*Sighting            `protobuf:"bytes,6,rep,name=sightings,proto3" json:"sightings,omitempty"` // only in news
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +361,13 @@ func (x *Report) GetLone() bool {
 		return x.Lone
 	}
 	return false
+}
+
+func (x *Report) GetFormer() uint64 {
+	if x != nil {
+		return x.Former
+	}
+	return 0
 }
 
 func (x *Report) GetSightings() []*Sighting {
@@ -658,6 +682,7 @@ type Reply struct {
 	Held          []bool                 `protobuf:"varint,8,rep,packed,name=held,proto3" json:"held,omitempty"`                                   // for each series of a Probe, whether the shard has it
 	Stored        []*Stored              `protobuf:"bytes,9,rep,name=stored,proto3" json:"stored,omitempty"`                                       // in place of that, if the probe is exact
 	Answers       []*Terms               `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`                                    // one for each plea
+	Erasable      bool                   `protobuf:"varint,11,opt,name=erasable,proto3" json:"erasable,omitempty"`                                 // with a list of parcels: the shard's log may have others, which it purges after any erasure
 	Moved         bool                   `protobuf:"varint,15,opt,name=moved,proto3" json:"moved,omitempty"`                                       // the call was cut for hashes that the shard no longer has all of, and nothing was done
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
@@ -744,6 +769,13 @@ func (x *Reply) GetAnswers() []*Terms {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *Reply) GetErasable() bool {
+	if x != nil {
+		return x.Erasable
+	}
+	return false
 }
 
 func (x *Reply) GetMoved() bool {
@@ -1817,21 +1849,24 @@ var File_internal_cluster_ha_messages_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\x87\x02\n" +
+	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\xce\x02\n" +
 	"\aRequest\x12+\n" +
 	"\areports\x18\x01 \x03(\v2\x11.fanout.ha.ReportR\areports\x12\x1a\n" +
 	"\bbackfill\x18\x02 \x01(\bR\bbackfill\x12!\n" +
 	"\fwants_sweeps\x18\x03 \x01(\bR\vwantsSweeps\x12&\n" +
 	"\x05swept\x18\x04 \x03(\v2\x10.fanout.ha.OrderR\x05swept\x12%\n" +
 	"\x04news\x18\x05 \x03(\v2\x11.fanout.ha.ReportR\x04news\x12%\n" +
-	"\x05pleas\x18\x06 \x03(\v2\x0f.fanout.ha.PleaR\x05pleas\x12\x1a\n" +
-	"\bfinished\x18\a \x01(\bR\bfinished\"\xc1\x01\n" +
+	"\x05pleas\x18\x06 \x03(\v2\x0f.fanout.ha.PleaR\x05pleas\x12\x1b\n" +
+	"\tlist_from\x18\b \x01(\x04R\blistFrom\x12(\n" +
+	"\x06erased\x18\t \x03(\v2\x10.fanout.ha.OrderR\x06erased\x12\x1a\n" +
+	"\bfinished\x18\a \x01(\bR\bfinished\"\xd9\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
 	"\apartial\x18\x03 \x03(\fR\apartial\x12(\n" +
 	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\x12\x12\n" +
-	"\x04lone\x18\x05 \x01(\bR\x04lone\x121\n" +
+	"\x04lone\x18\x05 \x01(\bR\x04lone\x12\x16\n" +
+	"\x06former\x18\a \x01(\x06R\x06former\x121\n" +
 	"\tsightings\x18\x06 \x03(\v2\x13.fanout.ha.SightingR\tsightings\"\xe8\x01\n" +
 	"\bSighting\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
@@ -1869,7 +1904,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\xf1\x02\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8d\x03\n" +
 	"\x05Reply\x12+\n" +
 	"\arulings\x18\x01 \x03(\v2\x11.fanout.ha.RulingR\arulings\x12%\n" +
 	"\x0esweeps_pending\x18\x02 \x01(\bR\rsweepsPending\x12(\n" +
@@ -1878,7 +1913,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x04held\x18\b \x03(\bR\x04held\x12)\n" +
 	"\x06stored\x18\t \x03(\v2\x11.fanout.ha.StoredR\x06stored\x12*\n" +
 	"\aanswers\x18\n" +
-	" \x03(\v2\x10.fanout.ha.TermsR\aanswers\x12\x14\n" +
+	" \x03(\v2\x10.fanout.ha.TermsR\aanswers\x12\x1a\n" +
+	"\berasable\x18\v \x01(\bR\berasable\x12\x14\n" +
 	"\x05moved\x18\x0f \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +
@@ -2065,40 +2101,41 @@ var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
 	18, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
 	4,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
 	13, // 3: fanout.ha.Request.pleas:type_name -> fanout.ha.Plea
-	6,  // 4: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
-	5,  // 5: fanout.ha.Report.sightings:type_name -> fanout.ha.Sighting
-	20, // 6: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
-	21, // 7: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
-	0,  // 8: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
-	9,  // 9: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
-	18, // 10: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
-	16, // 11: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
-	10, // 12: fanout.ha.Reply.answers:type_name -> fanout.ha.Terms
-	1,  // 13: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
-	7,  // 14: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
-	22, // 15: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
-	10, // 16: fanout.ha.Ruling.terms:type_name -> fanout.ha.Terms
-	7,  // 17: fanout.ha.Terms.own:type_name -> fanout.ha.Span
-	23, // 18: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
-	24, // 19: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
-	7,  // 20: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
-	12, // 21: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
-	2,  // 22: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
-	25, // 23: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
-	7,  // 24: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
-	18, // 25: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	19, // 26: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	14, // 27: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
-	10, // 28: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
-	7,  // 29: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
-	7,  // 30: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
-	11, // 31: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
-	7,  // 32: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	18, // 4: fanout.ha.Request.erased:type_name -> fanout.ha.Order
+	6,  // 5: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
+	5,  // 6: fanout.ha.Report.sightings:type_name -> fanout.ha.Sighting
+	20, // 7: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
+	21, // 8: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
+	0,  // 9: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
+	9,  // 10: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
+	18, // 11: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
+	16, // 12: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
+	10, // 13: fanout.ha.Reply.answers:type_name -> fanout.ha.Terms
+	1,  // 14: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
+	7,  // 15: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
+	22, // 16: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
+	10, // 17: fanout.ha.Ruling.terms:type_name -> fanout.ha.Terms
+	7,  // 18: fanout.ha.Terms.own:type_name -> fanout.ha.Span
+	23, // 19: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
+	24, // 20: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
+	7,  // 21: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
+	12, // 22: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
+	2,  // 23: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
+	25, // 24: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
+	7,  // 25: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	18, // 26: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	19, // 27: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	14, // 28: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
+	10, // 29: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
+	7,  // 30: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	7,  // 31: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
+	11, // 32: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
+	7,  // 33: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }

@@ -135,9 +135,8 @@ func (f *Family) storedBeside(tg *Target, hash uint64, t int64) *Span {
 // Keeps reports whether a released parcel's sample is to be stored.
 func (p *Parcel) Keeps(key []byte, t int64) bool {
 	hash := SeriesHash(key)
-	_, own := slices.BinarySearch(p.Series, hash)
 	_, kept := slices.BinarySearch(p.Times, t)
-	return own && kept && !p.Taken[hash].Has(t)
+	return p.has(hash) && kept && !p.Taken[hash].Has(t)
 }
 
 func parcelBytes(samples []byte, series []uint64, times []int64) int64 {

@@ -44,7 +44,7 @@ func (b *Book) scrapeOf(tg *Target, m *Member, c *Claim, i int) (t int64, health
 	}
 	pace, now := tg.cadence(up), b.state.Stamp
 	// A timestamp from an exporter's fast clock would win a turn before any sender could be overdue.
-	ahead := t > now+leastSlack && t > up+pace.reach() && now <= up+pace.patience()
+	ahead := t > now+leastSlack && t > up+pace.reach() && (now <= up+pace.patience() || !b.asV2() && now <= up+2*Lookback)
 	// One from between two scrapes would make the holder's turn, and so a takeover, up to an interval longer.
 	between := t < up+pace.interval-second && m.Down == 0 && tg.ruled(m, up, health) == Verdict_KEEP && tg.ruled(m, t, health) == Verdict_KEEP
 	if ahead || between {

@@ -192,6 +192,7 @@ type Sender struct {
 	JoinedSecond  bool                   `protobuf:"varint,12,opt,name=joined_second,json=joinedSecond,proto3" json:"joined_second,omitempty"` // another sender of its group had only just joined
 	RoundEnds     int64                  `protobuf:"varint,13,opt,name=round_ends,json=roundEnds,proto3" json:"round_ends,omitempty"`          // the stamp by which it should have sent a scrape of each of its targets
 	StuckUntil    int64                  `protobuf:"varint,14,opt,name=stuck_until,json=stuckUntil,proto3" json:"stuck_until,omitempty"`       // up to this stamp, one of its queues is taken to be stuck
+	Renamed       uint64                 `protobuf:"fixed64,15,opt,name=renamed,proto3" json:"renamed,omitempty"`                              // the id by which query nodes know it from cluster version 3 on, if that is another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +321,13 @@ func (x *Sender) GetRoundEnds() int64 {
 func (x *Sender) GetStuckUntil() int64 {
 	if x != nil {
 		return x.StuckUntil
+	}
+	return 0
+}
+
+func (x *Sender) GetRenamed() uint64 {
+	if x != nil {
+		return x.Renamed
 	}
 	return 0
 }
@@ -1323,7 +1331,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\asenders\x18\x02 \x03(\v2\x1d.fanout.ha.Group.SendersEntryR\asenders\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xa8\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xc2\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -1341,7 +1349,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\n" +
 	"round_ends\x18\r \x01(\x03R\troundEnds\x12\x1f\n" +
 	"\vstuck_until\x18\x0e \x01(\x03R\n" +
-	"stuckUntil\"\xab\x02\n" +
+	"stuckUntil\x12\x18\n" +
+	"\arenamed\x18\x0f \x01(\x06R\arenamed\"\xab\x02\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +

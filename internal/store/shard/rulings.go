@@ -48,12 +48,19 @@ func (r *Replica) Rule(ctx context.Context, groups topology.Range, request *ha.R
 		return nil, failure.New(failure.BadData, "shard %d: a claim of an HA sender is malformed", r.ID)
 	}
 	m := r.machine
+	if request.ListFrom != 0 {
+		_, err := r.ReadIndex(ctx)
+		return m.book.Parcels(request.ListFrom), err
+	}
 	reply, news := m.book.Lookup(request)
 	if reply == nil || !r.postpone(news) {
 		m.config.Metrics.rulings.Inc()
 		if reply, err = r.commitRulings(ctx, groups, request); err != nil || reply.Moved {
 			return reply, err
 		}
+	}
+	if len(request.Erased) > 0 {
+		return reply, m.docket.awaitLease(ctx)
 	}
 	if request.WantsSweeps {
 		reply.Orders = m.docket.lease(&m.book, request.Finished || len(request.Swept) > 0)
@@ -125,6 +132,19 @@ func (d *docket) lease(book *ha.Book, finished bool) []*ha.Order {
 	return orders
 }
 
+// awaitLease returns once the orders that have been given out are done, or their lease has ended.
+func (d *docket) awaitLease(ctx context.Context) error {
+	leasedAt := func() time.Time {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.leasedAt
+	}
+	for at := leasedAt(); at.Equal(leasedAt()) && time.Since(at) < sweepLease && ctx.Err() == nil; {
+		time.Sleep(sweepLease / 100)
+	}
+	return ctx.Err()
+}
+
 // advanceHA moves the state of HA groups to an entry, before its body is applied.
 func (a *entryWriter) advanceHA() error {
 	if a.version >= version.V2 {
@@ -146,6 +166,9 @@ func (a *entryWriter) applyRulings(body []byte) error {
 		request.News = slices.DeleteFunc(request.News, func(r *ha.Report) bool { return !a.owned.Range.Has(topology.Hash(r.Group)) })
 	}
 	reply, tally := a.book.Apply(&request)
+	if len(request.Erased) > 0 && a.version >= version.V3 { // The log has those samples, and must be purged.
+		a.lastDeletion.Store(&lastDeletion{a.index, a.lastDeletion.Load().stamp})
+	}
 	a.rulings, a.scrapes, a.takeovers = reply, tally.Scrapes, tally.Handovers
 	return nil
 }

@@ -1,0 +1,201 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+const nodeUp, nodeX, nodeOwn = "up job=node instance=1", "x job=node instance=1", "own job=node instance=1"
+
+func TestASeriesThatOnlyTheStandbyHasIsStoredWhole(t *testing.T) {
+	for name, c := range map[string]struct{ every, lateWindow, room, series int64 }{
+		"each scrape": {15, 120 * minute, 1 << 30, 3}, "slower than its target": {90, 120 * minute, 1 << 30, 3},
+		"a short late window": {15, 30 * second, 1 << 30, 3}, "little room": {15, 120 * minute, 100 << 10, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, own := newFleet(t), numbered("own%d job=node instance=1", int(c.series))
+			f.room, f.lateWindow = c.room, c.lateWindow
+			for now, next := int64(0), int64(7); now < 1200; now++ {
+				if now%15 == 0 {
+					f.write("a", now, 1, nodeUp, nodeX)
+				}
+				series := []string{nodeUp, nodeX}
+				if next%c.every == 7 && next > 90 {
+					series = append(series, own...)
+				}
+				if next <= min(now, 990) && f.offer("b", next, 2, series...) != http.StatusServiceUnavailable {
+					next += 15
+				}
+				f.wait(second)
+				require.LessOrEqual(t, f.book.Bytes(), f.room)
+			}
+			f.requireAll(80, 1, nodeUp, nodeX)
+			f.requireAll(int(900/c.every), 2, own...)
+		})
+	}
+}
+
+func TestWithoutRoomASampleWithoutProofGets503(t *testing.T) {
+	f := newFleet(t)
+	f.write("a", 0, 1, nodeUp)
+	f.write("b", 7, 1, nodeUp)
+	f.room = f.book.Bytes()
+	f.write("a", 15, 1, nodeUp)
+	require.Equal(t, http.StatusAccepted, f.offer("b", 15, 1, nodeUp))
+	require.Equal(t, http.StatusServiceUnavailable, f.offer("b", 15, 1, nodeOwn))
+	require.Equal(t, http.StatusServiceUnavailable, f.offer("b", 15, 1, "up job=node instance=2"))
+}
+
+func TestAStuckQueueOfASenderThatDiesLeavesNoHole(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 1200; at += 15 {
+		if at < 150 {
+			f.write("a", at, 1, nodeX)
+		}
+		if at < 450 {
+			f.write("a", at, 1, nodeUp)
+		}
+		f.write("b", at+7, 2, nodeUp, nodeX)
+	}
+	require.LessOrEqual(t, f.longestGap(nodeX, 1200), int64(60))
+}
+
+func TestEqualOutagesMakeNoGapLonger(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at <= 480; at += 240 {
+		f.write("a", at, 1, nodeUp, nodeX)
+	}
+	for at := int64(487); at < 1200; at += 15 {
+		f.write("b", at, 2, nodeUp, nodeX)
+	}
+	for at := int64(481); at < 1100; at += 15 {
+		require.NotEmpty(t, f.history(nodeX).between(f.start+at*second, f.start+(at+60)*second), "after %d", at)
+	}
+}
+
+// Each scrape has one series whose timestamps are ahead.
+func TestAnExportersFastClockCostsItsTargetNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		timely              []string
+		ahead, late, diesAt int64
+	}{
+		"it is refused":       {[]string{nodeX}, 900, 0, 600},
+		"the holder dies":     {[]string{nodeX}, 60, 0, 45},
+		"the standby is late": {[]string{nodeX, nodeUp}, 300, 60, 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			offer := func(sender string, at int64) bool {
+				var request []prompb.TimeSeries
+				for i, series := range append([]string{nodeOwn}, c.timely...) {
+					sample := prompb.Sample{Timestamp: f.start + at*second, Value: float64(sender[0])}
+					if i == 0 {
+						sample.Timestamp += c.ahead * second
+					}
+					request = append(request, prompb.TimeSeries{Labels: prompb.FromLabels(fleetLabels(series, "__replica__", sender), nil), Samples: []prompb.Sample{sample}})
+				}
+				return f.send(request) != http.StatusServiceUnavailable
+			}
+			for now, next := int64(0), int64(2); now < 600; now++ {
+				if now%5 == 0 && now < c.diesAt {
+					offer("a", now)
+				}
+				if next+c.late <= now && offer("b", next) {
+					next += 5
+				}
+				f.wait(second)
+			}
+			require.LessOrEqual(t, f.longestGap(nodeX, 600), int64(40))
+			for _, series := range []string{nodeX, nodeOwn} {
+				h := f.history(series).between(0, f.start+900*second-1) // This stage stores what shards refuse.
+				for i := 1; i < len(h); i++ {
+					require.GreaterOrEqual(t, h[i].t-h[i-1].t, 5*second, "%s at %d", series, h[i].t-f.start)
+				}
+			}
+		})
+	}
+}
+
+func TestASenderWithBothPairsOfLabelsKeepsItsTurnsAtTheUpgrade(t *testing.T) {
+	f := newFleet(t)
+	f.version = version.V2
+	f.book.Load(nil)
+	f.follower.Load(nil)
+	for at := int64(0); at < 300; at += 15 {
+		if at == 150 {
+			f.version = version.V3
+		}
+		f.write("a", at, 1, nodeUp+" prometheus=k8s prometheus_replica=pod-0")
+	}
+	f.requireAll(20, 1, nodeUp+" prometheus=k8s")
+}
+
+func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		s := newRealStage(t)
+		start := s.now()
+		for at := -60 * second; at <= 0; at += 15 * second {
+			for i, names := range [][]string{{"up"}, {"up", "secret", "kept"}} {
+				var series []prompb.TimeSeries
+				for _, name := range names {
+					series = append(series, reading{target: host, series: name, sender: "ab"[i:][:1], t: at, readAt: 1}.timeSeries(start))
+				}
+				for s.send(series) == http.StatusServiceUnavailable {
+					s.wait(second)
+				}
+			}
+		}
+		require.Len(t, s.stored(), 1)
+		var lookup wire.Encoder
+		secret := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", "secret")}}
+		plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: secret, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
+		_, err := s.nodes[0].router.DeleteSeries(t.Context(), lookup.B)
+		require.NoError(t, err)
+		require.NoError(t, s.nodes[0].router.AwaitPurge(t.Context()))
+		require.NotZero(t, s.leaderOf(decidingShard("c")).Shard(decidingShard("c")).Status().ErasedThrough, "its log is not purged")
+		s.wait(2 * minute)
+		require.Len(t, s.stored()["kept@"+host], 5)
+		require.Len(t, s.stored(), 2)
+	})
+}
+
+// An unrelated sender sends just the same.
+func TestKnownANewStandbyThatLongSharesNothingCountsOnce(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 600; at += 15 {
+		f.write("a", at, 1, nodeUp, nodeX+" v=a")
+		if at >= 300 {
+			f.write("b", at+7, 2, nodeUp, nodeX+" v=a")
+		} else if at >= 150 {
+			f.write("b", at+7, 2, fmt.Sprint(nodeX, " v=", at))
+		}
+	}
+	known.Bug(t, "K8", func(t known.T) { require.Equal(t, 2, len(f.stored())) })
+}
+
+// Prometheus merges what it reads with its own samples.
+func TestKnownAStandbyReadsBackNoneOfItsTwinsSamples(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 15 {
+		f.write("a", at, 1, nodeUp)
+		f.write("b", at+7, 2, nodeUp)
+	}
+	f.requireAll(20, 1, nodeUp)
+	selectors := defaultHALabels.Selectors([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__replica__", "b")})
+	finds := slices.ContainsFunc(selectors, func(s []*labels.Matcher) bool { return labels.Selector(s).Matches(fleetLabels(nodeUp)) })
+	known.Bug(t, "OU3", func(t known.T) { require.False(t, finds) })
+}
