@@ -1,6 +1,7 @@
 package ha
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -154,9 +155,14 @@ func (p *Plea) Add(hash uint64, t int64, stale bool, e Evidence) {
 	p.Newest, p.Overdue = append(p.Newest, e.newest), p.Overdue || e.overdue && !stale
 }
 
-// movedFrom returns the times at which some series of a target's parcel have since been stored by a rival that the parcel's sender holds.
+// movedFrom returns the times at which some series of a target's parcel are stored from its sender, though not by the turns in its terms.
 func (b *Book) movedFrom(f *Family, tg *Target, parcel *Parcel) map[uint64]*Span {
 	moved := map[uint64]*Span{}
+	for _, hash := range parcel.Series { // The next samples of one that lasts get turns at once, perhaps before the probe.
+		if stint := f.Singles[hash].stintAt(parcel.Sender, parcel.last(), 0); stint.GetLasting() && stint.Ended == 0 {
+			moved[hash] = &Span{From: stint.Through + stint.pace().interval*9/10, Through: math.MaxInt64}
+		}
+	}
 	for _, rival := range b.beside(f, tg) {
 		if rival == tg || lastOf(rival.Live).GetSender() != parcel.Sender {
 			continue
