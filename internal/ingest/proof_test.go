@@ -48,6 +48,16 @@ func TestASeriesThatOnlyTheStandbyHasIsStoredWhole(t *testing.T) {
 	}
 }
 
+// In these worlds a backlog has two senders' targets merged, after which one's own samples must not pass for the other's.
+func TestAMergedTargetKnowsWhoseSamplesItHas(t *testing.T) {
+	const kind = "a small pair with a backlog"
+	for _, seed := range []uint64{100, 119} {
+		w := newWorld(seed, kind)
+		worldKinds[kind](w)
+		require.Empty(t, w.audit(w.tell(t, nil)))
+	}
+}
+
 func TestWithoutRoomASampleWithoutProofGets503(t *testing.T) {
 	f := newFleet(t)
 	f.write("a", 0, 1, nodeUp)

@@ -77,6 +77,9 @@ func (a appeal) isDue(arrived int64) bool {
 	wait := a.takeover()
 	if a.interval == 0 {
 		wait = longestWait()
+		if slowest := a.senders[a.plea.Sender].GetSlowest(); slowest != 0 {
+			wait = min(wait, cadence{interval: max(slowest, usualInterval)}.near())
+		}
 	}
 	if a.plea.Rival != 0 && len(tg.Members) == 1 && now >= tg.Written+a.patience()-gap {
 		return true // A new sender has stopped without proving a standby.

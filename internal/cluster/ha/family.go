@@ -184,6 +184,11 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 				best.Members = newest(append(best.Members, m), mostMembers)
 			}
 		}
+		for _, u := range tg.Live {
+			if m := best.member(u.Sender); m != nil && !h.asV2() {
+				m.Merged = &Span{From: u.From, Through: u.Last}
+			}
+		}
 		best.Strays = max(best.Strays, tg.Strays)
 		best.Sweeps = newest(append(best.Sweeps, tg.Sweeps...), mostSweeps)
 		best.Doubted = append(best.Doubted, tg.Doubted...)

@@ -240,6 +240,9 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	}
 	s.cadence = tg.cadence(s.t)
 	h.sender.hear(s.t, s.patience()-gap, h.now.Stamp)
+	if s.confirmed && !h.asV2() {
+		h.sender.Slowest = max(h.sender.Slowest, s.interval)
+	}
 	m.Heard.add(s.t, s.cadence)
 	if s.health == Health_ALIVE {
 		m.Alive.add(s.t, s.cadence)

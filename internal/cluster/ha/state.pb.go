@@ -193,6 +193,7 @@ type Sender struct {
 	RoundEnds     int64                  `protobuf:"varint,13,opt,name=round_ends,json=roundEnds,proto3" json:"round_ends,omitempty"`          // the stamp by which it should have sent a scrape of each of its targets
 	StuckUntil    int64                  `protobuf:"varint,14,opt,name=stuck_until,json=stuckUntil,proto3" json:"stuck_until,omitempty"`       // up to this stamp, one of its queues is taken to be stuck
 	Renamed       uint64                 `protobuf:"fixed64,15,opt,name=renamed,proto3" json:"renamed,omitempty"`                              // the id by which query nodes know it from cluster version 3 on, if that is another
+	Slowest       int64                  `protobuf:"varint,16,opt,name=slowest,proto3" json:"slowest,omitempty"`                               // the longest interval of any of its targets, from cluster version 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +329,13 @@ func (x *Sender) GetStuckUntil() int64 {
 func (x *Sender) GetRenamed() uint64 {
 	if x != nil {
 		return x.Renamed
+	}
+	return 0
+}
+
+func (x *Sender) GetSlowest() int64 {
+	if x != nil {
+		return x.Slowest
 	}
 	return 0
 }
@@ -987,6 +995,7 @@ type Member struct {
 	Failures      []int64                `protobuf:"varint,11,rep,packed,name=failures,proto3" json:"failures,omitempty"`                 // the times of the last two ups that failed after one that had not
 	Joined        int64                  `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                            // the stamp of its first claim
 	Guest         bool                   `protobuf:"varint,13,opt,name=guest,proto3" json:"guest,omitempty"`                              // it has only been shown to send some of the target's series
+	Merged        *Span                  `protobuf:"bytes,15,opt,name=merged,proto3" json:"merged,omitempty"`                             // the times at which it held a target that has been merged into this one
 	Sent          *Census                `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`                                 // while the target is watched: its series, each with the first and the last time of its latest run, and as stored unless it has ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1111,6 +1120,13 @@ func (x *Member) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Member) GetMerged() *Span {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
 }
 
 func (x *Member) GetSent() *Census {
@@ -1331,7 +1347,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\asenders\x18\x02 \x03(\v2\x1d.fanout.ha.Group.SendersEntryR\asenders\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xc2\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xdc\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -1350,7 +1366,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"round_ends\x18\r \x01(\x03R\troundEnds\x12\x1f\n" +
 	"\vstuck_until\x18\x0e \x01(\x03R\n" +
 	"stuckUntil\x12\x18\n" +
-	"\arenamed\x18\x0f \x01(\x06R\arenamed\"\xab\x02\n" +
+	"\arenamed\x18\x0f \x01(\x06R\arenamed\x12\x18\n" +
+	"\aslowest\x18\x10 \x01(\x03R\aslowest\"\xab\x02\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x19\n" +
@@ -1424,7 +1441,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"taken_over\x18\x06 \x03(\v2 .fanout.ha.Census.TakenOverEntryR\ttakenOver\x1a<\n" +
 	"\x0eTakenOverEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc1\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xea\x03\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1439,7 +1456,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	" \x03(\x03R\bstepEnds\x12\x1a\n" +
 	"\bfailures\x18\v \x03(\x03R\bfailures\x12\x16\n" +
 	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x14\n" +
-	"\x05guest\x18\r \x01(\bR\x05guest\x12%\n" +
+	"\x05guest\x18\r \x01(\bR\x05guest\x12'\n" +
+	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12%\n" +
 	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
@@ -1518,17 +1536,18 @@ var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	12, // 21: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
 	19, // 22: fanout.ha.Member.barred:type_name -> fanout.ha.Span
 	11, // 23: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	8,  // 24: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	2,  // 25: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 26: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 27: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 28: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	5,  // 29: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 24: fanout.ha.Member.merged:type_name -> fanout.ha.Span
+	8,  // 25: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	2,  // 26: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 27: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 28: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 29: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 30: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

@@ -30,6 +30,9 @@ func (f *Family) newTerms(tg *Target, sender uint64, times []int64) *Terms {
 	first, last := times[0], times[len(times)-1]
 	pace := f.paceOf(tg, last)
 	terms := &Terms{Target: tg.Id, Sender: sender, Near: pace.near(), Takeover: pace.takeover()}
+	if merged := tg.member(sender).GetMerged(); merged != nil && first <= merged.Through+2*terms.Near {
+		terms.Own = append(terms.Own, merged)
+	}
 	for _, u := range tg.Live {
 		if u.Sender == sender && u.From-terms.Near <= last && first <= u.Through+2*terms.Near {
 			terms.Own = append(terms.Own, &Span{From: u.From, Through: u.Through})
