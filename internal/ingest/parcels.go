@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/value"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -104,7 +103,7 @@ func (r *request) unpack(order *ha.Order, call leaderCall) (done bool, err error
 
 // appeal leaves those of a parcel's samples that are to be stored by now, and reports whether all are decided.
 func (r *request) appeal(order *ha.Order, call leaderCall) (decided bool, err error) {
-	if err := r.account.Reserve(int64(len(r.samples)) * 3 * sampleBytes); err != nil {
+	if err := r.account.Reserve(int64(len(r.samples)) * scrapeBytes); err != nil {
 		return false, err
 	}
 	r.verdicts = make([]ha.Verdict, len(r.samples))
@@ -115,11 +114,9 @@ func (r *request) appeal(order *ha.Order, call leaderCall) (decided bool, err er
 	if err := r.try(doubts, order.Parcel.Id, call); err != nil {
 		return false, err
 	}
-	var kept []sample
+	kept := r.samples[:0]
 	for i, s := range r.samples {
-		if doubts[i].muted {
-			kept = append(kept, s, sample{t: s.t + 1, f: math.Float64frombits(value.StaleNaN), series: s.series})
-		} else if r.verdicts[i] == ha.Verdict_KEEP {
+		if r.verdicts[i] == ha.Verdict_KEEP {
 			kept = append(kept, s)
 		}
 	}

@@ -20,7 +20,6 @@ type doubt struct {
 	hash     uint64 // see ha.SeriesHash
 	sample   int32
 	evidence ha.Evidence
-	muted    bool // see ha.Terms.Mutes
 }
 
 // doubtBytes is what a doubt takes, with its probe and the answer.
@@ -130,7 +129,7 @@ func (r *request) plead(to owner, doubts []*doubt, parcel uint64, call leaderCal
 		for i, answer := range reply.Answers {
 			n := len(request.Pleas[i].Times)
 			for _, d := range doubts[:n] {
-				r.verdicts[d.sample], d.muted = answer.Verdict(d.hash, r.timeOf(d)), answer.Mutes(d.hash, r.timeOf(d))
+				r.verdicts[d.sample] = answer.Verdict(d.hash, r.timeOf(d))
 			}
 			doubts = doubts[n:]
 		}

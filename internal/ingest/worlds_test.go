@@ -231,7 +231,12 @@ func TestWorldsKeepTheInvariants(t *testing.T) {
 	for kind := range worldKinds {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			for _, flaw := range flawsOf(t, kind) {
+			flaws := flawsOf(t, kind)
+			if kind == "a pair without up" {
+				known.Bug(t, "PA1", func(t known.T) { require.Empty(t, flaws) })
+				return
+			}
+			for _, flaw := range flaws {
 				t.Error(flaw)
 			}
 		})

@@ -130,6 +130,12 @@ func (a appeal) lasts(s *Stint) bool {
 	return min(s.Through, held.Last)-max(s.From, held.From, m.Alive.From) > a.reach()
 }
 
+// mayLast reports whether a stint that cannot wait goes on, and is not merely in the gap before its sender's own turn.
+func (a appeal) mayLast(s *Stint) bool {
+	_, next := around(a.target.Live, s.Through)
+	return a.now.Stamp < s.Heard+a.near() && (next.GetSender() != s.Sender || next.From > s.From+a.takeover())
+}
+
 // answer rules on a committed plea.
 func (b *Book) answer(p *Plea) *Terms {
 	a := b.appealOf(p)
@@ -180,19 +186,16 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		}
 		t, single := p.Times[i], a.family.Singles[p.Series[i]]
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
-		if !stint.Lasting && due && !alone && (a.lasts(stint) || pressed && open && p.Standings[i] == Standing_ISOLATED && now < stint.Heard+a.near()) {
+		if !stint.Lasting && due && !alone && (a.lasts(stint) || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
 			stint.Lasting, hurry = true, true
 		}
 		switch {
 		case stint.Lasting && p.Standings[i] != Standing_MARKER:
-			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()), false)
+			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()))
 		case stint.Lasting, due && alone:
-			single.give(p.Sender, t, 0, false)
+			single.give(p.Sender, t, 0)
 		case !due, open && !pressed:
 			decided = false
-		case p.Standings[i] == Standing_ISOLATED && (open || stint.Samples >= leastLasting):
-			// It lived while the target had no scrapes, so the holder's last version still shows at that time.
-			single.give(p.Sender, t, 0, p.Parcel != 0)
 		}
 	}
 	for _, parcel := range a.target.Doubted {

@@ -1117,7 +1117,6 @@ type Turn struct {
 	Last          int64                  `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`       // its newest scrape
 	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`     // its newest scrape that may have failed
 	Heir          uint64                 `protobuf:"fixed64,6,opt,name=heir,proto3" json:"heir,omitempty"`      // the preferred sender to which it is giving way, or 0
-	Muted         bool                   `protobuf:"varint,7,opt,name=muted,proto3" json:"muted,omitempty"`     // of a single series: each sample is stored with a stale marker a millisecond later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1192,13 +1191,6 @@ func (x *Turn) GetHeir() uint64 {
 		return x.Heir
 	}
 	return 0
-}
-
-func (x *Turn) GetMuted() bool {
-	if x != nil {
-		return x.Muted
-	}
-	return false
 }
 
 // A Plea has samples that are out of turn, and near which no other sender's is stored.
@@ -1962,15 +1954,14 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.fanout.ha.TurnsR\x05value:\x028\x01\".\n" +
 	"\x05Turns\x12%\n" +
-	"\x05turns\x18\x01 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xa0\x01\n" +
+	"\x05turns\x18\x01 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\x8a\x01\n" +
 	"\x04Turn\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
-	"\x04heir\x18\x06 \x01(\x06R\x04heir\x12\x14\n" +
-	"\x05muted\x18\a \x01(\bR\x05muted\"\xe7\x02\n" +
+	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\xe7\x02\n" +
 	"\x04Plea\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +

@@ -65,14 +65,14 @@ func (s *Stint) add(t int64, stale bool, stamp int64) {
 }
 
 // give has a series' turns keep a sender's sample at t, and those for ahead more, unless another sender's turn keeps it out.
-func (s *Single) give(sender uint64, t, ahead int64, muted bool) {
+func (s *Single) give(sender uint64, t, ahead int64) {
 	if verdictOf(s.Turns, sender, t) == Verdict_DROP {
 		return
 	}
 	i := turnAfter(s.Turns, t)
 	u, next := around(s.Turns, t)
-	if u.GetSender() != sender || t > u.Through && (u.Muted != muted || t > u.Through+max(2*gap, ahead)) {
-		u = &Turn{Sender: sender, From: t, Through: t, Muted: muted}
+	if u.GetSender() != sender || t > u.Through+max(2*gap, ahead) {
+		u = &Turn{Sender: sender, From: t, Through: t}
 		s.Turns = slices.Insert(s.Turns, i, u)
 	}
 	u.Through, u.Last, u.Heir = max(u.Through, t+ahead), max(u.Last, t), 0
@@ -91,7 +91,7 @@ func (r *Ruling) sighting(c *Claim) *Sighting {
 	seen := &Sighting{FamilyHash: r.Terms.FamilyHash, Time: c.last(), Ended: c.Ended}
 	for _, hash := range c.hashes() {
 		switch held := lastOf(r.Terms.Series[hash].GetTurns()); {
-		case held == nil || held.Muted || seen.Time > held.Through+gap:
+		case held == nil || seen.Time > held.Through+gap:
 		case r.Verdicts[len(r.Verdicts)-1] == Verdict_KEEP && !r.Taken[hash].Has(seen.Time):
 			seen.InTurn = append(seen.InTurn, hash)
 		case held.Sender == r.Terms.Sender:
@@ -124,7 +124,7 @@ func (f *Family) sight(sender uint64, seen *Sighting, stamp int64) {
 			stint.Ended = held.Through
 		default:
 			stint.add(seen.Time, false, stamp)
-			single.give(sender, seen.Time, stint.pace().reach(), false)
+			single.give(sender, seen.Time, stint.pace().reach())
 		}
 	}
 }

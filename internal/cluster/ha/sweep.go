@@ -230,7 +230,7 @@ func (f *Family) spared(tg *Target, s *Sweep) (hashes []uint64) {
 		}
 	}
 	for hash, single := range f.Singles {
-		if own, _ := around(single.Turns, s.At); own != nil && !own.Muted && s.At <= own.Through {
+		if own, _ := around(single.Turns, s.At); own != nil && s.At <= own.Through {
 			hashes = append(hashes, hash)
 		}
 	}

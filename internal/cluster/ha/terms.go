@@ -69,7 +69,7 @@ func (r *Ruling) withhold() {
 // Overrule returns the verdict on a series' sample at t, given its target's. The terms may be nil.
 func (t *Terms) Overrule(verdict Verdict, hash uint64, at int64) Verdict {
 	own := verdictOf(t.GetSeries()[hash].GetTurns(), t.GetSender(), at)
-	if own == Verdict_UNDECIDED || verdict != Verdict_KEEP && verdict != Verdict_DROP || t.Mutes(hash, at) {
+	if own == Verdict_UNDECIDED || verdict != Verdict_KEEP && verdict != Verdict_DROP {
 		return verdict
 	}
 	return own
@@ -84,12 +84,6 @@ func (t *Terms) Verdict(hash uint64, at int64) Verdict {
 		return Verdict_PUT_OFF
 	}
 	return Verdict_DROP
-}
-
-// Mutes reports whether a parcel's sample is stored with a stale marker behind it.
-func (t *Terms) Mutes(hash uint64, at int64) bool {
-	u, _ := around(t.Series[hash].GetTurns(), at)
-	return u.GetMuted() && u.Sender == t.Sender && at <= u.Through
 }
 
 // Around returns the times at which stored samples bear on one at some time.
