@@ -132,7 +132,10 @@ func (a appeal) lasts(s *Stint) bool {
 
 // mayLast reports whether a stint that cannot wait goes on, and is not merely in the gap before its sender's own turn.
 func (a appeal) mayLast(s *Stint) bool {
-	_, next := around(a.target.Live, s.Through)
+	held, next := around(a.target.Live, s.Through)
+	if held.rivals(s.Sender) && s.Through > held.Last+a.reach() {
+		return false
+	}
 	return a.now.Stamp < s.Heard+a.near() && (next.GetSender() != s.Sender || next.From > s.From+a.takeover())
 }
 
