@@ -1,6 +1,6 @@
 # Turns for each target, proof for each series
 
-This is a plan. Only the first section is built.
+This was the plan. [401](401-proof-from-the-series-own-shard.md) says what was built.
 
 ## What is there
 

@@ -10,3 +10,5 @@ This describes the [elections by series](essay-ha-elections.md) of 0.1.0. [The f
 Putting the answer off, as was tried for IX11, does not help afterwards either: a version of a pod that came and went between two of the elected sender's scrapes is brief too, and would count twice.
 
 **Test.** `shard.TestKnownASeriesThatOnlyTheStandbySawOnceIsKept`, expected to fail.
+
+**Since [401](401-proof-from-the-series-own-shard.md),** a series that lasts in the standby alone is stored, and so is any target that only it saw (`TestASeriesThatOnlyTheStandbyHasIsStoredWhole`). The brief series stays open.

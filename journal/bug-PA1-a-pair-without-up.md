@@ -1,6 +1,6 @@
 # PA1: A series that lives only within a takeover is never stored (open)
 
 - **Found by** the judge of worlds.
-- **Cause.** Not traced. It showed in 1 of 9 worlds, at a restart; the dead holder's turn probably covers the series' whole life.
-- **Fix.** None was tried. [400](400-turns-for-targets-proof-for-series.md) has the plan.
-- **Test.** `TestKnownWorldsKeepTheInvariants` in `internal/ingest`, kind "a pair without up".
+- **Cause.** Its whole life lies in the gap between two turns, where the old holder's last version still shows.
+- **Failed attempt.** Storing each sample with a stale marker a millisecond later passed the judge, but counts twice at those very times. See [401](401-proof-from-the-series-own-shard.md).
+- **Test.** `TestWorldsKeepTheInvariants` in `internal/ingest`, kind "a pair without up".

@@ -1,6 +1,6 @@
-# SN8: A healthy pair's firing alerts vanish (open)
+# SN8: A healthy pair's firing alerts vanish
 
 - **Found by** a model that tested senders.
 - **Cause.** A job's alerts are one target with one cadence.
-- **Fix.** None was tried. [400](400-turns-for-targets-proof-for-series.md) has the plan.
-- **Test.** `TestKnownWorldsKeepTheInvariants` in `internal/ingest`, kind "alerts at several intervals".
+- **Fix.** From version 3 on, `alertname` is part of an alert's family. Each firing rule then costs a target's memory.
+- **Test.** `TestWorldsKeepTheInvariants` in `internal/ingest`, kind "alerts at several intervals".

@@ -1,5 +1,8 @@
-# TN6: Samples that were set aside appear after their series was deleted (open)
+# TN6: Samples that were set aside appear after their series was deleted
 
 - **Found by** a model that tested tenants.
 - **Cause.** A deletion matches only the index, and parcels are stored later.
-- **Fix.** None was tried, and it has no test yet. [400](400-turns-for-targets-proof-for-series.md) has the plan. The deciding shard must also note a deletion, so that its log is purged.
+- **Fix.** From version 3 on, a deletion lists all parcels, erases its series from them, waits for the orders that are out, and surveys again. Each deciding shard then purges its log.
+- **Test.** `TestSamplesThatAreSetAsideDoNotOutliveADeletion` in `internal/ingest`.
+- **Cost.** A second survey, and a checkpoint on each shard that has HA state.
+- **Left.** A target's own labels stay until it is forgotten.
