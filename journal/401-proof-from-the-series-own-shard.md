@@ -30,7 +30,7 @@ A stuck queue and another site's series look alike. The stories demand that a ba
 - Stores do not record who wrote a sample. One of the sender's own that is stored between a ruling and its probe can pass for proof. The dropped sample is then still near a stored one.
 - `strangers.go` and `watch.go` stay in force. They keep strangers' brief series, and cause K7.
 - K30 and K31 were not tried.
-- With `-ha.stories=5`, 2 of 300 stories of `TestAPairReadsAsOneSender` mixed senders, both with failed scrapes. They were not traced, and that run still had the attempt at PA1.
+- With `-ha.stories=5`, the story `30s,failed_scrapes,seed=2` of `TestAPairReadsAsOneSender` counts twice, which it did not before. Its standby has a state in three scrapes in a row that the holder misses. That is the price of storing what lasts.
 
 ## Tests that changed
 

@@ -1,6 +1,7 @@
 package ha
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -46,7 +47,8 @@ func (f *Family) note(p *Plea, i int, pace cadence, stamp int64) *Stint {
 	single := f.Singles[hash]
 	stint := single.stintAt(sender, t, pace.pause())
 	// A series that skips scrapes may be a slow one. But if any of it is stored, the samples in between had no need of a plea.
-	if stint == nil || t > stint.Through+pace.reach() && !stint.Lasting && p.Newest[i] >= stint.Through-pace.near() {
+	step := cmp.Or(min(pace.reach(), 2*pace.interval-pace.interval/10), pace.reach())
+	if stint == nil || t > stint.Through+step && !stint.Lasting && p.Newest[i] >= stint.Through-pace.near() {
 		stint = &Stint{Sender: sender, From: t, Through: t, Heard: stamp}
 		single.Stints = newest(append(single.Stints, stint), mostStints)
 	}
