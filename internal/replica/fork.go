@@ -157,6 +157,10 @@ func (g *Group) whyStuck() string {
 		return ""
 	}
 	if g.log.seed.term != 0 && g.phase == polling && slices.Contains(g.wanted, g.core.name) {
+		if b, awaits := g.awaitedSplit(); awaits && len(g.survey().notRestored())+len(g.survey().unheardWitnesses()) == 0 {
+			return fmt.Sprintf("shard %d was restored here, and waits to hear that it has split off shard %d, which may have later writes: "+
+				"start that shard's stores, or restore them too", g.shard, b.parent)
+		}
 		return cmp.Or(g.overlap(), g.survey().whyNotRolledBack())
 	}
 	if backs := g.log.backs; backs.term != 0 {

@@ -417,7 +417,7 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 		}
 	}
 	for _, g := range c.held() {
-		g.askAboutChildren(p, reports)
+		g.askAboutKin(p, reports)
 	}
 	for shard, r := range reports {
 		if g := c.group(shard); g == nil || g.leader == 0 {

@@ -41,6 +41,9 @@ func (g *Group) rollBack() {
 	if len(s.notRestored()) > 0 || len(s.unheardWitnesses()) > 0 || s.quorumWithout(g.wanted) != nil || g.overlap() != "" {
 		return
 	}
+	if _, awaits := g.awaitedSplit(); awaits {
+		return
+	}
 	if !g.askedAgain {
 		// One report may be so old that its store has been filled since. Only offers that are the same before and
 		// after some moment show that no store had the shard at that moment.
@@ -55,6 +58,27 @@ func (g *Group) rollBack() {
 	l.enterTerm(r.fork.term, idOf(g.core.name))
 	l.seed, l.machineCorrupt = seed{}, false
 	l.noteRefilled()
+}
+
+// awaitedSplit returns the birth that the restore has made for the shard (see Descent), until a replica of the parent
+// has given up those hashes. A parent that still has them has later writes too, and will bear the child itself.
+// The witnesses are asked again only after that, so they then tell of such a child.
+func (g *Group) awaitedSplit() (made birth, awaits bool) {
+	made, born := g.log.seed.births.of(g.shard)
+	if !born || made.Index != g.log.seed.kept.index || g.askedAgain {
+		return birth{}, false
+	}
+	hasSplit := func(r *report) bool {
+		if r == nil || r.phase != joined {
+			return false
+		}
+		b, born := r.configuration.births.of(g.shard)
+		return born && r.applied >= b.Index
+	}
+	if parent := g.core.group(made.parent); parent != nil && hasSplit(parent.report()) {
+		return birth{}, false
+	}
+	return made, !slices.ContainsFunc(g.core.peers, func(p *peer) bool { return hasSplit(p.anyReport(made.parent)) })
 }
 
 // offerOf returns the fork that a store's seed offers, or the one that it has made and not yet gone beyond.

@@ -66,12 +66,20 @@ func (g *Group) mayHaveChild(yield func(child int, store string) bool) {
 	}
 }
 
-// askAboutChildren adds to the reports for a peer. A nascent replica's says nothing of its log, so no poll counts it.
-func (g *Group) askAboutChildren(p *peer, reports map[int]*report) {
-	for child, name := range g.mayHaveChild {
-		if name == p.name && reports[child] == nil && g.core.group(child) == nil {
-			reports[child] = &report{summary: summary{lost: true, phase: nascent}, placement: placementOf(g.core.topology.Shards[child]), listing: g.core.listing}
+// askAboutKin adds to the reports for a peer. A nascent replica's says nothing of its log, so no poll counts it.
+func (g *Group) askAboutKin(p *peer, reports map[int]*report) {
+	ask := func(shard int) {
+		if reports[shard] == nil && g.core.group(shard) == nil {
+			reports[shard] = &report{summary: summary{lost: true, phase: nascent}, placement: placementOf(g.core.topology.Shards[shard]), listing: g.core.listing}
 		}
+	}
+	for child, name := range g.mayHaveChild {
+		if name == p.name {
+			ask(child)
+		}
+	}
+	if b, awaits := g.awaitedSplit(); awaits {
+		ask(b.parent)
 	}
 }
 

@@ -9,8 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
-	"github.com/fanoutdb/fanout/test/known"
 )
+
+func (c *loaded) backUpSixStores(meanwhile func()) (restore func(i int) string) {
+	low, fillLow := c.Stores[0].BackUp(c.t)
+	meanwhile()
+	high, fillHigh := c.Stores[3].BackUp(c.t)
+	fills := []func(int, string) error{fillLow, fillHigh}
+	return (&watched{loaded: c}).restorer(append(low, high[3:]...), func(shard int, dir string) error { return fills[shard/3](shard, dir) })
+}
 
 // Each triple of stores ends up with parents whose children are on the other, and with children and grandchildren of the other's shards.
 func TestThreeLostStoresAreRestoredAcrossSplits(t *testing.T) {
@@ -19,9 +26,7 @@ func TestThreeLostStoresAreRestoredAcrossSplits(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				c := startScraped(t, 6)
 				time.Sleep(time.Second)
-				low, fillLow := c.Stores[0].BackUp(t)
-				high, fillHigh := c.Stores[3].BackUp(t)
-				fills := []func(int, string) error{fillLow, fillHigh}
+				restore := c.backUpSixStores(func() {})
 				split := c.SplitTo(t, 15)
 				moved := split.WithNodes(split.Nodes)
 				for child := 6; child < len(moved.Shards); child++ {
@@ -33,7 +38,6 @@ func TestThreeLostStoresAreRestoredAcrossSplits(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				history := c.Stores[3-lost[0]].Shard(3 - lost[0]).Status().History
 
-				restore := (&watched{loaded: c.loaded}).restorer(append(low, high[3:]...), func(shard int, dir string) error { return fills[shard/3](shard, dir) })
 				c.replaceDisks(restore, lost...)
 				c.scrape()
 				c.requireEachSampleThrice(c.scrapes)
@@ -43,8 +47,37 @@ func TestThreeLostStoresAreRestoredAcrossSplits(t *testing.T) {
 	}
 }
 
-func TestKnownARestoreFromBeforeSplitsCanBeUndone(t *testing.T) {
-	var refusal error
+// planChildElsewhere plans one split of a shard of the first three stores, whose child is to be on the other three. Only stores that start hear of it.
+func (c *loaded) planChildElsewhere() {
+	split, err := c.Layout.SplitTo(len(c.Layout.Shards) + 1)
+	require.NoError(c.t, err)
+	next, child := split.WithNodes(split.Nodes), len(split.Shards)-1
+	require.ElementsMatch(c.t, split.Shards[0], split.Shards[child])
+	next.Shards[child] = slices.Clone(split.Shards[3])
+	next.Record(split)
+	c.Layout = next
+}
+
+func TestARestoreBeginsNoChildWhoseParentHasYetToSplit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startScraped(t, 6)
+		time.Sleep(time.Second)
+		restore := c.backUpSixStores(func() { // so that the backup lacks a write of the parent, and none of the other lost shards
+			c.scrape()
+			time.Sleep(time.Second)
+		})
+		c.planChildElsewhere()
+		c.replaceDisks(restore, 3, 4, 5)
+		time.Sleep(10 * time.Second)
+		require.Contains(t, c.Stores[3].Shard(6).Status().Problem, "has split off")
+
+		c.SetTopology(t, c.Layout)
+		time.Sleep(30 * time.Second)
+		c.requireEachSampleThrice(c.scrapes)
+	})
+}
+
+func TestARestoreFromBeforeSplitsCanBeUndone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
 		restored := c.restorer(c.Stores[0].BackUp(t))
@@ -53,7 +86,6 @@ func TestKnownARestoreFromBeforeSplitsCanBeUndone(t *testing.T) {
 		kept := c.replaceAll(restored)
 		require.NoError(t, c.cover())
 		c.replaceAll(func(i int) string { return kept[i] })
-		refusal = c.cover()
+		require.NoError(t, c.cover())
 	})
-	known.Bug(t, "OP11", func(t known.T) { require.NoError(t, refusal) })
 }

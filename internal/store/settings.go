@@ -216,7 +216,7 @@ func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error
 // another history, the deciding shard first commits its values again under a higher version, with those of own that protect samples.
 func (n *Node) decidedFor(ctx context.Context, own settings.Settings) (settings.Settings, error) {
 	return n.decide(ctx, func(s settings.Settings) settings.Settings {
-		if s.Brief() != own.Brief() && s.Version <= own.Version {
+		if s.WentBackFrom(own) {
 			n.config.Logger.Warn("shard 0 has gone back to earlier settings than another shard has: the longer retention and late window hold; check the others with `fanout settings`",
 				"earlier", s.Values().Text(), "later", own.Values().Text())
 			return s.Succeeding(own)

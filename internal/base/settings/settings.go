@@ -193,10 +193,16 @@ func (s Settings) With(values Values) Settings {
 	return s
 }
 
+// WentBackFrom reports whether other, which some shard has, cannot have come before the deciding shard's s.
+func (s Settings) WentBackFrom(other Settings) bool {
+	return s.Brief() != other.Brief() && s.Version <= other.Version || other.Version > 0 && other.ClusterVersion > s.ClusterVersion
+}
+
 // Succeeding returns s in a version that follows other, which a shard has from before the deciding shard was restored or
 // recovered. That shard has lost nothing, so its samples must not expire, be sealed or change their owner because of that.
+// Nor can it go back to an earlier cluster version.
 func (s Settings) Succeeding(other Settings) Settings {
-	s.Version = other.Version + 1
+	s.Version, s.ClusterVersion = max(s.Version, other.Version)+1, max(s.ClusterVersion, other.ClusterVersion)
 	s.Retention, s.LateWindow = max(s.Retention, other.Retention), max(s.LateWindow, other.LateWindow)
 	s.Tenant, s.HasTenants = cmp.Or(other.Tenant, s.Tenant), s.HasTenants || other.HasTenants
 	return s

@@ -89,6 +89,13 @@ func (x *expiry) isDue() bool {
 	return len(x.pending) > 0 && x.uptime-x.pending[0].since >= deletionDelayMillis
 }
 
+// restartDay counts all hidden samples as just hidden.
+func (x *expiry) restartDay() {
+	if len(x.pending) > 0 {
+		x.pending = []hiddenRange{{x.hidden(), x.uptime}}
+	}
+}
+
 func (x *expiry) deleteBefore(t int64) {
 	x.deleted = max(x.deleted, t)
 	for len(x.pending) > 0 && x.pending[0].before <= t {

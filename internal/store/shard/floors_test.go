@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/replica"
 )
 
 // twoShards returns the deciding shard and another, with the same samples.
@@ -57,4 +59,44 @@ func TestTheFloorOfARestoredDecidingShardDeletesNothingElsewhere(t *testing.T) {
 	restored.commit(restored.tickOffering(restored.settings.Succeeding(other.settings)))
 	other.follow(restored)
 	require.Equal(t, history, contents(t, other.Machine))
+}
+
+// Retention may have been raised since the backup, and the other shards take a moment to say so.
+func TestARestoredDecidingShardBeginsItsDayOfGraceAgain(t *testing.T) {
+	for _, raised := range []bool{true, false} {
+		l, _ := twoShards(t)
+		history := contents(t, l.Machine)
+		l.retain(time.Hour)
+		l.idle(23)
+		l.now += 20 * hour
+		apply := func(data []byte) {
+			_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Recovery: 7, Data: data})
+			require.NoError(t, err)
+		}
+		for range 24 {
+			l.now += hour
+			apply(l.Tick())
+		}
+		if !raised {
+			l.now += hour
+			apply(l.Tick())
+		}
+		later := l.settings
+		later.Retention = 1000 * time.Hour
+		apply(l.tickOffering(l.settings.Succeeding(later)))
+		require.Equal(t, raised, slices.Equal(history, contents(t, l.Machine)))
+	}
+}
+
+func TestARestoredDecidingShardReturnsToTheOthersClusterVersion(t *testing.T) {
+	_, other := twoShards(t)
+	restored, _ := withHistory(t)
+	require.Equal(t, version.V2, restored.Version())
+	for range 3 { // so that its settings pass for the later ones
+		restored.retain(500 * time.Hour)
+	}
+	require.True(t, restored.settings.WentBackFrom(other.settings))
+	restored.commit(restored.tickOffering(restored.settings.Succeeding(other.settings)))
+	require.Equal(t, version.V3, restored.Version())
+	require.False(t, restored.settings.WentBackFrom(other.settings))
 }

@@ -17,6 +17,9 @@ func (m *Machine) expire(e replica.Entry) {
 	switch deleted := m.expiry.deleted; {
 	case m.reached < version.V3:
 		m.expiry.advance(e.Stamp, e.Wall, m.settings)
+	case e.Recovery != m.recovery: // A raise of retention may be among the entries that were lost.
+		m.expiry.age(e.Stamp, e.Wall, m.settings)
+		m.expiry.restartDay()
 	case m.config.Shard == settings.DecidingShard:
 		m.expiry.advance(e.Stamp, e.Wall, m.settings)
 		if m.expiry.deleted > deleted && m.settings.Version > 0 {
