@@ -125,11 +125,12 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	saving, stopSaving := context.WithCancel(context.Background())
-	var saver sync.WaitGroup
-	saver.Go(func() {
-		reads.PersistCache(saving, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
+	running, stopChores := context.WithCancel(context.Background())
+	var chores sync.WaitGroup
+	chores.Go(func() {
+		reads.PersistCache(running, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
 	})
+	chores.Go(func() { writes.KeepVersion(running, reads.Watcher, n.current.Load) })
 	mux := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described, Exemplars: traced,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
@@ -148,7 +149,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 			return nil
 		},
 		close: func() error {
-			stopSaving()
+			stopChores()
 			ruler.Close()
 			writes.Close()
 			described.Close()
@@ -156,7 +157,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 				tenants.Close()
 			}
 			reads.Close()
-			saver.Wait() // The folder's lock goes next.
+			chores.Wait() // The folder's lock goes next.
 			return nil
 		},
 	}, nil

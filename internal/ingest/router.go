@@ -258,24 +258,24 @@ func (r *Router) backfill(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
-	if err := r.rollCall("backfill", slices.Sorted(maps.Keys(samples.lastEntries()))); err != nil {
+	if err := r.rollCall("backfill", slices.Sorted(maps.Keys(samples.lastEntries(r.splits)))); err != nil {
 		return err
 	}
 	if err := r.commit(samples, backfillTimeout); err != nil {
 		return err
 	}
-	return r.awaitShown("backfill", samples.lastEntries())
+	return r.awaitShown("backfill", samples.lastEntries(r.splits))
 }
 
 // lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name. It also has the splits
 // that led to those shards: a replica that has yet to make one still answers for the child's series, and would lack the backfill.
-func (r *request) lastEntries() map[int]uint64 {
+func (r *request) lastEntries(splits Splits) map[int]uint64 {
 	last := map[int]uint64{}
 	for i := range r.parts {
 		p := &r.parts[i]
 		last[p.shard] = max(last[p.shard], p.receipt.Index)
 		for b, born := r.layout.BirthOf(p.shard); born; b, born = r.layout.BirthOf(b.Parent) {
-			last[b.Parent] = max(last[b.Parent], b.Index)
+			last[b.Parent] = max(last[b.Parent], splits.SplitBy(b))
 		}
 	}
 	return last

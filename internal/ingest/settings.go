@@ -8,8 +8,10 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -49,6 +51,24 @@ func (r *Router) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cl
 	})
 	return err
 }
+
+// KeepVersion finishes an upgrade again whenever a restore has taken the stores back to before it, since this node cannot
+// follow them there, and a new one would. It returns when ctx ends.
+func (r *Router) KeepVersion(ctx context.Context, w *feed.Watcher, current func() *topology.Topology) {
+	for ; ctx.Err() == nil; sleep(ctx, versionPeriod) {
+		own, s := r.peers.Version().Get(), w.Settings()
+		if s.Version == 0 || own <= max(s.ClusterVersion, version.Oldest) {
+			continue
+		}
+		try, cancel := context.WithTimeout(ctx, versionTimeout)
+		if upgrade.Ask(try, r.peers, current().Nodes).CanFinish() == nil && r.RaiseVersion(try, w, own) == nil {
+			r.logger.Warn("the stores had gone back to before an upgrade, which has been finished again", "clusterVersion", own)
+		}
+		cancel()
+	}
+}
+
+const versionPeriod, versionTimeout = 2 * time.Second, 30 * time.Second
 
 // editSettings is decideSettings, and then waits for the shards to adopt the result.
 func (r *Router) editSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {

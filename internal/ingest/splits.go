@@ -18,11 +18,14 @@ type Splits interface {
 	Layout() *topology.Layout
 	// AwaitSplit returns once the Layout no longer gives a shard that range, or ctx has ended.
 	AwaitSplit(ctx context.Context, shard int, had topology.Range) error
+	// SplitBy returns an index of the parent's log by which it has made a split.
+	SplitBy(topology.Birth) uint64
 }
 
 type noSplits struct{ layout *topology.Layout }
 
-func (s noSplits) Layout() *topology.Layout { return s.layout }
+func (s noSplits) Layout() *topology.Layout      { return s.layout }
+func (noSplits) SplitBy(b topology.Birth) uint64 { return b.Index }
 func (noSplits) AwaitSplit(context.Context, int, topology.Range) error {
 	return errors.New("a shard has split, and this node does not follow splits")
 }

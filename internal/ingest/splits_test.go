@@ -16,6 +16,7 @@ import (
 
 // lateSplits hears of a split only once a shard has declined a call.
 type lateSplits struct {
+	noSplits
 	store  *storetest.Store
 	mu     sync.Mutex
 	layout *topology.Layout
@@ -98,5 +99,5 @@ func TestABackfillAwaitsTheSplitsThatLedToItsShard(t *testing.T) {
 		topology.Birth{Parent: 1, Child: 2, Range: topology.Range{First: 200, Last: all.Last}, Index: 20},
 	)}
 	r.parts[0].receipt.Index = 30
-	require.Equal(t, map[int]uint64{0: 10, 1: 20, 2: 30}, r.lastEntries())
+	require.Equal(t, map[int]uint64{0: 10, 1: 20, 2: 30}, r.lastEntries(noSplits{}))
 }

@@ -50,6 +50,14 @@ func (r configuration) descendsFrom(s configuration) bool {
 	return slices.Contains(r.ancestors, s.identity)
 }
 
+// forkedBeside reports whether s is a child's history as its parent bore it, and r a fork after another birth, such as a
+// restore makes (see Descent). r has then taken the place of s, although it does not descend from it.
+func (r configuration) forkedBeside(s configuration, shard int) bool {
+	own, born := r.births.of(shard)
+	other, _ := s.births.of(shard)
+	return born && r.identity != own.identity && s.identity == other.identity
+}
+
 // sameHistory goes by the fork while a history has no identity. It has then taken no write, so a mistake loses none.
 func (r configuration) sameHistory(s configuration) bool {
 	if r.identity == 0 || s.identity == 0 {
@@ -153,7 +161,7 @@ func (rs reports) whyGiveWay(l *log, own configuration, at phase) (reason string
 		other := r.configuration
 		descends := func(r *report) bool { return r.configuration.descendsFrom(own) }
 		runs := func(r *report) bool { return r.phase == joined && r.configuration.identity == other.identity }
-		akin := !l.exists() || own.root() == other.root() && !own.descendsFrom(other)
+		akin := !l.exists() || own.root() == other.root() && !own.descendsFrom(other) && !own.forkedBeside(other, rs.shard)
 		switch {
 		case l.backs.term != 0 && l.backs.term == other.fork.term:
 			return "`fanout recover` on " + l.backs.store + " has chosen another history", other

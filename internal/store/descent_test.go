@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 )
 
 func (c *loaded) backUpSixStores(meanwhile func()) (restore func(i int) string) {
@@ -87,5 +89,59 @@ func TestARestoreFromBeforeSplitsCanBeUndone(t *testing.T) {
 		require.NoError(t, c.cover())
 		c.replaceAll(func(i int) string { return kept[i] })
 		require.NoError(t, c.cover())
+	})
+}
+
+func TestTwoFoldersDoNotUndoTheRestoreOfAChild(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, restore := splitAfterABackup(t)
+		kept := []string{c.Stores[3].Dir(), c.Stores[4].Dir(), c.Stores[5].Dir()}
+		replace := func(folder func(int) string) {
+			(&scraped{loaded: c.loaded}).replaceDisks(folder, 3, 4, 5)
+			time.Sleep(15 * time.Second)
+		}
+		c.Stores[5].Stop() // so that the other two are the only voters, and wait for nobody
+		time.Sleep(40 * time.Second)
+		replace(restore)
+		require.NoError(t, c.cover())
+		restored := c.Stores[5].Shard(6).Status().History
+
+		replace(func(i int) string { return []string{kept[0], kept[1], c.Stores[5].Dir()}[i-3] })
+		require.Equal(t, restored, c.Stores[5].Shard(6).Status().History)
+		require.NotContains(t, c.feed.Holders(6), "store-3")
+
+		replace(func(i int) string { return kept[i-3] })
+		require.NoError(t, c.cover())
+	})
+}
+
+// splitAfterABackup returns a cluster whose shard 6 is on other stores than its parent.
+func splitAfterABackup(t *testing.T) (_ *watched, restore func(i int) string) {
+	s := startScraped(t, 6)
+	c := &watched{loaded: s.loaded, memory: filepath.Join(t.TempDir(), feed.MemoryFile)}
+	time.Sleep(time.Second)
+	restore = c.backUpSixStores(func() {})
+	for range 100 {
+		s.scrape()
+	}
+	c.planChildElsewhere()
+	c.SetTopology(t, c.Layout)
+	c.AwaitSplits(t)
+	time.Sleep(30 * time.Second)
+	c.restartFeed()
+	c.settle()
+	return c, restore
+}
+
+func TestABackfillAwaitsNoIndexThatARestoredParentHasLost(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, restore := splitAfterABackup(t)
+		(&scraped{loaded: c.loaded}).replaceDisks(restore, 0, 1, 2)
+		c.settle()
+		b, _ := c.feed.Layout().BirthOf(6)
+		parent := c.Stores[0].Shard(b.Parent).Status()
+		require.Greater(t, b.Index, parent.Applied)
+		require.LessOrEqual(t, c.feed.SplitBy(b), parent.Applied)
+		require.GreaterOrEqual(t, c.feed.SplitBy(b), parent.Births[0].Index)
 	})
 }

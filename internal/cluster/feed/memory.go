@@ -96,14 +96,27 @@ func (w *Watcher) objection(r Replica) string {
 		}
 	case r.History == r.Root && r.Root != m.root:
 		return otherRoot
-	case m.descendsFrom(r.History) && !w.allHave(r.Shard, r.History):
+	case w.undoes(r, m) && !w.allHave(r.Shard, r.History):
 		return notUndone
-	case !m.descendsFrom(r.History) && slices.Contains(m.left, r.History):
+	case !w.undoes(r, m) && slices.Contains(m.left, r.History):
 		return abandoned
 	case restarted && w.ownStoresWith(r.Shard, r.History) < 2:
 		return loneHistory
 	}
 	return ""
+}
+
+// undoes reports whether m has taken the place of a replica's history. A child that was restored from a backup from before its
+// split does not descend from the one that its parent bore, but from a history that the restore made, and that never ran.
+func (w *Watcher) undoes(r Replica, m memory) bool {
+	if b, born := w.Layout().BirthOf(r.Shard); born && m.ancestors != "" {
+		parent, from := w.memoryOf(b.Parent), lastOf(m.ancestors)
+		ofParent := func(history uint64) bool { return history == parent.history || parent.descendsFrom(history) }
+		if ofParent(lastOf(r.Ancestors)) && !ofParent(from) && !slices.Contains(parent.left, from) && !slices.Contains(m.left, from) {
+			return true
+		}
+	}
+	return m.descendsFrom(r.History)
 }
 
 // allHave reports whether each store that should have a shard has that history of it now. An old report may be from before a fork.

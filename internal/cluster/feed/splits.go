@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/sleep"
@@ -88,7 +87,35 @@ func (w *Watcher) speaksFor(s *store, r Replica, parent int) bool {
 
 // comesStraightFrom reports whether a history is the replica's last ancestor.
 func (r Replica) comesStraightFrom(history uint64) bool {
-	return strings.HasSuffix(r.Ancestors, string(binary.LittleEndian.AppendUint64(nil, history)))
+	return history != 0 && lastOf(r.Ancestors) == history
+}
+
+// lastOf returns the last of a Replica's Ancestors, or 0.
+func lastOf(ancestors string) uint64 {
+	if len(ancestors) < 8 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64([]byte(ancestors[len(ancestors)-8:]))
+}
+
+// SplitBy returns an index by which the parent's present history has made a split. The birth's
+// own may be of another history, since a restore makes the splits that its backup lacks.
+func (w *Watcher) SplitBy(b topology.Birth) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var applied []uint64
+	parent := &w.shards[b.Parent]
+	for _, s := range parent.placed {
+		for i := range s.replicas {
+			if r := &s.replicas[i]; r.Shard == b.Parent && r.Serving && r.History == parent.history && r.Children >= w.Layout().Children(b.Parent) {
+				applied = append(applied, r.Applied)
+			}
+		}
+	}
+	if len(applied) == 0 {
+		return b.Index
+	}
+	return slices.Min(applied)
 }
 
 // inherit begins a child's record. All that has been heard of the parent is from before the split, and so holds for the child.
