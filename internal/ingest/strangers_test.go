@@ -275,7 +275,6 @@ func TestStrangersLoseNothingWhileNodesFailAndShardsSplit(t *testing.T) {
 
 // knownSplits is a lateSplits that needs no store to be running.
 type knownSplits struct {
-	noSplits
 	lateSplits
 	births map[int]topology.Birth // by parent
 }

@@ -105,10 +105,14 @@ func (l *log) noteRefilled() {
 
 // offspringOf yields the splits of a shard from which any replica on this store descends.
 func (c *core) offspringOf(shard int) iter.Seq[birth] {
+	return c.offspringIn(shard, func(l *log, _ birth) bool { return l.hasData() })
+}
+
+func (c *core) offspringIn(shard int, counts func(*log, birth) bool) iter.Seq[birth] {
 	return func(yield func(birth) bool) {
 		for _, g := range c.held() {
 			for _, b := range g.log.births() {
-				if b.parent == shard && g.shard != shard && g.log.hasData() && !yield(b) {
+				if b.parent == shard && g.shard != shard && counts(g.log, b) && !yield(b) {
 					return
 				}
 			}
@@ -116,9 +120,17 @@ func (c *core) offspringOf(shard int) iter.Seq[birth] {
 	}
 }
 
+// laterOffspringOf is offspringOf without the seeds that a restore has split off. They have no later samples, and wait for their parent.
+func (c *core) laterOffspringOf(shard int) births {
+	return slices.Collect(c.offspringIn(shard, func(l *log, b birth) bool { return l.hasData() && !l.seed.beginsAt(b) }))
+}
+
 // keptBirths returns those that a fork would keep: the seed's or the best log's, or else the machine's.
 func (s survey) keptBirths() births {
 	kept, best := s.log.births(), s.log.last()
+	if s.log.seed.term != 0 && !s.recovers {
+		return s.offer().births
+	}
 	for _, p := range s.peers {
 		if r := p.reports[s.shard]; r != nil && s.recovers && best.before(r.last) {
 			kept, best = r.configuration.births, r.last
@@ -145,7 +157,7 @@ func (g *Group) overlap() string {
 		return fmt.Sprintf("shard %d would go back to before shard %d split off it, and %s has samples from after that: "+
 			"use a disk or a backup from after the split, or move the folders of the later shards aside", g.shard, offspring[i].Child, store)
 	}
-	why := describe(g.core.name, slices.Collect(g.core.offspringOf(g.shard)))
+	why := describe(g.core.name, g.core.laterOffspringOf(g.shard))
 	for _, p := range g.core.peers {
 		if why == "" && p.anyReport(g.shard) != nil {
 			why = describe(p.name, p.anyReport(g.shard).offspring)

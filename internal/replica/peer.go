@@ -36,7 +36,7 @@ type report struct {
 	syncTime      time.Duration // its store's syncTimes.slow
 	slowestSync   time.Duration // and syncTimes.slowest
 	lateness      time.Duration // its store's; see sluggish.go
-	offspring     births        // see core.offspringOf; only while the replica knows of no leader
+	offspring     births        // see core.laterOffspringOf; only while the replica knows of no leader
 	trace         []byte        // its machine's, for a store that may give up its own; see trace.go
 }
 
@@ -187,6 +187,7 @@ type peer struct {
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
 	recorded    uint64          // its core's, when it wrote those
 	cramped     bool            // the same
+	seconds     []uint32        // the same; see core.seconded
 	heardAt     time.Duration
 	excusedTill time.Duration // it may be napping until then
 	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
@@ -335,7 +336,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	}
 	if v.reports != nil {
 		p.reports, p.foreign, p.recorded = v.reports, nil, v.witness.GetTopology()
-		p.cramped = v.witness.GetCramped()
+		p.cramped, p.seconds = v.witness.GetCramped(), v.witness.GetSeconds()
 		for shard, l := range c.tombstones {
 			p.sortReport(shard, l, configuration{})
 		}
@@ -390,6 +391,9 @@ func (c *core) send() {
 		}
 		if p.owed || len(v.reports)+len(v.messages) > 0 {
 			v.witness = c.witnessFor(p.name)
+			if v.reports != nil {
+				v.witness.Seconds = c.seconded()
+			}
 			c.host.send(p.name, v.encode())
 		}
 		p.outbox, p.pressing, p.owed = nil, false, false
@@ -421,7 +425,7 @@ func (c *core) reportsFor(p *peer) map[int]*report {
 	}
 	for shard, r := range reports {
 		if g := c.group(shard); g == nil || g.leader == 0 {
-			r.offspring = slices.Collect(c.offspringOf(shard))
+			r.offspring = c.laterOffspringOf(shard)
 		}
 	}
 	return reports
@@ -455,6 +459,9 @@ func (g *Group) report() *report {
 	r.placement, r.need, r.writeRate, r.clock = placementOf(g.wanted), g.need(), uint64(g.writes.perSecond), g.clock.get()
 	r.syncTime, r.slowestSync, r.listing = g.core.syncs.slow, g.core.syncs.slowest, g.core.listing
 	r.lateness = g.core.lateness
+	if l.seed.term != 0 {
+		r.seed = g.survey().offer().fork
+	}
 	if l.machineUnfit() {
 		r.applied = 0
 	}

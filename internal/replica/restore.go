@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A seed is what `fanout restore` leaves in place of a log. Nothing says that the backup is of the
@@ -20,7 +18,7 @@ type seed struct {
 }
 
 func seedOf(b base) seed {
-	return seed{fork{forkTerm(b.term, xxhash.Sum64(b.bytes())), position{index: b.index}}, b.stamp, b.configuration.lineage(), b.configuration.births}
+	return seed{fork{seedTerm(b), position{index: b.index}}, b.stamp, b.configuration.lineage(), b.configuration.births}
 }
 
 // Restore writes the first log of a store whose machines come from Offer. bases are by shard.
@@ -41,7 +39,7 @@ func (g *Group) rollBack() {
 	if len(s.notRestored()) > 0 || len(s.unheardWitnesses()) > 0 || s.quorumWithout(g.wanted) != nil || g.overlap() != "" {
 		return
 	}
-	if _, awaits := g.awaitedSplit(); awaits {
+	if _, awaits := g.awaitedSplit(); awaits || s.awaitsSeconded() {
 		return
 	}
 	if !g.askedAgain {
@@ -51,12 +49,13 @@ func (g *Group) rollBack() {
 		g.core.newIncarnation()
 		return
 	}
-	r := configuration{index: l.seed.kept.index, holders: g.wanted, voters: g.wanted, ancestors: l.seed.ancestors, fork: l.seed.fork, births: l.seed.births}
+	from := s.offer()
+	r := configuration{index: from.kept.index, holders: g.wanted, voters: g.wanted, ancestors: from.ancestors, fork: from.fork, births: from.births}
 	g.logger.Warn("every store of the shard has been restored from the same backup; its history goes on from there")
 	g.rejoin = rejoin{} // what it has heard was of another history
-	l.cut(base{position{r.fork.term, r.index}, l.seed.stamp, r})
+	l.cut(base{position{r.fork.term, r.index}, from.stamp, r})
 	l.enterTerm(r.fork.term, idOf(g.core.name))
-	l.seed, l.machineCorrupt = seed{}, false
+	l.seed, l.machineCorrupt = seed{}, from.fork != l.seed.fork
 	l.noteRefilled()
 }
 
@@ -65,7 +64,7 @@ func (g *Group) rollBack() {
 // The witnesses are asked again only after that, so they then tell of such a child.
 func (g *Group) awaitedSplit() (made birth, awaits bool) {
 	made, born := g.log.seed.births.of(g.shard)
-	if !born || made.Index != g.log.seed.kept.index || g.askedAgain {
+	if !born || !g.log.seed.beginsAt(made) || g.askedAgain {
 		return birth{}, false
 	}
 	hasSplit := func(r *report) bool {
@@ -95,7 +94,7 @@ func (rs reports) offerOf(name string) fork {
 
 // notRestored returns the shard's other stores that are not known to have the same backup.
 func (s survey) notRestored() []string {
-	return slices.DeleteFunc(without(s.wanted, s.self), func(name string) bool { return s.offerOf(name) == s.log.seed.fork })
+	return slices.DeleteFunc(without(s.wanted, s.self), func(name string) bool { return s.offerOf(name) == s.offer().fork })
 }
 
 func (s survey) unheardWitnesses() []string {

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/store"
 )
 
 func (c *loaded) backUpSixStores(meanwhile func()) (restore func(i int) string) {
@@ -144,4 +146,25 @@ func TestABackfillAwaitsNoIndexThatARestoredParentHasLost(t *testing.T) {
 		require.LessOrEqual(t, c.feed.SplitBy(b), parent.Applied)
 		require.GreaterOrEqual(t, c.feed.SplitBy(b), parent.Births[0].Index)
 	})
+}
+
+// Release 0.2.0 restores as this one does with the topology from before the splits.
+func TestStoresAgreeThoughSomeWereRestoredWithoutTheSplits(t *testing.T) {
+	for unsplit := 1; unsplit <= 2; unsplit++ {
+		bubble.Test(t, func(t *testing.T) {
+			c := startScraped(t, 3)
+			time.Sleep(time.Second)
+			bases, fill := c.Stores[0].BackUp(t)
+			layouts := slices.Repeat([]*topology.Topology{c.Layout}, unsplit)
+			c.SplitTo(t, 9)
+			layouts = append(layouts, c.Layout, c.Layout)
+			c.replaceDisks(func(i int) string {
+				dir := t.TempDir()
+				require.NoError(t, store.Restore(dir, layouts[i], c.Layout.Nodes[i].Name, bases, fill))
+				return dir
+			}, 0, 1, 2)
+			c.scrape()
+			c.requireEachSampleThrice(c.scrapes)
+		})
+	}
 }

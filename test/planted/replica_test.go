@@ -168,7 +168,7 @@ var flawsOfSplits = map[string]flaw{
 		{"replica/core.go", " || len(l.seed.births) > 0", ""},
 	}},
 	"a backup forgets the split": {"short-logs", "0,0,0,heal+restore", staleRead, []edit{
-		{"replica/restore.go", ", births: l.seed.births}", "}"},
+		{"replica/restore.go", ", births: from.births}", "}"},
 	}},
 }
 

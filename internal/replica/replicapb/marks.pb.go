@@ -287,11 +287,12 @@ func (x *PeerMark) GetRun() uint64 {
 // A Witness is part of every envelope between two stores.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`             // of the sender's marks
-	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`    // how often the sender has seen the id of the receiver's marks change
-	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"` // the checksum of the sender's topology, or 0 if that has been edited by hand
-	Cramped       bool                   `protobuf:"varint,4,opt,name=cramped,proto3" json:"cramped,omitempty"`    // the sender's disk may have no room for a split
-	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`           // of the sender's marks
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                 // of the sender's marks
+	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`        // how often the sender has seen the id of the receiver's marks change
+	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"`     // the checksum of the sender's topology, or 0 if that has been edited by hand
+	Cramped       bool                   `protobuf:"varint,4,opt,name=cramped,proto3" json:"cramped,omitempty"`        // the sender's disk may have no room for a split
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`               // of the sender's marks
+	Seconds       []uint32               `protobuf:"varint,6,rep,packed,name=seconds,proto3" json:"seconds,omitempty"` // the shards for which the sender offers a peer's seed, and lacks its files
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +362,13 @@ func (x *Witness) GetRun() uint64 {
 	return 0
 }
 
+func (x *Witness) GetSeconds() []uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return nil
+}
+
 var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
@@ -389,13 +397,14 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x1f\n" +
 	"\vown_changes\x18\x04 \x01(\x04R\n" +
 	"ownChanges\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"{\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"\x95\x01\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
 	"\btopology\x18\x03 \x01(\x06R\btopology\x12\x18\n" +
 	"\acramped\x18\x04 \x01(\bR\acramped\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03runB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
+	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x18\n" +
+	"\aseconds\x18\x06 \x03(\rR\asecondsB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_marks_proto_rawDescOnce sync.Once
