@@ -12,4 +12,4 @@
 
 **Cost:** To go back to an earlier release with a backup, the query nodes must be stopped too, and given empty folders.
 
-**Test:** `TestARestoredDecidingShardReturnsToTheOthersClusterVersion` in `internal/store/shard`, and `TestAQueryNodeBringsRestoredStoresBackToItsVersion` in `internal/ingest`.
+**Test:** `TestARestoredDecidingShardReturnsToTheOthersClusterVersion` in `internal/store/shard`, and `TestAQueryNodeBringsRestoredStoresBackToItsVersion` in `test/upgrade`.
