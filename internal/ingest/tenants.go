@@ -23,10 +23,13 @@ type Tenants interface {
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
 	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
 	RefundSamples(_ tenant.Scope, samples int)
-	// LimitsSeries reports whether a tenant's new series need GrantSeries. begins has the time of each one's first sample.
+	// LimitsSeries reports whether a tenant's new series need GrantSeries.
 	LimitsSeries(tenant.Scope) bool
-	GrantSeries(_ context.Context, _ tenant.Scope, begins []int64) (Grant, error)
+	GrantSeries(_ context.Context, _ tenant.Scope, _ []Life) (Grant, error)
 }
+
+// A Life has the times of the first and the last sample that a request has of a series.
+type Life struct{ First, Last int64 }
 
 // A Grant says which new series a request may begin.
 type Grant struct {
@@ -88,20 +91,20 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 	if !slices.ContainsFunc(req.parts, func(p part) bool { return p.held }) {
 		return func() {}
 	}
-	var begins []int64
+	var lives []Life
 	places := map[samples.Digest]int{} // A message may name a series many times.
 	for _, s := range req.samples {
 		if series := &req.series[s.series]; series.grant == wanted {
 			if place, seen := places[series.digest]; seen {
-				begins[place] = min(begins[place], s.t)
+				lives[place] = Life{min(lives[place].First, s.t), max(lives[place].Last, s.t)}
 			} else {
-				places[series.digest], begins = len(begins), append(begins, s.t)
+				places[series.digest], lives = len(lives), append(lives, Life{s.t, s.t})
 			}
 		}
 	}
 	ctx, cancel := context.WithDeadline(r.ctx, req.deadline)
 	defer cancel()
-	grant, err := r.tenants.GrantSeries(ctx, req.tenant, begins)
+	grant, err := r.tenants.GrantSeries(ctx, req.tenant, lives)
 	if err != nil {
 		for i := range req.parts {
 			if p := &req.parts[i]; p.held {

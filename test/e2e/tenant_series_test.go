@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestSeriesCountAgainstALimitOnlyWhileTheyLiveTogether(t *testing.T) {
@@ -34,6 +35,30 @@ func TestSeriesCountAgainstALimitOnlyWhileTheyLiveTogether(t *testing.T) {
 	requireRefusal(t, wasFull.Write(append(pods("late", 1, 17*time.Minute), pods("more", 10, 0)...)...), http.StatusBadRequest, "--max-series=100")
 	wasFull.Write(pods("next", 1, 0)...).OK()
 	require.Len(t, wasFull.Query(`last_over_time({__name__=~"late|more"}[1h])`, now).Vector(), 10)
+
+	mixed := of(c.Strong(), "mixed")
+	mixed.Write(pods("old", 60, 30*time.Minute)...).OK()
+	mixed.Write(append(pods("new", 40, 0), pods("late", 10, 30*time.Minute)...)...).OK()
+}
+
+func TestALateSeriesNeedsRoomAtTheTimesOfAllItsSamples(t *testing.T) {
+	t.Parallel()
+	c, now := small(t, "--tenants"), time.Now()
+	changeSettings(t, c.Client, "--all-tenants", "--max-series", "1")
+	since := func(minutes int) harness.Response { // until six minutes ago
+		began := now.Add(-time.Duration(minutes) * time.Minute)
+		return of(c.Client, "a").Write(harness.Series(began, time.Minute, minutes-5, func(int) float64 { return 1 }, "x", "job", fmt.Sprint(minutes)))
+	}
+	since(10).OK()
+	requireRefusal(t, since(30), http.StatusBadRequest, "--max-series=1")
+}
+
+func TestKnownLateSeriesOfOneRequestCountOnlyWhileTheyLiveTogether(t *testing.T) {
+	t.Parallel()
+	c, now := small(t, "--tenants"), time.Now()
+	changeSettings(t, c.Client, "--all-tenants", "--max-series", "1")
+	reply := of(c.Client, "a").Write(harness.Sample(now.Add(-time.Hour), 1, "x"), harness.Sample(now.Add(-20*time.Minute), 1, "y"))
+	known.Bug(t, "DX2", func(t known.T) { require.NoError(t, reply.Err()) })
 }
 
 func TestNoSenderMayUseTheNameOfImportsRecords(t *testing.T) {

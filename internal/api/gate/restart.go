@@ -54,12 +54,13 @@ func (g *Gate) Resume(dir string) error {
 
 // mentions reports whether a valid web config has a key, or says that the section of that key is not in use.
 func mentions(text []byte, key string) bool {
-	var sections map[string]map[any]any
+	var sections map[string]map[string]yaml.Node
 	_ = yaml.Unmarshal(text, &sections) // It has parsed before.
 	tls, hasTLS := sections["tls_server_config"]
 	_, isSection := sections[key]
-	_, inTLS := tls[key]
-	return isSection || inTLS || strings.HasPrefix(key, "client_") && hasTLS && len(tls) == 0
+	value, inTLS := tls[key]
+	isBare := value.ShortTag() == "!!null" && value.Value == "" // as after a cut
+	return isSection || inTLS && !isBare || strings.HasPrefix(key, "client_") && hasTLS && len(tls) == 0
 }
 
 // noteProtections only logs a failure, since a node must run on a full disk too. The caller holds mu.

@@ -32,6 +32,8 @@ func TestANodeDoesNotRestartWithAFileThatWasCutShort(t *testing.T) {
 		var cut string
 		for line := range strings.Lines(whole) {
 			require.Error(t, restart(dir, cut), cut)
+			key, _, _ := strings.Cut(line, ":")
+			require.Error(t, restart(dir, cut+key+":"), cut+key)
 			cut += line
 		}
 		for _, meant := range []string{tls + "basic_auth_users: {}\n", users + "tls_server_config: {}\n", users + certificate + "  client_auth_type: NoClientCert\n  client_allowed_sans: null\n"} {

@@ -31,7 +31,7 @@ const (
 type seriesRoom struct {
 	turn chan struct{} // holds a token while a request uses the other fields
 
-	// present has the series that are active. late has the most that were active at once when the last late series began.
+	// present has the series that are active. late has the most that were active at once while the last late series lived.
 	present, late seriesCount
 	// unsettled has the grants whose series may be on their way, so that a count could neither rely on having them, nor on lacking them.
 	unsettled sync.WaitGroup
@@ -66,12 +66,12 @@ func (d *Directory) ActiveFrom(begins int64) int64 {
 	return min(max(begins, d.cluster.Seal(), 0), d.now().UnixMilli()) - d.cluster.Settings().SeriesIdleAfter.Milliseconds()
 }
 
-// GrantSeries says which of some new series a tenant may begin, given the time of each one's first sample.
-// A late one needs room at that time. It may well go on, so like any other it needs room now too.
-func (d *Directory) GrantSeries(ctx context.Context, sender tenant.Scope, begins []int64) (ingest.Grant, error) {
+// GrantSeries says which of some new series a tenant may begin.
+// A late one needs room at the times of all its samples. It may well go on, so like any other it needs room now too.
+func (d *Directory) GrantSeries(ctx context.Context, sender tenant.Scope, lives []ingest.Life) (ingest.Grant, error) {
 	name := sender.String()
 	m, limit := d.meters.of(name), d.Limits().Of(name)[settings.ActiveSeries]
-	grant := ingest.Grant{Denied: make([]bool, len(begins)), Settle: func() {}}
+	grant := ingest.Grant{Denied: make([]bool, len(lives)), Settle: func() {}}
 	if limit == 0 {
 		return grant, nil
 	}
@@ -83,14 +83,22 @@ func (d *Directory) GrantSeries(ctx context.Context, sender tenant.Scope, begins
 		return ingest.Grant{}, ctx.Err()
 	}
 	timelyFrom := d.now().Add(-windowSlack).UnixMilli()
-	if err := d.recount(ctx, sender, room, limit, begins, timelyFrom); err != nil {
+	if err := d.recount(ctx, sender, room, limit, lives, timelyFrom); err != nil {
 		return ingest.Grant{}, err
 	}
 
-	for i, t := range begins {
-		if grant.Denied[i] = room.present.isFull(limit) || t < timelyFrom && room.late.isFull(limit); !grant.Denied[i] {
+	for _, late := range []bool{false, true} { // The timely ones go first.
+		for i, life := range lives {
+			if late != (life.First < timelyFrom) {
+				continue
+			}
+			if grant.Denied[i] = room.present.isFull(limit) || late && room.late.isFull(limit); grant.Denied[i] {
+				continue
+			}
 			room.present.granted++
-			room.late.granted++
+			if late || life.First <= room.late.to {
+				room.late.granted++
+			}
 		}
 	}
 	if slices.Contains(grant.Denied, false) {
@@ -107,16 +115,16 @@ func (d *Directory) GrantSeries(ctx context.Context, sender tenant.Scope, begins
 }
 
 // recount renews the counts by which some new series are judged, unless they still serve.
-func (d *Directory) recount(ctx context.Context, sender tenant.Scope, room *seriesRoom, limit int64, begins []int64, timelyFrom int64) error {
+func (d *Directory) recount(ctx context.Context, sender tenant.Scope, room *seriesRoom, limit int64, lives []ingest.Life, timelyFrom int64) error {
 	firstTimely, firstLate, lastLate := int64(math.MaxInt64), int64(math.MaxInt64), int64(math.MinInt64)
-	for _, t := range begins {
-		if t >= timelyFrom {
-			firstTimely = min(firstTimely, t)
+	for _, life := range lives {
+		if life.First >= timelyFrom {
+			firstTimely = min(firstTimely, life.First)
 		} else {
-			firstLate, lastLate = min(firstLate, t), max(lastLate, t)
+			firstLate, lastLate = min(firstLate, life.First), max(lastLate, life.Last)
 		}
 	}
-	wanted, nodes := int64(len(begins)), 1+len(d.cluster.OtherQueryNodes())
+	wanted, nodes := int64(len(lives)), 1+len(d.cluster.OtherQueryNodes())
 	renew := func(c *seriesCount, from, to int64) error {
 		if c.serves(limit, wanted, from, to, nodes) {
 			return nil

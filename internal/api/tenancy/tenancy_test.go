@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
@@ -77,6 +78,11 @@ func inWorld(t *testing.T, nodes, cores int, limits map[settings.Limit]int64, te
 		}
 		test(t, w)
 	})
+}
+
+func oneSeries(age time.Duration) []ingest.Life {
+	at := time.Now().Add(-age).UnixMilli()
+	return []ingest.Life{{First: at, Last: at}}
 }
 
 func named(name string) tenant.Scope {
@@ -195,7 +201,7 @@ func TestQueryNodesTogetherPassALimitOnSeriesByLittle(t *testing.T) {
 	for nodes, most := range map[int]int64{1: limit, 4: limit + limit/countShare} {
 		inWorld(t, nodes, 1, map[settings.Limit]int64{settings.ActiveSeries: limit}, func(t *testing.T, w *world) {
 			for i := range 10_000 {
-				grant, err := w.nodes[i%nodes].GrantSeries(t.Context(), named("a"), slices.Repeat([]int64{time.Now().UnixMilli()}, 100))
+				grant, err := w.nodes[i%nodes].GrantSeries(t.Context(), named("a"), slices.Repeat(oneSeries(0), 100))
 				require.NoError(t, err)
 				w.series.Add(int64(len(slices.DeleteFunc(grant.Denied, func(denied bool) bool { return denied }))))
 				grant.Settle()
@@ -213,7 +219,7 @@ func TestABacklogKeepsToALimitOnSeries(t *testing.T) {
 	inWorld(t, 1, 1, map[settings.Limit]int64{settings.ActiveSeries: 10}, func(t *testing.T, w *world) {
 		w.age = 2 * w.settings.LateWindow
 		for range 50 {
-			grant, err := w.nodes[0].GrantSeries(t.Context(), named("a"), []int64{time.Now().Add(-w.age).UnixMilli()})
+			grant, err := w.nodes[0].GrantSeries(t.Context(), named("a"), oneSeries(w.age))
 			require.NoError(t, err)
 			if !grant.Denied[0] {
 				w.series.Add(1)
