@@ -199,7 +199,9 @@ func openLogs(disk wal.Disk, segmentBytes int) (*wal.Log, map[int]*log, error) {
 	for _, l := range logs {
 		l.file, l.dirty = file, file.Damage() != nil
 		l.lost = l.lost || file.Damage() != nil
-		if !l.exists() || l.first != l.base.index+1 { // its start is missing
+		// See neverHad.
+		neverBegun := !l.exists() && !l.lost && len(l.slots) == 0
+		if !neverBegun && (!l.exists() || l.first != l.base.index+1) { // its start is missing
 			l.erase(l.base.configuration)
 		}
 		l.commit = min(l.commit, l.last().index)

@@ -300,7 +300,7 @@ func (g *Group) noteMissedBirths() {
 	c := g.core
 	for _, child := range g.newestConfiguration().births.childrenOf(g.shard) {
 		if c.group(child) == nil && c.tombstones[child] == nil && c.neverHad(child) {
-			c.tombstones[child] = &log{file: c.file}
+			c.tombstones[child] = &log{file: c.file, dirty: true}
 		}
 	}
 }

@@ -150,3 +150,43 @@ func TestSimulationOfFailingSplits(t *testing.T) {
 		return w.simulate()
 	})
 }
+
+// Only b has the child when it is to start on a and c.
+func TestAStoreThatMissedASplitAndLeftTheParentIsNoLostDisk(t *testing.T) {
+	for name, misses := range map[string]func(c *store, on bool){
+		"its syncs fail":     func(c *store, on bool) { c.disk.log.FailSync = on },
+		"it cannot bear":     func(c *store, on bool) { c.failsAt = map[bool]splitStep{true: opening}[on] },
+		"it is out of reach": func(c *store, on bool) { c.isolate("c", on, on) },
+	} {
+		for _, story := range []string{"an old disk", "an empty disk", "an empty disk, and c reboots"} {
+			t.Run(fmt.Sprint(name, ", ", story), func(t *testing.T) {
+				t.Parallel()
+				w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+				old := emptyDisk()
+				if story == "an old disk" {
+					old = a.disk.clone()
+				}
+				w.store("e").kill() // so that the child stays on c, where it is not wanted
+				w.planSplitOfShard0("a", "b", "f")
+				w.shards = [][]string{w.shards[0], w.shards[1], w.shards[2], {"a", "b", "e"}}
+				for _, s := range w.stores {
+					s.readTopology()
+				}
+				w.untilProposed(a, func(r configuration) bool { return len(r.births) > 0 })
+				misses(c, true)
+				w.until("the parent has left c", time.Minute, func() bool { return !b.process.group(0).log.configuration().needs("c") })
+				require.True(t, b.process.group(3).log.configuration().votes("c"))
+				a.kill()
+				w.run(2 * time.Second)
+				misses(c, false)
+				w.until("c has given up the parent", time.Minute, func() bool { return c.process.group(0) == nil })
+				if w.run(time.Second); story == "an empty disk, and c reboots" {
+					c.reboot()
+				}
+				a.restartWith(old)
+				serves := func(s *store) bool { return s.process.group(3) != nil && s.status(3).Serving }
+				w.until("the child serves", 20*time.Second, func() bool { return serves(a) && serves(c) })
+			})
+		}
+	}
+}
