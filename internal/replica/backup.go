@@ -75,8 +75,8 @@ func (b birth) dividesLike(other birth) bool {
 	return b.parent == other.parent && b.Child == other.Child && b.From == other.From
 }
 
-// madeIdentity is that of the child which a restore splits off a base.
-func madeIdentity(b base) uint64 { return xxhash.Sum64(b.bytes()) | 1 }
+// madeIdentity is that of the child which a restore splits off a base. It is even, and a leader draws only odd ones.
+func madeIdentity(b base) uint64 { return xxhash.Sum64(b.bytes())&^1 | 2 }
 
 // A restore by release 0.2.0, or with an earlier topology, makes fewer splits. Its stores would never agree with the others. So a
 // replica that has made more seconds their seed: it offers that in place of its own, and copies their files once it has forked.
@@ -93,8 +93,10 @@ func seedTerm(b base) uint64 {
 	return forkTerm(b.term, xxhash.Sum64(b.bytes()))
 }
 
-// beginsAt reports whether the seed has nothing from after a split, as is so if the restore has made that.
-func (s seed) beginsAt(b birth) bool { return s.term != 0 && b.Index == s.kept.index }
+// beginsAt reports whether the restore that left the seed has made a split.
+func (s seed) beginsAt(b birth) bool {
+	return s.term != 0 && b.identity%2 == 0 && b.Index == s.kept.index
+}
 
 // beforeSplit returns a shard's seed without the last split that the restore has made of it.
 func (s seed) beforeSplit(shard int) (seed, bool) {
