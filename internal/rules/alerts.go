@@ -194,7 +194,7 @@ func (r *rule) unheard(next alerts) (brief []*prom.Alert) {
 	last := cmp.Or(r.meanwhileAt, r.at)
 	for hash, a := range r.alerts() {
 		changed := a.State == prom.StateFiring && a.FiredAt.Equal(last) || a.ResolvedAt.Equal(last)
-		if now := next[hash]; changed && a.LastSentAt.IsZero() && now != nil && now.active() != a.active() && !r.untold(a) {
+		if now := next[hash]; changed && !r.wasAbsent && a.LastSentAt.IsZero() && now != nil && now.active() != a.active() && !r.untold(a) {
 			brief = append(brief, new(a.Alert))
 		}
 	}

@@ -210,10 +210,15 @@ func TestAnAlertThatLosesALabelByARestartDoesNotAdoptItsOldSelf(t *testing.T) {
 }
 
 func TestAnAlertDoesNotFireWhileItsGroupIsBrieflyGone(t *testing.T) {
+	testBriefAbsence(t, 0)
+	testBriefAbsence(t, 2*time.Minute) // It has fired for only one evaluation.
+}
+
+func testBriefAbsence(t *testing.T, firesAfter time.Duration) {
 	const rules = `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: broken == 1}]}]`
 	inWorld(t, func(w *world) {
 		w.save("rules", rules)
-		w.storm("", 1, 0, 185*time.Second)
+		w.storm("", 1, firesAfter, 185*time.Second)
 		w.start("a")
 		time.Sleep(3 * time.Minute)
 		w.save("rules", "groups: []")
