@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
@@ -91,8 +92,9 @@ func TestAFloodDelaysNeitherOtherSendersNorRules(t *testing.T) {
 				defer senders.Wait()
 				defer time.Sleep(2 * writeTimeout) // for the shard's last batch
 				fill := func() {
-					for ; !c.router.full(); time.Sleep(time.Millisecond) {
+					for synctest.Wait(); !c.router.full(); synctest.Wait() { // A batch may end at this very instant.
 						senders.Go(func() { post(c.router.ServeWrite, mediaType, body) })
+						time.Sleep(time.Millisecond)
 					}
 					requireStatus(t, http.StatusServiceUnavailable, post(c.router.ServeWrite, mediaType, body))
 				}
