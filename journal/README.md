@@ -296,40 +296,15 @@ Add a line here for each new entry; a test checks that.
 | | Proof before a drop |
 | --- | --- |
 | [400](400-turns-for-targets-proof-for-series.md) | Turns for each target, proof for each series |
-| [415](415-import-by-turns.md) | An import takes turns for each target |
-| [416](416-one-floor-for-expiry.md) | Shards delete expired samples behind one floor |
-
-## What the bugs taught
-
-A review of `b2dd656`, and the fixes that followed it, turned up some 440 bugs before the first release. Each essay follows one mechanism through its bugs, with the attempts that failed and the numbers.
-Other entries cite those bugs by id, such as D2, which you can search for here. Ids with one letter came from the review, and the others were found while those were mended.
-Commit `f3fbc21` has a file for each, which also names its tests.
-
-| Subject | Essay |
-| --- | --- |
-| Disks | [Believe no byte from a disk until it is verified](essay-verified-reads.md) |
-| | [A failed read is not a lost file](essay-bad-disks.md) |
-| Replication | [When a leader should give way](essay-slow-leaders.md) |
-| | [A shard's histories have ancestors, and no rank](essay-histories.md) |
-| | [Delete a replica only on proof that another has its writes](essay-deleting-replicas.md) |
-| | [What query nodes remember of the shards](essay-query-node-memory.md) |
-| Time | [No single clock may seal, expire or date anything](essay-clocks.md) |
-| | [The seal: how long to wait for senders, and when to report it](essay-seal.md) |
-| | [Settings and retention must have one source](essay-settings.md) |
-| Writes | [Electing an HA sender for each series, and why we gave it up](essay-ha-elections.md) |
-| | [What a stranger or a broken sender could do](essay-hostile-input.md) |
-| Reads | [Where a distributed engine differs from Prometheus's](essay-promql.md) |
-| | [Keeping cached and fresh parts of an answer consistent](essay-cache.md) |
-| | [Hedging a store that answers pings](essay-hedging.md) |
-| | [A link that is slow, but never silent](essay-clogged-links.md) |
-| Bounds | [Telling an overload from what looks like one](essay-admission.md) |
-| | [Where queries took memory that they had not reserved](essay-memory.md) |
-| | [Making every query stop with its timeout](essay-stopping-work.md) |
-| Rules | [Moving a rule group without changing what it says](essay-rule-state.md) |
-| | [Rules that make up for an outage](essay-rules-catching-up.md) |
-| | [Templates and rule files are programs](essay-templates-and-rule-files.md) |
-| Commands | [Commands that reported success](essay-backups-and-imports.md) |
-| Tests | [When the test was wrong](essay-wrong-tests.md) |
+| [401](401-proof-from-the-series-own-shard.md) | Proof from the series' own shard |
+| [410](410-the-witness-was-a-third-runaway.md) | The witness was a third runaway |
+| [415](415-import-by-turns.md) | 415: An import takes turns for each target |
+| [416](416-one-floor-for-expiry.md) | 416: Shards delete expired samples behind one floor |
+| [417](417-find-a-successor-by-running-it.md) | Find a rule's successor by running it |
+| [425](425-parting-marks-pass-once.md) | Put marks on the disk at a clean stop, and let them pass once |
+| [426](426-call-the-roll-once-for-all.md) | Ask every store again, and call the roll once for all |
+| [433](433-parts-of-a-shards-state.md) | Have each part of a shard's state say what happens to it |
+| [441](441-hold-a-surge-back-only-for-harm.md) | Hold a surge back only when others are harmed |
 
 ## Bugs of 0.2.0 that are mended
 
@@ -338,10 +313,6 @@ Where one is mended in part, its entry says what remains.
 | Id | Entry |
 | --- | --- |
 | [AL1](bug-AL1-limit-stops-a-rule-for-good.md) | `limit` with `keep_firing_for` stopped a rule for good |
-| [AL10](bug-AL10-a-deleted-alert-pages-on-its-return.md) | A deleted alert paged when its rule came back |
-| [AL11](bug-AL11-a-storm-costs-other-alerts-their-state.md) | After a takeover during a storm, other rules' alerts began their `for` again |
-| [AL12](bug-AL12-accepted-groups-never-run.md) | Rule groups got 202 and never ran |
-| [AL13](bug-AL13-a-cut-character-resolves-an-alert.md) | A label that was cut inside a character resolved its alert on a takeover |
 | [AL2](bug-AL2-a-storm-stops-its-group.md) | A storm of alerts stopped every rule of its group for good |
 | [AL3](bug-AL3-rules-of-one-name-race.md) | Rules of one name in a group raced, so the wrong value could be recorded |
 | [AL4](bug-AL4-an-edit-beside-a-namesake-counts-twice.md) | Editing a rule that had a namesake in another group counted its series twice |
@@ -350,16 +321,47 @@ Where one is mended in part, its entry says what remains.
 | [AL7](bug-AL7-a-rule-without-room-is-never-evaluated.md) | A rule whose state had no room after a takeover was never evaluated |
 | [AL8](bug-AL8-a-moved-rule-runs-nowhere.md) | A moved rule ran nowhere while its file was rolled out |
 | [AL9](bug-AL9-an-edit-before-a-takeover-counts-twice.md) | An edit just before a takeover counted series twice |
+| [AL10](bug-AL10-a-deleted-alert-pages-on-its-return.md) | A deleted alert paged when its rule came back |
+| [AL11](bug-AL11-a-storm-costs-other-alerts-their-state.md) | After a takeover during a storm, other rules' alerts began their `for` again |
+| [AL12](bug-AL12-accepted-groups-never-run.md) | Rule groups got 202 and never ran |
+| [AL13](bug-AL13-a-cut-character-resolves-an-alert.md) | A label that was cut inside a character resolved its alert on a takeover |
+| [AL14](bug-AL14-a-move-to-a-slower-group-leaves-a-hole.md) | A rule that moved to a slower group left a hole in its series |
+| [AL15](bug-AL15-series-of-failing-rules-do-not-end.md) | A removed rule's series did not end if some rule was failing |
+| [DL1](bug-DL1-a-broad-query-of-exemplars-after-a-deletion.md) | A broad query of exemplars got 422 after any deletion |
+| [DX3](bug-DX3-late-series-pass-a-tenants-limit.md) | Late series passed a tenant's limit fivefold |
+| [DX5](bug-DX5-a-cut-after-a-key-admits-other-clients.md) | A web config that was cut after `client_allowed_sans:` admitted other clients |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
 | [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
 | [GW3](bug-GW3-settings-while-shard-0-moves.md) | While shard 0 moved, a change of settings reached only some shards |
 | [GW4](bug-GW4-the-other-half-keeps-a-label.md) | After a split, the other half keeps a deleted label in its manifest |
 | [GW5](bug-GW5-a-purge-never-ends-after-a-split.md) | A split during a purge leaves `clean_tombstones` failing |
+| [GW6](bug-GW6-a-damaged-topology-stopped-a-store.md) | After a split, a damaged saved topology kept a store from starting |
 | [GW7](bug-GW7-resize-removes-a-store-that-is-down.md) | `fanout resize` removed a store that was down, and left its samples |
+| [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
+| [JS2](bug-JS2-a-whole-float-refused-as-a-count.md) | `2500000.0` was refused as a setting |
+| [JS3](bug-JS3-an-empty-rollout-wait.md) | An empty `rollout.wait` became `--wait=<nil>` |
+| [K1](bug-K1-shards-that-divide-one-target.md) | Shards that divide one target lose series |
+| [K3](bug-K3-strangers-with-many-ups.md) | Unrelated senders that share over 256 `up` series lost their first scrapes |
+| [K4](bug-K4-a-stuck-queue-and-a-death.md) | A stuck queue left a hole if its sender died |
+| [K5](bug-K5-stores-that-a-shard-had-left-began-a-second-history.md) | Stores that a shard had left began a second history |
+| [K9](bug-K9-a-restart-ended-a-promise-of-splits.md) | A restart ended a promise of splits |
+| [K10](bug-K10-a-query-node-that-restarted-in-a-move-refused-the-holders.md) | A query node that restarted before a move refused the holders |
+| [K11](bug-K11-a-missed-birth-counted-as-a-lost-disk.md) | A store that had missed a split counted as a lost disk of the child |
+| [K12](bug-K12-the-first-writer-gets-unnamed-series.md) | Under a bare `--single-tenant`, the first writer got the series that had no tenant |
+| [K19](bug-K19-a-flood-is-refused-while-cores-idle.md) | A tenant's flood was refused while cores idled |
+| [K20](bug-K20-no-room-to-set-aside.md) | Samples were dropped when there was no room or time to set them aside |
+| [K21](bug-K21-an-exporter-that-sets-the-sites-label.md) | A series goes by another site's `up` |
+| [K22](bug-K22-equal-outages.md) | Two equal outages made the next gap longer |
+| [K25](bug-K25-a-machine-restored-with-its-memory.md) | A store that is restored with its memory takes its old disk for current |
+| [K27](bug-K27-a-last-batch-was-dropped-with-no-copy.md) | A log's last batch that failed its checksum was dropped with no copy |
+| [K35](bug-K35-the-hash-of-a-replica-left-out-values.md) | Replicas did not notice if they differed in samples' values |
+| [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
+| [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
+| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could lose rules, and a failed notification was not tried again |
+| [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
+| [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
+| [O6b](bug-O6b-attribute-without-a-letter.md) | OTLP refused attribute names that Prometheus takes |
 | [OP1](bug-OP1-import-counts-a-pair-twice.md) | Importing from an HA standby makes a healthy pair count twice |
-| [OP10](bug-OP10-restore-shortens-retention.md) | Restoring shard 0 shortens the other shards' retention |
-| [OP12](bug-OP12-import-revives-deleted.md) | The import of a WAL brings a deleted series back |
-| [OP13](bug-OP13-restore-of-few-shards.md) | `restore --dir` refuses a backup of under three shards |
 | [OP2](bug-OP2-import-of-receivers.md) | The import of Thanos Receive's blocks mixes replicas within a histogram |
 | [OP3](bug-OP3-import-overtakes-a-sender.md) | An import overtakes the elected sender |
 | [OP4](bug-OP4-import-doubles-slow-scrapes.md) | The import doubles a pair's jobs that are scraped rarely |
@@ -368,28 +370,81 @@ Where one is mended in part, its entry says what remains.
 | [OP7](bug-OP7-cut-remote-read.md) | A remote read that is cut short passes for whole |
 | [OP8](bug-OP8-restore-across-a-split.md) | `restore` leaves out a shard that has split off since the backup |
 | [OP9](bug-OP9-raised-retention-shows-some-shards.md) | A retention that is raised as the day of grace ends shows some shards |
+| [OP10](bug-OP10-restore-shortens-retention.md) | Restoring shard 0 shortens the other shards' retention |
+| [OP11](bug-OP11-undo-across-a-split.md) | A rollback past a split could not be undone as the manual says |
+| [OP12](bug-OP12-import-revives-deleted.md) | The import of a WAL brings a deleted series back |
+| [OP13](bug-OP13-restore-of-few-shards.md) | `restore --dir` refuses a backup of under three shards |
+| [OP14](bug-OP14-plain-arm64-build.md) | A plain arm64 build served other bytes beside amd64 nodes |
 | [OU1](bug-OU1-deleting-a-group-deletes-its-namespace.md) | Deleting the group `/` deleted its whole namespace |
 | [OU2](bug-OU2-remote-read-out-of-order.md) | Remote read came out of order, so a Prometheus counted series twice |
 | [OU4](bug-OU4-remote-read-ignored-hints.md) | Remote read ignored its hints |
+| [OU5](bug-OU5-shards-moved-before-query-nodes-had-the-file.md) | Shards moved before a query node had the file |
 | [OU6](bug-OU6-chart-rules-and-tenants.md) | With `--tenants`, the chart's rule files run for a tenant named `rules` |
+| [OU7](bug-OU7-resent-exemplars.md) | Resent exemplars crowded out the rest |
+| [PA2](bug-PA2-a-lone-server-with-failing-targets.md) | A lone sender's `up` can still get a stale marker |
+| [PG1](bug-PG1-the-page-misleads.md) | The page misled in five small ways |
 | [PS1](bug-PS1-many-sites-stalled-a-shard.md) | HA pairs of many sites stalled a shard |
+| [PS2](bug-PS2-scrapes-of-many-tenants-pass-the-memory-limit.md) | Scrapes of many tenants' metrics took a query node past its memory limit |
+| [RC2](bug-RC2-503-names-no-shard.md) | With tenants, the 503 for a lost shard named none |
+| [RD1](bug-RD1-a-refusal-dropped-other-series-exemplars.md) | One refused sample dropped the exemplars of other series |
+| [RD2](bug-RD2-an-exemplar-from-before-a-deletions-start.md) | An exemplar from before a deletion's `start` came back |
+| [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
+| [RD4](bug-RD4-a-dead-senders-future-turn.md) | A dead sender's fast timestamps made the survivor lose scrapes |
+| [RD5](bug-RD5-a-refused-series-doubles-its-target.md) | One series that was too new doubled its target |
+| [RD6](bug-RD6-a-backlog-passes-a-tenants-limit.md) | A backlog passed a tenant's limit on series |
+| [RD7](bug-RD7-a-late-standby-with-fast-timestamps.md) | A late standby's fast timestamps were stored beside the holder's |
+| [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
+| [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
+| [RU3](bug-RU3-a-move-by-a-restart-runs-nowhere.md) | A moved rule ran nowhere if its file came by a restart |
+| [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
+| [RU5](bug-RU5-a-group-removed-by-a-restart-pages.md) | A group that was removed by a restart paged for its absence when it returned |
+| [RU7](bug-RU7-offset-and-labels-read-twice.md) | An edit of both offset and labels read times twice |
+| [RU8](bug-RU8-alerts-missing-without-a-warning.md) | `/api/v1/alerts` left out firing alerts without a warning |
+| [RU9](bug-RU9-info-runs-ahead.md) | A rule with `info()` ran ahead of the rule that records `target_info` |
+| [RU10](bug-RU10-an-old-queue-overtakes.md) | An old owner's queue undid the new owner's news |
+| [RU11](bug-RU11-an-edit-beside-a-new-namesake.md) | An edit counted series twice if a namesake was added with it |
+| [RU12](bug-RU12-an-alert-adopts-its-old-self.md) | An alert that lost a label by a restart adopted its old self |
+| [RU13](bug-RU13-a-quick-return-fires-again.md) | A deleted alert was sent as firing if its group returned within the retirement |
+| [SG1](bug-SG1-bytes-depend-on-fma.md) | `exp` and `^` gave other bytes on amd64 without FMA |
 | [SG2](bug-SG2-resent-backfill.md) | A large backfill cannot be finished by a resend |
 | [SG3](bug-SG3-a-purge-stops-after-a-full-disk.md) | A purge that met a full disk does not go on |
 | [SH1](bug-SH1-a-stale-parameter.md) | A range function took its parameter stale, and its samples fresh |
+| [SH2](bug-SH2-an-error-from-before-a-deletion.md) | A query after a deletion got an error that named the deleted series |
+| [SH3](bug-SH3-cached-histograms-pass-the-memory-limit.md) | Cached sums of histograms took a query node past its memory limit |
+| [SH4](bug-SH4-on-time-partials-pass-the-memory-limit.md) | On-time partials took a query node past its memory limit |
+| [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [SM2](bug-SM2-a-deletion-skips-a-replica.md) | A deletion beside an old topology got 204, and the series still showed |
 | [SM3](bug-SM3-other-peoples-files.md) | A query node deleted files that it did not write |
 | [SM4](bug-SM4-the-purge-misses-a-snapshot.md) | The purge misses the snapshots of a failed backup |
+| [SN1](bug-SN1-a-lone-site-beside-a-large-pair.md) | A lone site loses the first scrapes of new targets |
+| [SN2](bug-SN2-sites-behind-a-relay.md) | Behind a relay, a site loses its rules' results while a replica is down |
 | [SN3](bug-SN3-backlog-doubled-a-pair.md) | After a backlog, two senders were stored in one series |
 | [SN4](bug-SN4-sweeps-ended-others-series.md) | Sweeps ended series that no HA sender wrote |
 | [SN5](bug-SN5-both-pairs-of-labels.md) | A series with both pairs of HA labels merged two replicas |
+| [SN6](bug-SN6-a-new-shard.md) | A new shard loses the first scrapes of new targets |
+| [SN7](bug-SN7-a-pair-without-up-that-differs-in-one-series.md) | One differing series parts a pair without `up` everywhere |
+| [SN8](bug-SN8-alerts-at-several-intervals.md) | A healthy pair's firing alerts vanish |
 | [SN9](bug-SN9-lone-sender-got-markers.md) | A sender with no twin got stale markers |
 | [TN1](bug-TN1-tenants-shared-senders.md) | Tenants whose HA senders had the same names lost series |
-| [TN10](bug-TN10-the-purge-misses-the-other-half.md) | The purge misses the index of a split's other half |
-| [TN12](bug-TN12-single-tenant-mixes-rule-groups.md) | Under a bare `--single-tenant`, one tenant could read and replace another's rule groups |
-| [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
 | [TN2](bug-TN2-raw-reads-give-series-twice.md) | After a split, reads of raw samples gave series twice |
 | [TN3](bug-TN3-one-tenants-groups-unload-anothers.md) | One tenant's rule groups unloaded another's at a restart |
-| [TN5](bug-TN5-a-stopped-rule-revives-a-deleted-series.md) | A removed rule group brought a deleted series back |
+| [TN4](bug-TN4-a-late-sample-refuses-series-under-the-limit.md) | A tenant far under its limit got 400 for new series |
+| [TN5](bug-TN5-a-stopped-rule-revives-a-deleted-series.md) | A rule's stale marker brought a deleted series back |
+| [TN6](bug-TN6-parcels-outlive-a-deletion.md) | Samples that were set aside appear after their series was deleted |
+| [TN7](bug-TN7-switching-tenants-on-restarts-alerts.md) | Switching `--tenants` on set firing alerts back to pending |
+| [TN9](bug-TN9-the-purge-leaves-past-alerts.md) | The purge left the labels of any alert that was ever pending |
+| [TN10](bug-TN10-the-purge-misses-the-other-half.md) | The purge misses the index of a split's other half |
+| [TN11](bug-TN11-stored-groups-pass-a-stores-memory-limit.md) | Stored rule groups took a store past its memory limit |
+| [TN12](bug-TN12-single-tenant-mixes-rule-groups.md) | Under a bare `--single-tenant`, one tenant could read and replace another's rule groups |
+| [TN13](bug-TN13-a-hidden-metric-passes-a-tenants-limit.md) | A hidden metric passed a tenant's limit |
+| [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
+| [TN15](bug-TN15-exemplars-of-a-kept-series.md) | A deletion dropped the exemplars of a series that it left alone |
+| [UP1](bug-UP1-restore-ends-the-day-of-grace.md) | A restored shard 0 deleted history by the backup's retention |
+| [UP2](bug-UP2-backfill-after-a-parents-restore.md) | Backfills failed after a parent was restored beside its child |
+| [UP3](bug-UP3-restore-lowers-the-cluster-version.md) | A restore left part of a cluster at an earlier cluster version |
+| [UP4](bug-UP4-two-releases-restore-one-backup.md) | Stores that two releases had restored never agreed across a split |
+| [UP5](bug-UP5-restored-child-before-its-birth.md) | A restore began a child that its parent had yet to bear |
+| [UP6](bug-UP6-a-sender-renamed-at-the-upgrade.md) | A sender with both pairs of labels lost scrapes at `--finish` |
 
 ## Open bugs and limits
 
@@ -397,29 +452,20 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 
 | Id | Entry |
 | --- | --- |
-| [K1](bug-K1-shards-that-divide-one-target.md) | Shards that divide one target lose series |
-| [K21](bug-K21-an-exporter-that-sets-the-sites-label.md) | A series goes by another site's `up` |
-| [K30](bug-K30-takeover-counts-twice.md) | A takeover shows a replaced series beside its successor |
-| [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
-| [PA1](bug-PA1-a-pair-without-up.md) | A series that lives only within a takeover is never stored |
-| [PA2](bug-PA2-a-lone-server-with-failing-targets.md) | A lone sender's `up` can still get a stale marker |
-| [SN1](bug-SN1-a-lone-site-beside-a-large-pair.md) | A lone site loses the first scrapes of new targets |
-| [SN2](bug-SN2-sites-behind-a-relay.md) | Behind a relay, a site loses its rules' results while a replica is down |
-| [SN6](bug-SN6-a-new-shard.md) | A new shard loses the first scrapes of new targets |
-| [SN7](bug-SN7-a-pair-without-up-that-differs-in-one-series.md) | One differing series parts a pair without `up` everywhere |
-| [SN8](bug-SN8-alerts-at-several-intervals.md) | A healthy pair's firing alerts vanish |
-| [TN6](bug-TN6-parcels-outlive-a-deletion.md) | Samples that were set aside appear after their series was deleted |
 | [A5](bug-A5-a-power-cut-and-a-store-that-stays-away.md) | All stores lose power, and one does not return |
 | [A6](bug-A6-two-voters-need-both.md) | A store dies just before one that was long away returns |
 | [A7](bug-A7-a-lone-replica-answers-for-30-s.md) | After 30 s a lone replica answers only for what it has sealed |
 | [AM2](bug-AM2-two-clogged-links.md) | A query node waits for a clogged owner if its link to its own zone's store is clogged too |
 | [AV4](bug-AV4-an-owner-refuses-for-its-own-links.md) | An owner with slow links refuses another node's panels (mended in part) |
 | [AX2](bug-AX2-timeouts-near-the-top-rate.md) | Near 10,000 queries a second, requests timed out |
+| [B15](bug-B15-abandoned-panels-keep-their-turns.md) | Panels that were abandoned on the stores keep their turns |
 | [B18](bug-B18-an-incident-costs-other-users-panels.md) | An incident costs other users their panels |
 | [B19](bug-B19-a-cold-cache-fails-requests.md) | Requests fail while a cold cache fills |
+| [B20](bug-B20-a-mild-surge-is-answered-late.md) | A mild surge of very heavy queries is answered late |
 | [BS3](bug-BS3-a-large-rule-file-waits-for-reads.md) | A large rule file that is edited waits for clients' reads |
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
+| [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series count together, whatever their times (mended in part) |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
@@ -433,14 +479,45 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
+| [K2](bug-K2-a-sender-behind-an-isolated-query-node.md) | The seal passes a sender whose only query node is cut off |
+| [K6](bug-K6-fence-writes-from-before-a-deletion.md) | A paused query node brought deleted series back |
+| [K7](bug-K7-a-small-pair-counts-as-unrelated.md) | A small pair with targets of its own can count a result twice |
+| [K8](bug-K8-a-new-standby-that-shares-nothing.md) | A new standby that long shares nothing counts beside its twin |
+| [K14](bug-K14-an-upgrade-fails-queries.md) | A rolling upgrade fails queries |
+| [K15](bug-K15-an-incident-without-a-zone.md) | At 150 million series, an incident without a zone misses its limits |
+| [K16](bug-K16-a-refusal-with-room-to-spare.md) | A read got 429 with room to spare |
+| [K17](bug-K17-late-answers-beside-pausing-stores.md) | Answers were late beside pausing stores |
+| [K18](bug-K18-a-late-503-for-a-lost-shard.md) | The 503 for a lost shard came after over 2 s |
+| [K24](bug-K24-exemplars-are-lost-at-a-restart.md) | A query node's restart loses its exemplars |
+| [K28](bug-K28-refusals-that-hold-no-seal.md) | The seal passes a sender that is refused for its own fault |
+| [K29](bug-K29-a-write-at-the-edge-of-the-late-window.md) | The seal can pass a write that waits at the edge of the late window |
+| [K30](bug-K30-takeover-counts-twice.md) | A takeover shows a replaced series beside its successor |
+| [K33](bug-K33-import-with-a-wrong-label.md) | An import succeeds with a forgotten or mistyped label |
+| [K34](bug-K34-refused-import-has-written.md) | An import that stops at another sender may have written other series |
+| [K37](bug-K37-a-reader-does-not-wait.md) | A rule may record from another group's previous result |
+| [K38](bug-K38-a-firing-that-is-held-up.md) | A firing that is held up on its way can undo an end |
+| [K39](bug-K39-exemplars-from-a-node-that-was-away.md) | Deleted exemplars come back from a query node that was away |
+| [K45](bug-K45-a-cut-hand-over-blocked-other-splits.md) | A hand-over that was cut short blocked other splits (mended in part) |
+| [K52](bug-K52-what-a-running-node-kept-of-a-deleted-series.md) | Running nodes kept deleted labels after the purge |
+| [K55](bug-K55-a-cut-web-config-passes-for-whole.md) | A web config that was cut short before a start passed for a whole one |
+| [K57](bug-K57-other-stalls-of-writes.md) | Three rare faults stall writes for over 5 s |
+| [K58](bug-K58-the-wrong-status-at-the-edge-of-an-overload.md) | The wrong status at the edge of an overload |
+| [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 |
+| [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders |
+| [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
+| [OH1](bug-OH1-spans-without-buckets.md) | A histogram whose spans have no bucket fails some queries |
+| [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
+| [PA1](bug-PA1-a-pair-without-up.md) | A series that lives only within a takeover is never stored |
 | [PX3](bug-PX3-the-fixes-overload-one-machine.md) | The fixes overload the one-machine set-up (mended in part) |
 | [Q9](bug-Q9-parts-of-one-age.md) | A read catches up with the stores, and a step is stale only on a busy node |
 | [QN1](bug-QN1-a-sum-warns-in-its-own-order.md) | A sum warns in its own order, not in the query's |
 | [R16](bug-R16-compare-a-sender-with-itself.md) | A sender is compared only with itself |
 | [R18](bug-R18-take-back-what-was-repeated.md) | A node takes back what it repeated |
 | [R19](bug-R19-catch-up-while-gaining.md) | A group catches up for as long as it gains |
+| [RC1](bug-RC1-last-replica-stops-after-24-s.md) | The last replica stops answering for the present after 24 s |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
+| [RU14](bug-RU14-a-shorter-interval-pages-for-the-past.md) | Shortening an interval evaluated the past |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
 | [S20](bug-S20-a-store-that-lies.md) | A store that lies is believed |

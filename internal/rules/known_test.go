@@ -138,6 +138,7 @@ func TestKnownAReaderWaitsForASourceWithAGreaterOffset(t *testing.T) {
 
 // A request is held up between its node's last check and Alertmanager, while the next owner ends the alert.
 func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
+	const alert = "A" + "0" // the rule and the instance
 	var fired int
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: broken == 1}]}]`)
@@ -148,9 +149,9 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 		w.kill("a")
 		w.start("b")
 		time.Sleep(time.Minute)
-		require.False(t, w.firing("A0"))
+		require.False(t, w.firing(alert))
 		fakeNode{world: w}.notify("", []*prom.Alert{&heldUp}, 0, nil)
-		w.set(func() { fired = w.fired["A0"] })
+		w.set(func() { fired = w.fired[alert] })
 	})
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
