@@ -118,8 +118,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		f.rules.ExternalURL = &url.URL{Scheme: n.gate.Scheme(), Host: self.HTTP}
 	}
 	ruler, err := rules.Start(rules.Config{
-		Options: f.rules, HasTenants: f.access.HasTenants, Name: n.name, Dir: filepath.Join(n.data, "alerts"), ShelfDir: filepath.Join(n.data, "last-rules"),
-		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes,
+		Options: f.rules, HasTenants: f.access.HasTenants, Name: n.name, Dir: filepath.Join(n.data, "alerts"), Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Timeout: f.timeout, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {

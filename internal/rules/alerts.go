@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -241,20 +242,19 @@ func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) (sent 
 	if ctx.Err() != nil || !g.ruler.awake() { // This comes last, since the node may stand still anywhere.
 		return false
 	}
-	g.ruler.cluster.of(g.spec.Tenant).notify(expr, batch, g.validity(), g.stands(time.Now()))
+	g.ruler.cluster.of(g.spec.Tenant).notify(expr, batch, g.validity(), g.ruler.stands(r.speaksUntil, time.Now()))
 	return true
 }
 
 // stands returns whether news that was queued at some time may still be sent. It may not once another node
 // may have sent later news, which it would undo. Whoever has the group repeats all that is still true.
-func (g *group) stands(queued time.Time) notify.Stands {
-	r, handedOver := g.ruler, g.handedOver // A queue does not keep the group's memory.
+func (r *Ruler) stands(speaksUntil *atomic.Pointer[time.Time], queued time.Time) notify.Stands {
 	return func(isEnd bool) bool {
 		if time.Since(queued) < flushTime {
 			return true
 		}
 		now, _ := r.cluster.Clocks()
-		if next := handedOver.Load(); next != nil && now.After(*next) || !r.awake() || r.wokeAt.Load().After(queued) {
+		if next := speaksUntil.Load(); next != nil && now.After(*next) || !r.awake() || r.wokeAt.Load().After(queued) {
 			return false
 		}
 		horizon, _ := r.horizon(0)

@@ -58,6 +58,8 @@ type rule struct {
 	marked    labels.Labels          // the series of its last mark
 	leftCopy  leftCopy
 
+	speaksUntil *atomic.Pointer[time.Time] // is set once another node or group may have it; see stands
+
 	meanwhileAt  time.Time // if its state is from a wait for the wall clock, it owes the evaluations after this
 	lookedAt     time.Time // when it last found out samplesAhead
 	samplesAhead bool      // see withNothingAhead
@@ -77,7 +79,7 @@ func (r *Ruler) compileRule(text *rulefile.Rule) *rule {
 
 func newRule(config *Config, text *rulefile.Rule) *rule {
 	expr, own := text.Parsed, text.AllLabels
-	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, series: seriesSet{}}
+	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, series: seriesSet{}, speaksUntil: new(atomic.Pointer[time.Time])}
 	if text.Alert != "" {
 		r.alerting = prom.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), own,
 			labels.FromMap(text.Annotations), labels.EmptyLabels(), config.ExternalURL.String(), true, config.Logger)
@@ -99,7 +101,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.leftCopy, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.leftCopy, old.bytes
-	r.offset, r.meanwhileAt, r.wasAbsent = old.offset, old.meanwhileAt, old.wasAbsent
+	r.offset, r.meanwhileAt, r.wasAbsent, r.speaksUntil = old.offset, old.meanwhileAt, old.wasAbsent, old.speaksUntil
 	r.inForce = old.inForce && r.text.Definition == old.text.Definition
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())

@@ -33,12 +33,11 @@ const (
 
 // A group is one that this node evaluates. Its goroutine owns all but the first block of fields.
 type group struct {
-	ruler      *Ruler
-	changes    chan *rulefile.Group // holds at most the latest
-	shown      atomic.Pointer[snapshot]
-	standby    atomic.Bool                // another node has its state, and speaks for it
-	handedOver *atomic.Pointer[time.Time] // once another node has the group: its first evaluation that this one has left out
-	deputy     atomic.Pointer[string]     // the node that would take it over, or ""
+	ruler   *Ruler
+	changes chan *rulefile.Group // holds at most the latest
+	shown   atomic.Pointer[snapshot]
+	standby atomic.Bool            // another node has its state, and speaks for it
+	deputy  atomic.Pointer[string] // the node that would take it over, or ""
 
 	spec      *rulefile.Group
 	interval  time.Duration
@@ -85,7 +84,7 @@ type cost struct {
 func newGroup(r *Ruler, s *rulefile.Group, reached time.Time) *group {
 	g := &group{
 		ruler: r, changes: make(chan *rulefile.Group, 1), orphans: seriesSet{}, logger: r.config.Logger.With("file", s.File, "group", s.Name),
-		writer: rand.Uint32N(1 << writerBits), phase: resuming, outdated: true, handedOver: new(atomic.Pointer[time.Time]),
+		writer: rand.Uint32N(1 << writerBits), phase: resuming, outdated: true,
 	}
 	g.memory.ruler, g.memory.account = r, r.kept.Scope()
 	g.install(s)
@@ -173,7 +172,9 @@ func (g *group) run(ctx, owned context.Context) {
 		}
 	}
 	if ctx.Err() == nil {
-		g.handedOver.Store(new(g.due))
+		for _, r := range g.rules {
+			r.speaksUntil.Store(new(g.due))
+		}
 		g.takeBack(ctx)
 	}
 }
@@ -185,6 +186,7 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 	gone := g.install(s)
 	_ = g.endDefinitionsOf(ctx, gone) // Otherwise the next evaluation shows that they are gone.
 	for _, r := range gone {
+		r.speaksUntil.Store(new(time.Time))
 		r.series.add(r.lastMark())
 		departures = append(departures, departure{r.key, r.text.Definition, r.series, reading{r.at, r.offset}})
 	}

@@ -161,3 +161,18 @@ func TestKnownAnIntervalThatARestartShortensDoesNotReachIntoThePast(t *testing.T
 	pages := pagesOnShortening(t, true)
 	known.Bug(t, "RU14", func(t known.T) { require.Zero(t, pages) })
 }
+
+// The last good text was only in the node's memory.
+func TestKnownAlertsOutlastARestartBesideABadFile(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		for _, text := range []string{`groups: [{name: g, interval: 1m, rules: [{alert: A, expr: vector(1)}]}]`, "groups: ["} {
+			w.killAll()
+			w.save("rules", "%s", text)
+			w.start("a")
+			time.Sleep(5 * time.Minute)
+		}
+		w.set(func() { fires = w.validUntil["A"].After(time.Now()) })
+	})
+	known.Bug(t, "K63", func(t known.T) { require.True(t, fires) })
+}

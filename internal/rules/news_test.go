@@ -16,6 +16,8 @@ func TestQueuedNewsIsWithdrawnOnceAnotherNodeMayKnowBetter(t *testing.T) {
 	}{
 		"nothing":  {func(*world, string, string) {}, true, true},
 		"handover": {func(w *world, _, better string) { w.start(better) }, false, false},
+		"move":     {func(w *world, _, _ string) { w.save("rules", `groups: [{name: g, rules: [{record: x, expr: none}]}]`) }, false, false},
+		"removal":  {func(w *world, _, _ string) { w.save("rules", "groups: []") }, false, false},
 		"pause":    {func(w *world, first, _ string) { w.pause(first, 10*time.Second) }, false, false},
 		"cut":      {func(w *world, first, _ string) { w.setCut(first, true) }, true, false},
 	} {

@@ -38,6 +38,7 @@ func (g *group) retireAll(ctx context.Context) {
 	var keys []string
 	for _, r := range g.rules {
 		keys = append(keys, r.key)
+		r.speaksUntil.Store(new(time.Time))
 		all.add(r.series)
 		all.add(r.lastMark())
 	}

@@ -89,7 +89,6 @@ type Config struct {
 	Name       string
 	HasTenants bool   // see rulefile.Config
 	Dir        string // for copies of the firing alerts
-	ShelfDir   string // for the last good text of the rules; see rulefile.Shelf
 	Topology   func() *topology.Topology
 	Peers      *transport.Peers
 	Server     *transport.Server
@@ -211,7 +210,7 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), stored: storedGroups{updating: make(semaphore, 1), editing: make(semaphore, 1)}, startedAt: time.Now(),
-		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Shelf: rulefile.NewShelf(config.ShelfDir, config.Logger), Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
+		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/version"
-	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -42,29 +40,12 @@ type storedGroups struct {
 
 // followStored keeps the copy up to date.
 func (r *Ruler) followStored(ctx context.Context) {
-	var shelved *rulestore.State
-	var looked bool
-	for began, failed := time.Now(), false; sleep.For(ctx, helloPeriod/2); {
-		state, err := r.updateStored(ctx)
-		if state != shelved && state != nil {
-			shelved = state
-			r.files.Shelf.Put(rulefile.AllStored, wire.Marshal(state))
-		} else if !looked && (err != nil || r.cluster.Settings().Version == 0) && time.Since(began) > deadAfter {
-			looked = true
-			r.unshelveStored()
-		}
+	for failed := false; sleep.For(ctx, helloPeriod/2); {
+		_, err := r.updateStored(ctx)
 		if err != nil && !failed && ctx.Err() == nil {
 			r.config.Logger.Warn("cannot read the rule groups that were loaded by the API, and goes on with any that it had", "err", err)
 		}
 		failed = err != nil
-	}
-}
-
-// unshelveStored goes on with the groups of the node's last run, unless it has heard of any since. So their alerts stay firing.
-func (r *Ruler) unshelveStored() {
-	state := new(rulestore.State)
-	if text := r.files.Shelf.Get(rulefile.AllStored, os.ReadFile); text != nil && wire.Unmarshal(text, state) == nil {
-		r.stored.state.CompareAndSwap(nil, state)
 	}
 }
 

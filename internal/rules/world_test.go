@@ -343,7 +343,7 @@ func (w *world) start(names ...string) {
 		r := start(Config{
 			Options: Options{Files: []string{filepath.Join(dir, files)}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
 			Name:    name, Parser: worldParser, Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
-			Dir: filepath.Join(filepath.Dir(w.dir), name), ShelfDir: filepath.Join(filepath.Dir(w.dir), name+"-shelf"), root: filepath.Dir(dir), HasTenants: w.hasTenants,
+			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(dir), HasTenants: w.hasTenants,
 		}, fakeNode{world: w, name: name})
 		w.set(func() { w.rulers[name] = r })
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -71,20 +70,4 @@ func TestATenantsLastGroupEndsThoughTheNodesRestart(t *testing.T) {
 	of(c.Client, "a").Do("DELETE", rulesAt("main"), nil).OK()
 	c.Stop()
 	awaitValue(t, of(harness.UpIn(t, dir, "--tenants").Client, "a"), live, 0)
-}
-
-func TestAlertsOutlastARestartWithoutTheirRules(t *testing.T) {
-	t.Parallel()
-	const group = "{name: g, interval: 1s, rules: [{alert: %s, expr: vector(1)}, {record: beat, expr: vector(1)}]}"
-	manager, path := newReceiver(t), file(t, "groups: ["+group+"]", "FromFile")
-	c := harness.Up(t, "--stores", "3", "--queries", "1", "--enable-rules-api", noOffset, "--rule-files", path, "--alertmanager-url", manager.URL)
-	postGroup(c.Client, "main", fmt.Sprintf(group, "Loaded")).OK()
-	awaitValue(t, c.Client, "count(ALERTS)", 2)
-	awaitBeat(t, c.Client)
-	c.Signal(syscall.SIGKILL, "store-0", "store-1", "store-2", "query-0")
-	require.NoError(t, os.Rename(file(t, "groups: ["), path))
-	c.Start("query-0")
-	since := time.Now()
-	manager.awaitFiring(t, "FromFile", since)
-	manager.awaitFiring(t, "Loaded", since)
 }

@@ -1,7 +1,7 @@
 // Package rulestore holds the rule groups that were loaded by the API.
 //
 // They are replicated state of the shard that decides the settings, so they are as durable as samples, and are in
-// each backup. Query nodes keep a copy. A State never changes: an edit makes another.
+// each backup. Query nodes keep only a copy in memory. A State never changes: an edit makes another.
 package rulestore
 
 import (

@@ -31,7 +31,6 @@ type Config struct {
 	Patterns   []string // as for filepath.Glob
 	Root       string   // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
 	HasTenants bool     // each file belongs to the tenant that its folder is named after
-	Shelf      *Shelf
 	Pool       *budget.Pool
 	Parser     parser.Parser
 	Logger     *slog.Logger
@@ -106,9 +105,6 @@ func (f *Loader) LoadIfChanged() *Set {
 	for _, path := range paths {
 		old := f.byPath[path]
 		now := f.read(path, total-old.bytes)
-		if f.last == nil && now.problem != nil && len(now.groups) == 0 {
-			now.groups, now.bytes = f.readShelved(path, total)
-		}
 		lacked, busy := errors.AsType[busyError](now.problem)
 		if now.content == old.content {
 			now.waited = old.waited
@@ -125,12 +121,7 @@ func (f *Loader) LoadIfChanged() *Set {
 	for path, old := range f.byPath {
 		if _, stays := byPath[path]; !stays && len(old.groups) > 0 && waiting[old.content] { // It waits under a new name.
 			byPath[path], total = old, total+old.bytes
-		} else if !stays && !strings.HasPrefix(path, storedMark) {
-			f.Shelf.Put(path, nil)
 		}
-	}
-	if f.last == nil {
-		f.Shelf.keepOnly(paths)
 	}
 	_ = f.keep(total) // It gives back what the files that are gone took.
 	changed, f.byPath = changed || len(byPath) != len(f.byPath), byPath
@@ -182,31 +173,11 @@ func (f *Loader) read(path string, others int64) file {
 		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, room: l.room}
 	}
 	now := file{content: content, storedHash: stored.Hash, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
-	if !isStored {
-		f.Shelf.Put(path, text)
-	}
 	if l.hasLaterDocuments {
 		now.problem = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, errLaterDocuments)}
 		f.Logger.Error("a part of a rule file is refused", "err", now.problem)
 	}
 	return now
-}
-
-// readShelved returns the groups that the node's last run had from a file, if any, and what they take.
-func (f *Loader) readShelved(path string, others int64) ([]*Group, int64) {
-	l := f.newLoading(f.part(loadedPart) - others)
-	defer l.close()
-	from, misplaced := f.originOf(path)
-	text := f.Shelf.Get(path, l.readText)
-	if text == nil || misplaced != nil {
-		return nil, 0
-	}
-	groups, err := f.parse(l, from, text)
-	if err != nil || errors.Join(l.hold(0), f.keep(others+l.kept)) != nil {
-		return nil, 0
-	}
-	f.Logger.Warn("goes on with the last good text of a rule file", "file", path, "groups", len(groups))
-	return groups, l.kept
 }
 
 var errLaterDocuments = errors.New(`only its first YAML document is loaded, as in Prometheus: split the file at each "---"`)

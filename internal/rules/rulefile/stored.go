@@ -19,9 +19,6 @@ type Stored struct {
 // storedMark begins the path of each Stored, and that of no file.
 const storedMark = "\x00"
 
-// AllStored is the name of all such groups on a Shelf.
-const AllStored = storedMark
-
 func (s Stored) path() string {
 	return fmt.Sprintf("%s%q%q%q", storedMark, s.Tenant, s.Namespace, s.Name)
 }
