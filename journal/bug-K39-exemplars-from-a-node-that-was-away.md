@@ -2,7 +2,7 @@
 
 **Found by** the developers of 0.2.0, by reasoning. It stays open.
 
-**How it shows.** A node is paused while a series is deleted and written again. It then shows the old series' exemplars.
+**How it shows.** A node is paused while a series is deleted and written again. If it never gets the call, or the new samples lie beyond the deletion's `end`, it then shows the old series' exemplars.
 
 **Cause.** It can ask the stores only whether the series exists, and not whether that is the one that the exemplar came with.
 

@@ -59,15 +59,33 @@ func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte)
 	return s.Exemplars.Find(q, exemplarReplyBytes, account)
 }
 
-// dropExemplars forgets those of the selected series that the stores no longer have. An exemplar's time does not show that.
+// dropExemplars forgets those of the series that a deletion has taken: all that it selects, but for those with samples
+// outside its range. An exemplar's time does not show that, and any of the series may have started again.
 func (s *server) dropExemplars(ctx context.Context, q exemplars.Query, account *budget.Account) error {
+	var outside []plan.Lookup
+	if q.MinT > minTime {
+		outside = append(outside, plan.Lookup{Matchers: q.Selectors, MinT: minTime, MaxT: q.MinT - 1})
+	}
+	if q.MaxT < maxTime {
+		outside = append(outside, plan.Lookup{Matchers: q.Selectors, MinT: q.MaxT + 1, MaxT: maxTime})
+	}
 	q.MinT, q.MaxT = minTime, maxTime
 	return s.Exemplars.Drop(q, func(series []labels.Labels) (map[labels.Labels]bool, error) {
-		read, err := s.Query.Begin(ctx, q.MinT, q.MaxT, query.Options{Tenants: q.Tenants, Strong: true, NoStore: true}, account)
-		if err != nil {
-			return nil, err
+		kept := map[labels.Labels]bool{}
+		for _, l := range outside {
+			read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, query.Options{Tenants: q.Tenants, Strong: true, NoStore: true}, account)
+			if err != nil {
+				return nil, err
+			}
+			stored, err := s.stillStored(ctx, read, l, series, account)
+			if err != nil {
+				return nil, err
+			}
+			for ls, is := range stored {
+				kept[ls] = kept[ls] || is
+			}
 		}
-		return s.stillStored(ctx, read, plan.Lookup{Matchers: q.Selectors, MinT: q.MinT, MaxT: q.MaxT}, series, account)
+		return kept, nil
 	}, account)
 }
 

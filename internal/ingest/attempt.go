@@ -70,6 +70,10 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 				return l.markOvertaken(ctx, receipt.Stamp)
 			case !markUnknown(l.batch, receipt.Unknown):
 				return fmt.Errorf("%s, the leader of shard %d, sent a receipt that does not fit the batch", l.leader, l.shard)
+			case receipt.Stamp != 0:
+				if err := l.markOvertaken(ctx, receipt.Stamp); err != nil {
+					return err
+				}
 			}
 			l.failOvertaken()
 			if l.handBackHeld(); len(l.batch) == 0 {

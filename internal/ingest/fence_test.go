@@ -11,12 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -81,6 +83,7 @@ func TestAWriteFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 						requireStatus(t, http.StatusNoContent, c.write(point("a", now+1, 2)))
 						want["a"] = []float64{2}
 					}
+					resends := testutil.ToFloat64(c.router.metrics.labelResends)
 					switch how {
 					case "paused node":
 						c.router.pulse.mu.Lock()
@@ -99,6 +102,7 @@ func TestAWriteFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 					requireStatus(t, http.StatusServiceUnavailable, reply)
 					require.Contains(t, reply.Body.String(), errOvertaken.Error())
 					c.requireStored(want)
+					require.Equal(t, resends, testutil.ToFloat64(c.router.metrics.labelResends), "the labels have gone into the log again")
 					time.Sleep(stallDrain)
 					requireStatus(t, http.StatusNoContent, c.write(point("a", now, 3)))
 				})
@@ -190,5 +194,18 @@ func TestKnownAWriteThatAProxyHasHeldUndoesNoDeletion(t *testing.T) {
 		c.deleteAll()
 		time.Sleep(time.Second)
 		known.Bug(t, "K6", func(t known.T) { require.Equal(t, http.StatusServiceUnavailable, c.write(held).Code) })
+	})
+}
+
+func TestKnownARulesResultFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startWatchedCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", now-1, 1)))
+		result, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("a", now, 1)}}).Marshal()
+		require.NoError(t, err)
+		c.deleteAll()
+		time.Sleep(stallDrain)
+		_, err = c.router.Record(tenant.Scope{}, result)
+		known.Bug(t, "DX4", func(t known.T) { require.Error(t, err) })
 	})
 }

@@ -146,8 +146,8 @@ func TestKnownDeletedExemplarsDoNotComeBackFromANodeThatWasAway(t *testing.T) {
 	c, now := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now()
 	c.Via("query-1").Write(traced(harness.Sample(now, 1, "m"), "deleted")).OK()
 	c.Signal(syscall.SIGSTOP, "query-1")
-	deleteSeries(t, c.Client, "match[]", "m")
-	c.Backfill(harness.Sample(now, 2, "m")).OK()
+	deleteSeries(t, c.Client, "match[]", "m", "end", harness.Seconds(now.Add(time.Second)))
+	c.Backfill(harness.Sample(now.Add(2*time.Second), 2, "m")).OK()
 	c.Signal(syscall.SIGCONT, "query-1")
 	awaitValue(t, c.Via("query-1"), "m", 2)
 	found := exemplarsOf(c.Via("query-1"), "m")
@@ -162,4 +162,21 @@ func TestKnownExemplarsOutliveARestart(t *testing.T) {
 	c.Restart("query-0")
 	found := exemplarsOf(c.Client, "m")
 	known.Bug(t, "K24", func(t known.T) { require.Contains(t, found, "kept") })
+}
+
+func TestExemplarsGoThoughTheirSeriesStartAgainDuringTheDeletion(t *testing.T) {
+	t.Parallel()
+	c, then := small(t, "--web.enable-admin-api"), time.Now().Add(-time.Minute)
+	old := flood(then, 100, "j", "m")
+	for i := range old {
+		old[i] = traced(old[i], "deleted")
+	}
+	c.Write(old...).OK()
+	deleted := make(chan harness.Response, 1)
+	go func() { deleted <- c.Post(deletePath, "match[]", "m") }()
+	for len(deleted) == 0 {
+		c.Write(flood(time.Now(), 100, "j", "m")...)
+	}
+	(<-deleted).OK()
+	require.Equal(t, noExemplars, exemplarsOf(c.Client, "m"))
 }

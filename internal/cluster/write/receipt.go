@@ -73,6 +73,7 @@ type Receipt struct {
 	// Unknown lists the records whose digests the shard does not have, in ascending order.
 	// If there are any, nothing was committed, and the rest of the receipt but for History is empty.
 	// The sender must send the batch again, with labels in place of those digests.
+	// Stamp is set too if the batch may be older than a deletion, whose labels must not enter the log again.
 	Unknown []int
 	// Moved means that the shard lacks some of the batch's range, since it has split. It has stored nothing of
 	// this copy of the batch, and the rest of the receipt may be empty. The sender must divide the records anew.

@@ -142,7 +142,11 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 		return write.Receipt{}, failure.New(failure.BadData, "batch for shard %d: %w", r.ID, err)
 	}
 	if len(unknown) > 0 {
-		return write.Receipt{Unknown: unknown}, nil
+		receipt := write.Receipt{Unknown: unknown}
+		if at := r.DeletedAt(); at != 0 && origin.After <= at {
+			receipt.Stamp = max(at, r.Status().SafeTime)
+		}
+		return receipt, nil
 	}
 	propose := r.group.Propose
 	if origin.InRound {
