@@ -339,7 +339,9 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	case e.insist:
 		return err
 	} // Otherwise a new alert cannot wait for the cluster.
-	g.notify(ctx, r, r.unheard(next))
+	if !r.wasAbsent {
+		g.notify(ctx, r, r.unheard(next))
+	}
 	r.at, r.meanwhileAt, r.wasAbsent = e.at, time.Time{}, false
 	r.shown.Store(&next)
 	if failed != nil || outOfReach(err) {

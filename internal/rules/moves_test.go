@@ -237,6 +237,28 @@ func testBriefAbsence(t *testing.T, firesAfter time.Duration) {
 	})
 }
 
+func TestAnAlertThatFiredOnceIsNotSentAgainWhenItsGroupReturns(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: broken == 1}]}]`
+	inWorld(t, func(w *world) {
+		w.save("rules", rules)
+		w.storm("", 1, 2*time.Minute, 3*time.Minute)
+		w.start("a")
+		for fired := false; !fired; time.Sleep(time.Second) {
+			w.set(func() { fired, w.heard = len(w.heard) > 0, nil })
+		}
+		w.save("rules", "groups: []")
+		time.Sleep(100 * time.Second)
+		w.save("rules", rules)
+		time.Sleep(2 * time.Minute)
+		w.set(func() {
+			require.NotEmpty(t, w.heard)
+			for _, a := range w.heard {
+				require.NotZero(t, a.ResolvedAt)
+			}
+		})
+	})
+}
+
 // pagesOnShortening returns how many alerts fire for an incident that was over before the interval was shortened.
 func pagesOnShortening(t *testing.T, restarts bool) (pages int) {
 	const rules = `groups: [{name: g, interval: %s, rules: [{alert: A, expr: broken == 1}, {record: beat, expr: vector(1)}]}]`
