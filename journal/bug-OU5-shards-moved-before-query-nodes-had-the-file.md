@@ -6,9 +6,11 @@
 
 **Cause.** Stores followed their files at once, and the late node had no address for the new stores.
 
-**Fix.** A running store follows a file that adds stores only once the query nodes in reach have its version, or after two minutes. The Job waits for the chart's version, by `fanout status --topology-version`. In the same case, 0 of 996 requests now fail.
+**Fix.** A running store follows a file that adds stores only once the query nodes in reach have its version, or after two minutes. If each shard keeps a store that the late node knows, it waits only 30 s. The Job waits for the chart's version, by `fanout status --topology-version`. In the same case, 0 of 996 requests now fail.
 
 **Not chosen.** To fetch the file from a store. It has no signature, so a store's stolen key could then write the topology.
+
+**What stays.** A file that is later than those limits still leaves its node without the new stores.
 
 **Cost.** Growth by copied files begins up to two minutes later.
 

@@ -42,11 +42,11 @@ func Propose(t *topology.Topology, authority string) ([]byte, error) {
 	return pack(text), nil
 }
 
-func pack(text []byte) []byte {
-	return snappy.Encode(nil, wire.Marshal(&spreadpb.Proposal{Text: text}))
-}
+func pack(text []byte) []byte { return packProposal(&spreadpb.Proposal{Text: text}) }
 
-func unpack(request []byte) (text []byte, err error) {
+func packProposal(p *spreadpb.Proposal) []byte { return snappy.Encode(nil, wire.Marshal(p)) }
+
+func unpack(request []byte) (*spreadpb.Proposal, error) {
 	if size, _ := snappy.DecodedLen(request); size > mostText { // Decode reports the error.
 		return nil, fmt.Errorf("a topology may take at most %d MiB", mostText>>20)
 	}
@@ -58,7 +58,7 @@ func unpack(request []byte) (text []byte, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("this is not a topology as `fanout spread` sends it: %w", err)
 	}
-	return p.Text, nil
+	return &p, nil
 }
 
 // open reads a text that has come over the network. With credentials, nothing is parsed before its signature has been checked.

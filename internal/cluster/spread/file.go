@@ -2,6 +2,7 @@ package spread
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,9 @@ import (
 const (
 	// copyTime is longer than a kubelet takes to refresh a mounted file.
 	copyTime = 2 * time.Minute
-	// glance is how long a query node has to answer, before it counts as out of reach.
+	// shortCopyTime takes its place if such a node could still read each shard, from some store that it knows.
+	shortCopyTime = 30 * time.Second
+	// glance is how long a query node has to answer, before it counts as it last did.
 	glance = time.Second
 )
 
@@ -22,6 +25,7 @@ const (
 type putOff struct {
 	version int
 	since   time.Time
+	behind  map[string]bool // the query nodes whose last answer was an earlier version
 }
 
 // PutsOff reports whether a store should not yet follow its file. Calls must not overlap.
@@ -36,31 +40,43 @@ func (k *Keeper) PutsOff(ctx context.Context, t *topology.Topology) bool {
 	}
 	first := k.putOff.version != t.Version
 	if first {
-		k.putOff = putOff{t.Version, time.Now()}
+		k.putOff = putOff{t.Version, time.Now(), map[string]bool{}}
 	}
-	if time.Since(k.putOff.since) >= copyTime {
+	limit := shortCopyTime
+	for _, stores := range t.Shards {
+		if len(slices.DeleteFunc(slices.Clone(stores), isNew)) == 0 {
+			limit = copyTime
+		}
+	}
+	if time.Since(k.putOff.since) >= limit {
 		return false
 	}
-	behind := k.nodesBefore(ctx, t.Version, current.WithRole(topology.Query))
+	k.askVersions(ctx, current.WithRole(topology.Query))
+	behind := slices.Sorted(maps.Keys(k.putOff.behind))
 	if first && len(behind) > 0 {
-		k.config.Logger.Info("waiting for query nodes to get the new topology", "version", t.Version, "nodes", behind, "atMost", copyTime)
+		k.config.Logger.Info("waiting for query nodes to get the new topology", "version", t.Version, "nodes", behind, "atMost", limit)
 	}
 	return len(behind) > 0
 }
 
-// nodesBefore names those of some nodes that say that they have an earlier version.
-func (k *Keeper) nodesBefore(ctx context.Context, version int, nodes []topology.Node) []string {
+func (k *Keeper) askVersions(ctx context.Context, nodes []topology.Node) {
 	ctx, cancel := context.WithTimeout(ctx, glance)
 	defer cancel()
-	names := make([]string, len(nodes))
+	versions := make([]int64, len(nodes)) // 0 for a silent one
 	var calls sync.WaitGroup
 	for i, n := range nodes {
 		calls.Go(func() {
-			if answer, err := ask(ctx, k.config.Peers, n, version); err == nil && answer.Version < int64(version) {
-				names[i] = n.Name
+			if answer, err := ask(ctx, k.config.Peers, n, k.putOff.version); err == nil {
+				versions[i] = answer.Version
 			}
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	for i, n := range nodes {
+		if versions[i] >= int64(k.putOff.version) {
+			delete(k.putOff.behind, n.Name)
+		} else if versions[i] > 0 {
+			k.putOff.behind[n.Name] = true
+		}
+	}
 }

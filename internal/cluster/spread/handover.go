@@ -56,7 +56,12 @@ type Straggler struct {
 
 // HandOver gives the result of Propose to every node of the topology in use and of the new one. It can be repeated.
 func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) {
-	d, objection := k.promise(request)
+	p, err := unpack(request)
+	if err != nil {
+		return Outcome{}, failure.New(failure.BadData, "nothing was changed: %w", err)
+	}
+	p.WeighsRivals = true
+	d, objection := k.promise(p)
 	if d == nil {
 		return Outcome{}, failure.New(failure.BadData, "nothing was changed: %w", objection)
 	}
@@ -65,7 +70,7 @@ func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) 
 	peers := k.config.Peers.Visiting(others...)
 	defer peers.Close()
 
-	willing, behind := callAll(ctx, peers, others, methodPropose, request)
+	willing, behind := callAll(ctx, peers, others, methodPropose, packProposal(p))
 	if objection != nil {
 		behind = append(behind, Straggler{k.config.Name, objection.Error(), true, true})
 	}
@@ -74,8 +79,8 @@ func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) 
 			willing = append(willing, n)
 		}
 	}
-	if !slices.ContainsFunc(behind, func(s Straggler) bool { return !s.rivalled }) {
-		behind = nil // Every node has promised, so none has taken the other splits.
+	if !slices.ContainsFunc(behind, k.mayHaveOtherSplits) {
+		behind = slices.DeleteFunc(behind, func(s Straggler) bool { return s.rivalled })
 	}
 	refusals := slices.DeleteFunc(slices.Clone(behind), func(s Straggler) bool { return !s.refused })
 	if err := k.checkMajority(d, willing); err != nil {
@@ -91,6 +96,14 @@ func (k *Keeper) HandOver(ctx context.Context, request []byte) (Outcome, error) 
 		return Outcome{}, failure.New(failure.BadData, "nothing was changed, since %d node(s) refused; %s says: %s", len(refusals), refusals[0].Name, refusals[0].Problem)
 	}
 	return Outcome{Version: d.Version, Taken: len(done) + 1, Behind: append(behind, failed...)}, nil
+}
+
+// mayHaveOtherSplits is false of a node that has promised, and of one that has yet to be added, and so has no shard to split.
+func (k *Keeper) mayHaveOtherSplits(s Straggler) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_, listed := k.current.Node(s.Name)
+	return listed && !s.rivalled
 }
 
 // checkMajority refuses new splits unless most of the stores that have shards are willing.
@@ -169,17 +182,16 @@ func withVerdict(step func(request []byte) error) transport.Handler {
 }
 
 func (k *Keeper) consider(request []byte) error {
-	_, err := k.promise(request)
+	p, err := unpack(request)
+	if err == nil {
+		_, err = k.promise(p)
+	}
 	return err
 }
 
-// promise is a node's part in the first phase. With errRivalled, it has promised all the same.
-func (k *Keeper) promise(request []byte) (*Document, error) {
-	text, err := unpack(request)
-	if err != nil {
-		return nil, err
-	}
-	d, err := open(text, k.config.Credentials)
+// promise is a node's part in the first phase. It has promised if it returns a document, even beside errRivalled.
+func (k *Keeper) promise(asked *spreadpb.Proposal) (*Document, error) {
+	d, err := open(asked.Text, k.config.Credentials)
 	if err != nil {
 		return nil, err
 	}
@@ -191,8 +203,13 @@ func (k *Keeper) promise(request []byte) (*Document, error) {
 	if p := k.proposed; p.Document != nil && p.Version > k.current.Version && time.Since(p.at) < promiseLasts && !bytes.Equal(p.Digest(), d.Digest()) {
 		return nil, fmt.Errorf("another topology, of version %d, is being handed over: try again in %s", p.Version, promiseLasts)
 	}
+	rivalry := k.checkNoRival(d)
+	if rivalry != nil && !asked.WeighsRivals {
+		return nil, rivalry
+	}
 	k.proposed = proposal{d, time.Now()}
-	return d, k.promiseSplits(d)
+	k.promiseSplits(d)
+	return d, rivalry
 }
 
 // decide is its part in the second.

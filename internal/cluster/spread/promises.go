@@ -51,13 +51,16 @@ func (k *Keeper) openPromises() []promise {
 	return k.promises.open
 }
 
-// promiseSplits agrees to a document's new splits, if it has any. It returns errRivalled if it has also agreed to others.
-func (k *Keeper) promiseSplits(d *Document) error {
-	if len(d.Splits) == len(k.current.Splits) {
-		return nil
+// promiseSplits agrees to a document's new splits, if it has any.
+func (k *Keeper) promiseSplits(d *Document) {
+	if len(d.Splits) > len(k.current.Splits) {
+		k.setPromises(append(k.openPromises(), promise{d.Version, d.Splits, d}))
 	}
-	k.setPromises(append(k.openPromises(), promise{d.Version, d.Splits, d}))
-	for _, old := range k.promises.open {
+}
+
+// checkNoRival returns errRivalled if the node has agreed to other splits than a document's.
+func (k *Keeper) checkNoRival(d *Document) error {
+	for _, old := range k.openPromises() {
 		if old.rivals(d.Splits) {
 			return fmt.Errorf("it has agreed to the splits of another version %d, and has not heard what became of that: %w", old.Version, errRivalled)
 		}

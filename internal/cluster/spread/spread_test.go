@@ -122,8 +122,9 @@ func (f *fleet) having(t *topology.Topology) (n int) {
 func TestOnlyTheAuthorityCanChangeTheTopology(t *testing.T) {
 	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
 		next := f.next(1)
-		signed, err := unpack(f.propose(next))
+		proposed, err := unpack(f.propose(next))
 		require.NoError(t, err)
+		signed := proposed.Text
 		nodeFile := string(certs.FileIn(f.issued, "store-0"))
 		pair, err := tls.LoadX509KeyPair(nodeFile, nodeFile)
 		require.NoError(t, err)
@@ -137,7 +138,7 @@ func TestOnlyTheAuthorityCanChangeTheTopology(t *testing.T) {
 		for name, text := range map[string][]byte{
 			"unsigned":             next.Text(),
 			"by a node":            fmt.Appendf(next.Text(), "%s%s\n", signatureLine, base64.StdEncoding.EncodeToString(byNode)),
-			"by another authority": byAnother,
+			"by another authority": byAnother.Text,
 			"edited":               bytes.Replace(signed, []byte("host:1"), []byte("host:2"), 1),
 			"added to":             append(slices.Clip(signed), "splits: []\n"...),
 		} {
@@ -246,7 +247,11 @@ func TestOtherSplitsMayFollowAHandOverThatNoNodeHasTaken(t *testing.T) {
 			require.NoError(t, k.consider(f.propose(one)))
 		}
 		time.Sleep(promiseLasts)
-		require.ErrorIs(t, f.keepers[0].consider(f.propose(other)), errRivalled)
+		other.Nodes = append(slices.Clip(other.Nodes), topology.Node{Name: "not-started", Role: topology.Store, RPC: "nowhere:1"})
+		require.ErrorIs(t, f.keepers[1].consider(f.propose(other)), errRivalled)
+		require.NoError(t, f.keepers[1].consider(f.propose(one)), "a refusal to a leader of 0.2.0 is no promise")
+		time.Sleep(promiseLasts)
+		require.ErrorIs(t, f.keepers[0].consider(packProposal(&spreadpb.Proposal{Text: other.Text(), WeighsRivals: true})), errRivalled)
 		require.ErrorContains(t, f.keepers[0].learn(&spreadpb.Answer{Text: one.Text()}), "has since agreed", "from a node that only the first lists")
 		_, err := f.keepers[3].HandOver(t.Context(), f.propose(other))
 		require.NoError(t, err)
@@ -268,8 +273,15 @@ func TestStoresFollowAFileWithNewStoresAfterTheQueryNodes(t *testing.T) {
 		grown := f.first.WithNodes(append(slices.Clone(f.first.Nodes), topology.Node{Name: "new", Role: topology.Store}))
 		require.False(t, f.keepers[0].PutsOff(t.Context(), f.next(1)), "it adds no store")
 		require.True(t, f.keepers[0].PutsOff(t.Context(), grown))
-		time.Sleep(copyTime)
+		moved := grown.WithNodes(grown.Nodes)
+		moved.Shards[0] = []string{"new"}
+		require.True(t, f.keepers[2].PutsOff(t.Context(), moved))
+		f.keepers[2].config.Peers.Dial = new(transporttest.Network).Dial // The query nodes fall silent.
+		time.Sleep(shortCopyTime)
 		require.False(t, f.keepers[0].PutsOff(t.Context(), grown))
+		require.True(t, f.keepers[2].PutsOff(t.Context(), moved))
+		time.Sleep(copyTime - shortCopyTime)
+		require.False(t, f.keepers[2].PutsOff(t.Context(), moved))
 		for _, query := range f.keepers[3:] {
 			require.True(t, f.keepers[1].PutsOff(t.Context(), grown))
 			require.False(t, query.PutsOff(t.Context(), grown))
@@ -409,8 +421,8 @@ func FuzzProposal(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(pack(first.Text()))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		text, _ := unpack(request)
-		if d, err := open(text, ""); err == nil {
+		p, _ := unpack(request)
+		if d, err := open(p.GetText(), ""); err == nil {
 			again, err := topology.Parse(d.Text())
 			require.NoError(t, err)
 			require.Equal(t, d.Digest(), again.Digest())

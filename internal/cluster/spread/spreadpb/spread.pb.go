@@ -24,7 +24,8 @@ const (
 // A Proposal, compressed with snappy, is the body of POST /api/v1/topology and the request of the call "topology/propose".
 type Proposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"` // with its signature, if it has one
+	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`                                      // with its signature, if it has one
+	WeighsRivals  bool                   `protobuf:"varint,2,opt,name=weighs_rivals,json=weighsRivals,proto3" json:"weighs_rivals,omitempty"` // the node that leads knows Verdict.rivalled, and sends its decision to such a node too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +65,13 @@ func (x *Proposal) GetText() []byte {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *Proposal) GetWeighsRivals() bool {
+	if x != nil {
+		return x.WeighsRivals
+	}
+	return false
 }
 
 // A Decision is the request of the call "topology/decide".
@@ -282,9 +290,10 @@ var File_internal_cluster_spread_spreadpb_spread_proto protoreflect.FileDescript
 
 const file_internal_cluster_spread_spreadpb_spread_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/spread/spreadpb/spread.proto\x12\rfanout.spread\"\x1e\n" +
+	"-internal/cluster/spread/spreadpb/spread.proto\x12\rfanout.spread\"C\n" +
 	"\bProposal\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text\"6\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12#\n" +
+	"\rweighs_rivals\x18\x02 \x01(\bR\fweighsRivals\"6\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04take\x18\x02 \x01(\bR\x04take\"?\n" +
