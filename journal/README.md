@@ -306,6 +306,38 @@ Add a line here for each new entry; a test checks that.
 | [433](433-parts-of-a-shards-state.md) | Have each part of a shard's state say what happens to it |
 | [441](441-hold-a-surge-back-only-for-harm.md) | Hold a surge back only when others are harmed |
 
+## What the bugs taught
+
+A review of `b2dd656`, and the fixes that followed it, turned up some 440 bugs before the first release. Each essay follows one mechanism through its bugs, with the attempts that failed and the numbers.
+Other entries cite those bugs by id, such as D2, which you can search for here. Ids with one letter came from the review, and the others were found while those were mended.
+Commit `f3fbc21` has a file for each, which also names its tests.
+
+| Subject | Essay |
+| --- | --- |
+| Disks | [Believe no byte from a disk until it is verified](essay-verified-reads.md) |
+| | [A failed read is not a lost file](essay-bad-disks.md) |
+| Replication | [When a leader should give way](essay-slow-leaders.md) |
+| | [A shard's histories have ancestors, and no rank](essay-histories.md) |
+| | [Delete a replica only on proof that another has its writes](essay-deleting-replicas.md) |
+| | [What query nodes remember of the shards](essay-query-node-memory.md) |
+| Time | [No single clock may seal, expire or date anything](essay-clocks.md) |
+| | [The seal: how long to wait for senders, and when to report it](essay-seal.md) |
+| | [Settings and retention must have one source](essay-settings.md) |
+| Writes | [Electing an HA sender for each series, and why we gave it up](essay-ha-elections.md) |
+| | [What a stranger or a broken sender could do](essay-hostile-input.md) |
+| Reads | [Where a distributed engine differs from Prometheus's](essay-promql.md) |
+| | [Keeping cached and fresh parts of an answer consistent](essay-cache.md) |
+| | [Hedging a store that answers pings](essay-hedging.md) |
+| | [A link that is slow, but never silent](essay-clogged-links.md) |
+| Bounds | [Telling an overload from what looks like one](essay-admission.md) |
+| | [Where queries took memory that they had not reserved](essay-memory.md) |
+| | [Making every query stop with its timeout](essay-stopping-work.md) |
+| Rules | [Moving a rule group without changing what it says](essay-rule-state.md) |
+| | [Rules that make up for an outage](essay-rules-catching-up.md) |
+| | [Templates and rule files are programs](essay-templates-and-rule-files.md) |
+| Commands | [Commands that reported success](essay-backups-and-imports.md) |
+| Tests | [When the test was wrong](essay-wrong-tests.md) |
+
 ## Bugs of 0.2.0 that are mended
 
 Where one is mended in part, its entry says what remains.
@@ -328,8 +360,10 @@ Where one is mended in part, its entry says what remains.
 | [AL14](bug-AL14-a-move-to-a-slower-group-leaves-a-hole.md) | A rule that moved to a slower group left a hole in its series |
 | [AL15](bug-AL15-series-of-failing-rules-do-not-end.md) | A removed rule's series did not end if some rule was failing |
 | [DL1](bug-DL1-a-broad-query-of-exemplars-after-a-deletion.md) | A broad query of exemplars got 422 after any deletion |
+| [DX1](bug-DX1-exemplars-of-a-series-that-starts-again.md) | Deleted exemplars stayed if their series started again during the deletion |
 | [DX3](bug-DX3-late-series-pass-a-tenants-limit.md) | Late series passed a tenant's limit fivefold |
 | [DX5](bug-DX5-a-cut-after-a-key-admits-other-clients.md) | A web config that was cut after `client_allowed_sans:` admitted other clients |
+| [DX6](bug-DX6-a-fenced-write-put-labels-back-in-the-log.md) | A fenced write put deleted labels back into the log |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
 | [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
 | [GW3](bug-GW3-settings-while-shard-0-moves.md) | While shard 0 moved, a change of settings reached only some shards |
@@ -337,6 +371,10 @@ Where one is mended in part, its entry says what remains.
 | [GW5](bug-GW5-a-purge-never-ends-after-a-split.md) | A split during a purge leaves `clean_tombstones` failing |
 | [GW6](bug-GW6-a-damaged-topology-stopped-a-store.md) | After a split, a damaged saved topology kept a store from starting |
 | [GW7](bug-GW7-resize-removes-a-store-that-is-down.md) | `fanout resize` removed a store that was down, and left its samples |
+| [GX1](bug-GX1-old-rules-come-back-from-disk.md) | A returning node ran rules that had been replaced, or deleted (GX2) |
+| [GX3](bug-GX3-a-pause-ended-the-wait-for-a-late-query-node.md) | A short pause ended the stores' wait for a late query node |
+| [GX4](bug-GX4-a-retried-end-outlives-its-rule.md) | A retried end resolved an alert that fired again in another group |
+| [GX5](bug-GX5-a-saved-promise-blocked-other-growth.md) | A saved promise blocked other growth |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
 | [JS2](bug-JS2-a-whole-float-refused-as-a-count.md) | `2500000.0` was refused as a setting |
 | [JS3](bug-JS3-an-empty-rollout-wait.md) | An empty `rollout.wait` became `--wait=<nil>` |
@@ -357,7 +395,7 @@ Where one is mended in part, its entry says what remains.
 | [K35](bug-K35-the-hash-of-a-replica-left-out-values.md) | Replicas did not notice if they differed in samples' values |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
 | [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
-| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could lose rules, and a failed notification was not tried again |
+| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart can lose rules, and a failed notification was not tried again |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [O6b](bug-O6b-attribute-without-a-letter.md) | OTLP refused attribute names that Prometheus takes |
@@ -466,6 +504,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series count together, whatever their times (mended in part) |
+| [DX4](bug-DX4-a-paused-evaluation-brings-series-back.md) | An evaluation that was paused brings deleted series back |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
