@@ -395,7 +395,6 @@ Where one is mended in part, its entry says what remains.
 | [K35](bug-K35-the-hash-of-a-replica-left-out-values.md) | Replicas did not notice if they differed in samples' values |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
 | [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
-| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart can lose rules, and a failed notification was not tried again |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [O6b](bug-O6b-attribute-without-a-letter.md) | OTLP refused attribute names that Prometheus takes |
@@ -544,6 +543,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 |
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late |
+| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart can lose rules, and a failed notification was not tried again |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [OH1](bug-OH1-spans-without-buckets.md) | A histogram whose spans have no bucket fails some queries |
 | [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
