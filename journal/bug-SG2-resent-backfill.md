@@ -8,6 +8,6 @@
 
 **Fix:** While comparisons go forward in one series, the writer reads a growing stretch of it at once, up to 1,024 steps or an hour.
 
-**Cost:** Nothing for samples that come in order. A shard keeps a copy of the stretch's native histograms, of up to 4 MiB. Those of a larger stretch are compared one by one.
+**Cost:** Nothing for samples that come in order. Native histograms are still compared one by one.
 
 **Test:** `TestResendsAreComparedAheadAndGetTheRightOutcomes` in `internal/storage/samples`.

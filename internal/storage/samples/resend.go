@@ -4,8 +4,6 @@ import (
 	"math"
 	"runtime/debug"
 	"slices"
-
-	"github.com/fanoutdb/fanout/internal/storage/native"
 )
 
 // A lookahead has all that one series holds in the stretch of time that a resend is about to pass through, so that a
@@ -19,15 +17,11 @@ type lookahead struct {
 	run            int64 // how many comparisons in a row have gone forward in this series
 	times          []int64
 	values         []float64
-	runs           []native.Run // copies, in order
-	tooLarge       bool         // its histograms were not worth copying, so it is of no use
+	histograms     bool // the stretch has some, and is of no use
 }
 
 // A stretch is as long as the run before it, up to so many steps and so much time.
 const lookaheadSteps, lookaheadMillis = 1024, dayMillis / 24
-
-// lookaheadBytes bounds the copies of a stretch's histograms.
-const lookaheadBytes = 4 << 20
 
 // lookaheadBetween returns to-from, which may not fit an int64, or lookaheadMillis if that is less.
 func lookaheadBetween(from, to int64) int64 { return int64(min(uint64(to-from), lookaheadMillis)) }
@@ -35,7 +29,7 @@ func lookaheadBetween(from, to int64) int64 { return int64(min(uint64(to-from), 
 // compareAhead is compare for a series whose last sample is at last.
 func (db *DB) compareAhead(id ID, t, last int64, v value) (Outcome, error) {
 	a := &db.writer.ahead
-	if a.run == 0 || a.id != id || t <= a.after {
+	if a.run == 0 || a.id != id || t <= a.after || v.histogram != nil {
 		*a = lookahead{id: id, after: t, through: t, run: 1}
 		return db.compare(id, t, v)
 	}
@@ -46,20 +40,12 @@ func (db *DB) compareAhead(id ID, t, last int64, v value) (Outcome, error) {
 			return Unknown, err
 		}
 	}
-	for len(a.runs) > 0 && a.runs[0].MaxT < t {
-		a.runs = a.runs[1:]
-	}
-	var stored native.Run
-	if len(a.runs) > 0 && a.runs[0].MinT <= t {
-		stored = a.runs[0].Clip(t, t)
-	}
 	switch i, found := slices.BinarySearch(a.times, t); {
-	case a.tooLarge:
+	case a.histograms:
 		return db.compare(id, t, v)
-	case !found && stored.Len() == 0:
+	case !found:
 		return Stored, nil
-	case found && v.histogram == nil && math.Float64bits(a.values[i]) == math.Float64bits(v.float),
-		stored.Len() > 0 && v.histogram != nil && stored.StartsWith(v.histogram):
+	case math.Float64bits(a.values[i]) == math.Float64bits(v.float):
 		return Duplicate, nil
 	}
 	return Conflict, nil
@@ -69,22 +55,13 @@ func (db *DB) readAhead(from, through int64) (err error) {
 	view, r, a := db.View(), &db.writer.reader, &db.writer.ahead
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
-	r.wantsRuns = true
+	r.wantsRuns = false
 	r.Reset(view, from, through)
 	if err := r.Read(a.id); err != nil {
 		return err
 	}
 	r.decodeFrom(0)
 	a.times, a.values = append(a.times[:0], r.T...), append(a.values[:0], r.V...)
-	a.through, a.runs, a.tooLarge = through, nil, false
-	size := 0
-	for _, run := range r.runs {
-		if size += len(run.Data); size > lookaheadBytes {
-			a.runs, a.tooLarge = nil, true
-			break
-		}
-		run.Data = slices.Clone(run.Data)
-		a.runs = append(a.runs, run)
-	}
+	a.through, a.histograms = through, r.Histograms
 	return nil
 }

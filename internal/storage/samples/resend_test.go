@@ -4,18 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 )
 
 // The twin is a map.
 func TestResendsAreComparedAheadAndGetTheRightOutcomes(t *testing.T) {
-	t.Run("floats", func(t *testing.T) { testResends(t, 2) })
-	t.Run("and histograms", func(t *testing.T) { testResends(t, 4) })
-}
-
-// testResends draws from so many values, of which all but the first two stand for histograms.
-func testResends(t *testing.T, values int) {
 	db, random := openTest(t, t.TempDir(), Options{}), rand.New(rand.NewPCG(2, 2))
 	twin, stretches, compared := map[[2]int64]float64{}, map[int64]bool{}, 0
 	for run := range 100 {
@@ -24,17 +17,13 @@ func testResends(t *testing.T, values int) {
 		at := start + random.Int64N(5000)*1000
 		for range random.IntN(2000) {
 			at += (1 + random.Int64N(3)) * 1000
-			key, v, want := [2]int64{int64(id), at}, float64(random.IntN(values)), Conflict
+			key, v, want := [2]int64{int64(id), at}, float64(random.IntN(2)), Conflict
 			if old, has := twin[key]; !has {
 				twin[key], want = v, Stored
 			} else if compared++; old == v {
 				want = Duplicate
 			}
-			sample := value{float: v}
-			if v >= 2 {
-				sample = value{histogram: &histogram.FloatHistogram{Count: v, ZeroCount: v}}
-			}
-			got, err := db.append(id, at, sample)
+			got, err := db.Append(id, at, v)
 			require.NoError(t, err)
 			require.Equal(t, want, got, "run %d", run)
 			stretches[db.writer.reader.MaxT] = true
