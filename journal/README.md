@@ -298,6 +298,7 @@ Add a line here for each new entry; a test checks that.
 | [400](400-turns-for-targets-proof-for-series.md) | Turns for each target, proof for each series |
 | [401](401-proof-from-the-series-own-shard.md) | Proof from the series' own shard |
 | [410](410-the-witness-was-a-third-runaway.md) | The witness was a third runaway |
+| [411](411-what-the-fixes-cost-a-write.md) | What the fixes cost a write |
 | [415](415-import-by-turns.md) | 415: An import takes turns for each target |
 | [416](416-one-floor-for-expiry.md) | 416: Shards delete expired samples behind one floor |
 | [417](417-find-a-successor-by-running-it.md) | Find a rule's successor by running it |

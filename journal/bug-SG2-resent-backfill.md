@@ -8,6 +8,8 @@
 
 **Fix:** While comparisons go forward in one series, the writer reads a growing stretch of it at once, up to 1,024 steps or an hour.
 
+**What failed:** Comparing histograms by stretches too. `TestOneSeriesInAnyOrderIsStoredAndKnownAgain` then had not ended after 132 s, where it takes 23, so that was undone.
+
 **Cost:** Nothing for samples that come in order. Native histograms are still compared one by one.
 
 **Test:** `TestResendsAreComparedAheadAndGetTheRightOutcomes` in `internal/storage/samples`.
