@@ -39,7 +39,9 @@ func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 func TestStatusNamesAPurgeThatKeepsFailing(t *testing.T) {
 	t.Parallel()
 	c, now := small(t, "--web.enable-admin-api"), time.Now()
-	c.Write(slices.Concat(flood(now, 60_000, "kept-*", "m"), flood(now, 30, "first", "m"), flood(now, 30, leak, "m"))...).OK()
+	for batch := range slices.Chunk(slices.Concat(flood(now, 60_000, "kept-*", "m"), flood(now, 30, "first", "m"), flood(now, 30, leak, "m")), 2000) {
+		c.Write(batch...).OK()
+	}
 	deleteSeries(t, c.Client, "match[]", `{job="first"}`)
 	c.Post(cleanPath).OK() // All is now in the index, and the logs are short.
 	limit := func(bytes uint64) {
