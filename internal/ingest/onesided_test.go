@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// This file has open bugs of series that, at least for a while, only one sender of a pair has.
+
+// Each sender has its own version of a series. For a while, only b reaches that server.
+func TestKnownALastingVersionCountsOnce(t *testing.T) {
+	for _, upFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("upFirst=", upFirst), func(t *testing.T) {
+			f := newFleet(t)
+			for at := int64(0); at < 900; at += 15 {
+				f.write("a", at, 1, "vllm:running job=llm instance=1")
+				f.write("a", at, 1, "up job=llm instance=1")
+				if at < 150 || at >= 600 {
+					f.write("a", at+1, 1, "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=a")
+					f.write("a", at+1, 1, "up job=llm instance=2")
+				} else {
+					f.write("a", at+1, 0, "up job=llm instance=2")
+				}
+				if at == 0 && upFirst {
+					f.write("b", at+7, 1, "up job=llm instance=1")
+				}
+				f.write("b", at+7, 2, "vllm:running job=llm instance=1", "vllm:running job=llm instance=2", "vllm:info job=llm instance=2 v=b")
+				f.write("b", at+7, 1, "up job=llm instance=1", "up job=llm instance=2")
+			}
+			require.LessOrEqual(t, f.longestGap("vllm:running job=llm instance=2", 900), int64(60))
+			for at := int64(1); at < 900; at++ {
+				require.Equal(t, 1.0, f.reads("vllm:running job=llm instance=1", at))
+			}
+			known.Bug(t, "HY4", func(t known.T) {
+				for at := int64(1); at < 900; at++ {
+					versions := f.reads("vllm:info job=llm instance=2 v=a", at) + f.reads("vllm:info job=llm instance=2 v=b", at)
+					require.Equal(t, f.reads("vllm:running job=llm instance=2", at), versions, "at %d", at)
+				}
+			})
+		})
+	}
+}
+
+// The standby restarts on an empty disk, so its alert is pending again for 80 s.
+func TestKnownAnAlertThatIsPendingAgainInTheStandbyCountsOnce(t *testing.T) {
+	const alert = "ALERTS alertname=DiskFull job=node instance=1 alertstate="
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 5 {
+		f.write("a", at, 1, nodeUp, nodeX)
+		f.write("a", at+1, 1, alert+"firing")
+		f.write("b", at+2, 1, nodeUp, nodeX)
+		if at == 180 {
+			f.write("b", at+3, math.Float64frombits(value.StaleNaN), alert+"pending")
+		}
+		if 100 <= at && at < 180 {
+			f.write("b", at+3, 1, alert+"pending")
+		} else {
+			f.write("b", at+3, 1, alert+"firing")
+		}
+	}
+	require.Equal(t, 1.0, f.reads(alert+"firing", 150))
+	known.Bug(t, "HY4", func(t known.T) { require.Zero(t, f.reads(alert+"pending", 150)) })
+}
+
+// The standby has four series from 30 s on. The elected sender gets the first with it, and the others just before all end.
+func TestKnownASeriesEndsThoughTheElectedSenderGotItLate(t *testing.T) {
+	f, states := newFleet(t), numbered("state%d job=node instance=1", 4)
+	for at := int64(0); at < 300; at += 5 {
+		for i, sender := range []string{"a", "b"} {
+			series := []string{nodeUp, nodeX}
+			for n, from := range []int64{30, 115, 120, 125} {
+				if (at >= from || sender == "b" && at >= 30) && at < 130 {
+					series = append(series, states[n])
+				}
+			}
+			f.write(sender, at+2*int64(i), 1, series...)
+			if at == 130 {
+				f.write(sender, at+2*int64(i), math.Float64frombits(value.StaleNaN), states...)
+			}
+		}
+	}
+	require.Zero(t, f.reads(states[0], 230))
+	shown := 0.0
+	for _, series := range states {
+		require.NotZero(t, f.reads(series, 100))
+		shown += f.reads(series, 230)
+	}
+	known.Bug(t, "HY1", func(t known.T) { require.Zero(t, shown) })
+}
+
+func TestKnownAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
+	const common, own = "ALERTS alertname=Always job=node instance=1", "ALERTS alertname=TargetDown job=node instance=2"
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 5 {
+		if at < 100 {
+			f.write("a", at, 1, nodeUp, nodeX)
+			f.write("a", at+1, 1, common)
+			if at >= 50 {
+				f.write("a", at+1, 1, own)
+			}
+		}
+		f.write("b", at+2, 2, nodeUp, nodeX)
+		f.write("b", at+3, 2, common)
+	}
+	require.Equal(t, 1.0, f.reads(own, 99))
+	require.Equal(t, 2.0, f.reads(common, 220))
+	known.Bug(t, "HY3", func(t known.T) { require.Zero(t, f.reads(own, 220)) })
+}
+
+// Each series has 20 samples. The first begins long before the elected sender dies.
+func TestKnownALastingSeriesThatBeginsAtATakeoverIsStoredWhole(t *testing.T) {
+	begins := []int64{30, 75, 80, 85, 90, 95, 100}
+	f, own := newFleet(t), numbered("own%d job=node instance=1", len(begins))
+	for at := int64(0); at < 450; at += 5 {
+		if at < 90 {
+			f.write("a", at, 1, nodeUp, nodeX)
+		}
+		series := []string{nodeUp, nodeX}
+		for n, from := range begins {
+			if from <= at && at < from+100 {
+				series = append(series, own[n])
+			}
+		}
+		f.write("b", at+2, 2, series...)
+	}
+	f.requireAll(20, 2, own[0])
+	lost := 0
+	for _, series := range own {
+		lost += 20 - len(f.history(series))
+	}
+	known.Bug(t, "HY6", func(t known.T) { require.Zero(t, lost) })
+}
