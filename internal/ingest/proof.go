@@ -20,6 +20,7 @@ type doubt struct {
 	hash     uint64 // see ha.SeriesHash
 	sample   int32
 	evidence ha.Evidence
+	barred   bool // see ha.Stored
 }
 
 // doubtBytes is what a doubt takes, with its probe and the answer.
@@ -80,7 +81,13 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 	if err := byOwner(r.layout, open, seriesHash, func(to owner, own []*doubt) error { return r.weigh(to, own, call) }); err != nil {
 		return err
 	}
-	open = slices.DeleteFunc(open, func(d *doubt) bool { return d.evidence.Proven })
+	// A series that a limit refuses never has proof, and would fill the book. Its shard gets the sample, to refuse it.
+	open = slices.DeleteFunc(open, func(d *doubt) bool {
+		if d.barred {
+			r.verdicts[d.sample] = ha.Verdict_KEEP
+		}
+		return d.barred || d.evidence.Proven
+	})
 	groupHash := func(d *doubt) topology.Hash { return d.group }
 	return byOwner(r.layout, open, groupHash, func(to owner, own []*doubt) error { return r.plead(to, own, parcel, call) })
 }
@@ -91,7 +98,18 @@ func (r *request) keyOf(d *doubt) []byte { return r.at(r.series[r.samples[d.samp
 
 // weigh gives some doubts the evidence that their series' shard has.
 func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
-	const doubtsAtOnce = 2048
+	if err := r.inquire(to, doubts, false, call); err != nil {
+		return err
+	}
+	return r.inquire(to, slices.DeleteFunc(slices.Clone(doubts), func(d *doubt) bool { return !d.barred }), true, call)
+}
+
+// inquire probes for some doubts. Only with their keys can the shard tell whether a limit bears on them.
+func (r *request) inquire(to owner, doubts []*doubt, withKeys bool, call leaderCall) error {
+	doubtsAtOnce := 2048
+	if withKeys {
+		doubtsAtOnce = 256
+	}
 	for some := range slices.Chunk(doubts, doubtsAtOnce) {
 		probe := ha.Probe{Exact: true, Digests: make([][]byte, len(some)), Spans: make([]*ha.Span, len(some))}
 		digests, spans := make([]samples.Digest, len(some)), make([]ha.Span, len(some))
@@ -99,6 +117,9 @@ func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
 			digests[i] = samples.DigestOf(r.keyOf(d))
 			spans[i].From, spans[i].Through = d.terms.Around(r.timeOf(d))
 			probe.Digests[i], probe.Spans[i] = digests[i][:], &spans[i]
+			if withKeys {
+				probe.Keys = append(probe.Keys, r.keyOf(d))
+			}
 		}
 		reply, err := call(to, ha.MethodProbe, &probe)
 		if err != nil || len(reply.Stored) != len(some) {
@@ -106,6 +127,7 @@ func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
 		}
 		for i, d := range some {
 			d.evidence = d.terms.Weigh(d.hash, r.timeOf(d), spans[i].From, reply.Stored[i])
+			d.barred = reply.Stored[i].Barred
 		}
 	}
 	return nil

@@ -69,6 +69,49 @@ func TestWithoutRoomASampleWithoutProofGets503(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, f.offer("b", 15, 1, "up job=node instance=2"))
 }
 
+func TestAStandbysSeriesOverALimitAreRefusedAndNotSetAside(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		s := newRealStage(t)
+		limited := s.leaderOf(0).Shard(0).Settings()
+		limited.Version, limited.MaxSeriesPerJob = limited.Version+2, 10
+		for id := range s.Layout.Shards {
+			_, err := s.leaderOf(id).Shard(id).ProposeSettings(t.Context(), limited)
+			require.NoError(t, err)
+		}
+		send := func(sender string, series ...string) (status int) {
+			var request []prompb.TimeSeries
+			for _, one := range series {
+				named := prompb.FromLabels(fleetLabels(one, "__replica__", sender), nil)
+				request = append(request, prompb.TimeSeries{Labels: named, Samples: []prompb.Sample{{Timestamp: s.now(), Value: 1}}})
+			}
+			return s.send(request)
+		}
+		const badUp = "up job=bad instance=1"
+		runaway := append(numbered("x%d job=bad instance=1", 300), badUp)
+		for range 4 {
+			send("a", nodeUp, badUp)
+			s.wait(7 * second)
+			send("b", nodeUp, badUp)
+			s.wait(8 * second)
+		}
+		require.Equal(t, http.StatusBadRequest, send("a", append(runaway, nodeUp)...))
+		s.wait(7 * second)
+		before := s.stored()
+		require.Equal(t, http.StatusBadRequest, send("b", runaway...))
+		require.Equal(t, http.StatusAccepted, send("b", nodeUp, nodeOwn), "another job's new series is set aside")
+		require.Equal(t, before, s.stored())
+
+		limited.Version, limited.MaxSeriesPerJob = limited.Version+2, 1000
+		for id := range s.Layout.Shards {
+			_, err := s.leaderOf(id).Shard(id).ProposeSettings(t.Context(), limited)
+			require.NoError(t, err)
+		}
+		require.Equal(t, http.StatusAccepted, send("b", runaway...), "the job has room again")
+		require.Equal(t, before, s.stored())
+	})
+}
+
 func TestAStuckQueueOfASenderThatDiesLeavesNoHole(t *testing.T) {
 	f := newFleet(t)
 	for at := int64(0); at < 1200; at += 15 {

@@ -1474,6 +1474,7 @@ type Probe struct {
 	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"` // each is a samples.Digest
 	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`     // one for each
 	Exact         bool                   `protobuf:"varint,3,opt,name=exact,proto3" json:"exact,omitempty"`    // it asks for the times of their samples
+	Keys          [][]byte               `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`       // if any, the labels of each, as samples.AppendKey writes them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,12 +1530,20 @@ func (x *Probe) GetExact() bool {
 	return false
 }
 
+func (x *Probe) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Stored is what a series has in a span.
 type Stored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offsets       []int64                `protobuf:"varint,1,rep,packed,name=offsets,proto3" json:"offsets,omitempty"` // of its samples from the span's start, ascending, without stale markers, and at most one a second
 	Ended         bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`            // a stale marker follows them
 	Newest        int64                  `protobuf:"varint,3,opt,name=newest,proto3" json:"newest,omitempty"`          // the last time at which the series has anything, in the span or not; or 0
+	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`          // the series is new, and a limit refuses it; if the probe has no keys, a limit may do so
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1597,13 @@ func (x *Stored) GetNewest() int64 {
 		return x.Newest
 	}
 	return 0
+}
+
+func (x *Stored) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
 }
 
 type Orders struct {
@@ -1997,15 +2013,17 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"^\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"r\n" +
 	"\x05Probe\x12\x18\n" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12%\n" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.fanout.ha.SpanR\x05spans\x12\x14\n" +
-	"\x05exact\x18\x03 \x01(\bR\x05exact\"P\n" +
+	"\x05exact\x18\x03 \x01(\bR\x05exact\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\"h\n" +
 	"\x06Stored\x12\x18\n" +
 	"\aoffsets\x18\x01 \x03(\x03R\aoffsets\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x16\n" +
-	"\x06newest\x18\x03 \x01(\x03R\x06newest\"2\n" +
+	"\x06newest\x18\x03 \x01(\x03R\x06newest\x12\x16\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\"2\n" +
 	"\x06Orders\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xc9\x02\n" +
 	"\x05Order\x12\x1f\n" +

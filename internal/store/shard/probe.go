@@ -15,7 +15,9 @@ import (
 
 // Holds answers a probe for an HA sender's series.
 func (r *Replica) Holds(ctx context.Context, probe *ha.Probe, pool *budget.Pool) (_ *ha.Reply, err error) {
-	if len(probe.Spans) != len(probe.Digests) || slices.ContainsFunc(probe.Digests, func(d []byte) bool { return len(d) != len(samples.Digest{}) }) {
+	if len(probe.Spans) != len(probe.Digests) || len(probe.Keys) > 0 && len(probe.Keys) != len(probe.Digests) ||
+		slices.ContainsFunc(probe.Keys, func(key []byte) bool { return !samples.ValidKey(key) }) ||
+		slices.ContainsFunc(probe.Digests, func(d []byte) bool { return len(d) != len(samples.Digest{}) }) {
 		return nil, failure.New(failure.BadData, "shard %d: a probe for an HA sender's series is malformed", r.ID)
 	}
 	if _, err := r.ReadIndex(ctx); err != nil {
@@ -23,6 +25,7 @@ func (r *Replica) Holds(ctx context.Context, probe *ha.Probe, pool *budget.Pool)
 	}
 	account := pool.Open().Until(ctx)
 	defer account.Close()
+	full := r.machine.limiter.fullNow() // before the view, which must have the series that filled them
 	view := r.machine.db.View()
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
@@ -41,6 +44,8 @@ func (r *Replica) Holds(ctx context.Context, probe *ha.Probe, pool *budget.Pool)
 			if _, last, exists := view.Span(id); exists {
 				stored.Newest = last
 			}
+		} else if len(full) > 0 {
+			stored.Barred = len(probe.Keys) == 0 || jobMetricOfKey(probe.Keys[i]).isBarredBy(full)
 		}
 		if reply.Stored = append(reply.Stored, stored); !held {
 			continue

@@ -84,11 +84,13 @@ type limiter struct {
 	changed bool                        // since the last publish
 
 	usage atomic.Pointer[[]Usage]
+	full  [samples.Populations]fullScopes
 }
 
 // reset has a population counted afresh when that is next needed, and takes the limits on active series from s.
 func (l *limiter) reset(p samples.Population, s settings.Settings) {
 	l.limits[samples.ActiveSeries], l.tallies[p], l.changed = activeLimits(s), nil, true
+	l.full[p].forget()
 }
 
 // tally returns the counts of a population, or nil if its limits are distant.
@@ -153,7 +155,7 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 		return write.Accepted
 	}
 	if total >= limits.allow(write.ShardScope, 0) { // first, since then every scope is at its limit
-		return write.LimitReason(p, write.ShardScope)
+		return l.refuse(p, write.ShardScope, o)
 	}
 	for scope := range write.ShardScope {
 		own := min(t.count(scope, o), total)
@@ -163,12 +165,12 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 			own -= min(t.largestGroup(scope, o), own)
 		}
 		if own >= limits.allow(scope, total-own) {
-			return write.LimitReason(p, scope)
+			return l.refuse(p, scope, o)
 		}
 	}
 	// However many jobs and metrics a tenant makes up, it leaves the others an eighth of the room.
 	if own := min(t.tenants.count(o.tenant), total); o.tenant != 0 && own/7 >= limits.allow(write.ShardScope, total) {
-		return write.LimitReason(p, write.ShardScope)
+		return l.refuse(p, write.ShardScope, o)
 	}
 	return write.Accepted
 }
@@ -191,6 +193,9 @@ type Usage struct {
 // publish makes the usage of the limits visible to other goroutines. It leaves out the limits on jobs
 // and metrics while those are distant.
 func (l *limiter) publish() {
+	for p := range l.full {
+		l.full[p].publish()
+	}
 	if !l.changed {
 		return
 	}

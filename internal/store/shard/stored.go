@@ -68,6 +68,7 @@ func (l *limiter) setStored(series int64) bool {
 		return false
 	}
 	l.limits[samples.StoredSeries].Shard, l.changed = series, true
+	l.full[samples.StoredSeries].forget()
 	return true
 }
 
@@ -78,6 +79,7 @@ func (l *limiter) beforeExpiry(deleteBefore int64) {
 	if t == nil || deleteBefore <= l.db.Deleted() {
 		return
 	}
+	l.full[samples.StoredSeries].forget()
 	l.tallies[samples.StoredSeries] = nil // A damaged file may end the count half way.
 	l.count(t, l.db.Expiring(deleteBefore), -1)
 	l.tallies[samples.StoredSeries] = t
