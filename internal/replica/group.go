@@ -124,6 +124,12 @@ func (g *Group) meetPeers() {
 	for _, name := range g.mayHaveChild {
 		g.core.peer(name)
 	}
+	if b, awaits := g.awaitedSplit(); awaits {
+		// If the parent is anywhere else, no roll call counts, and all stores are witnesses.
+		for _, name := range without(g.core.topology.Shards[b.parent], g.core.name) {
+			g.core.peer(name)
+		}
+	}
 }
 
 // steer starts whatever the group is now ready for.

@@ -81,6 +81,27 @@ func TestARestoreBeginsNoChildWhoseParentHasYetToSplit(t *testing.T) {
 	})
 }
 
+// So many stores go by a roll call, which links no two that share no shard.
+func TestARestoredChildFindsItsParentAmongManyStores(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startScraped(t, 9)
+		time.Sleep(time.Second)
+		var bases [][]byte
+		var fills []func(int, string) error
+		for i := 0; i < len(c.Stores); i += 3 {
+			held, fill := c.Stores[i].BackUp(t)
+			bases, fills = append(bases, held[i:i+3]...), append(fills, fill)
+		}
+		restore := (&watched{loaded: c.loaded}).restorer(bases, func(shard int, dir string) error { return fills[shard/3](shard, dir) })
+		c.planChildElsewhere()
+		c.replaceDisks(restore, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+		time.Sleep(30 * time.Second)
+		require.Empty(t, c.Stores[3].Shard(9).Status().Problem)
+		c.scrape()
+		c.requireEachSampleThrice(c.scrapes)
+	})
+}
+
 func TestARestoreFromBeforeSplitsCanBeUndone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
