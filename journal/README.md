@@ -299,6 +299,7 @@ Add a line here for each new entry; a test checks that.
 | [401](401-proof-from-the-series-own-shard.md) | Proof from the series' own shard |
 | [410](410-the-witness-was-a-third-runaway.md) | The witness was a third runaway |
 | [411](411-what-the-fixes-cost-a-write.md) | What the fixes cost a write |
+| [412](412-plan-without-stolen-cores.md) | The tests plan without stolen cores |
 | [415](415-import-by-turns.md) | 415: An import takes turns for each target |
 | [416](416-one-floor-for-expiry.md) | 416: Shards delete expired samples behind one floor |
 | [417](417-find-a-successor-by-running-it.md) | Find a rule's successor by running it |
@@ -376,6 +377,8 @@ Where one is mended in part, its entry says what remains.
 | [GX3](bug-GX3-a-pause-ended-the-wait-for-a-late-query-node.md) | A short pause ended the stores' wait for a late query node |
 | [GX4](bug-GX4-a-retried-end-outlives-its-rule.md) | A retried end resolved an alert that fired again in another group |
 | [GX5](bug-GX5-a-saved-promise-blocked-other-growth.md) | A saved promise blocked other growth |
+| [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
+| [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
 | [JS2](bug-JS2-a-whole-float-refused-as-a-count.md) | `2500000.0` was refused as a setting |
 | [JS3](bug-JS3-an-empty-rollout-wait.md) | An empty `rollout.wait` became `--wait=<nil>` |
@@ -516,6 +519,10 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
+| [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers are both dropped, so an ended series still shows |
+| [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | A dead sender's alert is not swept, and shows as firing |
+| [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A standby that restarts on an empty disk doubles each firing alert |
+| [HY6](bug-HY6-first-samples-at-a-takeover.md) | A lasting series of the standby loses its first samples at a takeover |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
 | [K2](bug-K2-a-sender-behind-an-isolated-query-node.md) | The seal passes a sender whose only query node is cut off |

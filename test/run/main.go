@@ -60,9 +60,10 @@ func run(ctx context.Context) error {
 		return err
 	}
 	progress.total = len(jobs)
+	left := new(theft).left
 	for _, clusters := range []bool{false, true} {
 		stage := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.cluster != clusters })
-		schedule(ctx, usableCores(), stage, func(j *job, cores []int) {
+		schedule(ctx, usableCores(), left, stage, func(j *job, cores []int) {
 			j.run(ctx, programs, cores)
 			progress.ended(j)
 		})

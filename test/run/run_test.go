@@ -63,7 +63,7 @@ func TestNoClusterIsStarved(t *testing.T) {
 			}
 			var mu sync.Mutex
 			running, most := map[*job][]int{}, 0
-			schedule(t.Context(), cores, jobs, func(j *job, own []int) {
+			schedule(t.Context(), cores, func(all int) int { return all }, jobs, func(j *job, own []int) {
 				mu.Lock()
 				taken := j.share()
 				for other, theirs := range running {
@@ -103,4 +103,15 @@ func TestATargetThatFailsBesideTheTestsFailsTheRun(t *testing.T) {
 	require.NoError(t, os.WriteFile("Makefile", []byte("good:\n\t@true\nbad:\n\t@false\n"), 0o644))
 	require.NoError(t, startMake(t.Context(), "good")())
 	require.Error(t, startMake(t.Context(), "good,bad")())
+}
+
+func TestStolenCoresAreForgottenSlowly(t *testing.T) {
+	var stolen theft
+	start := time.Now()
+	stolen.note(start, 1000)
+	require.InDelta(t, 0, stolen.share, 0.001, "what was stolen before the run does not count")
+	stolen.note(start.Add(20*time.Second), 1010)
+	require.InDelta(t, 0.5, stolen.share, 0.001)
+	stolen.note(start.Add(20*time.Second+theftHalfLife), 1010)
+	require.InDelta(t, 0.25, stolen.share, 0.001)
 }

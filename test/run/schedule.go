@@ -39,7 +39,8 @@ func (j *job) urgency(cores int) float64 {
 }
 
 // schedule calls run for each job, the most urgent first, on a goroutine of its own and with the cores that the job may use.
-func schedule(ctx context.Context, cores []int, jobs []*job, run func(*job, []int)) {
+// It plans with as many of them as left says there really are.
+func schedule(ctx context.Context, cores []int, left func(cores int) int, jobs []*job, run func(*job, []int)) {
 	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(b.urgency(len(cores)), a.urgency(len(cores))) })
 	alone := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.alone })
 	sharing := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.alone })
@@ -72,7 +73,7 @@ func schedule(ctx context.Context, cores []int, jobs []*job, run func(*job, []in
 			shared = cores[len(apart):]
 		}
 		for len(sharing) > 0 && len(shared) > 0 {
-			i := next(sharing, running, len(shared))
+			i := next(sharing, running, left(len(shared)))
 			if i < 0 {
 				break
 			}
