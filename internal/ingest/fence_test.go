@@ -209,3 +209,18 @@ func TestKnownARulesResultFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 		known.Bug(t, "DX4", func(t known.T) { require.Error(t, err) })
 	})
 }
+
+type heldSeal struct {
+	noSeal
+	held bool
+}
+
+func (s *heldSeal) TurnedAway() { s.held = true }
+
+func TestAnOvertakenWriteHoldsNoSeal(t *testing.T) {
+	for cause, holds := range map[error]bool{errOvertaken: false, errUnread: true} {
+		seal := new(heldSeal)
+		(&Router{seal: seal}).tellSeal(http.StatusServiceUnavailable, cause)
+		require.Equal(t, holds, seal.held, cause)
+	}
+}

@@ -24,9 +24,9 @@ type sendersFault struct{ error }
 
 func (f sendersFault) Unwrap() error { return f.error }
 
-// tellSeal is given the outcome of a sender's request.
+// tellSeal is given the outcome of a sender's request. One that was overtaken keeps nobody from writing, since its resend is taken at once.
 func (r *Router) tellSeal(status int, cause error) {
-	if _, own := errors.AsType[sendersFault](cause); status == http.StatusServiceUnavailable && !own {
+	if _, own := errors.AsType[sendersFault](cause); status == http.StatusServiceUnavailable && !own && !errors.Is(cause, errOvertaken) {
 		r.seal.TurnedAway()
 	}
 }
