@@ -12,4 +12,6 @@
 
 **Cost.** A strong read just after an election waits for one poll.
 
+**What failed.** Saving receipts and reads in `histories`. They are one store's word, and in `TestChangedMessagesCrashNoNode` a changed one had the shard refused after every restart. So they hold only while the node runs, and SM1 stays open for a node that restarts before two stores have reported the write.
+
 **Test.** `feed.TestANodeHoldsReplicasToAReceiptThatNoReportHasShown`. Two older tests expected the node to empty its cache and answer without a write that it had served. They now expect the refusal: `query.TestOldCopiesTakeAWriteThatWasReadOutOfTheCache`, and one case of `feed.TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt`.

@@ -240,7 +240,7 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 }
 
 // memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores,
-// or of the only one in reach, whose log has since gone on from there. A receipt, or a read beyond all reports, shows that a quorum has just committed.
+// or of the only one in reach, whose log has since gone on from there.
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -272,10 +272,6 @@ func (w *Watcher) memories() []memory {
 			if slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches) {
 				known.witness(l)
 			}
-		}
-		w.confirmReads(shard)
-		if l := known.timeline.upTo(known.confirmed); l != nil && known.history != 0 {
-			known.witness(l)
 		}
 	}
 	return ofEachShard(w.shards, func(r *shardRecord) memory { return r.witnessed })
