@@ -453,7 +453,6 @@ Where one is mended in part, its entry says what remains.
 | [SH2](bug-SH2-an-error-from-before-a-deletion.md) | A query after a deletion got an error that named the deleted series |
 | [SH3](bug-SH3-cached-histograms-pass-the-memory-limit.md) | Cached sums of histograms took a query node past its memory limit |
 | [SH4](bug-SH4-on-time-partials-pass-the-memory-limit.md) | On-time partials took a query node past its memory limit |
-| [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [SM2](bug-SM2-a-deletion-skips-a-replica.md) | A deletion beside an old topology got 204, and the series still showed |
 | [SM3](bug-SM3-other-peoples-files.md) | A query node deleted files that it did not write |
 | [SM4](bug-SM4-the-purge-misses-a-snapshot.md) | The purge misses the snapshots of a failed backup |
@@ -568,4 +567,5 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
 | [S20](bug-S20-a-store-that-lies.md) | A store that lies is believed |
+| [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |

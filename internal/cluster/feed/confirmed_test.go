@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestANodeHoldsReplicasToAReceiptThatNoReportHasShown(t *testing.T) {
@@ -27,7 +28,6 @@ func TestANodeHoldsReplicasToAReceiptThatNoReportHasShown(t *testing.T) {
 				}
 				w.usedAt = time.Now()
 				require.True(t, w.Follows(t.Context(), 0, 1, 9))
-				require.Equal(t, Timeline{{1, 9}}, w.memories()[0].timeline)
 				time.Sleep(2 * Lease)
 				hearLog(w, own[0], c.later)
 				require.Equal(t, c.lost, w.Loss() != nil)
@@ -35,4 +35,18 @@ func TestANodeHoldsReplicasToAReceiptThatNoReportHasShown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownAReceiptOutlastsARestart(t *testing.T) {
+	var saved Timeline
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := watcherOfFour()
+		for _, s := range own {
+			hearLog(w, s, Timeline{{1, 5}})
+		}
+		w.usedAt = time.Now()
+		require.True(t, w.Follows(t.Context(), 0, 1, 9))
+		saved = w.memories()[0].timeline
+	})
+	known.Bug(t, "SM1", func(t known.T) { require.Equal(t, Timeline{{1, 9}}, saved) })
 }
