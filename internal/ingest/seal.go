@@ -26,7 +26,7 @@ func (f sendersFault) Unwrap() error { return f.error }
 
 // tellSeal is given the outcome of a sender's request. One that was overtaken keeps nobody from writing, since its resend is taken at once.
 func (r *Router) tellSeal(status int, cause error) {
-	if _, own := errors.AsType[sendersFault](cause); status == http.StatusServiceUnavailable && !own && !errors.Is(cause, errOvertaken) {
+	if _, own := errors.AsType[sendersFault](cause); status == http.StatusServiceUnavailable && !errors.Is(cause, errOvertaken) && !own {
 		r.seal.TurnedAway()
 	}
 }
