@@ -47,7 +47,11 @@ func (p *progress) ended(j *job) {
 var (
 	noise        = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT)| *--- PASS).*\n`)
 	notInstalled = regexp.MustCompile(`(?m)(\S+) is not installed$`)
+	telling      = regexp.MustCompile(`(?m)(VIOLATION|DATA RACE|panic:|Error:|Messages:).{0,300}|\w+_test\.go:\d+$`)
 )
+
+// gist picks the lines that say why a test failed, for a reader who sees only the end of a long log.
+func gist(output string) []string { return telling.FindAllString(output, 6) }
 
 func (p *progress) finish() error {
 	var missing, failures []string
@@ -64,6 +68,9 @@ func (p *progress) finish() error {
 	fmt.Fprintf(p.out, "%d passed, %d failed, %d skipped\n", len(p.by[passed]), len(p.by[failed]), len(p.by[skipped]))
 	for _, j := range p.by[failed] {
 		failures = append(failures, fmt.Sprintf("go test -race=%t ./%s -run '^%s$' %s", j.race, j.pkg, j.test, strings.Join(j.flags, " ")))
+		for _, line := range gist(j.output) {
+			failures = append(failures, "  # "+strings.Join(strings.Fields(line), " "))
+		}
 	}
 	if len(failures) > 0 {
 		return fmt.Errorf("to repeat what failed:\n  %s", strings.Join(failures, "\n  "))

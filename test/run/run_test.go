@@ -115,3 +115,8 @@ func TestStolenCoresAreForgottenSlowly(t *testing.T) {
 	stolen.note(start.Add(20*time.Second+theftHalfLife), 1010)
 	require.InDelta(t, 0.25, stolen.share, 0.001)
 }
+
+func TestTheSummarySaysWhyATestFailed(t *testing.T) {
+	output := "    Error Trace:\t/src/test/faults/faults_test.go:80\n    Error:  exit status 1\n  whole after 3 ms\n  VIOLATION heals: too late\nFAIL\n"
+	require.Equal(t, []string{"faults_test.go:80", "Error:  exit status 1", "VIOLATION heals: too late"}, gist(output))
+}
