@@ -28,6 +28,8 @@ type View struct {
 	Seal, SealedThrough int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
+	// Ahead is the most that a shard's clock is past a store's wall clock. A sample may be that much younger than stamps make it.
+	Ahead int64
 	// DeletedAt is the latest stamp at which any shard has deleted series, or 0.
 	DeletedAt int64
 	// HiddenBefore is the latest time before which any shard has expired samples.
@@ -181,7 +183,7 @@ func (w *Watcher) build(now time.Time) *View {
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].best.SafeTime
-			v.Shards[r.Shard] = append(v.Shards[r.Shard], h)
+			v.Shards[r.Shard], v.Ahead = append(v.Shards[r.Shard], h), max(v.Ahead, h.Ahead)
 		}
 		for _, r := range s.replicas {
 			add(&r)

@@ -129,6 +129,7 @@ func TestASenderMustAgreeWithTheClocksThatTheSealGoesBy(t *testing.T) {
 			w.mu.Unlock()
 			w.Delivered(time.Now().UnixMilli())
 			require.Equal(t, trusted, stores[0].heardWrites().TrustedClocks[0] != 0, "%d stores are set right", corrected)
+			require.EqualValues(t, int64(min(corrected, 1))*3*hour, w.View().Ahead)
 		})
 	}
 }

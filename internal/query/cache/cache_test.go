@@ -36,6 +36,7 @@ type world struct {
 	latency  time.Duration
 	present  int64 // by the shards' clock; 0 is so late that no sample may be missing for long
 	pressed  bool
+	ahead    int64
 	span     int64 // Reader.Range
 	computed atomic.Int64
 
@@ -85,7 +86,7 @@ func (w *world) view() *feed.View {
 	frontier := feed.NewFrontier([]feed.Timeline{w.timeline})
 	frontier.Add(w.read)
 	return &feed.View{
-		Frontier: frontier, Heard: w.stamp, Latest: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
+		Ahead: w.ahead, Frontier: frontier, Heard: w.stamp, Latest: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
 		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation, Layout: topology.FirstLayout(1),
 	}
 }
@@ -323,17 +324,20 @@ func TestOnlyLateSamplesAndPressureAllowLongStaleness(t *testing.T) {
 		age     int64 // of the sample, when it is written
 		pressed bool
 		shows   time.Duration
+		ahead   int64 // the shards' clock
 	}{
-		"timely":                {minute, false, maxStaleness},
-		"late":                  {2 * minute, false, lateStaleness},
-		"timely under pressure": {minute, true, lateStaleness},
+		"timely":                    {minute, false, maxStaleness, 0},
+		"late":                      {2 * minute, false, lateStaleness, 0},
+		"timely under pressure":     {minute, true, lateStaleness, 0},
+		"timely after a correction": {minute, false, maxStaleness, 180 * minute},
+		"late after a correction":   {2 * minute, false, lateStaleness, 180 * minute},
 	}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				w, began := newWorld(), time.Now()
-				w.stamp, w.latency, w.pressed = 500+c.age, 100*time.Millisecond, c.pressed
-				w.present = w.stamp
+				w.stamp, w.latency, w.pressed = 500+c.age+c.ahead, 100*time.Millisecond, c.pressed
+				w.present, w.ahead = w.stamp, c.ahead
 				before := w.ask(t, g)
 				w.write(500, false)
 				time.Sleep(time.Until(began.Add(c.shows - time.Millisecond)))

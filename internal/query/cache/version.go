@@ -85,8 +85,9 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	if r.Refreshing {
 		timely, allowed = timely-timely/3, allowed-refreshAhead
 	}
-	// All that the value lacks was written at asOf or later.
-	late := v.asOf > math.MinInt64+lateAge.Milliseconds() && c.MaxT < v.asOf-lateAge.Milliseconds()
+	// All that the value lacks was written at asOf or later. It is late only if the wall clocks say so too.
+	leastAge := lateAge.Milliseconds() + r.View.Ahead
+	late := v.asOf > math.MinInt64+leastAge && c.MaxT < v.asOf-leastAge
 	switch {
 	case r.hasPin(v.pin):
 		return stale
