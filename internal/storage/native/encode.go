@@ -246,14 +246,21 @@ func (s *Singles) Encode(t int64, h *histogram.FloatHistogram, before *Run) Run 
 	return NewRun(s.data, t, t)
 }
 
-// StartsWith reports whether the run's first histogram is what h would come back as, but for senderFlags and empty
+// A Comparer keeps its memory from one comparison to the next.
+type Comparer struct {
+	cursor Cursor
+	x, y   []byte
+}
+
+// StartsWith reports whether a run's first histogram is what h would come back as, but for senderFlags and empty
 // buckets. A chunk of Prometheus's adds those of a histogram's neighbours, and remote write does not.
-func (r *Run) StartsWith(h *histogram.FloatHistogram) bool {
+func (c *Comparer) StartsWith(r *Run, h *histogram.FloatHistogram) bool {
 	same := func(a, b *histogram.FloatHistogram) bool {
-		x, y := appendOne(nil, 0, 0, a), appendOne(nil, 0, 0, b)
+		x, y := appendOne(c.x[:0], 0, 0, a), appendOne(c.y[:0], 0, 0, b)
+		c.x, c.y = x, y
 		x[1], y[1] = x[1]&^(declared|floatKind), y[1]&^(declared|floatKind)
 		return bytes.Equal(x, y)
 	}
-	first := new(Cursor).decodeRow(r, r.from)
+	first := c.cursor.decodeRow(r, r.from)
 	return same(h, first) || same(h.Copy().Compact(0), first.Copy().Compact(0))
 }

@@ -130,12 +130,13 @@ func TestEveryBitOfACountComesBack(t *testing.T) {
 }
 
 func TestEmptyBucketsMakeNoConflict(t *testing.T) {
+	var comparer Comparer
 	sent := &histogram.FloatHistogram{Count: 3, Sum: 1, PositiveSpans: []histogram.Span{{Offset: 1, Length: 1}}, PositiveBuckets: []float64{3}}
 	padded := &histogram.FloatHistogram{Count: 3, Sum: 1, PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []float64{0, 3, 0}}
 	other := &histogram.FloatHistogram{Count: 3, Sum: 1, PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: []float64{0, 0, 3}}
 	for stored, resent := range map[*histogram.FloatHistogram]*histogram.FloatHistogram{sent: padded, padded: sent} {
 		run := new(Singles).Encode(0, stored, nil)
-		require.True(t, run.StartsWith(resent))
-		require.False(t, run.StartsWith(other))
+		require.True(t, comparer.StartsWith(&run, resent))
+		require.False(t, comparer.StartsWith(&run, other))
 	}
 }

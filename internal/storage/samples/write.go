@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	promvalue "github.com/prometheus/prometheus/model/value"
 
+	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -78,6 +79,7 @@ type writer struct {
 	cramped   bool  // HeadBytes has been too few for the series, and the log says so
 	reader    Reader
 	ahead     lookahead
+	comparer  native.Comparer
 	lines     []uintptr // see Prefetch
 }
 
@@ -231,7 +233,7 @@ func (db *DB) compare(id ID, t int64, v value) (_ Outcome, err error) {
 	case len(r.V) == 0 && !r.Histograms:
 		return Stored, nil
 	case len(r.V) > 0 && v.histogram == nil && math.Float64bits(r.V[0]) == math.Float64bits(v.float),
-		r.Histograms && v.histogram != nil && r.runs[0].StartsWith(v.histogram):
+		r.Histograms && v.histogram != nil && db.writer.comparer.StartsWith(&r.runs[0], v.histogram):
 		return Duplicate, nil
 	}
 	return Conflict, nil
