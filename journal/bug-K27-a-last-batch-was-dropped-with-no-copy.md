@@ -10,6 +10,8 @@
 
 **Not chosen.** To count the log as lost without marks. A power cut can tear the last batch of all three stores, and must need no operator.
 
-**Cost.** A power cut can leave a copy in `set-aside` that nobody needs. Such a start needs room for one segment.
+**Cost.** A power cut can leave a copy in `set-aside` that nobody needs. Such a store takes no writes until it has room for one segment.
 
-**Test.** `store.TestALastBatchIsKeptUnlessItWasCutShort`, `replica.TestALastBatchThatAMarkCoversIsNotTakenForTorn`.
+**A first version** refused to start without that room, as a model that read it suspected. Now the store reads the sound part, and makes the copy before its next write.
+
+**Test.** `store.TestALastBatchIsKeptUnlessItWasCutShort`, `wal.TestATornLastBatchOnAFullDiskStopsOnlyWrites`, `replica.TestALastBatchThatAMarkCoversIsNotTakenForTorn`.

@@ -43,11 +43,7 @@ func (d KeptDir) Keep(changing string) error {
 	path, spare := filepath.Join(string(d.Dir), changing), string(d.Dir)+".spare"
 	defer os.Remove(spare)
 	if changing != "" { // first, so that a full disk does not get a copy at each start
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		if err := cmp.Or(os.WriteFile(spare, data, 0o666), fsync.Path(spare)); err != nil {
+		if err := copyFile(path, spare); err != nil {
 			return err
 		}
 	}
@@ -62,6 +58,20 @@ func (d KeptDir) Keep(changing string) error {
 		return err
 	}
 	return cmp.Or(os.Rename(spare, path), d.Sync())
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	copied, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(copied, source)
+	return cmp.Or(err, copied.Sync(), copied.Close())
 }
 
 // A File is what a log needs of one.

@@ -51,6 +51,8 @@ type Log struct {
 	segmentBytes int
 	segments     []*segment // with consecutive ids
 	ragged       bool       // a failed write may have left bytes behind the last batch
+	beyond       []uint32   // files that do not continue the log
+	owed         Keeper     // unless nil, it has yet to copy what will be cut off
 	damage       error
 	doubt        error
 }
@@ -75,14 +77,33 @@ func (l *Log) load(replay func(Position, []byte) error) error {
 			return err
 		}
 	}
+	l.beyond = ids[len(l.segments):]
 	if keeper, ok := l.disk.(Keeper); ok && cmp.Or(l.damage, l.doubt) != nil {
-		if err := l.keep(keeper); err != nil {
+		l.owed = keeper
+	}
+	if err := l.cutOff(); l.owed == nil || l.damage != nil || len(l.segments) == 0 {
+		return err
+	}
+	// A power cut may have torn that batch, and must need no operator. So the log can be read, and Append tries again.
+	l.ragged = true
+	return errors.Join(l.newest().file.Sync(), l.disk.Sync())
+}
+
+// cutOff removes whatever follows the last sound batch.
+func (l *Log) cutOff() error {
+	if l.owed != nil {
+		if err := l.keep(l.owed); err != nil {
 			return fmt.Errorf("%w, and nothing is cut off until there is a copy (%w): free some space or replace the disk", cmp.Or(l.damage, l.doubt), err)
 		}
+		l.owed = nil
 	}
 	// Newest first, so that a crash in between still leaves a prefix.
-	for _, id := range slices.Backward(ids[len(l.segments):]) {
-		if err := l.remove(id); err != nil {
+	for i, id := range slices.Backward(l.beyond) {
+		if err := l.disk.Remove(nameOf(id)); err != nil {
+			return err
+		}
+		l.beyond = l.beyond[:i]
+		if err := l.disk.Sync(); err != nil {
 			return err
 		}
 	}
@@ -206,7 +227,7 @@ func (l *Log) Doubt() error { return l.doubt }
 // the batch may or may not survive a crash, and the log can still be used.
 func (l *Log) Append(records [][]byte) ([]Position, error) {
 	if l.ragged {
-		if err := l.trim(); err != nil {
+		if err := l.cutOff(); err != nil {
 			return nil, err
 		}
 	}
@@ -314,13 +335,6 @@ func (l *Log) DropOldest() error {
 	}
 	l.segments = l.segments[1:]
 	return errors.Join(l.disk.Sync(), closeRemoved(s.file))
-}
-
-func (l *Log) remove(id uint32) error {
-	if err := l.disk.Remove(nameOf(id)); err != nil {
-		return err
-	}
-	return l.disk.Sync()
 }
 
 func (l *Log) Close() error {

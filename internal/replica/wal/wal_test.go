@@ -3,8 +3,10 @@ package wal_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -213,4 +215,40 @@ func TestAFailedSyncLeavesNothingToRead(t *testing.T) {
 	disk.FailSync = false
 	_, got := open(t, disk)
 	require.Equal(t, append(want, "false"), got)
+}
+
+func TestATornLastBatchOnAFullDiskStopsOnlyWrites(t *testing.T) {
+	dir, aside, full := filepath.Join(t.TempDir(), "log"), t.TempDir(), true
+	disk := wal.KeptDir{Dir: wal.Dir(dir), SetAside: func(fill func(wal.Dir) error) error {
+		if full {
+			return syscall.ENOSPC
+		}
+		return fill(wal.Dir(aside))
+	}}
+	_, written, _ := fill(t, disk)
+	names, err := disk.List()
+	require.NoError(t, err)
+	lastIn := func(dir string) []byte {
+		data, err := os.ReadFile(filepath.Join(dir, slices.Max(names)))
+		require.NoError(t, err)
+		return data
+	}
+	torn := lastIn(dir)
+	torn[len(torn)-1] ^= 1
+	require.NoError(t, os.WriteFile(filepath.Join(dir, slices.Max(names)), torn, 0o644))
+
+	l, sound := open(t, disk)
+	require.Equal(t, written[:len(written)-2], sound)
+	require.Error(t, l.Doubt())
+	_, err = l.Append([][]byte{[]byte("refused")})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, torn, lastIn(dir))
+
+	full = false
+	_, err = l.Append([][]byte{[]byte("taken")})
+	require.NoError(t, err)
+	require.Equal(t, torn, lastIn(aside))
+	l, records := open(t, disk)
+	require.Equal(t, append(sound, "taken"), records)
+	require.NoError(t, l.Doubt())
 }
