@@ -1,9 +1,13 @@
-# K24: a query node's restart loses its exemplars
+# K24: a query node's restart lost its exemplars
 
-**Found by** the developers of 0.2.0, by reasoning. It stays open.
+**Found by** the developers of 0.2.0, by reasoning.
 
-**Cause.** They are only in the memory of the node that took them, as the manual says.
+**Cause.** They were only in the memory of the node that took them.
 
-**Why it stays.** The fix is to put them into the shards' logs and files, which is a new kind of stored data. That was not tried.
+**Fix.** The node appends them to a file before it answers, without a sync. It writes the table anew when the file is large, and after each deletion. `clean_tombstones` waits for that. A node that was stopped finds out what was deleted as in [entry 465](465-an-exemplar-knows-which-series-it-came-with.md). Nothing is saved before cluster version 3, since 0.2.0 would not purge the files.
 
-**Test.** `e2e.TestKnownExemplarsOutliveARestart`.
+**Cost.** A request with exemplars waits for one write to a file, for a second at most. Once one has taken 100 ms, none waits for a minute.
+
+**Still open.** They are not replicated, so they are missing while their node is down, and backups lack them. That needs them in the shards' logs, which is a new kind of stored data and was not tried. Malformed and excess ones are still dropped without an error, which would have the sender drop or repeat its samples.
+
+**Tests.** `e2e.TestExemplarsOutliveARestart`, `exemplars.TestAFolderHasWhatWasSavedAndNothingThatWasPurged`, `TestADamagedFileOrAFailingDiskCostsOnlyTheCopy`, and for what is open `e2e.TestKnownExemplarsOutliveTheirNode`.

@@ -1,13 +1,13 @@
-# K39: deleted exemplars come back from a query node that was away
+# K39: deleted exemplars came back from a query node that was away
 
-**Found by** the developers of 0.2.0, by reasoning. It stays open.
+**Found by** the developers of 0.2.0, by reasoning. A model that tested deletions suspected the second case.
 
-**How it shows.** A node is paused while a series is deleted and written again. If it never gets the call, or the new samples lie beyond the deletion's `end`, it then shows the old series' exemplars.
+**How it showed.** A node was paused while a series was deleted and written again, and then showed the old series' exemplars. So did a node that had held a request with only exemplars across the deletion.
 
-**Cause.** It can ask the stores only whether the series exists, and not whether that is the one that the exemplar came with.
+**Cause.** A node could ask the stores only whether the series exists. And a request without samples for a shard never met that shard's fence.
 
-**Why it stays.** Dropping all exemplars of a node that has missed a deletion would take other tenants'. A fix needs each series' id in receipts and look-ups, or exemplars in the log, as [K24](bug-K24-exemplars-are-lost-at-a-restart.md) does. Neither was tried.
+**Fix.** Each exemplar is dated by a receipt of its shard, under cluster version 3. [Entry 465](465-an-exemplar-knows-which-series-it-came-with.md) has the options and the cost.
 
-A write or a deletion that is under way also shows on some shards before others. Each shard has a log of its own, and the promises allow that.
+A write or a deletion that is under way still shows on some shards before others. Each shard has a log of its own, and the promises allow that.
 
-**Test.** `e2e.TestKnownDeletedExemplarsDoNotComeBackFromANodeThatWasAway`.
+**Tests.** `e2e.TestDeletedExemplarsDoNotComeBackFromANodeThatWasAway`, `ingest.TestANodeThatIsNotToldDropsJustTheDeletedExemplars` and `TestAWriteFromBeforeADeletionLeavesNoExemplar`.

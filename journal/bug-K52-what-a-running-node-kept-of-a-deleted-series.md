@@ -9,15 +9,15 @@
 **Fix.** `clean_tombstones` also asks every listed node what it has left (`deletion.Leftovers`). A store answers for the logs and snapshots of shards that have left it, and a query node for its cache and metadata.
 A deletion erases the metadata of the metrics of which it leaves no series. The tables pass on a count for each erased entry's hash, so a node that was away cannot bring it back, and a sender can.
 It also drops the text of the tenant's queries from the ledger of costs, and ends all standing panels, whose renewals would save their text again.
+`clean_tombstones` has each query node drop that text once more, since the deletion may not have reached it, and the copies of alerts whose groups are gone. Those showed in a file once the test planted its label through rules too.
 
 **Failed attempts.** One refused connection first counted as proof that a node had stopped. It could be 100 ms old, and the test got 204 beside a node that had just started. It now takes two.
 Dropping all metadata without series would need no counts, but would take other tenants' entries.
 
 **Cost.** One or two look-ups of metric names for each deletion. `clean_tombstones` takes up to a second longer, and gets 503 while a query node is paused or cut off.
-A query node that was out of reach keeps the text of queries in its memory for the rest of the hour.
 
 **Still open.** The state of an HA group keeps its targets' labels until an hour after the seal has passed their last scrape. One shard has that state, and the target's series are in all.
 To forget a target is safe only if none of them remains, or its standby's samples would be stored beside them. That takes another round of the deletion, which was not tried. `e2e.TestKnownAPurgeTakesTheLabelsOfAnHATarget` shows it.
 An alert also keeps its labels for as long as it fires.
 
-**Tests.** `e2e.TestAPurgeTakesWhatRulesHaveMadeOfALabel`, `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `store.TestAStoreAnswersForWhatItHasOfAShardThatHasLeft`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.
+**Tests.** `e2e.TestAPurgeTakesWhatRulesHaveMadeOfALabel`, `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `TestAPurgeTakesTheTextOfQueriesThatTheDeletionHasMissed`, `store.TestAStoreAnswersForWhatItHasOfAShardThatHasLeft`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.

@@ -100,7 +100,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
-	traced := exemplars.NewTable(min(int64(n.memory)/32, 512<<20))
+	traced := exemplars.Open(filepath.Join(n.data, "exemplars"), min(int64(n.memory)/32, 512<<20), n.log)
 	var tenants *tenancy.Directory
 	var senders ingest.Tenants
 	if f.access.HasTenants {
@@ -152,6 +152,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 			ruler.Close()
 			writes.Close()
 			described.Close()
+			traced.Close()
 			if tenants != nil {
 				tenants.Close()
 			}

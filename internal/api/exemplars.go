@@ -56,6 +56,16 @@ func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte)
 		s.costs.forgetQueries(q.Tenants) // since this is how a node hears whose series were deleted
 		return exemplars.Found{}, s.dropExemplars(ctx, q, account)
 	}
+	if s.Exemplars.IsEmpty() {
+		return exemplars.Found{}, nil
+	}
+	// A node that may begin a read has heard of every deletion that has been answered.
+	if _, err := s.Query.Begin(ctx, q.MinT, q.MaxT, query.Options{Tenants: q.Tenants}, account); err != nil {
+		return exemplars.Found{}, err
+	}
+	if err := s.Ingest.SweepExemplars(ctx); err != nil {
+		return exemplars.Found{}, err
+	}
 	return s.Exemplars.Find(q, exemplarReplyBytes, account)
 }
 
@@ -164,7 +174,7 @@ func (s *server) queryExemplars(c *call) error {
 	options := c.options()
 	return s.read(c, c.Form.Get("query"), func(ctx context.Context) (stats query.Stats, _ error) {
 		found, warnings, err := s.allExemplars(c, methodExemplars, c.encodeLookup(l))
-		if err == nil {
+		if err == nil && len(found.Series)+len(warnings) > 0 { // A node may be missing for want of stores, which fails the read.
 			found.Series, stats, err = s.withoutDeleted(ctx, found.Series, l, options, c.account)
 		}
 		if err != nil {
@@ -177,12 +187,9 @@ func (s *server) queryExemplars(c *call) error {
 	})
 }
 
-// withoutDeleted leaves out the series that the stores no longer have, since a query node that was out of reach during
-// a deletion keeps their exemplars. It asks the stores only if some exemplar may have come before the last deletion.
+// withoutDeleted leaves out the series that the stores no longer have, since a query node that was out of reach during a deletion
+// keeps the exemplars that it took before cluster version 3. It asks the stores only if some exemplar may have come before the last deletion.
 func (s *server) withoutDeleted(ctx context.Context, all []exemplars.Series, l plan.Lookup, options query.Options, account *budget.Account) ([]exemplars.Series, query.Stats, error) {
-	if len(all) == 0 {
-		return nil, query.Stats{}, nil
-	}
 	// An exemplar is older than the sample that it comes with.
 	l.MinT, l.MaxT = l.MinT-s.Lookback.Milliseconds(), maxTime
 	read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, account)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
@@ -19,7 +20,7 @@ import (
 // Each node is asked every leftoversEvery, and has leftoversPatience to answer.
 const leftoversEvery, leftoversPatience = 200 * time.Millisecond, 5 * time.Second
 
-// awaitPurge stands for clean_tombstones. The nodes purge unasked, so it only waits for them.
+// awaitPurge stands for clean_tombstones. The replicas purge unasked, so it only waits for them.
 func (s *server) awaitPurge(c *call) error {
 	timeout := min(s.Timeout, c.timeout())
 	if c.err != nil {
@@ -36,7 +37,7 @@ func (s *server) awaitPurge(c *call) error {
 	var nodes errgroup.Group
 	for _, node := range s.Topology().Nodes {
 		if deletedAt != 0 && (node.Name == s.Name || s.Peers.Version().Get() >= version.V3) {
-			nodes.Go(func() error { return s.awaitNode(ctx, node, deletedAt) })
+			nodes.Go(func() error { return s.awaitNode(ctx, node, c.tenants, deletedAt) })
 		}
 	}
 	if err := nodes.Wait(); err != nil {
@@ -46,9 +47,9 @@ func (s *server) awaitPurge(c *call) error {
 }
 
 // awaitNode returns once a node has no leftovers, or is known not to run. A retired store need not answer.
-func (s *server) awaitNode(ctx context.Context, node topology.Node, deletedAt int64) (problem error) {
+func (s *server) awaitNode(ctx context.Context, node topology.Node, of tenant.Scope, deletedAt int64) (problem error) {
 	for refused := false; ; {
-		left, err := s.leftoversOf(ctx, node.Name, deletedAt)
+		left, err := s.leftoversOf(ctx, node.Name, of, deletedAt)
 		refusedBefore := refused // The first refusal may be of a connection from before the call.
 		refused = err != nil && s.Peers.Apart(node.Name).Refused()
 		switch {
@@ -65,19 +66,26 @@ func (s *server) awaitNode(ctx context.Context, node topology.Node, deletedAt in
 	}
 }
 
-func (s *server) leftoversOf(ctx context.Context, node string, deletedAt int64) (string, error) {
+func (s *server) leftoversOf(ctx context.Context, node string, of tenant.Scope, deletedAt int64) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, leftoversPatience)
 	defer cancel()
 	if node == s.Name {
-		return s.leftovers(ctx, deletedAt)
+		return s.leftovers(ctx, of, deletedAt)
 	}
-	return deletion.Leftovers(ctx, s.Peers.Apart(node), deletedAt)
+	return deletion.Leftovers(ctx, s.Peers.Apart(node), of, deletedAt)
 }
 
 // leftovers is this node's answer to deletion.Leftovers.
-func (s *server) leftovers(ctx context.Context, deletedAt int64) (string, error) {
+func (s *server) leftovers(ctx context.Context, of tenant.Scope, deletedAt int64) (string, error) {
+	s.costs.forgetQueries(of) // This node may have been out of reach during the deletion.
 	if s.Query.CatchUp(ctx); !s.Query.CacheIsPurged(deletedAt) {
 		return "its cache", nil
+	}
+	if s.Ingest.SweepExemplars(ctx) != nil || s.Exemplars.Purging() {
+		return "its exemplars", nil
+	}
+	if !s.Rules.Purge(ctx) {
+		return "its copies of alerts", nil
 	}
 	if !s.Metadata.Sync(ctx) {
 		return "its metadata", nil

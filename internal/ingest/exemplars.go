@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -36,6 +37,8 @@ type sentExemplars struct {
 	bytes int64
 	// leftOut has, by a hash of their keys, the series of which a sample was not stored, and whether that was only for being a standby's.
 	leftOut map[uint64]bool
+	// needSerials says that each needs a receipt of its shard: see SweepExemplars.
+	needSerials bool
 }
 
 type sentExemplar struct {
@@ -131,6 +134,31 @@ func (s *sentExemplars) noteLeftOut(key []byte, reason write.Reason) {
 	s.leftOut[xxhash.Sum64(key)] = reason == write.Standby
 }
 
+// openPartsForExemplars adds an empty part for each shard that gets exemplars and no samples.
+func (r *request) openPartsForExemplars() {
+	if !r.exemplars.needSerials {
+		return
+	}
+	for _, e := range r.exemplars.list {
+		series := &r.series[e.series]
+		if _, leftOut := r.exemplars.leftOut[xxhash.Sum64(r.at(series.key))]; !leftOut && r.lastPartFor(series) == nil {
+			r.openPart(r.layout.Owner(series.hash))
+		}
+	}
+}
+
+func (r *request) lastPartFor(series *requestSeries) *part {
+	if open := r.open[r.layout.Owner(series.hash)]; open != 0 {
+		return &r.parts[open-1]
+	}
+	for i := range slices.Backward(r.parts) { // of an earlier cut
+		if r.parts[i].hashes.Has(series.hash) {
+			return &r.parts[i]
+		}
+	}
+	return nil
+}
+
 // keepExemplars keeps those of a finished request's series whose samples are all stored. It returns how many
 // count as written, which a standby's do: see report.
 func (r *Router) keepExemplars(samples *request) (written int) {
@@ -140,9 +168,16 @@ func (r *Router) keepExemplars(samples *request) (written int) {
 		case standby:
 			written++
 		case !leftOut && r.exemplars != nil && e.T <= time.Now().Add(write.MaxAhead).UnixMilli():
-			r.exemplars.Add(samples.at(series.key), e.Exemplar)
+			receipt := &cmp.Or(samples.lastPartFor(series), &part{}).receipt
+			r.exemplars.Add(samples.at(series.key), e.Exemplar, receipt.NextSerial)
+			if receipt.Stamp <= r.exemplarSweeps.latest.Load() {
+				r.exemplarSweeps.missed.Store(true)
+			}
 			written++
 		}
+	}
+	if written > 0 && samples.exemplars.needSerials {
+		r.exemplars.Save()
 	}
 	return written
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // A request may be held up while its sender gives up, has the samples acknowledged elsewhere, and deletes them. It must not
@@ -178,12 +179,20 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 }
 
 func (p *part) hasAny(sorted []deletion.Mark) bool {
+	r := p.request
+	has := func(d samples.Digest) bool {
+		_, found := slices.BinarySearch(sorted, deletion.MarkOf(d))
+		return found
+	}
 	for _, s := range p.samples() {
-		if _, found := slices.BinarySearch(sorted, deletion.MarkOf(p.request.series[s.series].digest)); found {
+		if has(r.series[s.series].digest) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(r.exemplars.list, func(e sentExemplar) bool {
+		series := &r.series[e.series]
+		return p.hashes.Has(series.hash) && has(samples.DigestOf(r.at(series.key)))
+	})
 }
 
 // failOvertaken fails the parts of the batch that could undo a deletion.

@@ -26,6 +26,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
@@ -117,6 +118,7 @@ type Router struct {
 	writeQueues, backfillQueues perShard[shardQueue]
 	pacer                       *pacer
 	pulse                       pulse
+	exemplarSweeps              exemplarSweeps
 	steadiness                  steadiness
 	flows                       flows
 	complain, complainOfDelay   rate.Sometimes
@@ -159,6 +161,7 @@ func New(config Config) *Router {
 		starved:   config.Starved,
 
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},
+		exemplarSweeps:  exemplarSweeps{turn: make(chan struct{}, 1)},
 	}
 	r.handoff = newHandoff(r, config)
 	r.metrics = newMetrics(config.Registerer, r.strain.current)
@@ -168,6 +171,9 @@ func New(config Config) *Router {
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	if config.Histories != nil { // or else it hears of no deletion
 		go r.pulse.run(r.ctx)
+		if r.exemplars != nil {
+			go r.keepSweepingExemplars()
+		}
 	}
 	return r
 }
@@ -221,6 +227,8 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	}
 	samples.deadline = time.Now().Add(timeout)
 	samples.patient = !samples.ruler && !samples.backfill && len(samples.samples) >= bulkSamples && r.steadiness.note(time.Now())
+	samples.exemplars.needSerials = r.exemplars != nil && r.version() >= version.V3
+	samples.openPartsForExemplars()
 	r.flows.join(samples)
 	settle := func() {}
 	defer func() { settle() }()

@@ -59,6 +59,7 @@ func (r *request) cutAgain(layout *topology.Layout) []part {
 			i = next
 		}
 	}
+	r.openPartsForExemplars()
 	return r.parts[done:]
 }
 

@@ -266,3 +266,32 @@ func (c *copies) expire() {
 		return len(group) == 0
 	})
 }
+
+// Purge drops the copies of the groups that are gone, which no evaluation will rid of a deleted label. It reports whether their files are gone too.
+func (r *Ruler) Purge(ctx context.Context) bool {
+	c, inForce := r.copies, map[uint64]bool{}
+	for _, g := range r.ruleSet().Groups {
+		inForce[g.ID] = true
+	}
+	c.mu.Lock()
+	for id, group := range c.byGroup {
+		for rule, held := range group {
+			if !inForce[id] {
+				held.since = time.Time{}
+				group[rule] = held
+			}
+		}
+	}
+	c.mu.Unlock()
+	c.expire()
+	c.mu.Lock()
+	saved := c.saved
+	c.saveSoon(copyKey{}, false) // so that a round follows the one under way
+	c.mu.Unlock()
+	select {
+	case <-saved:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
@@ -22,8 +23,9 @@ func (n *Node) serveDeletions() {
 	}
 	n.config.Server.Handle(deletion.MethodPurged, n.handlePurged)
 	n.config.Server.Handle(deletion.MethodRecent, n.handleRecent)
-	deletion.ServeLeftovers(n.config.Server, func(ctx context.Context, _ int64) (string, error) { return n.raft.Leftovers(ctx) })
-	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged, deletion.MethodRecent, deletion.MethodLeftovers)
+	n.config.Server.Handle(deletion.MethodSerials, n.handleSerials)
+	deletion.ServeLeftovers(n.config.Server, func(ctx context.Context, _ tenant.Scope, _ int64) (string, error) { return n.raft.Leftovers(ctx) })
+	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged, deletion.MethodRecent, deletion.MethodSerials, deletion.MethodLeftovers)
 }
 
 func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
@@ -33,6 +35,16 @@ func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
 			return deletion.Changes{}, err
 		}
 		return r.RecentChanges(from, through)
+	})
+}
+
+func (n *Node) handleSerials(_ context.Context, request []byte) ([]byte, error) {
+	return deletion.ServeSerials(request, func(c deletion.Census) ([]write.Serial, error) {
+		r, err := n.serving(c.Shard)
+		if err != nil {
+			return nil, err
+		}
+		return r.Serials(c)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -158,7 +159,7 @@ func TestAStoreAnswersForWhatItHasOfAShardThatHasLeft(t *testing.T) {
 			peers := c.Peers("query-0")
 			defer peers.Close()
 			require.Eventually(t, func() bool {
-				left, err := deletion.Leftovers(t.Context(), peers.Get("store-3"), 0)
+				left, err := deletion.Leftovers(t.Context(), peers.Get("store-3"), tenant.Scope{}, 0)
 				return err == nil && left == ""
 			}, time.Minute, time.Millisecond)
 			require.False(t, slices.ContainsFunc(c.filesWithSecret(), isThere))

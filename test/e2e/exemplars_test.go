@@ -141,7 +141,7 @@ func TestExemplarsShareTheFateOfTheirOwnSeries(t *testing.T) {
 	require.Equal(t, noExemplars, exemplarsOf(c.Strong(), "latency_bucket"))
 }
 
-func TestKnownDeletedExemplarsDoNotComeBackFromANodeThatWasAway(t *testing.T) {
+func TestDeletedExemplarsDoNotComeBackFromANodeThatWasAway(t *testing.T) {
 	t.Parallel()
 	c, now := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now()
 	c.Via("query-1").Write(traced(harness.Sample(now, 1, "m"), "deleted")).OK()
@@ -151,15 +151,24 @@ func TestKnownDeletedExemplarsDoNotComeBackFromANodeThatWasAway(t *testing.T) {
 	c.Signal(syscall.SIGCONT, "query-1")
 	awaitValue(t, c.Via("query-1"), "m", 2)
 	found := exemplarsOf(c.Via("query-1"), "m")
-	known.Bug(t, "K39", func(t known.T) { require.NotContains(t, found, "deleted") })
+	require.NotContains(t, found, "deleted")
 }
 
-func TestKnownExemplarsOutliveARestart(t *testing.T) {
+func TestExemplarsOutliveARestart(t *testing.T) {
 	t.Parallel()
 	c := small(t)
 	c.Write(traced(harness.Sample(time.Now(), 1, "m"), "kept")).OK()
 	kill(t, c, "query-0")
 	c.Restart("query-0")
+	found := exemplarsOf(c.Client, "m")
+	require.Contains(t, found, "kept")
+}
+
+func TestKnownExemplarsOutliveTheirNode(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3")
+	c.Via("query-1").Write(traced(harness.Sample(time.Now(), 1, "m"), "kept")).OK()
+	kill(t, c, "query-1")
 	found := exemplarsOf(c.Client, "m")
 	known.Bug(t, "K24", func(t known.T) { require.Contains(t, found, "kept") })
 }

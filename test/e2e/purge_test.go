@@ -50,6 +50,14 @@ func (l *leaky) plant() {
 	l.Write(harness.Sample(now.Add(-4*time.Minute), 1, "late", "job", leak)).OK()
 	l.Via("query-1").Write(traced(harness.Sample(now, 1, "traced", "job", leak), leak)).OK()
 	l.Backfill(logins(now.Truncate(5*time.Minute), leak)...).OK()
+	for i, sender := range []string{"elected", "standby"} { // Each has a series that the other lacks.
+		at, target := now.Add(time.Duration(i)*time.Millisecond), []string{"cluster", "c", "__replica__", sender, "job", "j", "instance", "i"}
+		l.Write(harness.Sample(at, 1, "up", target...), harness.Sample(at, 1, "of_"+sender, append(target, "user", leak)...)).OK()
+	}
+	postGroup(l.Client, "n", `{name: g, interval: 1s, query_offset: 0s, rules: [{record: "r:traced", expr: traced}, {alert: Leak, expr: traced}]}`).OK()
+	awaitValue(l.t, l.Client, "count(r:traced) + count(ALERTS)", 2)
+	l.Do(http.MethodDelete, "/prometheus/config/v1/rules/n/g", nil).OK()
+	awaitValue(l.t, l.Client, "absent(r:traced) + absent(ALERTS)", 2) // The group has then stopped writing.
 
 	body, err := (&writev2.Request{Symbols: []string{"", "__name__", leak + "_total", "job", leak}, Timeseries: []writev2.TimeSeries{{
 		LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: now.UnixMilli()}},
@@ -191,6 +199,24 @@ func TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped(t *testing.T) {
 	l.Restart("query-1")
 	l.requirePurged()
 	awaitMetadata(t, l.Via("query-1"), "m", kept)
+}
+
+// To a node that a deletion did not reach, it is as if the query had come after that.
+func TestAPurgeTakesTheTextOfQueriesThatTheDeletionHasMissed(t *testing.T) {
+	t.Parallel()
+	l := startLeaky(t)
+	l.Write(harness.Sample(l.planted, 1, "m", "job", leak)).OK()
+	l.delete()
+	away := l.Via("query-1")
+	away.Strong().Query(`m{job="`+leak+`"}`, l.planted).OK()
+	harness.Eventually(t, func() error {
+		if !strings.Contains(away.Get("/api/v1/status/costs").Body, leak) {
+			return errors.New("the query has yet to be noted")
+		}
+		return nil
+	})
+	l.Post(cleanPath).OK()
+	require.NotContains(t, away.Get("/api/v1/status/costs").OK().Body, leak)
 }
 
 func TestExemplarsOfABroadQueryOutlastADeletion(t *testing.T) {

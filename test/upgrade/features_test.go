@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -76,13 +75,6 @@ func TestPairsTenantsRulesDeletionsAndSplitsOutlastAnUpgrade(t *testing.T) {
 	for _, m := range teams {
 		m.Do(http.MethodPost, rulesPath, []byte("{name: totals, interval: 1s, query_offset: 1s, rules: [{record: total, expr: sum(paired)}]}")).OK()
 	}
-	replace := func(program string, names ...string) {
-		c.Signal(syscall.SIGKILL, names...)
-		for _, name := range names {
-			c.Node(name).Argv[0] = program
-		}
-		c.Restart(names...)
-	}
 	steps := 0
 	use := func(step string) { // Both teams write the same series, of which the first deletes its own, and then a shard splits.
 		steps++
@@ -102,18 +94,18 @@ func TestPairsTenantsRulesDeletionsAndSplitsOutlastAnUpgrade(t *testing.T) {
 	}
 
 	use("the last release")
-	replace(next, "store-0", "query-0")
+	replace(c, next, "store-0", "query-0")
 	use("one zone")
-	replace(old, "store-0", "query-0")
+	replace(c, old, "store-0", "query-0")
 	use("back")
-	replace(next, "store-0")
-	replace(next, "store-1", "query-1")
+	replace(c, next, "store-0")
+	replace(c, next, "store-1", "query-1")
 	use("two zones")
-	replace(next, "store-2", "query-0")
+	replace(c, next, "store-2", "query-0")
 	use("all zones")
 	harness.MustRun(t, next, "upgrade", "--url", c.URL, "--finish")
 	use("finished")
-	replace(next, "store-0", "store-1", "store-2", "query-0", "query-1")
+	replace(c, next, "store-0", "store-1", "store-2", "query-0", "query-1")
 	restarted := time.Now()
 	use("restarted")
 	for _, m := range teams {

@@ -8,6 +8,7 @@ package deletion
 import (
 	"context"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -16,10 +17,11 @@ import (
 
 // The methods that a store serves.
 const (
-	MethodSurvey = "deletion.survey" // a Request to a shard's leader
-	MethodDelete = "deletion.delete" // likewise
-	MethodPurged = "deletion.purged"
-	MethodRecent = "deletion.recent"
+	MethodSurvey  = "deletion.survey" // a Request to a shard's leader
+	MethodDelete  = "deletion.delete" // likewise
+	MethodPurged  = "deletion.purged"
+	MethodRecent  = "deletion.recent"
+	MethodSerials = "deletion.serials"
 
 	MethodLeftovers = "deletion.leftovers" // Query nodes serve this too.
 )
@@ -31,23 +33,24 @@ func Purged(ctx context.Context, holder *transport.Peer, shard int) (topology.Co
 	return write.AskToConfirm(ctx, holder, MethodPurged, e.B)
 }
 
-// Leftovers asks any node what, outside the replicas that it holds, may still have series that were deleted up to a stamp. It returns "" for nothing.
-func Leftovers(ctx context.Context, node *transport.Peer, deletedAt int64) (string, error) {
+// Leftovers asks any node what, outside the replicas that it holds, may still have a tenant's series that were deleted up to a stamp. It returns "" for nothing.
+func Leftovers(ctx context.Context, node *transport.Peer, of tenant.Scope, deletedAt int64) (string, error) {
 	var e wire.Encoder
+	of.Encode(&e)
 	e.Varint(deletedAt)
 	reply, err := node.Call(ctx, MethodLeftovers, e.B)
 	return string(reply), err
 }
 
 // ServeLeftovers has a server answer the calls of Leftovers.
-func ServeLeftovers(server *transport.Server, find func(ctx context.Context, deletedAt int64) (string, error)) {
+func ServeLeftovers(server *transport.Server, find func(ctx context.Context, of tenant.Scope, deletedAt int64) (string, error)) {
 	server.Handle(MethodLeftovers, func(ctx context.Context, request []byte) ([]byte, error) {
 		d := wire.NewDecoder(request)
-		deletedAt := d.Varint()
+		of, deletedAt := tenant.Decode(d), d.Varint()
 		if err := d.Finish(); err != nil {
 			return nil, err
 		}
-		left, err := find(ctx, deletedAt)
+		left, err := find(ctx, of, deletedAt)
 		return []byte(left), err
 	})
 }

@@ -68,6 +68,10 @@ type Refusal struct {
 	Reason Reason
 }
 
+// A Serial counts the series of a shard in the order of their creation, from 1. A series that is
+// deleted and written again gets a new one. A child goes on with its parent's.
+type Serial uint32
+
 // A Receipt says that a batch is committed, and which of its records were not stored.
 type Receipt struct {
 	// Unknown lists the records whose digests the shard does not have, in ascending order.
@@ -92,6 +96,8 @@ type Receipt struct {
 	// Again means that some records are neither stored nor refused. The sender
 	// must send the batch once more, After this Stamp, and go by that receipt.
 	Again bool
+	// NextSerial is beyond those of all series that the shard had after the entry. It is 0 before cluster version 3.
+	NextSerial Serial
 }
 
 func (r *Receipt) Encode(e *wire.Encoder) {
@@ -117,6 +123,9 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	for _, record := range r.Unknown {
 		e.Int(record)
 	}
+	if r.NextSerial != 0 {
+		e.Uvarint(uint64(r.NextSerial))
+	}
 }
 
 // decodeReceipt reads what Encode wrote.
@@ -134,6 +143,9 @@ func decodeReceipt(d *wire.Decoder) Receipt {
 	}
 	for range d.Count() {
 		r.Unknown = append(r.Unknown, d.Int())
+	}
+	if len(d.B) > 0 {
+		r.NextSerial = Serial(d.Uvarint())
 	}
 	return r
 }

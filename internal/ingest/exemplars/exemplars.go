@@ -1,6 +1,6 @@
 // Package exemplars keeps the latest exemplars that one query node has been sent.
 //
-// They are best effort: a table has a fixed size, is only in memory, and is not replicated. A read asks every query node.
+// They are best effort: a table has a fixed size and a copy on its node's disk, and is not replicated. A read asks every query node.
 // When a table is full, the tenant that has most loses those that it sent longest ago.
 package exemplars
 
@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -41,7 +42,7 @@ type Series struct {
 // size leaves out the exemplars.
 func (s *Series) size() int64 { return seriesBytes + int64(s.Labels.ByteSize())*9/8 }
 
-func (s *Series) metric() string { return s.Labels.Get(model.MetricNameLabel) }
+func metricOf(series labels.Labels) string { return series.Get(model.MetricNameLabel) }
 
 var digestSeed = maphash.MakeSeed()
 
@@ -55,7 +56,8 @@ func (s *Series) digest(e Exemplar) uint64 {
 
 // A Table is safe for concurrent use.
 type Table struct {
-	limit int64
+	limit  int64
+	folder *folder // may be nil
 
 	mu      sync.Mutex
 	shelves map[string]*shelf // by the value of tenant.StoredLabel
@@ -66,37 +68,52 @@ type Table struct {
 type shelf struct {
 	owner    string
 	metrics  map[string]map[labels.Labels]*Series
-	arrivals []*Series           // one for each exemplar, oldest first
-	digests  map[uint64]struct{} // one for each exemplar
+	arrivals []*Series               // one for each exemplar, oldest first
+	next     map[uint64]write.Serial // by each exemplar's digest: see Add
 	bytes    int64
 }
 
 // NewTable returns one that takes up to limit bytes.
 func NewTable(limit int64) *Table { return &Table{limit: limit, shelves: map[string]*shelf{}} }
 
-// Add keeps an exemplar of the series with some key, unless that has the same one.
-func (t *Table) Add(key []byte, e Exemplar) {
+// Add keeps an exemplar of the series with some key, unless that has the same one. next is the
+// write.Receipt.NextSerial of its shard. Without that it is not saved, since nothing could tell later whether it was deleted.
+func (t *Table) Add(key []byte, e Exemplar, next write.Serial) {
 	series := samples.KeyLabels(key)
-	owner := series.Get(tenant.StoredLabel)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.add(series, e, next) && next != 0 && t.folder != nil {
+		t.folder.note(record{0, series, next, e})
+	}
+}
+
+// IsEmpty reports whether the table has no exemplar.
+func (t *Table) IsEmpty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.shelves) == 0
+}
+
+func (t *Table) add(series labels.Labels, e Exemplar, next write.Serial) (changed bool) {
+	owner := series.Get(tenant.StoredLabel)
 	own := t.shelves[owner]
 	if own == nil {
-		own = &shelf{owner: strings.Clone(owner), metrics: map[string]map[labels.Labels]*Series{}, digests: map[uint64]struct{}{}}
+		own = &shelf{owner: strings.Clone(owner), metrics: map[string]map[labels.Labels]*Series{}, next: map[uint64]write.Serial{}}
 		t.shelves[own.owner] = own
 		t.charge(own, shelfBytes)
 	}
 	s := t.seriesOn(own, series)
 	digest := s.digest(e)
-	if _, has := own.digests[digest]; has {
-		return
+	before, has := own.next[digest]
+	if own.next[digest] = max(before, next); has {
+		return next > before
 	}
-	own.digests[digest] = struct{}{}
 	s.Exemplars, own.arrivals = append(s.Exemplars, e), append(own.arrivals, s)
 	t.charge(own, e.Size()+digestBytes)
 	for t.bytes > t.limit {
 		t.evict()
 	}
+	return true
 }
 
 func (t *Table) charge(own *shelf, bytes int64) {
@@ -105,7 +122,7 @@ func (t *Table) charge(own *shelf, bytes int64) {
 }
 
 func (t *Table) seriesOn(own *shelf, series labels.Labels) *Series {
-	metric := series.Get(model.MetricNameLabel)
+	metric := metricOf(series)
 	if own.metrics[metric] == nil {
 		own.metrics[strings.Clone(metric)] = map[labels.Labels]*Series{}
 		t.charge(own, metricBytes+int64(len(metric)))
@@ -136,16 +153,16 @@ func (t *Table) shorten(own *shelf, losses map[*Series]int) {
 	shrunk := map[string]bool{}
 	for s, n := range losses {
 		for _, e := range s.Exemplars[:n] {
-			delete(own.digests, s.digest(e))
+			delete(own.next, s.digest(e))
 			t.charge(own, -e.Size()-digestBytes)
 		}
 		if s.Exemplars = slices.Clone(s.Exemplars[n:]); len(s.Exemplars) == 0 {
-			delete(own.metrics[s.metric()], s.Labels)
-			shrunk[s.metric()] = true
+			delete(own.metrics[metricOf(s.Labels)], s.Labels)
+			shrunk[metricOf(s.Labels)] = true
 			t.charge(own, -s.size())
 		}
 	}
-	own.digests = maps.Collect(maps.All(own.digests))
+	own.next = maps.Collect(maps.All(own.next))
 	if len(shrunk) > 0 {
 		metrics := map[string]map[labels.Labels]*Series{}
 		for metric, series := range own.metrics {

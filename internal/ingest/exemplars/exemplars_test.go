@@ -2,22 +2,32 @@ package exemplars
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 func add(table *Table, owner, metric string, series, t int) {
 	key := samples.AppendKey(nil, labels.FromStrings("__name__", metric, tenant.StoredLabel, owner, "i", fmt.Sprint(series)))
-	table.Add(key, Exemplar{Labels: labels.FromStrings("trace_id", fmt.Sprintf("%032x", t)), T: int64(t)})
+	table.Add(key, Exemplar{Labels: labels.FromStrings("trace_id", fmt.Sprintf("%032x", t)), T: int64(t)}, write.Serial(t+1))
 }
 
 func allOf(t *testing.T, owner string) Query {
@@ -135,4 +145,94 @@ func TestThinningLeavesSomeOfEveryBucket(t *testing.T) {
 		seen[e.T%buckets] = true
 	}
 	require.Len(t, seen, buckets)
+}
+
+func findAll(t *testing.T, table *Table) []Series {
+	found, err := table.Find(allOf(t, "a|b"), math.MaxInt64, nil)
+	require.NoError(t, err)
+	return Merge([]Found{found}).Series
+}
+
+func openIn(dir string, limit int64) *Table { return Open(dir, limit, slog.New(slog.DiscardHandler)) }
+
+func textIn(t *testing.T, dir string) (all string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		all += string(text)
+	}
+	return all
+}
+
+func TestAFolderHasWhatWasSavedAndNothingThatWasPurged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
+		table := openIn(dir, 1<<20)
+		for round := range 20 {
+			for i := range 200 {
+				add(table, "ab"[i%2:][:1], fmt.Sprint("m", random.IntN(3)), random.IntN(10), round*200+random.IntN(200))
+			}
+			table.Save()
+			if round%2 == 1 {
+				series, from := table.Series(), round*200+random.IntN(200)
+				table.DropBefore(series, slices.Repeat([]write.Serial{write.Serial(from)}, len(series)))
+				table.Purge()
+				require.Eventually(t, func() bool { return !table.Purging() }, time.Minute, time.Second)
+				text := textIn(t, dir)
+				for at := max(from-600, 0); at < from; at++ {
+					require.False(t, strings.Contains(text, fmt.Sprintf("%032x", at)))
+				}
+			}
+			synctest.Wait()
+			killed, want := t.TempDir(), findAll(t, table)
+			require.NotEmpty(t, want)
+			require.NoError(t, os.CopyFS(killed, os.DirFS(dir)))
+			table.Close()
+			dir, table = killed, openIn(killed, 1<<20)
+			require.Equal(t, want, findAll(t, table))
+		}
+		table.Close()
+	})
+}
+
+func TestAFolderStaysSmall(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 64 << 10
+		dir := t.TempDir()
+		table := openIn(dir, limit)
+		defer table.Close()
+		for i := range 10_000 {
+			if add(table, "a", "m", i%50, i); i%100 == 0 {
+				table.Save()
+				time.Sleep(time.Second)
+				synctest.Wait()
+				require.Less(t, len(textIn(t, dir)), 2*limit)
+			}
+		}
+	})
+}
+
+func TestADamagedFileOrAFailingDiskCostsOnlyTheCopy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "exemplars")
+		require.NoError(t, os.WriteFile(dir, []byte("in the way"), 0o644))
+		table := openIn(dir, 1<<20)
+		add(table, "a", "m", 0, 1)
+		table.Save()
+		want := findAll(t, table)
+		require.NoError(t, os.Remove(dir))
+		time.Sleep(time.Minute)
+		add(table, "a", "m", 0, 2)
+		table.Close()
+
+		paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+		last, err := os.ReadFile(slices.Max(paths))
+		require.NoError(t, err)
+		last[len(last)-1] ^= 1
+		require.NoError(t, os.WriteFile(slices.Max(paths), last, 0o644))
+		table = openIn(dir, 1<<20)
+		defer table.Close()
+		require.Equal(t, want, findAll(t, table))
+	})
 }

@@ -163,38 +163,3 @@ func Merge(answers []Found) (merged Found) {
 	}
 	return merged
 }
-
-// Drop forgets the series that have an exemplar which q picks, but for those that stored returns, by the labels that the tenants see.
-func (t *Table) Drop(q Query, stored func([]labels.Labels) (map[labels.Labels]bool, error), account *budget.Account) error {
-	matches, err := t.match(q, account)
-	if err != nil || len(matches) == 0 {
-		return err
-	}
-	shown := make([]labels.Labels, len(matches))
-	for i, m := range matches {
-		shown[i] = q.Tenants.Show(m.Labels)
-	}
-	kept, err := stored(shown)
-	if err != nil {
-		return err
-	}
-	matches = slices.DeleteFunc(matches, func(m match) bool { return kept[q.Tenants.Show(m.Labels)] })
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	losses := map[*shelf]map[*Series]int{}
-	for _, m := range matches {
-		if len(m.of.Exemplars) == 0 { // It has been evicted meanwhile.
-			continue
-		}
-		own := t.shelves[m.Labels.Get(tenant.StoredLabel)]
-		if losses[own] == nil {
-			losses[own] = map[*Series]int{}
-		}
-		losses[own][m.of] = len(m.of.Exemplars)
-	}
-	for own, lost := range losses {
-		own.arrivals = slices.Clone(slices.DeleteFunc(own.arrivals, func(s *Series) bool { return lost[s] > 0 }))
-		t.shorten(own, lost)
-	}
-	return nil
-}

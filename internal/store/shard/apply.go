@@ -131,6 +131,9 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	era := m.timeline.reached()
 	a.receipt.Era, a.receipt.InEra, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = era.ID, era.Entries, e.Index, e.Stamp, m.seal.through
 	a.receipt.Limits, a.inForce = write.SeriesLimits(activeLimits(m.settings)), m.settings
+	if a.version >= version.V3 {
+		a.receipt.NextSerial = serialOf(m.lineage.last().next)
+	}
 	return a.outcome, nil
 }
 

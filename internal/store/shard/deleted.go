@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"runtime/debug"
 	"slices"
 	"sync"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
@@ -68,4 +70,29 @@ func (r *Replica) RecentChanges(from, through int64) (c deletion.Changes, _ erro
 	}
 	c.Eased = r.machine.eased.Load()
 	return c, nil
+}
+
+func serialOf(id samples.ID) write.Serial { return write.Serial(id + 1) }
+
+// Serials is deletion.Serials.
+func (r *Replica) Serials(c deletion.Census) (serials []write.Serial, err error) {
+	m := r.machine
+	if r.DeletedAt() < c.DeletedAt {
+		return nil, failure.New(failure.Unavailable, "this replica of shard %d has yet to apply a deletion", r.ID)
+	}
+	next := m.shownIDs.Load().next
+	view := m.db.View()
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	for i := range c.Series {
+		id, known := view.Lookup(&c.Series[i])
+		if !known {
+			id = next
+		}
+		serials = append(serials, serialOf(id))
+	}
+	if view.Generation().Next < next || !m.shown.Load().owned.Takes(c.Hashes) {
+		return nil, failure.New(failure.Unavailable, "this replica of shard %d has split, or been replaced", r.ID)
+	}
+	return serials, view.Verify()
 }

@@ -153,6 +153,9 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 		propose = r.group.ProposeInRound
 	}
 	result, err := outcomeOf(propose(ctx, entry))
+	if at := r.DeletedAt(); len(batch) == 0 && at != 0 && origin.After <= at { // It stands for exemplars, which may be of a deleted series.
+		result.receipt.Again = true
+	}
 	return result.receipt, err
 }
 

@@ -1,0 +1,115 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// Each exemplar is kept with the serial that its shard would then have given to a new series. If its series now has
+// that serial or a later one, it has been deleted since. So a node need not be told what was deleted while it was away.
+
+const sweepEvery, sweptAtOnce = time.Second, 4096
+
+// exemplarSweeps says which deletions the exemplars have been checked against.
+type exemplarSweeps struct {
+	turn    chan struct{} // is full during a sweep, and guards through
+	through map[int]int64 // by shard
+	latest  atomic.Int64  // the last deletion for which a sweep has begun
+	missed  atomic.Bool   // exemplars from before that have been added since
+}
+
+func (r *Router) keepSweepingExemplars() {
+	for ; r.ctx.Err() == nil; sleep(r.ctx, sweepEvery) {
+		_ = r.SweepExemplars(r.ctx) // A read or a purge reports it.
+	}
+}
+
+// SweepExemplars drops the exemplars of the series that were deleted, as far as this node has heard of deletions.
+func (r *Router) SweepExemplars(ctx context.Context) error {
+	if r.version() < version.V3 {
+		return nil
+	}
+	s := &r.exemplarSweeps
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return fmt.Errorf("they are being checked against a deletion: %w", ctx.Err())
+	}
+	if s.missed.Swap(false) {
+		s.through = nil
+	}
+	layout, due := r.splits.Layout(), map[int]int64{}
+	for shard := range layout.All() {
+		at, _, err := r.histories.LastDeletion(ctx, shard, math.MinInt64)
+		if err != nil {
+			return err
+		}
+		if at != 0 {
+			due[shard] = at
+			s.latest.Store(max(s.latest.Load(), at))
+		}
+	}
+	if maps.Equal(due, s.through) {
+		return nil
+	}
+	doubted := map[int][]labels.Labels{}
+	for _, series := range r.exemplars.Series() {
+		var hash topology.Hash
+		series.Range(func(l labels.Label) { hash.Add(l.Name, l.Value) })
+		shard := layout.Owner(hash) // even if that has deleted nothing: it may never have had the series
+		doubted[shard] = append(doubted[shard], series)
+	}
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	for shard, all := range doubted {
+		for series := range slices.Chunk(all, sweptAtOnce) {
+			calls.Go(func() error {
+				serials, err := r.serialsOf(ctx, ownerIn(layout, shard), due[shard], series)
+				if err == nil {
+					r.exemplars.DropBefore(series, serials)
+				}
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	s.through = due
+	r.exemplars.Purge() // The files may have series that the table has evicted.
+	return nil
+}
+
+// serialsOf asks one replica after another, until one has the deletion with some stamp.
+func (r *Router) serialsOf(ctx context.Context, of owner, deletedAt int64, series []labels.Labels) (serials []write.Serial, err error) {
+	census := deletion.Census{Shard: of.shard, Hashes: of.hashes, DeletedAt: deletedAt}
+	for _, ls := range series {
+		census.Series = append(census.Series, samples.DigestOf(samples.AppendKey(nil, ls)))
+	}
+	holders := slices.DeleteFunc(slices.Clone(r.holders(of.shard)), func(name string) bool { return r.histories.Doubts(of.shard, name) })
+	slices.SortStableFunc(holders, func(a, b string) int { return int(r.peers.Apart(a).Health()) - int(r.peers.Apart(b).Health()) })
+	err = fmt.Errorf("no replica of shard %d is in reach", of.shard)
+	for _, name := range holders {
+		asking, cancel := context.WithTimeout(ctx, rollCallTimeout)
+		serials, err = deletion.Serials(asking, r.peers.Apart(name), census)
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return serials, err
+}
