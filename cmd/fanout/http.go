@@ -10,22 +10,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/api/web"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
-// A scrape of /metrics takes about a megabyte, mostly to compress.
-const (
-	maxScrapes    = 8
-	scrapeTimeout = 10 * time.Second
-
-	// idleTimeout is longer than clients', so that they close first: a request that crosses a close is lost.
-	idleTimeout = 10 * time.Minute
-)
+// idleTimeout is longer than clients', so that they close first: a request that crosses a close is lost.
+const idleTimeout = 10 * time.Minute
 
 var errStarting = errors.New("the node is starting")
 
@@ -33,11 +25,7 @@ var errStarting = errors.New("the node is starting")
 func (n *node) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
 	n.handleProbes(mux, error.Error)
-	metrics := promhttp.HandlerForTransactional(newBoundedGatherer(n.registry), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
-	api.Handle(mux, n.users.ForReaders(func(w http.ResponseWriter, r *http.Request) {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(scrapeTimeout)) // Every connection here has deadlines.
-		metrics.ServeHTTP(w, r)
-	}), "GET /metrics")
+	api.Handle(mux, n.users.ForReaders(serveMetrics(n.registry)), "GET /metrics")
 	if n.profiling {
 		mux.HandleFunc("/debug/pprof", web.AddSlash)
 		mux.HandleFunc("/debug/pprof/", n.users.ForAdmins(pprof.Index))
