@@ -21,7 +21,8 @@ import (
 )
 
 // mostStoredBytes bounds the text of all groups that are loaded by the API, since each checkpoint of one shard has it all.
-const mostStoredBytes = 24 << 20
+// Tenants have mostSharedBytes, so that the share of one that is alone is no less.
+const mostStoredBytes, mostSharedBytes = 24 << 20, 28 << 20
 
 // editPause bounds the wait after an edit has met one from another node.
 const editPause = 20 * time.Millisecond
@@ -136,13 +137,13 @@ func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore
 		return nil, failure.New(failure.BadData, "the group %q is refused: %w", g.Name, err)
 	}
 	before, after, others := state.BytesWith(g)
-	room := max(mostStoredBytes-others, 0)
+	total, room := uint64(mostStoredBytes), max(mostStoredBytes-others, 0)
 	if r.config.HasTenants {
-		room = rulefile.TenantsShare(room)
+		total, room = mostSharedBytes, rulefile.TenantsShare(max(mostSharedBytes-others, 0))
 	}
 	if after > max(before, room) {
 		return nil, failure.New(failure.BadData, "the groups that are loaded by the API may take %s in all, and yours %s: delete some, or move them into files",
-			humanize.IBytes(mostStoredBytes), humanize.IBytes(uint64(room)))
+			humanize.IBytes(total), humanize.IBytes(uint64(room)))
 	}
 	if !r.cluster.Settings().StoresRules {
 		if _, err := r.config.Ingest.ChangeSettings(ctx, r.config.Query.Watcher, ingest.SettingsChange{StoreRules: true}); err != nil {

@@ -231,3 +231,17 @@ func TestEveryAcceptedGroupRunsAndLeavesOtherTenantsRoom(t *testing.T) {
 	})
 	require.NotContains(t, of(c.Client, "a").Get("/api/v1/rules", "type", "alert").OK().Body, "refused")
 }
+
+func TestALoneTenantMayStore24MiBOfGroupsAndLeavesOthersRoom(t *testing.T) {
+	t.Parallel()
+	c := small(t, "--tenants", "--enable-rules-api")
+	post := func(tenant string, i int) harness.Response {
+		return postGroup(of(c.Client, tenant), "n", fmt.Sprintf("name: g%d\n# %s\ninterval: 1h\nrules: [{record: r%[1]d, expr: up}]\n", i, strings.Repeat("x", 255<<10)))
+	}
+	const fit = 98
+	for i := range fit {
+		harness.Eventually(t, func() error { return post("a", i).Err() })
+	}
+	requireRefusal(t, post("a", fit), http.StatusBadRequest, "in all")
+	harness.Eventually(t, func() error { return post("b", 0).Err() })
+}
