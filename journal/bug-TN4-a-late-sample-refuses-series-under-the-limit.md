@@ -7,7 +7,7 @@
 **Cause.** One count, from the request's oldest new sample until now, judged all its series. That added up series which never lived together.
 
 **Fix.** Each series is judged by itself. All need room now, since a stored series may always go on. A late one also needs room round its own time: if one count of that time is too high, the fullest window of `--series-idle-after` in it decides.
-A request's late series share that verdict.
+A request's late series shared that verdict, until [DX2](bug-DX2-one-requests-series-count-together.md) replaced this search.
 
 **Test.** `e2e.TestSeriesCountAgainstALimitOnlyWhileTheyLiveTogether`.
 

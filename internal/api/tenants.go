@@ -256,7 +256,7 @@ func (s *server) tenantStatus(c *call) error {
 		counts.Go(func() error {
 			one, err := s.Query.Settings().Scope(t.Name)
 			if err == nil {
-				t.ActiveSeries, err = s.Query.CountSeries(ctx, query.Options{Tenants: one, Client: c.client}, s.Tenants.ActiveFrom(s.Now().UnixMilli()), maxTime)
+				t.ActiveSeries, err = s.Query.CountSeries(ctx, query.Options{Tenants: one, Client: c.client}, s.Tenants.ActiveFrom(), maxTime)
 			}
 			return err
 		})

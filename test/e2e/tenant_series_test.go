@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestSeriesCountAgainstALimitOnlyWhileTheyLiveTogether(t *testing.T) {
@@ -53,12 +52,11 @@ func TestALateSeriesNeedsRoomAtTheTimesOfAllItsSamples(t *testing.T) {
 	requireRefusal(t, since(30), http.StatusBadRequest, "--max-series=1")
 }
 
-func TestKnownLateSeriesOfOneRequestCountOnlyWhileTheyLiveTogether(t *testing.T) {
+func TestLateSeriesOfOneRequestCountOnlyWhileTheyLiveTogether(t *testing.T) {
 	t.Parallel()
 	c, now := small(t, "--tenants"), time.Now()
 	changeSettings(t, c.Client, "--all-tenants", "--max-series", "1")
-	reply := of(c.Client, "a").Write(harness.Sample(now.Add(-time.Hour), 1, "x"), harness.Sample(now.Add(-20*time.Minute), 1, "y"))
-	known.Bug(t, "DX2", func(t known.T) { require.NoError(t, reply.Err()) })
+	of(c.Client, "a").Write(harness.Sample(now.Add(-time.Hour), 1, "x"), harness.Sample(now.Add(-20*time.Minute), 1, "y")).OK()
 }
 
 func TestNoSenderMayUseTheNameOfImportsRecords(t *testing.T) {
