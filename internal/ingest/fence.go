@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -40,6 +42,7 @@ var (
 type sending struct {
 	arrived time.Time       // on this machine, at the earliest, by package monotonic
 	sender  context.Context // ends when the sender leaves; may be nil
+	socket  syscall.Conn    // may be nil
 	left    bool            // the sender had, before the request was read
 	unread  time.Duration   // how long it lay in its socket, at least
 }
@@ -57,7 +60,7 @@ func (p *pulse) sendingOf(ctx context.Context) sending {
 	if socket, ok := ctx.Value(socketKey{}).(syscall.Conn); ok {
 		now := monotonic.Now()
 		age, closed := askSocket(socket)
-		s.arrived, s.left, s.unread = earlier(s.arrived, now.Add(-age)), closed, age
+		s.socket, s.arrived, s.left, s.unread = socket, earlier(s.arrived, now.Add(-age)), closed, age
 	}
 	return s
 }
@@ -70,7 +73,7 @@ func earlier(a, b time.Time) time.Time {
 }
 
 func (s sending) earliest() time.Time {
-	if s.left || s.sender != nil && s.sender.Err() != nil {
+	if s.hasLeft() {
 		return s.arrived.Add(-longestTransit)
 	}
 	return s.arrived
@@ -80,6 +83,19 @@ func (s sending) earliest() time.Time {
 func (s sending) isAbandoned() bool {
 	return s.unread >= writeTimeout || s.left && s.unread >= lastChance
 }
+
+// isGivenUp is isAbandoned for a request that has been read. Just after a pause, only the socket knows that the sender has left.
+func (s sending) isGivenUp() bool {
+	if monotonic.Since(s.arrived) < lastChance {
+		return false
+	}
+	if s.socket != nil {
+		_, s.left = askSocket(s.socket)
+	}
+	return s.hasLeft()
+}
+
+func (s sending) hasLeft() bool { return s.left || s.sender != nil && s.sender.Err() != nil }
 
 func (s sending) isHeldUp() bool { return monotonic.Since(s.earliest()) >= heldAfter }
 
@@ -173,7 +189,7 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	for _, p := range doubted {
 		sent := p.request.sent
 		p.overtaken = p.overtaken || isOlder(p) && (err != nil || p.hasAny(recent.Deleted)) ||
-			recent.Eased != 0 && sent.isHeldUp() && clock.at(sent.earliest()) <= recent.Eased
+			sent.isHeldUp() && p.mayHaveBeenRefused(recent.Refusals, clock.at(sent.earliest()))
 	}
 	return nil
 }
@@ -193,6 +209,16 @@ func (p *part) hasAny(sorted []deletion.Mark) bool {
 		series := &r.series[e.series]
 		return p.hashes.Has(series.hash) && has(samples.DigestOf(r.at(series.key)))
 	})
+}
+
+func (p *part) mayHaveBeenRefused(refusals deletion.Refusals, since int64) bool {
+	for _, s := range p.samples() {
+		key := p.request.at(p.request.series[s.series].key)
+		if refusals.LapsedSince(since, deletion.MarkOfMetric(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel))) {
+			return true
+		}
+	}
+	return false
 }
 
 // failOvertaken fails the parts of the batch that could undo a deletion.

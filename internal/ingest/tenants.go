@@ -106,9 +106,15 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 	defer cancel()
 	grant, err := r.tenants.GrantSeries(ctx, req.tenant, lives)
 	if err != nil {
+		err = fmt.Errorf("the tenant's series could not be counted: %w", err)
+	} else if req.sent.isGivenUp() { // Its resend may have been refused before there was room.
+		grant.Settle()
+		err = errOvertaken
+	}
+	if err != nil {
 		for i := range req.parts {
 			if p := &req.parts[i]; p.held {
-				p.held, p.err = false, fmt.Errorf("the tenant's series could not be counted: %w", err)
+				p.held, p.err = false, err
 			}
 		}
 		return func() {}

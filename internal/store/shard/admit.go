@@ -137,7 +137,8 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 			return write.Accepted, err
 		}
 		if reason != write.Accepted {
-			a.limitedAt, a.refusedAt = a.stamp, a.stamp
+			a.limitedAt = a.stamp
+			a.recentRefusals.add(a.stamp, a.jobMetric())
 			return a.refuseUnlessStored(r, reason)
 		}
 	}

@@ -123,7 +123,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.showEntry(clockTrusted)
 	m.showPolicy()
 	m.limiter.publish()
-	m.eased.Store(min(m.refusedAt, m.lapsed))
+	m.recentRefusals.lapse(m.lapsed)
 	m.config.Metrics.count(a.outcome)
 	if m.db.Due() || m.unflushed.Load() || m.upgradeUnsaved() || m.Durable() < m.saveThrough {
 		m.startCheckpoint()

@@ -68,7 +68,7 @@ func (r *Replica) RecentChanges(from, through int64) (c deletion.Changes, _ erro
 			c.Deleted = append(c.Deleted, d.marks...)
 		}
 	}
-	c.Eased = r.machine.eased.Load()
+	c.Refusals = r.machine.recentRefusals.get()
 	return c, nil
 }
 

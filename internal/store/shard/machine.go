@@ -95,8 +95,7 @@ type Machine struct {
 	lastDeletion atomic.Pointer[lastDeletion]
 
 	recentDeletions recentDeletions
-	refusedAt       int64        // limitedAt, but for the deletions since the state was loaded
-	eased           atomic.Int64 // see deletion.Changes
+	recentRefusals  recentRefusals
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 

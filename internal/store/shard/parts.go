@@ -144,12 +144,16 @@ func (settingsPart) load(m *Machine, s *shardpb.State) (err error) {
 // lapsePart turns back the batches that may be late copies: see entryWriter. A split makes room, as in makeRoom.
 type lapsePart struct{ outlivesBackups }
 
-func (lapsePart) reset(m *Machine) { m.limitedAt, m.refusedAt, m.lapsed = 0, 0, 0 }
+func (lapsePart) reset(m *Machine) {
+	m.limitedAt, m.lapsed = 0, 0
+	m.recentRefusals.forget(0)
+}
 
 func (lapsePart) save(m *Machine, s *shardpb.State) { s.LimitedAt, s.Lapsed = m.limitedAt, m.lapsed }
 
 func (lapsePart) load(m *Machine, s *shardpb.State) error {
-	m.limitedAt, m.refusedAt, m.lapsed = s.LimitedAt, s.LimitedAt, s.Lapsed
+	m.limitedAt, m.lapsed = s.LimitedAt, s.Lapsed
+	m.recentRefusals.forget(s.LimitedAt)
 	return nil
 }
 
