@@ -6,6 +6,6 @@
 
 **Tried.** A fragment that followed a group took its request's other fragments past the queue. That is mended (`admit.TestAReadThatFollowsAGroupBringsNoOthersPastTheQueue`), but cannot explain the cached panels. The run was not repeated.
 
-A timeout is now a 429 if many goroutines were waiting for a core (`query.TestATimeoutOnANodeThatIsShortOfCoresIsAnOverload`). To refuse at once by that sign was weighed and not tried: a node that wakes from a pause shows it too.
+A timeout is now a 429 if many goroutines were waiting for a core (`query.TestATimeoutOnANodeThatIsShortOfCoresIsAnOverload`). In the test below 91 to 100 of 100 requests time out. With a refusal at once by that sign, 23 or 24 still did, since the sign ends long before the rest fit. With each query in the lane for replies, 93 to 100 did: a lane refuses nothing in its first second. Neither was kept. The node needs a price for its own work before that begins.
 
 **Test.** `query.TestKnownAQueryNodeThatIsShortOfCoresRefusesInTime` shows one way to the same symptom: work on a query node's own cores waits in no queue.

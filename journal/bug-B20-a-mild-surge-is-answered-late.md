@@ -8,4 +8,14 @@
 
 **Tried.** A bound of 8 s for any read behind another client's. The seeds gave 80 to 95%, with the same four under the limit, and `admit.TestTheBoundIsLongForADashboardAndShortInAnOverload` failed.
 
+Three more, each on the twelve seeds:
+
+| Change | Timely answers | Seeds under 85% |
+| --- | --- | --- |
+| A lane that has rested keeps its pace and its overload | 70 to 95% | 4 |
+| The expected wait leaves out what the running read has done | 50 to 75% | 12 |
+| Both, and the bound is 10 s less a read's own time | 35 to 65% | 12 |
+
+The four seeds that fail have three to five late answers in a minute. Each query node knows only its own queue, so whatever lets more in makes more late.
+
 **Test.** `overload.TestKnownAMildSurgeLeavesGoodputAtTheCapacityOnEverySeed`.

@@ -10,6 +10,8 @@
 
 **Open.** A node with a new folder has only the file, whose bytes are those of a config that Prometheus takes and that somebody may mean. To ask for an end mark would refuse every existing file. `--admins` catches a lack of passwords.
 
+**What failed.** A new folder was taken to have had passwords, TLS and client certificates, so that the file had to name each. That caught the cut file, but also refused the manual's own example, which has no client certificates.
+
 **Tests.** `gate.TestANodeDoesNotRestartWithAFileThatWasCutShort`, and `TestKnownANewNodeDoesNotStartWithAFileThatWasCutShort`, which is expected to fail.
 
 **Cost.** To turn a protection off, an operator must now say so in the file. The refusal gives the line.

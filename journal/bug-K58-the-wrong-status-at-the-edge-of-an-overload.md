@@ -1,4 +1,4 @@
-# K58: the wrong status at the edge of an overload (open)
+# K58: the wrong status at the edge of an overload (mended in part)
 
 **Found by** the models that built [admission](essay-admission.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** In each, the node must answer before it knows. In the first, it learns of the queue at the owner only from a refusal, and a queue refuses nothing until it has stood for a second.
 
-**Not tried.** An owner could say at once that it has queued a request.
+**Fix.** From cluster version 3, a request that has waited for its owner for three quarters of its time asks it whether it is overloaded. That costs one call for each such request.
 
-**Test.** `overload.TestKnownAShortTimeoutAtTheStartOfASurgeIsPutDownToIt` has the first case.
+**Not chosen.** The owner could refuse just before the deadline, but others who wait for the same steps, with more time, would be refused too.
+
+**Open.** The other cases. A shard that is in doubt is not known to be lost. Without its 15 s of grace a node that wakes refuses in time, but also refuses a pile that it has room for: `admit.TestAPauseIsNoOverloadInAnyQueue` failed.
+
+**Tests.** `overload.TestAShortTimeoutInASurgeIsPutDownToTheSurge`, and `admit.TestKnownANodeThatWakesIntoAnOverloadRefusesInTime`, which is expected to fail.

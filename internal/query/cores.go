@@ -28,8 +28,8 @@ func (n *Node) GiveWay() { n.queue.GiveWay() }
 // node's own cores waits in no queue but Go's. Of many that time out together, only the first find that long.
 func (n *Node) Overloaded(arrived time.Time) bool {
 	if n.config.ShortOfCores != nil && n.config.ShortOfCores() {
-		n.shortOfCoresAt.Store(new(time.Now()))
+		n.overloadedAt.Store(new(time.Now()))
 	}
-	at := n.shortOfCoresAt.Load()
+	at := n.overloadedAt.Load()
 	return at != nil && !at.Before(arrived) || n.queue.Overloaded(arrived)
 }

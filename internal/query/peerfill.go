@@ -83,6 +83,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	asked := monotonic.Now()
 	ctx, stop := q.whileWanted(ctx)
 	defer stop()
+	defer q.node.askWhyBefore(q.read.Request.Deadline, owner)()
 	reply, err := q.node.callWhile(ctx, q.node.worthWaitingFor, owner, methodFill, e.B)
 	switch kind := failure.KindOf(err); {
 	case kind == failure.Shed && q.node.hasRoomThatOwnerLacks(owner):

@@ -95,7 +95,7 @@ type Node struct {
 
 	promptRounds, lingeringRounds indexRounds
 
-	shortOfCoresAt atomic.Pointer[time.Time] // when that was last found
+	overloadedAt atomic.Pointer[time.Time] // when this node was last found short of cores, or an owner overloaded
 
 	readiness     atomic.Pointer[error]
 	missesShard   atomic.Bool
@@ -133,6 +133,7 @@ func New(config Config) *Node {
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, AwaitLayout: n.AwaitLayout,
 	})
+	n.queue.PutOff = n.putOff
 	n.topology.Store(config.Topology)
 	n.spent.fit(config.Topology)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
@@ -142,6 +143,7 @@ func New(config Config) *Node {
 	config.Server.InTurn(feed.ForwardMethod)
 	config.Server.Handle(methodTask, n.serveTask)
 	config.Server.Handle(methodFill, n.serveFill)
+	config.Server.Handle(methodOverloaded, n.serveOverloaded)
 	config.Server.Handle(transport.MethodEcho, n.serveEcho)
 	upgrade.Serve(config.Server, config.Peers.Version(), config.Peers.Version().Get)
 	n.startChecks()

@@ -49,6 +49,7 @@ func (n *Node) serveReads() {
 	reads := scatter.New(n.config.Peers, n.config.Registerer)
 	reads.CheckFragment = plan.CheckEvaluator
 	reads.Serve(n.config.Server, n.config.Pool, n.scan)
+	scatter.ServePutOff(n.config.Server, n.queue.PutOff)
 }
 
 var errHoldsUpWrites = failure.New(failure.Busy, "the query took so long that it kept memory from new samples: try again, select less, or raise the stores' --memory-limit")

@@ -23,6 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -84,7 +85,8 @@ func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(
 
 // join puts a node on the network, once start has given it its handlers.
 func join(t *testing.T, n topology.Node, layout *topology.Topology, network *transporttest.Network, start func(*transport.Server, *transport.Peers)) (leave func()) {
-	id := transport.Identity{Node: n.Name}
+	id := transport.Identity{Node: n.Name, Role: n.Role, Version: new(version.InForce)}
+	id.Version.Resume(version.Newest, nil)
 	server, peers := transport.NewServer(id), transport.NewPeers(id, layout)
 	peers.Dial = network.Dial
 	leave = sync.OnceFunc(func() {
@@ -134,7 +136,9 @@ func startStore(t *testing.T, server *transport.Server, peers *transport.Peers, 
 	s.queue = sched.New(sched.Config[*scan]{Cores: cores, Run: s.run})
 	t.Cleanup(s.queue.Close)
 	server.HandleNamed(feed.Method, feed.NewPublisher(s, time.Now).Serve)
+	server.Share(feed.Method)
 	scatter.New(peers, nil).Serve(server, nil, s.answer)
+	scatter.ServePutOff(server, s.queue.PutOff)
 }
 
 // Report tells of senders that never stop, and whose samples are up to five seconds old.

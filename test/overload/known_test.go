@@ -3,7 +3,6 @@
 package overload
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -62,24 +61,6 @@ func TestKnownAnUpgradeFailsNoPanel(t *testing.T) {
 	})
 }
 
-// Panels that were on the stores when their clients left keep their turns there.
-func TestKnownPanelsThatWereAbandonedOnTheStoresSlowNobody(t *testing.T) {
-	var alone, after outcome
-	simulate(t, 1, func(t *testing.T, l *load) {
-		alone = l.ask(l.nodes[0], panel("another", taking(8*second, 3)))
-		ctx, hangUp := context.WithCancel(t.Context())
-		time.AfterFunc(second, hangUp)
-		_, _ = l.nodes[0].Query(ctx, panel("a dashboard", taking(19*second, 0)), nil)
-		time.Sleep(10 * second)
-		after = l.ask(l.nodes[0], panel("another", taking(8*second, 4)))
-	})
-	require.NoError(t, alone.err)
-	known.Bug(t, "B15", func(t known.T) {
-		require.NoError(t, after.err)
-		require.Less(t, after.took, alone.took*5/4)
-	})
-}
-
 func TestKnownAMildSurgeLeavesGoodputAtTheCapacityOnEverySeed(t *testing.T) {
 	least := 1.0
 	for seed := range 12 {
@@ -88,7 +69,11 @@ func TestKnownAMildSurgeLeavesGoodputAtTheCapacityOnEverySeed(t *testing.T) {
 	known.Race(t, "B20", func(t known.T) { require.GreaterOrEqual(t, least, 0.85) })
 }
 
-func TestKnownAShortTimeoutAtTheStartOfASurgeIsPutDownToIt(t *testing.T) {
-	unexplained := unexplainedTimeouts(t, second/4, second/4)
-	known.Bug(t, "K58", func(t known.T) { require.Empty(t, unexplained) })
+func TestKnownPanelsThatWereAbandonedSlowNobodyOnOtherStoresOfTheirMachine(t *testing.T) {
+	var slowdown float64
+	simulateWithLag(t, 1, 0, func(t *testing.T, l *load) {
+		l.faults.machine.Store(new(make(chan struct{}, 2*cores)))
+		slowdown = l.slowdownByAnAbandonedPanel()
+	})
+	known.Bug(t, "B15", func(t known.T) { require.Less(t, slowdown, 1.25) })
 }

@@ -123,6 +123,7 @@ func TestARequestThatHasWaitedOutwaitsStoresWithoutMemory(t *testing.T) {
 // is the node that is asked, or the other.
 func TestAShortTimeoutInASurgeIsPutDownToTheSurge(t *testing.T) {
 	assert.Empty(t, unexplainedTimeouts(t, second, second/2))
+	assert.Empty(t, unexplainedTimeouts(t, second/4, second/4))
 }
 
 // unexplainedTimeouts returns when those were sent, of the requests after some time.
@@ -187,4 +188,19 @@ func TestAbandonedPanelsSlowNobodyOnStoresThatShareCores(t *testing.T) {
 	})
 	require.NoError(t, errors.Join(alone.err, beside.err))
 	require.Less(t, beside.took, alone.took*5/4)
+}
+
+func TestPanelsThatWereAbandonedOnTheStoresSlowNobody(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, l *load) { require.Less(t, l.slowdownByAnAbandonedPanel(), 1.25) })
+}
+
+func (l *load) slowdownByAnAbandonedPanel() float64 {
+	alone := l.ask(l.nodes[0], panel("another", taking(8*second, 3)))
+	ctx, hangUp := context.WithCancel(l.t.Context())
+	time.AfterFunc(second, hangUp)
+	_, _ = l.nodes[0].Query(ctx, panel("a dashboard", taking(19*second, 0)), nil)
+	time.Sleep(10 * second)
+	after := l.ask(l.nodes[0], panel("another", taking(8*second, 4)))
+	require.NoError(l.t, errors.Join(alone.err, after.err))
+	return after.took.Seconds() / alone.took.Seconds()
 }

@@ -32,6 +32,9 @@ import (
 
 // A Queue has a lane for each class of read, one for this node's memory, and two for its cores. It is safe for concurrent use.
 type Queue struct {
+	// PutOff, unless it is nil, tells the stores that nobody waits for a ticket's jobs, or reports that it cannot. It must not block.
+	PutOff func(scatter.Ticket) bool
+
 	crowd         func() int
 	processorTime func() time.Duration // of this process
 	yield         func()               // runtime.Gosched, but for tests
@@ -187,11 +190,13 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 		return scatter.Ticket{}, nil, err
 	}
 	ticket := scatter.Ticket{Class: class, Admitted: g.ticket, Cold: q.isCold()}
-	switch { // Neither changes its zone.
+	switch { // None of these changes its zone.
 	case r.Rule:
 		ticket.Admitted -= int64(ruleHeadStart)
 	case r.Unwanted():
-		ticket.Admitted += int64(unwantedDelay)
+		ticket = ticket.PutOff()
+	case class >= scatter.Heavy && q.PutOff != nil:
+		q.watchForAbandonment(l, g)
 	}
 	r.onStores.Add(1)
 	return ticket, func(delay time.Duration) {

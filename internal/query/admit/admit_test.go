@@ -17,6 +17,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 const ms = time.Millisecond
@@ -567,6 +568,22 @@ func TestASuddenExcessOfRepliesIsSoonOver(t *testing.T) {
 			require.Less(t, time.Since(began), 10*time.Second)
 		})
 	}
+}
+
+func TestKnownANodeThatWakesIntoAnOverloadRefusesInTime(t *testing.T) {
+	var reads []*read
+	onNode(t, func(t *testing.T, n *node) {
+		n.wakeAfter(time.Minute)
+		for range 200 {
+			reads = append(reads, n.send(from("a", 200*ms)))
+			time.Sleep(50 * ms)
+		}
+	})
+	known.Bug(t, "K58", func(t known.T) {
+		for _, r := range reads {
+			require.True(t, r.err == nil || r.waited <= 2*time.Second, "refused after %s", r.waited)
+		}
+	})
 }
 
 func TestANodeThatWasTooBusyToLookHasNotBeenPaused(t *testing.T) {

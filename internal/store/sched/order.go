@@ -82,6 +82,18 @@ func (t *task[S]) share() float64 {
 	return t.ticket.Class.Share()
 }
 
+// PutOff gives the bulk reads with some ticket the turn of those that nobody waits for.
+func (q *Queue[S]) PutOff(ticket scatter.Ticket) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for t := range q.tasks {
+		if t.ticket.Class == ticket.Class && t.ticket.Admitted == ticket.Admitted {
+			t.ticket.Admitted = ticket.PutOff().Admitted
+			q.reorder(t.pass)
+		}
+	}
+}
+
 // reorder is called whenever a pass has changed.
 func (q *Queue[S]) reorder(p *pass[S]) {
 	c := &q.classes[p.class]

@@ -39,12 +39,16 @@ func (q *Queue[S]) enter(t *task[S]) {
 	if t.Pass != nil {
 		q.open[key] = p
 	}
+	if isBulk(p.class) {
+		q.tasks[t] = struct{}{}
+	}
 	p.tasks, t.pass, t.left = append(p.tasks, t), p, t.Units
 	q.reorder(p)
 }
 
 func (q *Queue[S]) leave(t *task[S]) {
 	p := t.pass
+	delete(q.tasks, t)
 	p.tasks, t.pass = slices.DeleteFunc(p.tasks, func(other *task[S]) bool { return other == t }), nil
 	if len(p.tasks) == 0 && q.open[p.passKey] == p {
 		delete(q.open, p.passKey)

@@ -100,8 +100,9 @@ type Queue[S Scan] struct {
 	mu             sync.Mutex
 	wake           sync.Cond // of idle workers
 	classes        [scatter.Classes]class[S]
-	virtualTime    float64              // of the class that ran last
-	open           map[passKey]*pass[S] // those that other reads may join
+	virtualTime    float64               // of the class that ran last
+	open           map[passKey]*pass[S]  // those that other reads may join
+	tasks          map[*task[S]]struct{} // the bulk ones that are in a pass
 	workers        []*worker[S]
 	idle, bulkBusy int // of those workers
 	load           load
@@ -133,7 +134,7 @@ type task[S Scan] struct {
 // New starts a queue, which the caller closes.
 func New[S Scan](config Config[S]) *Queue[S] {
 	q := &Queue[S]{
-		config: config, bulkWorkers: max(config.Cores-1, 1), open: map[passKey]*pass[S]{},
+		config: config, bulkWorkers: max(config.Cores-1, 1), open: map[passKey]*pass[S]{}, tasks: map[*task[S]]struct{}{},
 		stretch: 1, yield: runtime.Gosched, closed: make(chan struct{}), inline: make(chan struct{}, config.Cores),
 	}
 	q.wake.L = &q.mu
