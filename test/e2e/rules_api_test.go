@@ -234,7 +234,7 @@ func TestEveryAcceptedGroupRunsAndLeavesOtherTenantsRoom(t *testing.T) {
 
 func TestALoneTenantMayStore24MiBOfGroupsAndLeavesOthersRoom(t *testing.T) {
 	t.Parallel()
-	c := small(t, "--tenants", "--enable-rules-api")
+	c := harness.UpWith(t, "fanout-quick", t.TempDir(), "--stores", "3", "--queries", "1", "--tenants", "--enable-rules-api")
 	post := func(tenant string, i int) harness.Response {
 		return postGroup(of(c.Client, tenant), "n", fmt.Sprintf("name: g%d\n# %s\ninterval: 1h\nrules: [{record: r%[1]d, expr: up}]\n", i, strings.Repeat("x", 255<<10)))
 	}
