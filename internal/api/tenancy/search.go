@@ -42,7 +42,7 @@ type roomSearch struct {
 type span struct {
 	from, to int64
 	count    *seriesCount // nil until it is needed, like the parts
-	parts   []span
+	parts    []span
 }
 
 // decide marks the lives that have no room.
