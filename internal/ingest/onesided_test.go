@@ -11,7 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/test/known"
 )
 
-// This file has open bugs of series that, at least for a while, only one sender of a pair has.
+// This file is about series that, at least for a while, only one sender of a pair has.
 
 // Each sender has its own version of a series. For a while, only b reaches that server.
 func TestKnownALastingVersionCountsOnce(t *testing.T) {
@@ -48,7 +48,7 @@ func TestKnownALastingVersionCountsOnce(t *testing.T) {
 }
 
 // The standby restarts on an empty disk, so its alert is pending again for 80 s.
-func TestKnownAnAlertThatIsPendingAgainInTheStandbyCountsOnce(t *testing.T) {
+func TestAnAlertThatIsPendingAgainInTheStandbyCountsOnce(t *testing.T) {
 	const alert = "ALERTS alertname=DiskFull job=node instance=1 alertstate="
 	f := newFleet(t)
 	for at := int64(0); at < 300; at += 5 {
@@ -64,12 +64,32 @@ func TestKnownAnAlertThatIsPendingAgainInTheStandbyCountsOnce(t *testing.T) {
 			f.write("b", at+3, 1, alert+"firing")
 		}
 	}
-	require.Equal(t, 1.0, f.reads(alert+"firing", 150))
-	known.Bug(t, "HY4", func(t known.T) { require.Zero(t, f.reads(alert+"pending", 150)) })
+	f.requireAll(60, 1, alert+"firing")
+	require.Empty(t, f.history(alert+"pending"))
+}
+
+// Its own pending state is no proof against its firing one.
+func TestAnAlertThatOnlyTheStandbyHasIsStoredInBothStates(t *testing.T) {
+	const common, own = "ALERTS alertname=Down job=node instance=1 alertstate=firing", "ALERTS alertname=Down job=node instance=2 alertstate="
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 5 {
+		f.write("a", at, 1, nodeUp, common)
+		series := []string{nodeUp, common}
+		if at >= 180 {
+			series = append(series, own+"firing")
+		} else if at >= 100 {
+			series = append(series, own+"pending")
+		}
+		if f.write("b", at+2, 2, series...); at == 180 {
+			f.write("b", at+2, math.Float64frombits(value.StaleNaN), own+"pending")
+		}
+	}
+	f.requireAll(24, 2, own+"firing")
+	require.Len(t, f.history(own+"pending"), 17)
 }
 
 // The standby has four series from 30 s on. The elected sender gets the first with it, and the others just before all end.
-func TestKnownASeriesEndsThoughTheElectedSenderGotItLate(t *testing.T) {
+func TestASeriesEndsThoughTheElectedSenderGotItLate(t *testing.T) {
 	f, states := newFleet(t), numbered("state%d job=node instance=1", 4)
 	for at := int64(0); at < 300; at += 5 {
 		for i, sender := range []string{"a", "b"} {
@@ -91,10 +111,57 @@ func TestKnownASeriesEndsThoughTheElectedSenderGotItLate(t *testing.T) {
 		require.NotZero(t, f.reads(series, 100))
 		shown += f.reads(series, 230)
 	}
-	known.Bug(t, "HY1", func(t known.T) { require.Zero(t, shown) })
+	require.Zero(t, shown)
 }
 
-func TestKnownAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
+// Whenever the elected sender has a lasting series of the standby too, that ends when both have ended it, and has no hole before.
+func TestASeriesThatChangesHandsByItselfEnds(t *testing.T) {
+	t.Parallel()
+	for aEnds := int64(105); aEnds <= 160; aEnds += 5 {
+		for bEnds := int64(100); bEnds <= 180; bEnds += 5 {
+			t.Run(fmt.Sprint(aEnds, ",", bEnds+2), func(t *testing.T) {
+				f := newFleet(t)
+				scrape := func(sender string, at, from, to int64) {
+					if from <= at && at < to {
+						f.write(sender, at, 1, nodeUp, nodeX, nodeOwn)
+					} else if f.write(sender, at, 1, nodeUp, nodeX); at == to {
+						f.write(sender, at, math.Float64frombits(value.StaleNaN), nodeOwn)
+					}
+				}
+				for at := int64(0); at < 300; at += 5 {
+					scrape("a", at, 100, aEnds)
+					scrape("b", at+2, 30, bEnds+2)
+				}
+				require.Zero(t, f.reads(nodeOwn, max(aEnds, bEnds+2)))
+				if aEnds == 105 {
+					require.Len(t, f.history(nodeOwn).between(0, math.MaxInt64), int(bEnds-30)/5)
+				}
+			})
+		}
+	}
+}
+
+func TestADeadStandbysOwnSeriesAreSwept(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 200; at += 5 {
+		if f.write("a", at, 1, nodeUp, nodeX); at < 150 {
+			f.write("b", at+2, 2, nodeUp, nodeX, nodeOwn)
+		}
+	}
+	f.wait(10 * second)
+	f.requireAll(40, 1, nodeUp, nodeX)
+	require.Equal(t, 2.0, f.reads(nodeOwn, 155))
+	require.Zero(t, f.reads(nodeOwn, 160))
+
+	for at := int64(150); at < 200; at += 5 { // It was only cut off.
+		f.writeNow("b", at+2, 2, nodeUp, nodeX, nodeOwn)
+	}
+	for at := int64(2); at < 200; at++ {
+		require.Equal(t, 2.0, f.reads(nodeOwn, at), "at %d", at)
+	}
+}
+
+func TestAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
 	const common, own = "ALERTS alertname=Always job=node instance=1", "ALERTS alertname=TargetDown job=node instance=2"
 	f := newFleet(t)
 	for at := int64(0); at < 300; at += 5 {
@@ -110,7 +177,7 @@ func TestKnownAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
 	}
 	require.Equal(t, 1.0, f.reads(own, 99))
 	require.Equal(t, 2.0, f.reads(common, 220))
-	known.Bug(t, "HY3", func(t known.T) { require.Zero(t, f.reads(own, 220)) })
+	require.Zero(t, f.reads(own, 120))
 }
 
 // Each series has 20 samples. The first begins long before the elected sender dies.

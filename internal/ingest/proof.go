@@ -88,6 +88,9 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 		}
 		return d.barred || d.evidence.Proven
 	})
+	if err := r.weighOtherStates(open, call); err != nil {
+		return err
+	}
 	groupHash := func(d *doubt) topology.Hash { return d.group }
 	return byOwner(r.layout, open, groupHash, func(to owner, own []*doubt) error { return r.plead(to, own, parcel, call) })
 }
@@ -98,27 +101,37 @@ func (r *request) keyOf(d *doubt) []byte { return r.at(r.series[r.samples[d.samp
 
 // weigh gives some doubts the evidence that their series' shard has.
 func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
-	if err := r.inquire(to, doubts, false, call); err != nil {
+	q := inquiry{keyOf: r.keyOf, take: func(d *doubt, from int64, stored *ha.Stored) {
+		d.evidence, d.barred = d.terms.Weigh(d.hash, r.timeOf(d), from, stored), stored.Barred
+	}}
+	if err := r.inquire(to, doubts, q, call); err != nil {
 		return err
 	}
-	return r.inquire(to, slices.DeleteFunc(slices.Clone(doubts), func(d *doubt) bool { return !d.barred }), true, call)
+	q.withKeys = true
+	return r.inquire(to, slices.DeleteFunc(slices.Clone(doubts), func(d *doubt) bool { return !d.barred }), q, call)
 }
 
-// inquire probes for some doubts. Only with their keys can the shard tell whether a limit bears on them.
-func (r *request) inquire(to owner, doubts []*doubt, withKeys bool, call leaderCall) error {
+// An inquiry names the series to probe for a doubt, and takes the answer.
+type inquiry struct {
+	keyOf    func(*doubt) []byte
+	take     func(d *doubt, from int64, stored *ha.Stored)
+	withKeys bool // only then can the shard tell whether a limit bears on them
+}
+
+func (r *request) inquire(to owner, doubts []*doubt, q inquiry, call leaderCall) error {
 	doubtsAtOnce := 2048
-	if withKeys {
+	if q.withKeys {
 		doubtsAtOnce = 256
 	}
 	for some := range slices.Chunk(doubts, doubtsAtOnce) {
 		probe := ha.Probe{Exact: true, Digests: make([][]byte, len(some)), Spans: make([]*ha.Span, len(some))}
 		digests, spans := make([]samples.Digest, len(some)), make([]ha.Span, len(some))
 		for i, d := range some {
-			digests[i] = samples.DigestOf(r.keyOf(d))
+			digests[i] = samples.DigestOf(q.keyOf(d))
 			spans[i].From, spans[i].Through = d.terms.Around(r.timeOf(d))
 			probe.Digests[i], probe.Spans[i] = digests[i][:], &spans[i]
-			if withKeys {
-				probe.Keys = append(probe.Keys, r.keyOf(d))
+			if q.withKeys {
+				probe.Keys = append(probe.Keys, q.keyOf(d))
 			}
 		}
 		reply, err := call(to, ha.MethodProbe, &probe)
@@ -126,8 +139,7 @@ func (r *request) inquire(to owner, doubts []*doubt, withKeys bool, call leaderC
 			return cmp.Or(err, errRulingsDoNotFit)
 		}
 		for i, d := range some {
-			d.evidence = d.terms.Weigh(d.hash, r.timeOf(d), spans[i].From, reply.Stored[i])
-			d.barred = reply.Stored[i].Barred
+			q.take(d, spans[i].From, reply.Stored[i])
 		}
 	}
 	return nil

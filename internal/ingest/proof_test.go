@@ -43,6 +43,11 @@ func TestASeriesThatOnlyTheStandbyHasIsStoredWhole(t *testing.T) {
 				require.LessOrEqual(t, f.book.Bytes(), f.room)
 			}
 			f.requireAll(80, 1, nodeUp, nodeX)
+			for _, series := range own { // The standby has died, so a sweep has ended them.
+				h := f.history(series)
+				require.True(t, math.IsNaN(h[len(h)-1].f), series)
+				f.samples[fleetLabels(series).String()] = h[:len(h)-1]
+			}
 			f.requireAll(int(900/c.every), 2, own...)
 		})
 	}

@@ -178,7 +178,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 	p, now := a.plea, a.now.Stamp
 	stints := make([]*Stint, len(p.Times))
 	for i, t := range p.Times {
-		if a.isTimely(t) {
+		if a.isTimely(t) && !a.isOthers(p.OtherStates[uint32(i)]) {
 			stints[i] = a.family.note(p, i, a.cadence, now)
 		}
 	}
@@ -189,8 +189,11 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		}
 		t, single := p.Times[i], a.family.Singles[p.Series[i]]
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
-		if !stint.Lasting && due && !alone && (a.lasts(stint) || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
+		if !stint.Lasting && due && !alone && (a.lasts(stint) || single.resumes(stint) || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
 			stint.Lasting, hurry = true, true
+			if m := a.target.member(p.Sender); m != nil {
+				m.HasSingles = true
+			}
 		}
 		switch {
 		case stint.Lasting && p.Standings[i] != Standing_MARKER:
@@ -205,6 +208,11 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		parcel.Hurried = parcel.Hurried || hurry && parcel.Sender == p.Sender
 	}
 	return decided
+}
+
+// isOthers reports whether an alert's other state, which may be nil, was stored from another sender.
+func (a appeal) isOthers(state *OtherState) bool {
+	return state != nil && verdictOf(a.family.Singles[state.Series].GetTurns(), a.plea.Sender, state.Time) != Verdict_KEEP
 }
 
 // suspectQueue notes that the holder goes on without a series that it has not ended. Unless the target is beyond doubt, that is as likely another site's.

@@ -104,6 +104,9 @@ func (b *Book) Advance(now Now) {
 	}
 	if now.Stamp/compareEvery > last/compareEvery {
 		b.compare(now.Stamp/minute > last/minute)
+		if !b.asV2() {
+			b.sweepOrphans()
+		}
 	}
 	if now.Stamp/second > last/second && !b.recovering() {
 		b.settleDoubts()

@@ -1206,10 +1206,11 @@ type Plea struct {
 	Samples    []byte                 `protobuf:"bytes,6,opt,name=samples,proto3" json:"samples,omitempty"`  // as in a Parcel, if they are new
 	Overdue    bool                   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"` // another sender's samples of one of the series have just stopped without a stale marker
 	// These four have one element for each sample.
-	Series        []uint64   `protobuf:"fixed64,8,rep,packed,name=series,proto3" json:"series,omitempty"`
-	Times         []int64    `protobuf:"fixed64,9,rep,packed,name=times,proto3" json:"times,omitempty"`
-	Standings     []Standing `protobuf:"varint,10,rep,packed,name=standings,proto3,enum=fanout.ha.Standing" json:"standings,omitempty"`
-	Newest        []int64    `protobuf:"varint,12,rep,packed,name=newest,proto3" json:"newest,omitempty"` // see Stored
+	Series        []uint64               `protobuf:"fixed64,8,rep,packed,name=series,proto3" json:"series,omitempty"`
+	Times         []int64                `protobuf:"fixed64,9,rep,packed,name=times,proto3" json:"times,omitempty"`
+	Standings     []Standing             `protobuf:"varint,10,rep,packed,name=standings,proto3,enum=fanout.ha.Standing" json:"standings,omitempty"`
+	Newest        []int64                `protobuf:"varint,12,rep,packed,name=newest,proto3" json:"newest,omitempty"`                                                                                                 // see Stored
+	OtherStates   map[uint32]*OtherState `protobuf:"bytes,14,rep,name=other_states,json=otherStates,proto3" json:"other_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by the index of a sample
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1336,66 @@ func (x *Plea) GetNewest() []int64 {
 	return nil
 }
 
+func (x *Plea) GetOtherStates() map[uint32]*OtherState {
+	if x != nil {
+		return x.OtherStates
+	}
+	return nil
+}
+
+// An OtherState is the nearest stored sample of an alert that is pending in one sender and firing in another.
+type OtherState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Series        uint64                 `protobuf:"fixed64,1,opt,name=series,proto3" json:"series,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OtherState) Reset() {
+	*x = OtherState{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OtherState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OtherState) ProtoMessage() {}
+
+func (x *OtherState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OtherState.ProtoReflect.Descriptor instead.
+func (*OtherState) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OtherState) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *OtherState) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // A Parcel has samples that wait in the deciding shard until it is clear whether they must be stored.
 type Parcel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1356,7 +1417,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1429,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1442,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Parcel) GetId() uint64 {
@@ -1481,7 +1542,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1554,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1567,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Probe) GetDigests() [][]byte {
@@ -1550,7 +1611,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1623,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1636,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stored) GetOffsets() []int64 {
@@ -1615,7 +1676,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1688,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1701,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Orders) GetOrders() []*Order {
@@ -1661,6 +1722,7 @@ type Order struct {
 	Issued        int64                  `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`         // the deciding shard's stamp
 	Colons        bool                   `protobuf:"varint,7,opt,name=colons,proto3" json:"colons,omitempty"`         // see Target
 	Spared        []uint64               `protobuf:"fixed64,8,rep,packed,name=spared,proto3" json:"spared,omitempty"` // hashes of series that may have the labels, but are another target's; sorted
+	Only          []uint64               `protobuf:"fixed64,12,rep,packed,name=only,proto3" json:"only,omitempty"`    // if the sweep names a sender, the hashes of that one's series; sorted
 	Parcel        *Parcel                `protobuf:"bytes,9,opt,name=parcel,proto3" json:"parcel,omitempty"`
 	Terms         *Terms                 `protobuf:"bytes,10,opt,name=terms,proto3" json:"terms,omitempty"`   // if set, the parcel is not released, but is to be probed for and pleaded again
 	Group         uint64                 `protobuf:"fixed64,11,opt,name=group,proto3" json:"group,omitempty"` // with terms; see Report
@@ -1670,7 +1732,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1744,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1757,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Order) GetFamilyHash() uint64 {
@@ -1754,6 +1816,13 @@ func (x *Order) GetSpared() []uint64 {
 	return nil
 }
 
+func (x *Order) GetOnly() []uint64 {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
 func (x *Order) GetParcel() *Parcel {
 	if x != nil {
 		return x.Parcel
@@ -1782,15 +1851,16 @@ type Sweep struct {
 	After         int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
-	Armed         int64                  `protobuf:"varint,4,opt,name=armed,proto3" json:"armed,omitempty"` // the stamp of the last ruling whose samples the sweep must see
-	Due           int64                  `protobuf:"varint,5,opt,name=due,proto3" json:"due,omitempty"`     // a stamp
+	Armed         int64                  `protobuf:"varint,4,opt,name=armed,proto3" json:"armed,omitempty"`    // the stamp of the last ruling whose samples the sweep must see
+	Due           int64                  `protobuf:"varint,5,opt,name=due,proto3" json:"due,omitempty"`        // a stamp
+	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"` // unless 0, it is only for the series in which this sender has turns of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1872,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1885,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sweep) GetAfter() int64 {
@@ -1849,6 +1919,13 @@ func (x *Sweep) GetArmed() int64 {
 func (x *Sweep) GetDue() int64 {
 	if x != nil {
 		return x.Due
+	}
+	return 0
+}
+
+func (x *Sweep) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
 	}
 	return 0
 }
@@ -1977,7 +2054,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
-	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\xe7\x02\n" +
+	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\x83\x04\n" +
 	"\x04Plea\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -1994,7 +2071,15 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05times\x18\t \x03(\x10R\x05times\x121\n" +
 	"\tstandings\x18\n" +
 	" \x03(\x0e2\x13.fanout.ha.StandingR\tstandings\x12\x16\n" +
-	"\x06newest\x18\f \x03(\x03R\x06newest\"\x94\x03\n" +
+	"\x06newest\x18\f \x03(\x03R\x06newest\x12C\n" +
+	"\fother_states\x18\x0e \x03(\v2 .fanout.ha.Plea.OtherStatesEntryR\votherStates\x1aU\n" +
+	"\x10OtherStatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.fanout.ha.OtherStateR\x05value:\x028\x01\"8\n" +
+	"\n" +
+	"OtherState\x12\x16\n" +
+	"\x06series\x18\x01 \x01(\x06R\x06series\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\x94\x03\n" +
 	"\x06Parcel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\fR\asamples\x12\x16\n" +
@@ -2025,7 +2110,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06newest\x18\x03 \x01(\x03R\x06newest\x12\x16\n" +
 	"\x06barred\x18\x04 \x01(\bR\x06barred\"2\n" +
 	"\x06Orders\x12(\n" +
-	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xc9\x02\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xdd\x02\n" +
 	"\x05Order\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2035,17 +2120,19 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05sweep\x18\x05 \x01(\v2\x10.fanout.ha.SweepR\x05sweep\x12\x16\n" +
 	"\x06issued\x18\x06 \x01(\x03R\x06issued\x12\x16\n" +
 	"\x06colons\x18\a \x01(\bR\x06colons\x12\x16\n" +
-	"\x06spared\x18\b \x03(\x06R\x06spared\x12)\n" +
+	"\x06spared\x18\b \x03(\x06R\x06spared\x12\x12\n" +
+	"\x04only\x18\f \x03(\x06R\x04only\x12)\n" +
 	"\x06parcel\x18\t \x01(\v2\x11.fanout.ha.ParcelR\x06parcel\x12&\n" +
 	"\x05terms\x18\n" +
 	" \x01(\v2\x10.fanout.ha.TermsR\x05terms\x12\x14\n" +
-	"\x05group\x18\v \x01(\x06R\x05group\"k\n" +
+	"\x05group\x18\v \x01(\x06R\x05group\"\x83\x01\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x14\n" +
 	"\x05armed\x18\x04 \x01(\x03R\x05armed\x12\x10\n" +
-	"\x03due\x18\x05 \x01(\x03R\x03due*,\n" +
+	"\x03due\x18\x05 \x01(\x03R\x03due\x12\x16\n" +
+	"\x06sender\x18\x06 \x01(\x06R\x06sender*,\n" +
 	"\x06Health\x12\v\n" +
 	"\aUNCLEAR\x10\x00\x12\n" +
 	"\n" +
@@ -2076,75 +2163,79 @@ func file_internal_cluster_ha_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ha_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_ha_messages_proto_goTypes = []any{
-	(Health)(0),      // 0: fanout.ha.Health
-	(Verdict)(0),     // 1: fanout.ha.Verdict
-	(Standing)(0),    // 2: fanout.ha.Standing
-	(*Request)(nil),  // 3: fanout.ha.Request
-	(*Report)(nil),   // 4: fanout.ha.Report
-	(*Sighting)(nil), // 5: fanout.ha.Sighting
-	(*Claim)(nil),    // 6: fanout.ha.Claim
-	(*Span)(nil),     // 7: fanout.ha.Span
-	(*Reply)(nil),    // 8: fanout.ha.Reply
-	(*Ruling)(nil),   // 9: fanout.ha.Ruling
-	(*Terms)(nil),    // 10: fanout.ha.Terms
-	(*Turns)(nil),    // 11: fanout.ha.Turns
-	(*Turn)(nil),     // 12: fanout.ha.Turn
-	(*Plea)(nil),     // 13: fanout.ha.Plea
-	(*Parcel)(nil),   // 14: fanout.ha.Parcel
-	(*Probe)(nil),    // 15: fanout.ha.Probe
-	(*Stored)(nil),   // 16: fanout.ha.Stored
-	(*Orders)(nil),   // 17: fanout.ha.Orders
-	(*Order)(nil),    // 18: fanout.ha.Order
-	(*Sweep)(nil),    // 19: fanout.ha.Sweep
-	nil,              // 20: fanout.ha.Sighting.EndedEntry
-	nil,              // 21: fanout.ha.Claim.EndedEntry
-	nil,              // 22: fanout.ha.Ruling.TakenEntry
-	nil,              // 23: fanout.ha.Terms.MovedEntry
-	nil,              // 24: fanout.ha.Terms.SeriesEntry
-	nil,              // 25: fanout.ha.Parcel.TakenEntry
+	(Health)(0),        // 0: fanout.ha.Health
+	(Verdict)(0),       // 1: fanout.ha.Verdict
+	(Standing)(0),      // 2: fanout.ha.Standing
+	(*Request)(nil),    // 3: fanout.ha.Request
+	(*Report)(nil),     // 4: fanout.ha.Report
+	(*Sighting)(nil),   // 5: fanout.ha.Sighting
+	(*Claim)(nil),      // 6: fanout.ha.Claim
+	(*Span)(nil),       // 7: fanout.ha.Span
+	(*Reply)(nil),      // 8: fanout.ha.Reply
+	(*Ruling)(nil),     // 9: fanout.ha.Ruling
+	(*Terms)(nil),      // 10: fanout.ha.Terms
+	(*Turns)(nil),      // 11: fanout.ha.Turns
+	(*Turn)(nil),       // 12: fanout.ha.Turn
+	(*Plea)(nil),       // 13: fanout.ha.Plea
+	(*OtherState)(nil), // 14: fanout.ha.OtherState
+	(*Parcel)(nil),     // 15: fanout.ha.Parcel
+	(*Probe)(nil),      // 16: fanout.ha.Probe
+	(*Stored)(nil),     // 17: fanout.ha.Stored
+	(*Orders)(nil),     // 18: fanout.ha.Orders
+	(*Order)(nil),      // 19: fanout.ha.Order
+	(*Sweep)(nil),      // 20: fanout.ha.Sweep
+	nil,                // 21: fanout.ha.Sighting.EndedEntry
+	nil,                // 22: fanout.ha.Claim.EndedEntry
+	nil,                // 23: fanout.ha.Ruling.TakenEntry
+	nil,                // 24: fanout.ha.Terms.MovedEntry
+	nil,                // 25: fanout.ha.Terms.SeriesEntry
+	nil,                // 26: fanout.ha.Plea.OtherStatesEntry
+	nil,                // 27: fanout.ha.Parcel.TakenEntry
 }
 var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
 	4,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
-	18, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
+	19, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
 	4,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
 	13, // 3: fanout.ha.Request.pleas:type_name -> fanout.ha.Plea
-	18, // 4: fanout.ha.Request.erased:type_name -> fanout.ha.Order
+	19, // 4: fanout.ha.Request.erased:type_name -> fanout.ha.Order
 	6,  // 5: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
 	5,  // 6: fanout.ha.Report.sightings:type_name -> fanout.ha.Sighting
-	20, // 7: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
-	21, // 8: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
+	21, // 7: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
+	22, // 8: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
 	0,  // 9: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
 	9,  // 10: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
-	18, // 11: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
-	16, // 12: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
+	19, // 11: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
+	17, // 12: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
 	10, // 13: fanout.ha.Reply.answers:type_name -> fanout.ha.Terms
 	1,  // 14: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
 	7,  // 15: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
-	22, // 16: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
+	23, // 16: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
 	10, // 17: fanout.ha.Ruling.terms:type_name -> fanout.ha.Terms
 	7,  // 18: fanout.ha.Terms.own:type_name -> fanout.ha.Span
-	23, // 19: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
-	24, // 20: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
+	24, // 19: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
+	25, // 20: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
 	7,  // 21: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
 	12, // 22: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
 	2,  // 23: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
-	25, // 24: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
-	7,  // 25: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
-	18, // 26: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	19, // 27: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	14, // 28: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
-	10, // 29: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
-	7,  // 30: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
-	7,  // 31: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
-	11, // 32: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
-	7,  // 33: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	26, // 24: fanout.ha.Plea.other_states:type_name -> fanout.ha.Plea.OtherStatesEntry
+	27, // 25: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
+	7,  // 26: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	19, // 27: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	20, // 28: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	15, // 29: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
+	10, // 30: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
+	7,  // 31: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	7,  // 32: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
+	11, // 33: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
+	14, // 34: fanout.ha.Plea.OtherStatesEntry.value:type_name -> fanout.ha.OtherState
+	7,  // 35: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }
@@ -2158,7 +2249,7 @@ func file_internal_cluster_ha_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_messages_proto_rawDesc), len(file_internal_cluster_ha_messages_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

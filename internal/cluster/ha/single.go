@@ -59,11 +59,18 @@ func (f *Family) note(p *Plea, i int, pace cadence, stamp int64) *Stint {
 func (s *Stint) add(t int64, stale bool, stamp int64) {
 	switch {
 	case stale && t >= s.Through:
-		s.Ended = t
+		s.Ended, s.Yielded = t, false
 	case !stale && (t > s.Through || s.Samples == 0):
 		s.Through, s.Heard = t, stamp
 		s.Samples++
 	}
+}
+
+// resumes reports whether a stint only goes on with one that was cut short for an heir. It is pleaded, so that heir has stored nothing near it.
+func (s *Single) resumes(stint *Stint) bool {
+	return slices.ContainsFunc(s.Stints, func(old *Stint) bool {
+		return old.Sender == stint.Sender && old.Yielded && old.Ended < stint.From && stint.From <= old.Ended+old.pace().reach()
+	})
 }
 
 // give has a series' turns keep a sender's sample at t, and those for ahead more, unless another sender's turn keeps it out.
@@ -122,8 +129,8 @@ func (f *Family) sight(sender uint64, seen *Sighting, stamp int64) {
 		case !stint.GetLasting():
 		case ends:
 			stint.add(end, true, stamp)
-		case held.Heir != 0: // If the holder does not go on with it, it must prove lasting again.
-			stint.Ended = held.Through
+		case held.Heir != 0:
+			stint.Ended, stint.Yielded = held.Through, true
 		default:
 			stint.add(seen.Time, false, stamp)
 			single.give(sender, seen.Time, stint.pace().reach())

@@ -614,6 +614,7 @@ type Stint struct {
 	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`     // the time of its stale marker, or 0
 	Heard         int64                  `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`     // the stamp at which it last grew
 	Lasting       bool                   `protobuf:"varint,7,opt,name=lasting,proto3" json:"lasting,omitempty"` // it has proved to be no version of what the target's holder has
+	Yielded       bool                   `protobuf:"varint,8,opt,name=yielded,proto3" json:"yielded,omitempty"` // it was ended by no marker, but to let the target's holder have the series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +694,13 @@ func (x *Stint) GetHeard() int64 {
 func (x *Stint) GetLasting() bool {
 	if x != nil {
 		return x.Lasting
+	}
+	return false
+}
+
+func (x *Stint) GetYielded() bool {
+	if x != nil {
+		return x.Yielded
 	}
 	return false
 }
@@ -996,6 +1004,8 @@ type Member struct {
 	Joined        int64                  `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                            // the stamp of its first claim
 	Guest         bool                   `protobuf:"varint,13,opt,name=guest,proto3" json:"guest,omitempty"`                              // it has only been shown to send some of the target's series
 	Merged        *Span                  `protobuf:"bytes,15,opt,name=merged,proto3" json:"merged,omitempty"`                             // the times at which it held a target that has been merged into this one
+	HasSingles    bool                   `protobuf:"varint,16,opt,name=has_singles,json=hasSingles,proto3" json:"has_singles,omitempty"`  // some of its series have had turns of their own
+	Mourned       int64                  `protobuf:"varint,17,opt,name=mourned,proto3" json:"mourned,omitempty"`                          // its last scrape when those were last swept
 	Sent          *Census                `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`                                 // while the target is watched: its series, each with the first and the last time of its latest run, and as stored unless it has ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1127,6 +1137,20 @@ func (x *Member) GetMerged() *Span {
 		return x.Merged
 	}
 	return nil
+}
+
+func (x *Member) GetHasSingles() bool {
+	if x != nil {
+		return x.HasSingles
+	}
+	return false
+}
+
+func (x *Member) GetMourned() int64 {
+	if x != nil {
+		return x.Mourned
+	}
+	return 0
 }
 
 func (x *Member) GetSent() *Census {
@@ -1396,7 +1420,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SingleR\x05value:\x028\x01\"Y\n" +
 	"\x06Single\x12(\n" +
 	"\x06stints\x18\x01 \x03(\v2\x10.fanout.ha.StintR\x06stints\x12%\n" +
-	"\x05turns\x18\x02 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xad\x01\n" +
+	"\x05turns\x18\x02 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xc7\x01\n" +
 	"\x05Stint\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
@@ -1404,7 +1428,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\asamples\x18\x04 \x01(\rR\asamples\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x03R\x05heard\x12\x18\n" +
-	"\alasting\x18\a \x01(\bR\alasting\"\xfc\x04\n" +
+	"\alasting\x18\a \x01(\bR\alasting\x12\x18\n" +
+	"\ayielded\x18\b \x01(\bR\ayielded\"\xfc\x04\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
@@ -1441,7 +1466,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"taken_over\x18\x06 \x03(\v2 .fanout.ha.Census.TakenOverEntryR\ttakenOver\x1a<\n" +
 	"\x0eTakenOverEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xea\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa5\x04\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
@@ -1457,7 +1482,10 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\bfailures\x18\v \x03(\x03R\bfailures\x12\x16\n" +
 	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x14\n" +
 	"\x05guest\x18\r \x01(\bR\x05guest\x12'\n" +
-	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12%\n" +
+	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12\x1f\n" +
+	"\vhas_singles\x18\x10 \x01(\bR\n" +
+	"hasSingles\x12\x18\n" +
+	"\amourned\x18\x11 \x01(\x03R\amourned\x12%\n" +
 	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +

@@ -26,7 +26,7 @@ func (b *Book) arm(tg *Target, s *Sweep) {
 		s.Due = b.now.Stamp + second
 	}
 	for _, old := range tg.Sweeps {
-		if old.At == s.At {
+		if old.At == s.At && old.Sender == s.Sender {
 			old.After, old.Armed = max(old.After, s.After), s.Armed
 			return
 		}
@@ -189,7 +189,11 @@ func (b *Book) Orders(most int) (orders []*Order) {
 				}
 				order := &Order{FamilyHash: hash, Target: tg.Id, Sweep: proto.CloneOf(s), Issued: b.state.Stamp, Colons: tg.Colons}
 				order.Labels, order.Absent = b.selector(f, tg)
-				order.Spared = f.spared(tg, s)
+				if s.Sender == 0 {
+					order.Spared = f.spared(tg, s)
+				} else {
+					order.Only = f.singlesOf(s.Sender, s.At)
+				}
 				if orders = append(orders, order); len(orders) == most {
 					return orders
 				}
@@ -240,6 +244,10 @@ func (f *Family) spared(tg *Target, s *Sweep) (hashes []uint64) {
 
 // Spares reports whether an order is not for the series with that key, though its matchers select it.
 func (o *Order) Spares(key []byte) bool {
+	if o.Sweep.GetSender() != 0 {
+		_, found := slices.BinarySearch(o.Only, SeriesHash(key))
+		return !found
+	}
 	_, found := slices.BinarySearch(o.Spared, SeriesHash(key))
 	return found
 }
@@ -295,7 +303,7 @@ func (b *Book) finish(o *Order) {
 	if tg := f.withID(o.Target); tg != nil {
 		b.tab.touch(tg)
 		tg.Sweeps = slices.DeleteFunc(tg.Sweeps, func(s *Sweep) bool {
-			if s.At != o.Sweep.At {
+			if s.At != o.Sweep.At || s.Sender != o.Sweep.Sender {
 				return false
 			}
 			s.Due = s.Armed + sweepDelay

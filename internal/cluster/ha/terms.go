@@ -98,6 +98,7 @@ type Evidence struct {
 	Proven           bool // another sender's is near it
 	flanked, overdue bool // see Standing and Plea
 	newest           int64
+	otherState       *OtherState
 }
 
 // Weigh takes a shard's answer to a probe from some time on.
@@ -115,6 +116,16 @@ func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) 
 		e.overdue = !own && !stored.Ended && other < at && i == len(stored.Offsets)-1
 	}
 	return e
+}
+
+// WeighOtherState adds to the evidence on an alert's sample what is stored of its other state, which has that hash.
+func (t *Terms) WeighOtherState(e *Evidence, hash uint64, at, from int64, stored *Stored) {
+	nearest := t.Near
+	for _, offset := range stored.Offsets {
+		if other := from + offset; distance(other, at) <= nearest && !covers(t.Own, other, 0) {
+			nearest, e.otherState = distance(other, at), &OtherState{Series: hash, Time: other}
+		}
+	}
 }
 
 // NewPlea returns a plea without samples.
@@ -147,6 +158,12 @@ func (p *Plea) Add(hash uint64, t int64, stale bool, e Evidence) {
 		standing = Standing_MARKER
 	} else if e.flanked {
 		standing = Standing_FLANKED
+	}
+	if e.otherState != nil {
+		if p.OtherStates == nil {
+			p.OtherStates = map[uint32]*OtherState{}
+		}
+		p.OtherStates[uint32(len(p.Times))] = e.otherState
 	}
 	p.Series, p.Times, p.Standings = append(p.Series, hash), append(p.Times, t), append(p.Standings, standing)
 	p.Newest, p.Overdue = append(p.Newest, e.newest), p.Overdue || e.overdue && !stale

@@ -1,0 +1,101 @@
+package ha
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// What only one sender of a pair has never changes hands, so no handover sweeps it when that sender dies.
+// This file ends such alerts, and such series of a common target. A whole target shows for the lookback, as it does in Prometheus.
+
+// outlives reports whether a sender is a dead one's twin, and has gone on to t. After an outage, the other gets its time to return.
+func (g group) outlives(sender uint64, dead *Sender, t int64) bool {
+	s, now := g.senders[sender], g.state.Stamp
+	if s == nil || dead == nil || g.recovering() || now < s.Returned+comebackWait || now < dead.Advanced+outageAfter {
+		return false
+	}
+	return s.Newest > t && g.expects(dead, dead.twin(sender), dead.Newest)
+}
+
+// sweepOrphans looks for the orphans of the senders that have fallen silent within the lookback.
+func (b *Book) sweepOrphans() {
+	bereft := map[uint64]bool{}
+	for g := range b.groups() {
+		for _, s := range g.senders {
+			survives := func(twin *Twin) bool { return g.outlives(twin.Sender, s, s.Newest+cadence{}.near()) }
+			if b.state.Stamp < s.Newest+Lookback && slices.ContainsFunc(s.Twins, survives) {
+				bereft[s.Group] = true
+			}
+		}
+	}
+	if len(bereft) == 0 {
+		return
+	}
+	for hash, f := range b.state.Families {
+		if !bereft[f.Group] {
+			continue
+		}
+		isAlert := strings.HasPrefix(samples.KeyValue(f.Key, model.MetricNameLabel), AlertsPrefix)
+		if !isAlert && len(f.Singles) == 0 {
+			continue
+		}
+		b.openTab(hash, f)
+		for _, tg := range f.Targets {
+			if isAlert {
+				b.in(f.Group).doubtAlert(tg)
+			}
+			for _, m := range tg.Members {
+				b.in(f.Group).sweepSingles(tg, m)
+			}
+		}
+		b.closeTab()
+	}
+}
+
+// doubtAlert counts an alert as gone if its holder is dead, and a twin that had it would have taken it over by now.
+func (g group) doubtAlert(tg *Target) {
+	held := lastOf(tg.Live)
+	holder := g.senders[held.GetSender()]
+	if holder == nil || held.Ended > held.Last || tg.Doubt != 0 {
+		return
+	}
+	overdue := held.Last + tg.cadence(held.Last).patience()
+	hasIt := func(m *Member) bool { return m.Alive.Through > held.Last }
+	survives := func(twin *Twin) bool { return g.outlives(twin.Sender, holder, overdue) }
+	if holder.Newest < overdue-gap && !slices.ContainsFunc(tg.Members, hasIt) && slices.ContainsFunc(holder.Twins, survives) {
+		g.tab.touch(tg)
+		tg.Doubt = g.state.Stamp
+	}
+}
+
+// sweepSingles ends the series in which a dead standby has turns of its own, once the holder has gone on for a takeover.
+func (g group) sweepSingles(tg *Target, m *Member) {
+	held, last := lastOf(tg.Live), m.Heard.Through
+	if !m.HasSingles || m.Mourned == last || !held.rivals(m.Sender) {
+		return
+	}
+	pace := tg.cadence(last)
+	if !pace.confirmed || held.Last <= last+pace.takeover() || !g.outlives(held.Sender, g.senders[m.Sender], last) {
+		return
+	}
+	g.tab.touch(tg)
+	m.Mourned = last
+	// If the standby was only cut off, its backlog has a scrape just after the markers.
+	at := last + 2*(pace.interval-jitter) - jitter - 1
+	g.arm(tg, &Sweep{After: last, At: at, Until: at + Lookback, Sender: m.Sender})
+}
+
+// singlesOf returns the series in which a sender has the last turn before t, sorted.
+func (f *Family) singlesOf(sender uint64, t int64) (hashes []uint64) {
+	for hash, single := range f.Singles {
+		if own, _ := around(single.Turns, t); own.GetSender() == sender {
+			hashes = append(hashes, hash)
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
+}
