@@ -214,7 +214,7 @@ func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
 			l.name == model.AlertNameLabel && p.kind == alertSeries:
 			c.Family = samples.AppendLabel(c.Family, l.name, l.value)
 		case l.name == model.MetricNameLabel:
-		case l.varies || l.series < p.series:
+		case l.varies || l.series < p.series, l.name == alertStateLabel && p.kind == alertSeries:
 			c.Varying = append(c.Varying, []byte(l.name))
 		default:
 			c.Labels = samples.AppendLabel(c.Labels, l.name, l.value)

@@ -13,7 +13,7 @@ import (
 
 // This file is the only place that drops an HA sender's sample. It asks the series' own shard for another sender's, and pleads for those that have none.
 
-// A doubt is a sample that is out of its sender's turn.
+// A doubt is a sample that is out of its sender's turn, or that may have to wait for a sweep.
 type doubt struct {
 	terms    *ha.Terms
 	group    topology.Hash
@@ -49,7 +49,10 @@ func (r *request) prove(call leaderCall) error {
 				}
 				terms = p.ceded
 			}
-			if verdict = terms.Overrule(verdict, hash, s.t); verdict == ha.Verdict_DROP && terms != nil && !r.backfill {
+			if verdict = terms.Overrule(verdict, hash, s.t); verdict == ha.Verdict_KEEP {
+				terms = terms.Awaiting(s.t)
+			}
+			if (verdict == ha.Verdict_DROP || verdict == ha.Verdict_KEEP) && terms != nil && !r.backfill {
 				doubts = append(doubts, doubt{terms: terms, group: r.senders[p.sender-1].groupHash, hash: hash, sample: int32(i)})
 			}
 		}
@@ -86,7 +89,7 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 		if d.barred {
 			r.verdicts[d.sample] = ha.Verdict_KEEP
 		}
-		return d.barred || d.evidence.Proven
+		return d.barred || d.evidence.Proven && (d.terms.SweepAt == 0 || !r.isStale(&r.samples[d.sample]))
 	})
 	if err := r.weighOtherStates(open, call); err != nil {
 		return err

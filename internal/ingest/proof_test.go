@@ -153,6 +153,7 @@ func TestAnExportersFastClockCostsItsTargetNothing(t *testing.T) {
 		"it is refused":       {[]string{nodeX}, 900, 0, 600},
 		"the holder dies":     {[]string{nodeX}, 60, 0, 45},
 		"the standby is late": {[]string{nodeX, nodeUp}, 300, 60, 600},
+		"the standby is later still, and the holder dies": {[]string{nodeX, nodeUp}, 60, 70, 300},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t)
@@ -176,7 +177,7 @@ func TestAnExportersFastClockCostsItsTargetNothing(t *testing.T) {
 				}
 				f.wait(second)
 			}
-			require.LessOrEqual(t, f.longestGap(nodeX, 600), int64(40))
+			require.LessOrEqual(t, f.longestGap(nodeX, max(c.diesAt, 600-c.late)), int64(40))
 			for _, series := range []string{nodeX, nodeOwn} {
 				h := f.history(series).between(0, f.start+900*second-1) // This stage stores what shards refuse.
 				for i := 1; i < len(h); i++ {

@@ -239,6 +239,17 @@ func TestAPairReadsAsOneSender(t *testing.T) {
 	})
 }
 
+// In two the holder brings a state just after the standby. In the others it dies within a scrape.
+func TestAPairReadsAsOneSenderInRareStories(t *testing.T) {
+	t.Parallel()
+	for _, s := range []*story{
+		newStory(2, 30*second, 2, "failed scrapes"), newStory(12, 4*minute, 2, "stuck queue"),
+		newStory(11, 15*second, 2, "lags and dies"), newStory(9, 30*second, 2, "lags and dies"), newStory(12, minute, 2, "lags and dies"),
+	} {
+		s.addFleet().requireNoFlaws(t, newQuickStage(t))
+	}
+}
+
 func TestALargeGroupReadsAsOneSender(t *testing.T) {
 	forStories(t, []int64{15 * second, minute}, []string{"none", "dies", "cut off"}, func(t *testing.T, seed uint64, interval int64, fault string) {
 		for _, senders := range []int{3, 10} {

@@ -195,7 +195,7 @@ func TestASmallPairWhosePodsChurnReadsAsOneSender(t *testing.T) {
 
 // Each scrapes itself and its machine under its own name, so by their targets they are strangers.
 func TestASmallPairWithTargetsOfItsOwnCountsNothingTwice(t *testing.T) {
-	forStories(t, []int64{5 * second, 15 * second, minute}, []string{"none", "dies", "restart", "cut off", "failed scrapes", "lags for good"}, func(t *testing.T, seed uint64, interval int64, fault string) {
+	forStories(t, []int64{5 * second, 15 * second, minute}, []string{"none", "dies", "restart", "cut off", "stuck queue", "failed scrapes", "lags for good"}, func(t *testing.T, seed uint64, interval int64, fault string) {
 		s := newStory(seed, interval, 2, fault)
 		for i := range 4 {
 			s.addFor(s.senders[i%2:][:1], 0, fmt.Sprint(exporter, "/own", i), func(int64) []string { return []string{"x"} })

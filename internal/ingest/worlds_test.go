@@ -243,9 +243,15 @@ func TestWorldsKeepTheInvariants(t *testing.T) {
 	}
 }
 
-func TestKnownATakeoverNeverShowsTwoVersions(t *testing.T) {
+func TestATakeoverNeverShowsTwoVersions(t *testing.T) {
 	t.Parallel()
-	w, most := newWorld(1, "takeover"), 0
+	for seed := range uint64(12) {
+		requireOneVersionThroughATakeover(t, seed)
+	}
+}
+
+func requireOneVersionThroughATakeover(t *testing.T, seed uint64) {
+	w, most := newWorld(seed, "takeover"), 0
 	pair := w.site("", "", "0", "1")
 	for _, s := range pair {
 		s.flushes = s.flushes[:1] // With more queues, a sender's own marker may come after the next version.
@@ -262,9 +268,9 @@ func TestKnownATakeoverNeverShowsTwoVersions(t *testing.T) {
 			}
 		}
 		most = max(most, versions)
+		require.Equal(t, most, versions, "seed %d", seed)
 	})
-	require.NotZero(t, most)
-	known.Bug(t, "K30", func(t known.T) { require.Equal(t, 1, most) })
+	require.Equal(t, 1, most)
 }
 
 func TestALoneSendersFailedTargetIsNotEnded(t *testing.T) {
@@ -284,4 +290,12 @@ func TestASenderIsNamedByEachReplicaLabelThatIsDropped(t *testing.T) {
 		s.finish()
 		require.Equal(t, want, s.sender)
 	}
+}
+
+// A series of the west's first sender is taken for the east's, whose first sender is dead.
+func TestASenderWithoutATargetsUpDoesNotTakeItBack(t *testing.T) {
+	const kind = "an exporter that sets the site's label"
+	w := newWorld(98, kind)
+	worldKinds[kind](w)
+	require.Empty(t, w.audit(w.tell(t, nil)))
 }

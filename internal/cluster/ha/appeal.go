@@ -47,7 +47,7 @@ func (a appeal) hasRoom() bool {
 // isPutOff reports whether new samples must wait in their sender. They do so no longer than they would in the book, if there is room for their turns.
 func (a appeal) isPutOff() bool {
 	switch {
-	case a.plea.Parcel != 0 || !slices.ContainsFunc(a.plea.Times, a.isTimely):
+	case a.plea.Parcel != 0 || a.plea.Early || !slices.ContainsFunc(a.plea.Times, a.isTimely):
 		return false
 	case a.target == nil:
 		return true
@@ -146,6 +146,8 @@ func (b *Book) answer(p *Plea) *Terms {
 	switch {
 	case !slices.ContainsFunc(p.Times, b.isTimely):
 		return answer
+	case p.Early:
+		return a.holdBack()
 	case a.target == nil || a.isPutOff() || a.isOutdated():
 		return &Terms{PutOff: true}
 	}
@@ -189,7 +191,9 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		}
 		t, single := p.Times[i], a.family.Singles[p.Series[i]]
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
-		if !stint.Lasting && due && !alone && (a.lasts(stint) || single.resumes(stint) || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
+		// A stint also counts the samples that only arrived before the holder's.
+		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint)
+		if !stint.Lasting && due && !alone && (lasts || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
 			stint.Lasting, hurry = true, true
 			if m := a.target.member(p.Sender); m != nil {
 				m.HasSingles = true
@@ -198,7 +202,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		switch {
 		case stint.Lasting && p.Standings[i] != Standing_MARKER:
 			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()))
-		case stint.Lasting, due && alone:
+		case stint.Lasting, due && (alone || p.Standings[i] == Standing_BRIDGING):
 			single.give(p.Sender, t, 0)
 		case !due, open && !pressed:
 			decided = false

@@ -225,7 +225,7 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 	}
 	ruling = p.newRuling(tg)
 	watched := h.isWatched(home)
-	isNews := c.Up || !tg.HasUp || len(unlisted) > 0 || watched
+	isNews := c.Up || !tg.HasUp || len(unlisted) > 0 || watched || h.newLead(tg, m, c) != 0
 	for i := range c.Times {
 		t, health := h.scrapeOf(tg, m, c, i)
 		verdict := tg.ruled(m, t, health)

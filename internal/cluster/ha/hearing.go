@@ -107,6 +107,7 @@ func (h *hearing) rule(c *Claim) *Ruling {
 		h.reply.AskAgainAfter = second
 		return &Ruling{Verdicts: slices.Repeat([]Verdict{Verdict_PUT_OFF}, len(c.Times))}
 	}
+	tg.Lead = cmp.Or(h.newLead(tg, m, c), tg.Lead)
 	ruling := p.newRuling(tg)
 	var doubt *trial
 	if tg == home {
@@ -414,7 +415,10 @@ func (h *hearing) keep(s scrape) {
 		i := s.extend(&tg.Live, s.health == Health_ALIVE)
 		if i > 0 && tg.Live[i].From == s.t && tg.Live[i-1].rivals(sender) {
 			h.sweepHandover(s, i)
-			h.tally.Handovers += max(len(tg.Live)-turns, 0)
+			if len(tg.Live) > turns {
+				h.tally.Handovers++
+				h.awaitSweep(tg, i)
+			}
 		}
 	}
 	if next := tg.successorAt(sender, s.t); next > 0 {
@@ -479,6 +483,9 @@ func (h *hearing) contend(s scrape, isUp bool) {
 		return
 	}
 	if !h.outranks(sender, holder.Sender) && !s.outlasts(holder) && !s.target.member(holder.Sender).GetGuest() {
+		return
+	}
+	if up, _ := s.target.lastUp(s.member); !h.asV2() && s.target.HasUp && s.t > up+s.patience() { // Its series may be another site's.
 		return
 	}
 	within := int64(promptWithin)

@@ -129,9 +129,11 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 type Standing int32
 
 const (
-	Standing_ISOLATED Standing = 0
-	Standing_FLANKED  Standing = 1 // its series has a stored sample within a takeover of it
-	Standing_MARKER   Standing = 2 // it is a stale marker
+	Standing_ISOLATED  Standing = 0
+	Standing_FLANKED   Standing = 1 // its series has a stored sample within a takeover of it
+	Standing_MARKER    Standing = 2 // it is a stale marker
+	Standing_BRIDGING  Standing = 3 // its series has changed hands, unended, with a gap around it that is longer than a takeover
+	Standing_OVERTAKEN Standing = 4 // another sender's sample of its series follows within two scrapes
 )
 
 // Enum value maps for Standing.
@@ -140,11 +142,15 @@ var (
 		0: "ISOLATED",
 		1: "FLANKED",
 		2: "MARKER",
+		3: "BRIDGING",
+		4: "OVERTAKEN",
 	}
 	Standing_value = map[string]int32{
-		"ISOLATED": 0,
-		"FLANKED":  1,
-		"MARKER":   2,
+		"ISOLATED":  0,
+		"FLANKED":   1,
+		"MARKER":    2,
+		"BRIDGING":  3,
+		"OVERTAKEN": 4,
 	}
 )
 
@@ -939,6 +945,8 @@ type Terms struct {
 	Series        map[uint64]*Turns      `protobuf:"bytes,8,rep,name=series,proto3" json:"series,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the turns of single series, which overrule the target's
 	PutOff        bool                   `protobuf:"varint,9,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`                                                              // in the answer to a plea: some samples are neither decided nor taken in, so they must be pleaded again
 	Timely        *Span                  `protobuf:"bytes,10,opt,name=timely,proto3" json:"timely,omitempty"`                                                                            // likewise: its samples outside this span go to their shards, which say why they refuse them
+	Early         *Terms                 `protobuf:"bytes,14,opt,name=early,proto3" json:"early,omitempty"`                                                                              // if any, those for the samples that are in turn, but may have to wait for a sweep
+	SweepAt       int64                  `protobuf:"varint,15,opt,name=sweep_at,json=sweepAt,proto3" json:"sweep_at,omitempty"`                                                          // in those terms: see Sweep.at
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1070,20 @@ func (x *Terms) GetTimely() *Span {
 		return x.Timely
 	}
 	return nil
+}
+
+func (x *Terms) GetEarly() *Terms {
+	if x != nil {
+		return x.Early
+	}
+	return nil
+}
+
+func (x *Terms) GetSweepAt() int64 {
+	if x != nil {
+		return x.SweepAt
+	}
+	return 0
 }
 
 type Turns struct {
@@ -1205,6 +1227,7 @@ type Plea struct {
 	Parcel     uint64                 `protobuf:"varint,5,opt,name=parcel,proto3" json:"parcel,omitempty"`   // the id of the parcel in which they have waited, or 0 if they are new
 	Samples    []byte                 `protobuf:"bytes,6,opt,name=samples,proto3" json:"samples,omitempty"`  // as in a Parcel, if they are new
 	Overdue    bool                   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"` // another sender's samples of one of the series have just stopped without a stale marker
+	Early      bool                   `protobuf:"varint,15,opt,name=early,proto3" json:"early,omitempty"`    // the samples are in turn, and only wait for a sweep
 	// These four have one element for each sample.
 	Series        []uint64               `protobuf:"fixed64,8,rep,packed,name=series,proto3" json:"series,omitempty"`
 	Times         []int64                `protobuf:"fixed64,9,rep,packed,name=times,proto3" json:"times,omitempty"`
@@ -1304,6 +1327,13 @@ func (x *Plea) GetSamples() []byte {
 func (x *Plea) GetOverdue() bool {
 	if x != nil {
 		return x.Overdue
+	}
+	return false
+}
+
+func (x *Plea) GetEarly() bool {
+	if x != nil {
+		return x.Early
 	}
 	return false
 }
@@ -1411,6 +1441,7 @@ type Parcel struct {
 	Ceded         bool                   `protobuf:"varint,11,opt,name=ceded,proto3" json:"ceded,omitempty"`                           // its samples are within their sender's turn, but another target has their series
 	ScrapedIn     uint64                 `protobuf:"fixed64,12,opt,name=scraped_in,json=scrapedIn,proto3" json:"scraped_in,omitempty"` // its series were taken for a rule's, and otherwise belong to the family with this hash
 	Hurried       bool                   `protobuf:"varint,10,opt,name=hurried,proto3" json:"hurried,omitempty"`                       // some of its series may have got turns since then
+	Follows       uint64                 `protobuf:"varint,13,opt,name=follows,proto3" json:"follows,omitempty"`                       // unless 0, it is stored after the sweep of the target with this id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1529,6 +1560,13 @@ func (x *Parcel) GetHurried() bool {
 	return false
 }
 
+func (x *Parcel) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
 // A Probe asks a shard which of some series it has, each in some span.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1605,6 +1643,7 @@ type Stored struct {
 	Ended         bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`            // a stale marker follows them
 	Newest        int64                  `protobuf:"varint,3,opt,name=newest,proto3" json:"newest,omitempty"`          // the last time at which the series has anything, in the span or not; or 0
 	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`          // the series is new, and a limit refuses it; if the probe has no keys, a limit may do so
+	Markers       []int64                `protobuf:"varint,5,rep,packed,name=markers,proto3" json:"markers,omitempty"` // the offsets of the stale markers that follow any of its samples
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,6 +1704,13 @@ func (x *Stored) GetBarred() bool {
 		return x.Barred
 	}
 	return false
+}
+
+func (x *Stored) GetMarkers() []int64 {
+	if x != nil {
+		return x.Markers
+	}
+	return nil
 }
 
 type Orders struct {
@@ -1851,9 +1897,10 @@ type Sweep struct {
 	After         int64                  `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
-	Armed         int64                  `protobuf:"varint,4,opt,name=armed,proto3" json:"armed,omitempty"`    // the stamp of the last ruling whose samples the sweep must see
-	Due           int64                  `protobuf:"varint,5,opt,name=due,proto3" json:"due,omitempty"`        // a stamp
-	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"` // unless 0, it is only for the series in which this sender has turns of its own
+	Armed         int64                  `protobuf:"varint,4,opt,name=armed,proto3" json:"armed,omitempty"`     // the stamp of the last ruling whose samples the sweep must see
+	Due           int64                  `protobuf:"varint,5,opt,name=due,proto3" json:"due,omitempty"`         // a stamp
+	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`  // unless 0, it is only for the series in which this sender has turns of its own
+	Awaited       bool                   `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"` // the new holder's series wait until it has been carried out once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1928,6 +1975,13 @@ func (x *Sweep) GetSender() uint64 {
 		return x.Sender
 	}
 	return 0
+}
+
+func (x *Sweep) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 var File_internal_cluster_ha_messages_proto protoreflect.FileDescriptor
@@ -2021,7 +2075,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xb9\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xfc\x04\n" +
 	"\x05Terms\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2038,7 +2092,9 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06series\x18\b \x03(\v2\x1c.fanout.ha.Terms.SeriesEntryR\x06series\x12\x17\n" +
 	"\aput_off\x18\t \x01(\bR\x06putOff\x12'\n" +
 	"\x06timely\x18\n" +
-	" \x01(\v2\x0f.fanout.ha.SpanR\x06timely\x1aI\n" +
+	" \x01(\v2\x0f.fanout.ha.SpanR\x06timely\x12&\n" +
+	"\x05early\x18\x0e \x01(\v2\x10.fanout.ha.TermsR\x05early\x12\x19\n" +
+	"\bsweep_at\x18\x0f \x01(\x03R\asweepAt\x1aI\n" +
 	"\n" +
 	"MovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
@@ -2054,7 +2110,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
-	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\x83\x04\n" +
+	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\x99\x04\n" +
 	"\x04Plea\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2066,7 +2122,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"scraped_in\x18\r \x01(\x06R\tscrapedIn\x12\x16\n" +
 	"\x06parcel\x18\x05 \x01(\x04R\x06parcel\x12\x18\n" +
 	"\asamples\x18\x06 \x01(\fR\asamples\x12\x18\n" +
-	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x16\n" +
+	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x14\n" +
+	"\x05early\x18\x0f \x01(\bR\x05early\x12\x16\n" +
 	"\x06series\x18\b \x03(\x06R\x06series\x12\x14\n" +
 	"\x05times\x18\t \x03(\x10R\x05times\x121\n" +
 	"\tstandings\x18\n" +
@@ -2079,7 +2136,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"OtherState\x12\x16\n" +
 	"\x06series\x18\x01 \x01(\x06R\x06series\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"\x94\x03\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xae\x03\n" +
 	"\x06Parcel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asamples\x18\x02 \x01(\fR\asamples\x12\x16\n" +
@@ -2094,7 +2151,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"scraped_in\x18\f \x01(\x06R\tscrapedIn\x12\x18\n" +
 	"\ahurried\x18\n" +
-	" \x01(\bR\ahurried\x1aI\n" +
+	" \x01(\bR\ahurried\x12\x18\n" +
+	"\afollows\x18\r \x01(\x04R\afollows\x1aI\n" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
@@ -2103,12 +2161,13 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\fR\adigests\x12%\n" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.fanout.ha.SpanR\x05spans\x12\x14\n" +
 	"\x05exact\x18\x03 \x01(\bR\x05exact\x12\x12\n" +
-	"\x04keys\x18\x04 \x03(\fR\x04keys\"h\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keys\"\x82\x01\n" +
 	"\x06Stored\x12\x18\n" +
 	"\aoffsets\x18\x01 \x03(\x03R\aoffsets\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06newest\x18\x03 \x01(\x03R\x06newest\x12\x16\n" +
-	"\x06barred\x18\x04 \x01(\bR\x06barred\"2\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\x12\x18\n" +
+	"\amarkers\x18\x05 \x03(\x03R\amarkers\"2\n" +
 	"\x06Orders\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.fanout.ha.OrderR\x06orders\"\xdd\x02\n" +
 	"\x05Order\x12\x1f\n" +
@@ -2125,14 +2184,15 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06parcel\x18\t \x01(\v2\x11.fanout.ha.ParcelR\x06parcel\x12&\n" +
 	"\x05terms\x18\n" +
 	" \x01(\v2\x10.fanout.ha.TermsR\x05terms\x12\x14\n" +
-	"\x05group\x18\v \x01(\x06R\x05group\"\x83\x01\n" +
+	"\x05group\x18\v \x01(\x06R\x05group\"\x9d\x01\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x14\n" +
 	"\x05armed\x18\x04 \x01(\x03R\x05armed\x12\x10\n" +
 	"\x03due\x18\x05 \x01(\x03R\x03due\x12\x16\n" +
-	"\x06sender\x18\x06 \x01(\x06R\x06sender*,\n" +
+	"\x06sender\x18\x06 \x01(\x06R\x06sender\x12\x18\n" +
+	"\aawaited\x18\a \x01(\bR\aawaited*,\n" +
 	"\x06Health\x12\v\n" +
 	"\aUNCLEAR\x10\x00\x12\n" +
 	"\n" +
@@ -2143,12 +2203,14 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x04KEEP\x10\x01\x12\b\n" +
 	"\x04DROP\x10\x02\x12\v\n" +
 	"\aPUT_OFF\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x04*1\n" +
+	"\aNO_ROOM\x10\x04*N\n" +
 	"\bStanding\x12\f\n" +
 	"\bISOLATED\x10\x00\x12\v\n" +
 	"\aFLANKED\x10\x01\x12\n" +
 	"\n" +
-	"\x06MARKER\x10\x02B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
+	"\x06MARKER\x10\x02\x12\f\n" +
+	"\bBRIDGING\x10\x03\x12\r\n" +
+	"\tOVERTAKEN\x10\x04B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
 
 var (
 	file_internal_cluster_ha_messages_proto_rawDescOnce sync.Once
@@ -2217,25 +2279,26 @@ var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
 	24, // 19: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
 	25, // 20: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
 	7,  // 21: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
-	12, // 22: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
-	2,  // 23: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
-	26, // 24: fanout.ha.Plea.other_states:type_name -> fanout.ha.Plea.OtherStatesEntry
-	27, // 25: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
-	7,  // 26: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
-	19, // 27: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	20, // 28: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	15, // 29: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
-	10, // 30: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
-	7,  // 31: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
-	7,  // 32: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
-	11, // 33: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
-	14, // 34: fanout.ha.Plea.OtherStatesEntry.value:type_name -> fanout.ha.OtherState
-	7,  // 35: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 22: fanout.ha.Terms.early:type_name -> fanout.ha.Terms
+	12, // 23: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
+	2,  // 24: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
+	26, // 25: fanout.ha.Plea.other_states:type_name -> fanout.ha.Plea.OtherStatesEntry
+	27, // 26: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
+	7,  // 27: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	19, // 28: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	20, // 29: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	15, // 30: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
+	10, // 31: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
+	7,  // 32: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	7,  // 33: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
+	11, // 34: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
+	14, // 35: fanout.ha.Plea.OtherStatesEntry.value:type_name -> fanout.ha.OtherState
+	7,  // 36: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }

@@ -45,12 +45,27 @@ func (b *Book) scrapeOf(tg *Target, m *Member, c *Claim, i int) (t int64, health
 	pace, now := tg.cadence(up), b.state.Stamp
 	// A timestamp from an exporter's fast clock would win a turn before any sender could be overdue.
 	ahead := t > now+leastSlack && t > up+pace.reach() && (now <= up+pace.patience() || !b.asV2() && now <= up+2*Lookback)
+	// A standby may be later than that clock is fast.
+	ahead = ahead || tg.Lead != 0 && t > up+pace.reach() && distance(t-up, tg.Lead) <= pace.reach() && tg.ruled(m, up, health) == Verdict_DROP
 	// One from between two scrapes would make the holder's turn, and so a takeover, up to an interval longer.
 	between := t < up+pace.interval-second && m.Down == 0 && tg.ruled(m, up, health) == Verdict_KEEP && tg.ruled(m, t, health) == Verdict_KEEP
 	if ahead || between {
 		return up, health
 	}
 	return t, health
+}
+
+// newLead returns the lead that a claim shows its target to have, or 0 if that is none, or is known.
+func (b *Book) newLead(tg *Target, m *Member, c *Claim) int64 {
+	t, now := c.last(), b.state.Stamp
+	up, ok := tg.lastUp(m)
+	if b.asV2() || c.Up || !ok || t <= now+leastSlack || !b.isTimely(t) {
+		return 0
+	}
+	if pace := tg.cadence(up); t <= up+pace.reach() || now > up+pace.reach() || distance(t-up, tg.Lead) <= pace.reach() {
+		return 0
+	}
+	return t - up
 }
 
 // followUp takes in a member's up.

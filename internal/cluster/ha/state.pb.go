@@ -728,6 +728,7 @@ type Target struct {
 	Doubted       []*Parcel              `protobuf:"bytes,18,rep,name=doubted,proto3" json:"doubted,omitempty"`                                // what its turns have not kept, and may yet have to be stored
 	WatchedUntil  int64                  `protobuf:"varint,19,opt,name=watched_until,json=watchedUntil,proto3" json:"watched_until,omitempty"` // up to this stamp, its members may be strangers
 	DividedBy     uint64                 `protobuf:"fixed64,20,opt,name=divided_by,json=dividedBy,proto3" json:"divided_by,omitempty"`         // unless 0, it has only its up, since one of two strangers lacked the series with this hash
+	Lead          int64                  `protobuf:"varint,21,opt,name=lead,proto3" json:"lead,omitempty"`                                     // by how much its exporter's timestamps have last been ahead of a prompt sender's up, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +899,13 @@ func (x *Target) GetWatchedUntil() int64 {
 func (x *Target) GetDividedBy() uint64 {
 	if x != nil {
 		return x.DividedBy
+	}
+	return 0
+}
+
+func (x *Target) GetLead() int64 {
+	if x != nil {
+		return x.Lead
 	}
 	return 0
 }
@@ -1429,7 +1437,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x03R\x05heard\x12\x18\n" +
 	"\alasting\x18\a \x01(\bR\alasting\x12\x18\n" +
-	"\ayielded\x18\b \x01(\bR\ayielded\"\xfc\x04\n" +
+	"\ayielded\x18\b \x01(\bR\ayielded\"\x90\x05\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
@@ -1453,7 +1461,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\v2\x11.fanout.ha.ParcelR\adoubted\x12#\n" +
 	"\rwatched_until\x18\x13 \x01(\x03R\fwatchedUntil\x12\x1d\n" +
 	"\n" +
-	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"\x83\x02\n" +
+	"divided_by\x18\x14 \x01(\x06R\tdividedBy\x12\x12\n" +
+	"\x04lead\x18\x15 \x01(\x03R\x04lead\"\x83\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +

@@ -168,12 +168,6 @@ func (b *Book) Orders(most int) (orders []*Order) {
 	}
 	size := 0
 	for hash, f := range b.busy {
-		for _, parcel := range f.Released { // A released parcel never changes.
-			size += len(parcel.Samples)
-			if orders = append(orders, &Order{FamilyHash: hash, Labels: f.Key, Parcel: parcel}); len(orders) == most || size >= MostParcelBytes {
-				return orders
-			}
-		}
 		for _, tg := range f.Targets {
 			for _, parcel := range tg.Doubted {
 				if order := b.summons(hash, f, tg, parcel); order != nil {
@@ -197,6 +191,15 @@ func (b *Book) Orders(most int) (orders []*Order) {
 				if orders = append(orders, order); len(orders) == most {
 					return orders
 				}
+			}
+		}
+		for _, parcel := range f.Released { // A released parcel never changes.
+			if f.isHeldBack(parcel, b.state.Stamp) {
+				continue
+			}
+			size += len(parcel.Samples)
+			if orders = append(orders, &Order{FamilyHash: hash, Labels: f.Key, Parcel: parcel}); len(orders) == most || size >= MostParcelBytes {
+				return orders
 			}
 		}
 	}
@@ -306,7 +309,7 @@ func (b *Book) finish(o *Order) {
 			if s.At != o.Sweep.At || s.Sender != o.Sweep.Sender {
 				return false
 			}
-			s.Due = s.Armed + sweepDelay
+			s.Due, s.Awaited = s.Armed+sweepDelay, false
 			return o.Issued >= s.Due
 		})
 	}

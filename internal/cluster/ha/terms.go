@@ -16,12 +16,12 @@ func (p placement) terms(judge *Target, ruling *Ruling) *Terms {
 	if p.asV2() {
 		return nil
 	}
-	series := p.family.turnsOf(c.hashes())
-	if len(series)+len(ruling.Taken) == 0 && !slices.Contains(ruling.Verdicts, Verdict_DROP) {
+	series, early := p.family.turnsOf(c.hashes()), judge.earlyTerms(c, p.report.Sender)
+	if len(series)+len(ruling.Taken) == 0 && early == nil && !slices.Contains(ruling.Verdicts, Verdict_DROP) {
 		return nil
 	}
 	terms := p.family.newTerms(judge, p.report.Sender, c.Times)
-	terms.FamilyHash, terms.Series = c.familyHash(), series
+	terms.FamilyHash, terms.Series, terms.Early = c.familyHash(), series, early
 	return terms
 }
 
@@ -88,6 +88,9 @@ func (t *Terms) Verdict(hash uint64, at int64) Verdict {
 
 // Around returns the times at which stored samples bear on one at some time.
 func (t *Terms) Around(at int64) (from, through int64) {
+	if t.SweepAt != 0 {
+		return t.SweepAt - Lookback, t.SweepAt
+	}
 	const farthest = 1 << 62 // so that nothing overflows
 	at = min(max(at, -farthest), farthest)
 	return at - max(2*t.Near, t.Takeover), at + max(t.Near, t.Takeover)
@@ -95,14 +98,18 @@ func (t *Terms) Around(at int64) (from, through int64) {
 
 // Evidence is what the stored samples of a series show about one that is out of turn.
 type Evidence struct {
-	Proven           bool // another sender's is near it
-	flanked, overdue bool // see Standing and Plea
-	newest           int64
-	otherState       *OtherState
+	Proven              bool // another sender's is near it, or, if it is early, its series shows already
+	bridging, overtaken bool // see Standing
+	flanked, overdue    bool // see Standing and Plea
+	newest              int64
+	otherState          *OtherState
 }
 
 // Weigh takes a shard's answer to a probe from some time on.
 func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) {
+	if t.SweepAt != 0 {
+		return Evidence{Proven: len(stored.Offsets) > 0 && !stored.Ended}
+	}
 	e.newest = stored.Newest
 	first, last := t.Around(at)
 	i, _ := slices.BinarySearch(stored.Offsets, first-from)
@@ -112,6 +119,12 @@ func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) 
 		if !own && distance(other, at) <= t.Near {
 			return Evidence{Proven: true}
 		}
+		if own && i > 0 && other > at {
+			before := stored.Offsets[i-1]
+			ended := slices.ContainsFunc(stored.Markers, func(marker int64) bool { return before < marker && from+marker < other })
+			e.bridging = e.bridging || from+before < at-t.Near && other-from-before > t.Takeover && !ended
+		}
+		e.overtaken = e.overtaken || !own && at < other && other < at+t.Takeover-cadence{}.takeover()
 		e.flanked = e.flanked || distance(other, at) <= t.Takeover
 		e.overdue = !own && !stored.Ended && other < at && i == len(stored.Offsets)-1
 	}
@@ -130,16 +143,16 @@ func (t *Terms) WeighOtherState(e *Evidence, hash uint64, at, from int64, stored
 
 // NewPlea returns a plea without samples.
 func (t *Terms) NewPlea() *Plea {
-	return &Plea{FamilyHash: t.FamilyHash, Target: t.Target, Sender: t.Sender, Rival: t.Rival, Ceded: t.Ceded, ScrapedIn: t.ScrapedIn}
+	return &Plea{FamilyHash: t.FamilyHash, Target: t.Target, Sender: t.Sender, Rival: t.Rival, Ceded: t.Ceded, ScrapedIn: t.ScrapedIn, Early: t.SweepAt != 0}
 }
 
 // Compare orders terms, and returns 0 if their samples may share a plea.
 func (t *Terms) Compare(other *Terms) int {
 	key := func(t *Terms) []uint64 {
 		if t.Ceded {
-			return []uint64{t.Target, t.Sender, t.Rival, 1}
+			return []uint64{t.Target, t.Sender, t.Rival, uint64(t.SweepAt), 1}
 		}
-		return []uint64{t.Target, t.Sender, t.Rival}
+		return []uint64{t.Target, t.Sender, t.Rival, uint64(t.SweepAt)}
 	}
 	return slices.Compare(key(t), key(other))
 }
@@ -154,9 +167,14 @@ func (t *Terms) ForTaken() *Terms {
 // Add lists a sample that is not proven.
 func (p *Plea) Add(hash uint64, t int64, stale bool, e Evidence) {
 	standing := Standing_ISOLATED
-	if stale {
+	switch {
+	case stale:
 		standing = Standing_MARKER
-	} else if e.flanked {
+	case e.bridging:
+		standing = Standing_BRIDGING
+	case e.overtaken:
+		standing = Standing_OVERTAKEN
+	case e.flanked:
 		standing = Standing_FLANKED
 	}
 	if e.otherState != nil {
@@ -209,6 +227,9 @@ func (f *Family) turnsOf(hashes []uint64) (all map[uint64]*Turns) {
 
 // Add takes in a series' next sample or stale marker, at some time after the start of the span.
 func (s *Stored) Add(offset int64, stale bool) {
+	if stale && !s.Ended && len(s.Markers) < len(s.Offsets) {
+		s.Markers = append(s.Markers, offset)
+	}
 	s.Ended = stale
 	if n := len(s.Offsets); !stale && (n == 0 || offset >= s.Offsets[n-1]+second) {
 		s.Offsets = append(s.Offsets, offset)
