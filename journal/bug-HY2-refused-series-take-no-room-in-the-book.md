@@ -16,4 +16,7 @@ A time limit on the 503 was not tried, since it would drop samples without proof
 **What stays,** by reading:
 
 - If room is made between the probe and the write, that request's new series are stored out of turn.
-- Series are still pleaded if a tenant's own limit refuses them, if they are stored but idle, or until the shard's first refusal after a restart or a new period. Enough of those can still fill the book.
+- Series are still pleaded until the first refusal after a restart or a new period, and keep their room until the seal.
+
+**A tenant's limit** is known only to query nodes. One that has refused a series of that tenant's HA sender, or put a sample off, asks for a grant of one series before it pleads for new ones. If that is denied, they go to be refused.
+`ingest.TestAStandbysSeriesOverItsTenantsLimitAreRefusedAndNotSetAside` tests it. [RE2](bug-RE2-idle-series-over-a-limit-fill-the-book.md) has idle series.

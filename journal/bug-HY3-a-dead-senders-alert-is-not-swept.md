@@ -1,16 +1,8 @@
-# HY3: a dead sender's alert is not swept, and shows as firing (open)
+# HY3: What only a dead sender had was not swept
 
-**Found by** a model that tested HA pairs. It breaks P42 and D45, and is a regression from 0.2.0.
-
-**Recipe.** Two real Prometheus servers scrape two targets of one job. One alert of that job always fires in both, and `TargetDown` is `up == 0`.
-Have one target fail for the elected sender alone, and kill that sender 45 s later.
-
-**Showed.** Two minutes after the kill, `ALERTS{alertname="TargetDown"}` still shows, beside an `up` of 1 for all targets. 0.2.0 ends it 20 s after the kill. It passes if the alert resolves before the kill.
-
-**Cause,** by reading. [SN8](bug-SN8-alerts-at-several-intervals.md)'s fix (1c0043fe) gives each `alertname` a family. The standby never writes to this one, so it has no handover and no sweep.
-
-**Alike.** Nothing sweeps a series with turns of its own when its standby dies. With scripted senders, one still showed 125 s later, when the run ended. A version then counts twice until the lookback is over. That case has no test.
-
-**Tried.** Nothing yet.
-
-**Test.** `ingest.TestKnownAnAlertThatOnlyADeadSenderHadIsSwept`.
+- **Found by** a model that tested HA pairs.
+- **Showed.** An alert that only the elected sender had still fired two minutes after that was killed. 0.2.0 ended it. A dead standby's own series stayed likewise.
+- **Cause.** Only a handover swept, and these never change hands. [SN8](bug-SN8-alerts-at-several-intervals.md) had given each alert a family of its own.
+- **Fix.** Every 5 s the book looks for senders that a twin has outlived, and sweeps their alerts and single series (`orphans.go`). A single series' marker stands a few milliseconds before a scrape that was due, so it hides next to nothing if a backlog comes after all.
+- **Cost.** A walk of the families every 5 s, for 5 minutes after a sender falls silent. If it was only cut off, its own alert keeps a marker that hides it for up to an evaluation.
+- **Test.** `TestAnAlertThatOnlyADeadSenderHadIsSwept` and `TestADeadStandbysOwnSeriesAreSwept` in `internal/ingest`. `TestASeriesThatOnlyTheStandbyHasIsStoredWhole` now demands that marker, since its standby stops.

@@ -16,8 +16,10 @@ Dropping all metadata without series would need no counts, but would take other 
 
 **Cost.** One or two look-ups of metric names for each deletion. `clean_tombstones` takes up to a second longer, and gets 503 while a query node is paused or cut off.
 
-**Still open.** The state of an HA group keeps its targets' labels until an hour after the seal has passed their last scrape. One shard has that state, and the target's series are in all.
-To forget a target is safe only if none of them remains, or its standby's samples would be stored beside them. That takes another round of the deletion, which was not tried. `e2e.TestKnownAPurgeTakesTheLabelsOfAnHATarget` shows it.
+**HA targets.** A deletion forgets a target if its selector covers all the target's series, or if it matches the target's labels and all its senders have stopped at one scrape (`e2e.TestAPurgeTakesTheLabelsOfAnHATarget`).
+
+**Still open.** Any other target keeps its labels until an hour after the seal has passed its last scrape. One shard has that state, and the target's series are in all.
+To forget a target is safe only if none of them remains, or its standby's samples would be stored beside them. That takes another round of the deletion, which was not tried. `ingest.TestKnownADeletionByAnyLabelForgetsATargetThatHasJustStopped` shows it.
 An alert also keeps its labels for as long as it fires.
 
 **Tests.** `e2e.TestAPurgeTakesWhatRulesHaveMadeOfALabel`, `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `TestAPurgeTakesTheTextOfQueriesThatTheDeletionHasMissed`, `store.TestAStoreAnswersForWhatItHasOfAShardThatHasLeft`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // In this file, a sender that has never been heard delivers a backlog.
@@ -99,5 +101,40 @@ func TestANewPairWithOffsetsFarApartReadsAsOneSender(t *testing.T) {
 	}
 	for i := range 3 {
 		require.Equal(t, []string{fmt.Sprint("a:", 20*i, "-", 240+20*i)}, s.turns(fmt.Sprint("x@", exporter, "/", i)))
+	}
+}
+
+// The first sender is silent for so long that the second is not held for it.
+func TestKnownANewPairWithALongIntervalReadsAsOneSender(t *testing.T) {
+	const other = "up job=node instance=2"
+	f := newFleet(t)
+	targets, offsets, sent := [2]string{nodeUp, other}, [2]int64{0, 5}, [2]int{}
+	for now := range int64(900) {
+		for i, sender := range []string{"a", "b"} {
+			at := offsets[i] + int64(sent[i]/2*60+sent[i]%2*50)
+			if at <= now && f.offer(sender, at, float64(i+1), targets[(i+sent[i])%2]) != http.StatusServiceUnavailable {
+				sent[i]++
+			}
+		}
+		f.wait(second)
+	}
+	require.Equal(t, f.reads(nodeUp, 800), f.reads(other, 800))
+	known.Bug(t, "K31", func(t known.T) { require.Equal(t, f.reads(nodeUp, 100), f.reads(other, 100)) })
+}
+
+// The standby gives way to a sender that has died again.
+func TestAFailedHandbackLeavesNoLongerGapThanATakeover(t *testing.T) {
+	t.Parallel()
+	for diesAgain := int64(205); diesAgain <= 250; diesAgain += 5 {
+		t.Run(fmt.Sprint(diesAgain), func(t *testing.T) {
+			f := newFleet(t)
+			for at := int64(0); at < 400; at += 5 {
+				if at < 100 || 200 <= at && at < diesAgain {
+					f.write("a", at, 1, nodeUp, nodeX)
+				}
+				f.write("b", at, 2, nodeUp, nodeX)
+			}
+			require.LessOrEqual(t, f.longestGap(nodeX, 400), int64(30))
+		})
 	}
 }

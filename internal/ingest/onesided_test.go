@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -181,8 +182,7 @@ func TestAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
 }
 
 // Each series has 20 samples. The first begins long before the elected sender dies.
-func TestKnownALastingSeriesThatBeginsAtATakeoverIsStoredWhole(t *testing.T) {
-	begins := []int64{30, 75, 80, 85, 90, 95, 100}
+func lostAtATakeover(t *testing.T, begins ...int64) (lost int) {
 	f, own := newFleet(t), numbered("own%d job=node instance=1", len(begins))
 	for at := int64(0); at < 450; at += 5 {
 		if at < 90 {
@@ -197,9 +197,35 @@ func TestKnownALastingSeriesThatBeginsAtATakeoverIsStoredWhole(t *testing.T) {
 		f.write("b", at+2, 2, series...)
 	}
 	f.requireAll(20, 2, own[0])
-	lost := 0
 	for _, series := range own {
 		lost += 20 - len(f.history(series))
 	}
+	return lost
+}
+
+func TestALastingSeriesThatBeginsBeforeATakeoverIsStoredWhole(t *testing.T) {
+	require.Zero(t, lostAtATakeover(t, 30, 70, 75, 80))
+}
+
+func TestKnownALastingSeriesThatBeginsAtATakeoverIsStoredWhole(t *testing.T) {
+	lost := lostAtATakeover(t, 30, 75, 80, 85, 90, 95, 100)
 	known.Bug(t, "HY6", func(t known.T) { require.Zero(t, lost) })
+}
+
+func TestAStallCutsNoHoleInASeriesThatOnlyThePreferredSenderHas(t *testing.T) {
+	t.Parallel()
+	for stall := int64(10); stall <= 50; stall += 2 {
+		t.Run(fmt.Sprint(stall), func(t *testing.T) {
+			f := newFleet(t)
+			for now, next := int64(0), int64(0); now < 500; now++ {
+				for ; next <= now && (now < 100 || now >= 100+stall) && f.offer("a", next, 1, nodeUp, nodeX, nodeOwn) != http.StatusServiceUnavailable; next += 5 {
+				}
+				if now%5 == 2 {
+					f.offer("b", now, 2, nodeUp, nodeX)
+				}
+				f.wait(second)
+			}
+			require.Len(t, f.history(nodeOwn).between(0, math.MaxInt64), 100)
+		})
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// eraseSetAside takes the series of a deletion's look-up out of all parcels.
+// eraseSetAside takes the series of a deletion's look-up out of all parcels, and has their targets forgotten.
 // Those that a query node was just storing are stored by the time that it returns.
 func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
 	f, err := plan.DecodeFragment(lookup)
@@ -27,7 +27,7 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
 				return err
 			}
 			if len(reply.Orders) == 0 { // Parcels that are done with are still in the log.
-				_, err := r.callLeader(ctx, to, ha.MethodRule, &ha.Request{Erased: []*ha.Order{{}}})
+				_, err := r.callLeader(ctx, to, ha.MethodRule, &ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup})
 				return err
 			}
 			var erasure ha.Request

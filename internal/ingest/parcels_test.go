@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/tsdbutil"
@@ -17,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // In this file, a new sender with one queue brings some of another's series and some of its own.
@@ -252,4 +254,44 @@ func TestAStandbyThatFirstSendsOnlyVersionsCountsOnce(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADeletionForgetsOnlyTargetsThatNeedNoTurns(t *testing.T) {
+	for name, c := range map[string]struct {
+		selector           string
+		standbyStops, from int64
+		forgotten          bool
+	}{
+		"its job":                              {"job=node", 60, 0, true},
+		"its job, at other times":              {"job=node", 150, 200, false},
+		"another job":                          {"job=app", 150, 0, false},
+		"a label of its up":                    {"__name__=x pod=secret", 150, 0, true},
+		"that label, with a standby that lags": {"__name__=x pod=secret", 60, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			for at := int64(0); at < 150; at += 15 {
+				if f.write("a", at, 1, nodeUp+" pod=secret", nodeX+" pod=secret"); at < c.standbyStops {
+					f.write("b", at+7, 2, nodeUp+" pod=secret", nodeX+" pod=secret")
+				}
+			}
+			f.wait(minute)
+			var selector []*labels.Matcher
+			for _, pair := range strings.Fields(c.selector) {
+				name, value, _ := strings.Cut(pair, "=")
+				selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, name, value))
+			}
+			f.commit(&ha.Request{Erased: f.book.Deleted(selector, &ha.Span{From: f.start + c.from*second, Through: f.now()})})
+			require.Len(t, f.stored(), 2)
+			require.Equal(t, !c.forgotten, strings.Contains(f.book.State().String(), "secret"))
+		})
+	}
+}
+
+// Other series of the target may stay, and need its turns.
+func TestKnownADeletionByAnyLabelForgetsATargetThatHasJustStopped(t *testing.T) {
+	f := newFleet(t)
+	f.write("a", 0, 1, nodeUp+" pod=secret")
+	orders := f.book.Deleted([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "pod", "secret")}, &ha.Span{Through: f.now()})
+	known.Bug(t, "K52", func(t known.T) { require.NotEmpty(t, orders) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -21,6 +22,7 @@ type doubt struct {
 	sample   int32
 	evidence ha.Evidence
 	barred   bool // see ha.Stored
+	isNew    bool // its shard lacks the series
 }
 
 // doubtBytes is what a doubt takes, with its probe and the answer.
@@ -85,8 +87,9 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 		return err
 	}
 	// A series that a limit refuses never has proof, and would fill the book. Its shard gets the sample, to refuse it.
+	full := r.tenantIsFull != nil && slices.ContainsFunc(open, func(d *doubt) bool { return d.isNew }) && r.tenantIsFull()
 	open = slices.DeleteFunc(open, func(d *doubt) bool {
-		if d.barred {
+		if d.barred = d.barred || full && d.isNew; d.barred {
 			r.verdicts[d.sample] = ha.Verdict_KEEP
 		}
 		return d.barred || d.evidence.Proven && (d.terms.SweepAt == 0 || !r.isStale(&r.samples[d.sample]))
@@ -105,7 +108,7 @@ func (r *request) keyOf(d *doubt) []byte { return r.at(r.series[r.samples[d.samp
 // weigh gives some doubts the evidence that their series' shard has.
 func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
 	q := inquiry{keyOf: r.keyOf, take: func(d *doubt, from int64, stored *ha.Stored) {
-		d.evidence, d.barred = d.terms.Weigh(d.hash, r.timeOf(d), from, stored), stored.Barred
+		d.evidence, d.barred, d.isNew = d.terms.Weigh(d.hash, r.timeOf(d), from, stored), stored.Barred, stored.Newest == 0
 	}}
 	if err := r.inquire(to, doubts, q, call); err != nil {
 		return err
@@ -183,6 +186,9 @@ func (r *request) firstPleas(doubts []*doubt, parcel uint64) (pleas []*ha.Plea) 
 		if i == 0 || d.terms.Compare(doubts[i-1].terms) != 0 {
 			plea = d.terms.NewPlea()
 			plea.Parcel, pleas = parcel, append(pleas, plea)
+			if parcel == 0 && !r.sent.arrived.IsZero() {
+				plea.SentAfter = clockReading{d.terms.Stamp, monotonic.Now()}.at(r.sent.earliest())
+			}
 		}
 		s, before := &r.samples[d.sample], len(plea.Samples)
 		plea.Add(d.hash, s.t, r.isStale(s), d.evidence)

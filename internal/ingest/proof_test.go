@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -45,7 +46,7 @@ func TestASeriesThatOnlyTheStandbyHasIsStoredWhole(t *testing.T) {
 			f.requireAll(80, 1, nodeUp, nodeX)
 			for _, series := range own { // The standby has died, so a sweep has ended them.
 				h := f.history(series)
-				require.True(t, math.IsNaN(h[len(h)-1].f), series)
+				require.True(t, math.IsNaN(h.last(math.MaxInt64).f), series)
 				f.samples[fleetLabels(series).String()] = h[:len(h)-1]
 			}
 			f.requireAll(int(900/c.every), 2, own...)
@@ -78,20 +79,8 @@ func TestAStandbysSeriesOverALimitAreRefusedAndNotSetAside(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		s := newRealStage(t)
-		limited := s.leaderOf(0).Shard(0).Settings()
-		limited.Version, limited.MaxSeriesPerJob = limited.Version+2, 10
-		for id := range s.Layout.Shards {
-			_, err := s.leaderOf(id).Shard(id).ProposeSettings(t.Context(), limited)
-			require.NoError(t, err)
-		}
-		send := func(sender string, series ...string) (status int) {
-			var request []prompb.TimeSeries
-			for _, one := range series {
-				named := prompb.FromLabels(fleetLabels(one, "__replica__", sender), nil)
-				request = append(request, prompb.TimeSeries{Labels: named, Samples: []prompb.Sample{{Timestamp: s.now(), Value: 1}}})
-			}
-			return s.send(request)
-		}
+		s.changeSettings(func(next *settings.Settings) { next.MaxSeriesPerJob = 10 })
+		send := func(sender string, series ...string) (status int) { return s.offer(sender, s.now(), series...) }
 		const badUp = "up job=bad instance=1"
 		runaway := append(numbered("x%d job=bad instance=1", 300), badUp)
 		for range 4 {
@@ -107,11 +96,7 @@ func TestAStandbysSeriesOverALimitAreRefusedAndNotSetAside(t *testing.T) {
 		require.Equal(t, http.StatusAccepted, send("b", nodeUp, nodeOwn), "another job's new series is set aside")
 		require.Equal(t, before, s.stored())
 
-		limited.Version, limited.MaxSeriesPerJob = limited.Version+2, 1000
-		for id := range s.Layout.Shards {
-			_, err := s.leaderOf(id).Shard(id).ProposeSettings(t.Context(), limited)
-			require.NoError(t, err)
-		}
+		s.changeSettings(func(next *settings.Settings) { next.MaxSeriesPerJob = 1000 })
 		require.Equal(t, http.StatusAccepted, send("b", runaway...), "the job has room again")
 		require.Equal(t, before, s.stored())
 	})

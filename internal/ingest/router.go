@@ -46,7 +46,9 @@ type Config struct {
 	Shards int    // how many there are, if Splits is nil
 	Splits Splits // may be nil
 	// Holders names the stores that were heard to have a shard, or should have it. That is a guess: see topology.Committed.
-	Holders    func(shard int) []string
+	Holders func(shard int) []string
+	// Pending, unless it is nil, returns the shards that were heard to have sweeps or parcels of HA groups.
+	Pending    func() []int
 	Histories  Histories // may be nil
 	Seal       Seal      // may be nil
 	Tenants    Tenants   // may be nil
@@ -113,6 +115,7 @@ type Router struct {
 	exemplars *exemplars.Table
 	roster    roster
 	deciders  perShard[decider]
+	maybeFull sync.Map // by stored name, the tenants whose HA senders have been refused a series, or put off
 	watcher   atomic.Pointer[func(Delivery)]
 
 	writeQueues, backfillQueues perShard[shardQueue]
@@ -174,6 +177,9 @@ func New(config Config) *Router {
 		if r.exemplars != nil {
 			go r.keepSweepingExemplars()
 		}
+	}
+	if config.Pending != nil {
+		go r.resumeSweeping(config.Pending)
 	}
 	return r
 }

@@ -63,6 +63,14 @@ func (r *Router) rule(samples *request) error {
 		defer cancel()
 		return r.callLeader(ctx, to, method, request)
 	}
+	if samples.needsGrants {
+		samples.tenantIsFull = func() bool { return r.isFull(samples) }
+		defer func() {
+			if slices.Contains(samples.verdicts, ha.Verdict_PUT_OFF) {
+				r.maybeFull.Store(samples.tenant.Stored(), true)
+			}
+		}()
+	}
 	return samples.settle(func(to owner, method string, request proto.Message) (*ha.Reply, error) {
 		reply, err := ask(to, method, request)
 		for reply.GetAskAgainAfter() > 0 && held.Load() <= ha.LongestHold && !r.crowded() {
@@ -75,6 +83,24 @@ func (r *Router) rule(samples *request) error {
 		}
 		return reply, err
 	})
+}
+
+// isFull reports whether a request's tenant would be refused a new series. Asking takes room for one for a moment, so it needs a reason.
+func (r *Router) isFull(samples *request) bool {
+	if _, suspected := r.maybeFull.Load(samples.tenant.Stored()); !suspected {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, rollCallTimeout)
+	defer cancel()
+	t := samples.samples[0].t
+	grant, err := r.tenants.GrantSeries(ctx, samples.tenant, []Life{{t, t}})
+	if err != nil {
+		return false
+	}
+	if grant.Settle(); !grant.Denied[0] {
+		r.maybeFull.Delete(samples.tenant.Stored())
+	}
+	return grant.Denied[0]
 }
 
 // A leaderCall makes a call of package ha to a shard's leader.
@@ -259,8 +285,22 @@ func (r *Router) startSweeping(deciding owner) {
 	}()
 }
 
+// resumeSweeping sees to the orders of groups whose senders have gone silent, since no write reminds this node of those.
+func (r *Router) resumeSweeping(pending func() []int) {
+	for sleep(r.ctx, 2*sweepPoll); r.ctx.Err() == nil; sleep(r.ctx, 2*sweepPoll) {
+		if shards := pending(); len(shards) > 0 {
+			_ = everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+				if slices.Contains(shards, to.shard) {
+					r.startSweeping(to)
+				}
+				return nil
+			})
+		}
+	}
+}
+
 // sweepFor carries out the sweeps of a deciding shard until it has none pending. They stay in that shard's
-// log until all shards have done them, so if this node dies, the next that writes for any of its groups goes on.
+// log until all shards have done them, so if this node dies, another goes on.
 // If the shard splits first, it returns the layout after that.
 func (r *Router) sweepFor(deciding owner) *topology.Layout {
 	var orders, swept []*ha.Order

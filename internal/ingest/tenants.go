@@ -121,6 +121,9 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 	}
 	if grant.Refusal != "" {
 		req.overLimit = grant.Refusal
+		if len(req.senders) > 0 {
+			r.maybeFull.Store(req.tenant.Stored(), true)
+		}
 	}
 	for i := range req.series {
 		series := &req.series[i]

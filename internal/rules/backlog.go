@@ -137,7 +137,7 @@ func (b *backlog) awaited(v *feed.View) int64 {
 	}
 	if now != b.watchedAt { // It looks at every queue.
 		b.watchedAt = now
-		b.setWatch(b.senders.expected())
+		b.setWatch(max(b.senders.expected(), v.Disputed+mostRetryWait.Milliseconds())) // If all senders seem late, the clocks may be fast.
 	}
 	expected := max(u.Ended+b.retryWait(b.ended), b.expected)
 	for _, w := range b.watches {

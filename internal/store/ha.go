@@ -13,7 +13,18 @@ import (
 
 func (n *Node) handleRule(ctx context.Context, body []byte) ([]byte, error) {
 	var request ha.Request
-	return n.asLeader(body, &request, func(r *shard.Replica, hashes topology.Range) (*ha.Reply, error) { return r.Rule(ctx, hashes, &request) })
+	return n.asLeader(body, &request, func(r *shard.Replica, hashes topology.Range) (*ha.Reply, error) {
+		if len(request.Deletion) > 0 {
+			account := n.config.Pool.Open()
+			defer account.Close()
+			d, err := decodeDeletion(request.Deletion, account)
+			if err != nil {
+				return nil, err
+			}
+			request.Erased, request.Deletion = append(request.Erased, r.DeletedTargets(d)...), nil
+		}
+		return r.Rule(ctx, hashes, &request)
+	})
 }
 
 func (n *Node) handleProbe(ctx context.Context, body []byte) ([]byte, error) {

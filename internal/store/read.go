@@ -206,7 +206,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
 		report.Applied, report.Written = status.Applied, r.Written()
 		report.Births, report.Children = status.Births, len(childrenOf(r.ID, status.Births))
-		report.ClockTrusted, report.DeletedAt = r.ClockTrusted(), r.DeletedAt()
+		report.ClockTrusted, report.DeletedAt, report.HAPending = r.ClockTrusted(), r.DeletedAt(), r.HAPending()
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

@@ -22,7 +22,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/internal/lab/faults"
 	"github.com/fanoutdb/fanout/test/harness"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const leak = "leaked_hunter2"
@@ -252,12 +251,10 @@ func TestAPurgeTakesWhatRulesHaveMadeOfALabel(t *testing.T) {
 	l.requirePurged()
 }
 
-func TestKnownAPurgeTakesTheLabelsOfAnHATarget(t *testing.T) {
+func TestAPurgeTakesTheLabelsOfAnHATarget(t *testing.T) {
 	t.Parallel()
 	l := startLeaky(t)
 	l.Write(harness.Sample(l.planted, 1, "up", "cluster", "c", "__replica__", "a", "job", leak, "instance", "i")).OK()
 	l.delete()
-	l.Post(cleanPath).OK()
-	files := faults.FilesWith(l.Node("store-1").Data, leak)
-	known.Bug(t, "K52", func(t known.T) { require.Empty(t, files) })
+	l.requirePurged()
 }

@@ -103,6 +103,7 @@ type Replica struct {
 	Stuck bool
 	Progress
 	ClockTrusted    bool   // see Writes.TrustedClocks
+	HAPending       bool   // it has sweeps or parcels for a query node to carry out
 	SettingsVersion uint64 // of the settings that it goes by
 	// Gap is the downtime, in ms, that the shard leaves out of its samples' age until an operator
 	// confirms it. GapEnd is the stamp at which the downtime ended.

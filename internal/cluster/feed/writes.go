@@ -58,6 +58,8 @@ func (w *Watcher) Delivered(newest int64) {
 	for shard, holders := range v.Shards {
 		if clock := &w.shards[shard].clock; !clock.at.IsZero() && newest >= clock.read(now)-aheadOfWalls(holders, now)-timely {
 			clock.trusted = true
+		} else if !clock.trusted {
+			w.disputed.Store(v.Uptime.Through)
 		}
 	}
 }
@@ -80,4 +82,18 @@ func (w *Watcher) shardsClock() int64 {
 		return 0
 	}
 	return w.clock.Add(monotonic.Since(w.clockAt)).UnixMilli()
+}
+
+// HAPending returns the shards whose leaders were last heard to have sweeps or parcels of HA groups.
+func (w *Watcher) HAPending() (shards []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, s := range w.stores {
+		for _, r := range s.replicas {
+			if r.Leader && r.HAPending && s.problem == nil {
+				shards = append(shards, r.Shard)
+			}
+		}
+	}
+	return shards
 }

@@ -49,7 +49,7 @@ func (a appeal) isPutOff() bool {
 	switch {
 	case a.plea.Parcel != 0 || a.plea.Early || !slices.ContainsFunc(a.plea.Times, a.isTimely):
 		return false
-	case a.target == nil:
+	case a.target == nil, a.isOvertaken():
 		return true
 	case a.hasRoom():
 		return false
@@ -130,6 +130,16 @@ func (a appeal) lasts(s *Stint) bool {
 	return min(s.Through, held.Last)-max(s.From, held.From, m.Alive.From) > a.reach()
 }
 
+// runsOn reports whether a stint is a part of a longer series, which goes on in its sender's next turn and has newest as its last sample.
+// One that begins only in the gap before that turn may replace a series that still shows.
+func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
+	held, next := around(a.target.Live, s.Through)
+	if s.Ended != 0 || !held.rivals(s.Sender) || next.GetSender() != s.Sender || next.From > s.Through+a.reach() || newest < next.From {
+		return false
+	}
+	return continues || newest-s.From >= a.takeover() && s.Samples >= leastLasting && s.From < held.Last
+}
+
 // mayLast reports whether a stint that cannot wait goes on, and is not merely in the gap before its sender's own turn.
 func (a appeal) mayLast(s *Stint) bool {
 	held, next := around(a.target.Live, s.Through)
@@ -192,7 +202,8 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		t, single := p.Times[i], a.family.Singles[p.Series[i]]
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
 		// A stint also counts the samples that only arrived before the holder's.
-		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint)
+		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN)
+		lasts = lasts || single.resumes(stint) || a.runsOn(stint, p.Newest[i], p.Standings[i] == Standing_CONTINUING)
 		if !stint.Lasting && due && !alone && (lasts || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
 			stint.Lasting, hurry = true, true
 			if m := a.target.member(p.Sender); m != nil {

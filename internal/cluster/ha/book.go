@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
 )
@@ -43,7 +44,8 @@ type Book struct {
 	busy    map[uint64]*Family // those with a sweep, a doubt or any parcel
 	indexes map[*Family]*index
 
-	tab tab // of the family that is being changed
+	pending atomic.Bool // some family was busy at the last Advance
+	tab     tab         // of the family that is being changed
 }
 
 // Now describes the log entry that is being applied.
@@ -114,7 +116,11 @@ func (b *Book) Advance(now Now) {
 	if now.Stamp/minute > last/minute {
 		b.forget()
 	}
+	b.pending.Store(len(b.busy) > 0)
 }
+
+// Pending reports whether the book had any sweep or parcel at the start of the last entry.
+func (b *Book) Pending() bool { return b.pending.Load() }
 
 // recovering reports whether senders may still be on their way back from an outage of the cluster.
 func (b *Book) recovering() bool { return b.state.Stamp < b.state.Outage+comebackWait }
@@ -132,6 +138,10 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	}
 	for _, order := range request.Erased {
 		b.erase(order)
+	}
+	if len(request.Erased) > 0 && !b.asV2() {
+		b.state.ErasedAt = b.state.Stamp
+		b.eraseTargets(request.Erased)
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
 		for _, report := range reports {
@@ -168,7 +178,7 @@ func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 	}
 	reply = &Reply{SweepsPending: len(b.busy) > 0}
 	if len(request.Pleas) > 0 {
-		if !slices.ContainsFunc(request.Pleas, func(p *Plea) bool { return b.appealOf(p).isPutOff() }) {
+		if !slices.ContainsFunc(request.Pleas, func(p *Plea) bool { a := b.appealOf(p); return a.isPutOff() && !a.isOvertaken() }) {
 			return nil, nil
 		}
 		reply.Answers = slices.Repeat([]*Terms{{PutOff: true}}, len(request.Pleas))
@@ -286,12 +296,7 @@ func (b *Book) forget() {
 		maps.DeleteFunc(g.senders, func(_ uint64, s *Sender) bool { return old(s.Advanced) })
 	}
 	maps.DeleteFunc(b.state.Families, func(_ uint64, f *Family) bool {
-		before := len(f.Targets)
-		f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return old(tg.Written) })
-		if len(f.Targets) < before {
-			f.tellApart()
-			b.reindex(f)
-		}
+		b.dropTargets(f, func(tg *Target) bool { return old(tg.Written) })
 		for _, tg := range f.Targets {
 			tg.Census.prune(b.now.Seal)
 			b.unwatch(tg)
@@ -303,6 +308,14 @@ func (b *Book) forget() {
 		return len(f.Targets) == 0 && len(f.Released) == 0
 	})
 	b.recount()
+}
+
+func (b *Book) dropTargets(f *Family, gone func(*Target) bool) {
+	before := len(f.Targets)
+	if f.Targets = slices.DeleteFunc(f.Targets, gone); len(f.Targets) < before {
+		f.tellApart()
+		b.reindex(f)
+	}
 }
 
 func (b *Book) recount() {

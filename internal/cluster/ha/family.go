@@ -62,7 +62,7 @@ func (h *hearing) homes(f *Family, c *Claim) []*Target {
 	upLabels := c.Labels
 	if c.Up {
 		up = firstOf(h.withLabels(f, c.Labels), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Labels, c.Labels) })
-	} else if up = h.nearestUp(f, c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
+	} else if up = h.nearestUp(f, c, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
 		upLabels = up.Labels
 	} else {
 		return h.withoutStrangers(h.homesWithoutUp(f, c))
@@ -80,7 +80,7 @@ func (h *hearing) homesWithoutUp(f *Family, c *Claim) []*Target {
 	outer := f.outer(c.Labels)
 	homes := allOf(h.withLabels(f, outer), func(tg *Target) bool { return !tg.HasUp && bytes.Equal(tg.Labels, outer) && h.isOwn(tg, c) })
 	if len(homes) == 0 && h.report.Lone {
-		if up := h.nearestUp(f, c.Labels, func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
+		if up := h.nearestUp(f, c, func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
 			return []*Target{up}
 		}
 	}
@@ -206,17 +206,21 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 }
 
 // nearestUp returns the eligible target whose up agrees best with some labels. With honor_labels, a series may agree with none in full.
-func (b *Book) nearestUp(f *Family, labels []byte, eligible func(*Target) bool) (best *Target) {
-	mark := f.mark(labels)
-	if tg := firstOf(b.withMark(f, mark), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
+func (h *hearing) nearestUp(f *Family, c *Claim, eligible func(*Target) bool) (best *Target) {
+	mark := f.mark(c.Labels)
+	if tg := firstOf(h.withMark(f, mark), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
 		return tg
 	}
 	least := 0
-	for _, tg := range b.ofKind(f, true) {
+	for _, tg := range h.ofKind(f, true) {
 		if !tg.HasUp || !eligible(tg) {
 			continue
 		}
-		if n := disagreements(tg.Mark, mark) + disagreements(mark, tg.Mark); best == nil || n <= least {
+		n := 2 * (disagreements(tg.Mark, mark) + disagreements(mark, tg.Mark))
+		if !h.asV2() && tg.scrapesAt(h.report.Sender, c.Times[0]) {
+			n--
+		}
+		if best == nil || n <= least {
 			best, least = tg, n // Of equals the newest wins, since it may have replaced the others.
 		}
 	}

@@ -244,6 +244,7 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	if s.confirmed && !h.asV2() {
 		h.sender.Slowest = max(h.sender.Slowest, s.interval)
 	}
+	m.Mourned = m.Mourned && s.t <= m.Heard.Through
 	m.Heard.add(s.t, s.cadence)
 	if s.health == Health_ALIVE {
 		m.Alive.add(s.t, s.cadence)

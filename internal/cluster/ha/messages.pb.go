@@ -129,11 +129,12 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 type Standing int32
 
 const (
-	Standing_ISOLATED  Standing = 0
-	Standing_FLANKED   Standing = 1 // its series has a stored sample within a takeover of it
-	Standing_MARKER    Standing = 2 // it is a stale marker
-	Standing_BRIDGING  Standing = 3 // its series has changed hands, unended, with a gap around it that is longer than a takeover
-	Standing_OVERTAKEN Standing = 4 // another sender's sample of its series follows within two scrapes
+	Standing_ISOLATED   Standing = 0
+	Standing_FLANKED    Standing = 1 // its series has a stored sample within a takeover of it
+	Standing_MARKER     Standing = 2 // it is a stale marker
+	Standing_BRIDGING   Standing = 3 // its series has changed hands, unended, with a gap around it that is longer than a takeover
+	Standing_OVERTAKEN  Standing = 4 // another sender's sample of its series follows within two scrapes
+	Standing_CONTINUING Standing = 5 // its sender's own sample of the series is stored just before it
 )
 
 // Enum value maps for Standing.
@@ -144,13 +145,15 @@ var (
 		2: "MARKER",
 		3: "BRIDGING",
 		4: "OVERTAKEN",
+		5: "CONTINUING",
 	}
 	Standing_value = map[string]int32{
-		"ISOLATED":  0,
-		"FLANKED":   1,
-		"MARKER":    2,
-		"BRIDGING":  3,
-		"OVERTAKEN": 4,
+		"ISOLATED":   0,
+		"FLANKED":    1,
+		"MARKER":     2,
+		"BRIDGING":   3,
+		"OVERTAKEN":  4,
+		"CONTINUING": 5,
 	}
 )
 
@@ -192,6 +195,7 @@ type Request struct {
 	Pleas         []*Plea                `protobuf:"bytes,6,rep,name=pleas,proto3" json:"pleas,omitempty"`
 	ListFrom      uint64                 `protobuf:"varint,8,opt,name=list_from,json=listFrom,proto3" json:"list_from,omitempty"` // unless 0, this only asks for orders with the first parcels whose ids are no lower
 	Erased        []*Order               `protobuf:"bytes,9,rep,name=erased,proto3" json:"erased,omitempty"`                      // each has some series to take out of a parcel, and the samples that are left
+	Deletion      []byte                 `protobuf:"bytes,10,opt,name=deletion,proto3" json:"deletion,omitempty"`                 // with erased: the look-up of a deletion, which the leader replaces by orders that name the targets to forget
 	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`                 // the query node is done with its orders, though some may be neither carried out nor due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +283,13 @@ func (x *Request) GetListFrom() uint64 {
 func (x *Request) GetErased() []*Order {
 	if x != nil {
 		return x.Erased
+	}
+	return nil
+}
+
+func (x *Request) GetDeletion() []byte {
+	if x != nil {
+		return x.Deletion
 	}
 	return nil
 }
@@ -947,6 +958,7 @@ type Terms struct {
 	Timely        *Span                  `protobuf:"bytes,10,opt,name=timely,proto3" json:"timely,omitempty"`                                                                            // likewise: its samples outside this span go to their shards, which say why they refuse them
 	Early         *Terms                 `protobuf:"bytes,14,opt,name=early,proto3" json:"early,omitempty"`                                                                              // if any, those for the samples that are in turn, but may have to wait for a sweep
 	SweepAt       int64                  `protobuf:"varint,15,opt,name=sweep_at,json=sweepAt,proto3" json:"sweep_at,omitempty"`                                                          // in those terms: see Sweep.at
+	Stamp         int64                  `protobuf:"varint,16,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                                             // in a ruling: one that the deciding shard's clock had reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1094,13 @@ func (x *Terms) GetEarly() *Terms {
 func (x *Terms) GetSweepAt() int64 {
 	if x != nil {
 		return x.SweepAt
+	}
+	return 0
+}
+
+func (x *Terms) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -1224,10 +1243,11 @@ type Plea struct {
 	Rival      uint64                 `protobuf:"fixed64,4,opt,name=rival,proto3" json:"rival,omitempty"`
 	Ceded      bool                   `protobuf:"varint,11,opt,name=ceded,proto3" json:"ceded,omitempty"`
 	ScrapedIn  uint64                 `protobuf:"fixed64,13,opt,name=scraped_in,json=scrapedIn,proto3" json:"scraped_in,omitempty"`
-	Parcel     uint64                 `protobuf:"varint,5,opt,name=parcel,proto3" json:"parcel,omitempty"`   // the id of the parcel in which they have waited, or 0 if they are new
-	Samples    []byte                 `protobuf:"bytes,6,opt,name=samples,proto3" json:"samples,omitempty"`  // as in a Parcel, if they are new
-	Overdue    bool                   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"` // another sender's samples of one of the series have just stopped without a stale marker
-	Early      bool                   `protobuf:"varint,15,opt,name=early,proto3" json:"early,omitempty"`    // the samples are in turn, and only wait for a sweep
+	Parcel     uint64                 `protobuf:"varint,5,opt,name=parcel,proto3" json:"parcel,omitempty"`                         // the id of the parcel in which they have waited, or 0 if they are new
+	Samples    []byte                 `protobuf:"bytes,6,opt,name=samples,proto3" json:"samples,omitempty"`                        // as in a Parcel, if they are new
+	Overdue    bool                   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`                       // another sender's samples of one of the series have just stopped without a stale marker
+	Early      bool                   `protobuf:"varint,15,opt,name=early,proto3" json:"early,omitempty"`                          // the samples are in turn, and only wait for a sweep
+	SentAfter  int64                  `protobuf:"varint,16,opt,name=sent_after,json=sentAfter,proto3" json:"sent_after,omitempty"` // unless 0, the deciding shard's clock had reached this stamp when their request was sent
 	// These four have one element for each sample.
 	Series        []uint64               `protobuf:"fixed64,8,rep,packed,name=series,proto3" json:"series,omitempty"`
 	Times         []int64                `protobuf:"fixed64,9,rep,packed,name=times,proto3" json:"times,omitempty"`
@@ -1336,6 +1356,13 @@ func (x *Plea) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *Plea) GetSentAfter() int64 {
+	if x != nil {
+		return x.SentAfter
+	}
+	return 0
 }
 
 func (x *Plea) GetSeries() []uint64 {
@@ -1642,7 +1669,7 @@ type Stored struct {
 	Offsets       []int64                `protobuf:"varint,1,rep,packed,name=offsets,proto3" json:"offsets,omitempty"` // of its samples from the span's start, ascending, without stale markers, and at most one a second
 	Ended         bool                   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`            // a stale marker follows them
 	Newest        int64                  `protobuf:"varint,3,opt,name=newest,proto3" json:"newest,omitempty"`          // the last time at which the series has anything, in the span or not; or 0
-	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`          // the series is new, and a limit refuses it; if the probe has no keys, a limit may do so
+	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`          // the series is new or idle, and a limit refuses it; if the probe has no keys, a limit may do so
 	Markers       []int64                `protobuf:"varint,5,rep,packed,name=markers,proto3" json:"markers,omitempty"` // the offsets of the stale markers that follow any of its samples
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1988,7 +2015,7 @@ var File_internal_cluster_ha_messages_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\xce\x02\n" +
+	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\xea\x02\n" +
 	"\aRequest\x12+\n" +
 	"\areports\x18\x01 \x03(\v2\x11.fanout.ha.ReportR\areports\x12\x1a\n" +
 	"\bbackfill\x18\x02 \x01(\bR\bbackfill\x12!\n" +
@@ -1998,6 +2025,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05pleas\x18\x06 \x03(\v2\x0f.fanout.ha.PleaR\x05pleas\x12\x1b\n" +
 	"\tlist_from\x18\b \x01(\x04R\blistFrom\x12(\n" +
 	"\x06erased\x18\t \x03(\v2\x10.fanout.ha.OrderR\x06erased\x12\x1a\n" +
+	"\bdeletion\x18\n" +
+	" \x01(\fR\bdeletion\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\bR\bfinished\"\xd9\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
@@ -2075,7 +2104,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xfc\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\x92\x05\n" +
 	"\x05Terms\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2094,7 +2123,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06timely\x18\n" +
 	" \x01(\v2\x0f.fanout.ha.SpanR\x06timely\x12&\n" +
 	"\x05early\x18\x0e \x01(\v2\x10.fanout.ha.TermsR\x05early\x12\x19\n" +
-	"\bsweep_at\x18\x0f \x01(\x03R\asweepAt\x1aI\n" +
+	"\bsweep_at\x18\x0f \x01(\x03R\asweepAt\x12\x14\n" +
+	"\x05stamp\x18\x10 \x01(\x03R\x05stamp\x1aI\n" +
 	"\n" +
 	"MovedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
@@ -2110,7 +2140,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
-	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\x99\x04\n" +
+	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\xb8\x04\n" +
 	"\x04Plea\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2123,7 +2153,9 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06parcel\x18\x05 \x01(\x04R\x06parcel\x12\x18\n" +
 	"\asamples\x18\x06 \x01(\fR\asamples\x12\x18\n" +
 	"\aoverdue\x18\a \x01(\bR\aoverdue\x12\x14\n" +
-	"\x05early\x18\x0f \x01(\bR\x05early\x12\x16\n" +
+	"\x05early\x18\x0f \x01(\bR\x05early\x12\x1d\n" +
+	"\n" +
+	"sent_after\x18\x10 \x01(\x03R\tsentAfter\x12\x16\n" +
 	"\x06series\x18\b \x03(\x06R\x06series\x12\x14\n" +
 	"\x05times\x18\t \x03(\x10R\x05times\x121\n" +
 	"\tstandings\x18\n" +
@@ -2203,14 +2235,16 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x04KEEP\x10\x01\x12\b\n" +
 	"\x04DROP\x10\x02\x12\v\n" +
 	"\aPUT_OFF\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x04*N\n" +
+	"\aNO_ROOM\x10\x04*^\n" +
 	"\bStanding\x12\f\n" +
 	"\bISOLATED\x10\x00\x12\v\n" +
 	"\aFLANKED\x10\x01\x12\n" +
 	"\n" +
 	"\x06MARKER\x10\x02\x12\f\n" +
 	"\bBRIDGING\x10\x03\x12\r\n" +
-	"\tOVERTAKEN\x10\x04B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
+	"\tOVERTAKEN\x10\x04\x12\x0e\n" +
+	"\n" +
+	"CONTINUING\x10\x05B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
 
 var (
 	file_internal_cluster_ha_messages_proto_rawDescOnce sync.Once

@@ -75,7 +75,7 @@ func (g group) doubtAlert(tg *Target) {
 // sweepSingles ends the series in which a dead standby has turns of its own, once the holder has gone on for a takeover.
 func (g group) sweepSingles(tg *Target, m *Member) {
 	held, last := lastOf(tg.Live), m.Heard.Through
-	if !m.HasSingles || m.Mourned == last || !held.rivals(m.Sender) {
+	if !m.HasSingles || m.Mourned || !held.rivals(m.Sender) {
 		return
 	}
 	pace := tg.cadence(last)
@@ -83,7 +83,7 @@ func (g group) sweepSingles(tg *Target, m *Member) {
 		return
 	}
 	g.tab.touch(tg)
-	m.Mourned = last
+	m.Mourned = true
 	// If the standby was only cut off, its backlog has a scrape just after the markers.
 	at := last + 2*(pace.interval-jitter) - jitter - 1
 	g.arm(tg, &Sweep{After: last, At: at, Until: at + Lookback, Sender: m.Sender})

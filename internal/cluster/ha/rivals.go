@@ -42,7 +42,7 @@ func (h *hearing) place(f *Family, home *Target, c *Claim) placement {
 		return tg != home && !tg.isDivided() && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0])
 	})
 	if i := slices.IndexFunc(p.rivals, func(tg *Target) bool { return tg.HasUp || tg.Census.GetIncomplete() }); i >= 0 {
-		p.uncounted = cmp.Or(h.nearestUp(f, c.Labels, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
+		p.uncounted = cmp.Or(h.nearestUp(f, c, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
 	}
 	return p
 }

@@ -1,6 +1,9 @@
 package ha
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Not every sample with a target's job and instance is part of a scrape, and not every name with a colon is a rule's.
 // Remote write does not say which is which, so this file tells them apart by the times and values of the target's up.
@@ -14,6 +17,16 @@ func (tg *Target) lastUp(m *Member) (t int64, ok bool) {
 		return 0, false
 	}
 	return m.Witnesses[0].Time, true
+}
+
+// scrapesAt reports whether t is a whole number of intervals from a sender's last up.
+func (tg *Target) scrapesAt(sender uint64, t int64) bool {
+	up, ok := tg.lastUp(tg.member(sender))
+	if !ok || t == up {
+		return ok
+	}
+	interval := tg.cadence(up).interval
+	return interval > 0 && (distance(t, up)+jitter)%interval <= 2*jitter
 }
 
 // scrapesColons reports whether a claim's series are scraped, though their names have colons, as vLLM's do.
@@ -46,7 +59,7 @@ func (b *Book) scrapeOf(tg *Target, m *Member, c *Claim, i int) (t int64, health
 	// A timestamp from an exporter's fast clock would win a turn before any sender could be overdue.
 	ahead := t > now+leastSlack && t > up+pace.reach() && (now <= up+pace.patience() || !b.asV2() && now <= up+2*Lookback)
 	// A standby may be later than that clock is fast.
-	ahead = ahead || tg.Lead != 0 && t > up+pace.reach() && distance(t-up, tg.Lead) <= pace.reach() && tg.ruled(m, up, health) == Verdict_DROP
+	ahead = ahead || tg.Lead != 0 && t > up+pace.reach() && distance(t-up, int64(tg.Lead)) <= pace.reach() && tg.ruled(m, up, health) == Verdict_DROP
 	// One from between two scrapes would make the holder's turn, and so a takeover, up to an interval longer.
 	between := t < up+pace.interval-second && m.Down == 0 && tg.ruled(m, up, health) == Verdict_KEEP && tg.ruled(m, t, health) == Verdict_KEEP
 	if ahead || between {
@@ -56,16 +69,16 @@ func (b *Book) scrapeOf(tg *Target, m *Member, c *Claim, i int) (t int64, health
 }
 
 // newLead returns the lead that a claim shows its target to have, or 0 if that is none, or is known.
-func (b *Book) newLead(tg *Target, m *Member, c *Claim) int64 {
+func (b *Book) newLead(tg *Target, m *Member, c *Claim) int32 {
 	t, now := c.last(), b.state.Stamp
 	up, ok := tg.lastUp(m)
 	if b.asV2() || c.Up || !ok || t <= now+leastSlack || !b.isTimely(t) {
 		return 0
 	}
-	if pace := tg.cadence(up); t <= up+pace.reach() || now > up+pace.reach() || distance(t-up, tg.Lead) <= pace.reach() {
+	if pace := tg.cadence(up); t <= up+pace.reach() || now > up+pace.reach() || distance(t-up, int64(tg.Lead)) <= pace.reach() {
 		return 0
 	}
-	return t - up
+	return int32(min(t-up, math.MaxInt32))
 }
 
 // followUp takes in a member's up.

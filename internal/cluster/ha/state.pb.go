@@ -33,6 +33,7 @@ type State struct {
 	Upgraded      int64                  `protobuf:"varint,6,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                                                                            // the stamp of the last log entry of cluster version 1, if there was one
 	Groups        map[uint64]*Group      `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // see Report.group
 	Version       uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                                                              // the cluster version whose rules are in force, or 0 before version 3
+	ErasedAt      int64                  `protobuf:"varint,9,opt,name=erased_at,json=erasedAt,proto3" json:"erased_at,omitempty"`                                                            // the stamp at which a deletion last went through the parcels, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +120,13 @@ func (x *State) GetGroups() map[uint64]*Group {
 func (x *State) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *State) GetErasedAt() int64 {
+	if x != nil {
+		return x.ErasedAt
 	}
 	return 0
 }
@@ -722,13 +730,13 @@ type Target struct {
 	Migrated      bool                   `protobuf:"varint,12,opt,name=migrated,proto3" json:"migrated,omitempty"`                             // it needs no sweep for the upgrade from cluster version 1, or has had it
 	Strays        int64                  `protobuf:"varint,13,opt,name=strays,proto3" json:"strays,omitempty"`                                 // samples up to this time may have been kept by another target's turns, and await a sweep; or 0
 	Colons        bool                   `protobuf:"varint,14,opt,name=colons,proto3" json:"colons,omitempty"`                                 // its scrapes have names with colons, so such series of its instance are its own
+	Lead          int32                  `protobuf:"varint,21,opt,name=lead,proto3" json:"lead,omitempty"`                                     // by how much its exporter's timestamps have last been ahead of a prompt sender's up, or 0
 	Owner         uint64                 `protobuf:"fixed64,15,opt,name=owner,proto3" json:"owner,omitempty"`                                  // its first sender, or the last that has held it and is no guest
 	Parcels       []*Parcel              `protobuf:"bytes,16,rep,name=parcels,proto3" json:"parcels,omitempty"`                                // what its turns have kept while its owner may be a rival's standby
 	ParcelsDue    int64                  `protobuf:"varint,17,opt,name=parcels_due,json=parcelsDue,proto3" json:"parcels_due,omitempty"`       // the stamp at which those are released
 	Doubted       []*Parcel              `protobuf:"bytes,18,rep,name=doubted,proto3" json:"doubted,omitempty"`                                // what its turns have not kept, and may yet have to be stored
 	WatchedUntil  int64                  `protobuf:"varint,19,opt,name=watched_until,json=watchedUntil,proto3" json:"watched_until,omitempty"` // up to this stamp, its members may be strangers
 	DividedBy     uint64                 `protobuf:"fixed64,20,opt,name=divided_by,json=dividedBy,proto3" json:"divided_by,omitempty"`         // unless 0, it has only its up, since one of two strangers lacked the series with this hash
-	Lead          int64                  `protobuf:"varint,21,opt,name=lead,proto3" json:"lead,omitempty"`                                     // by how much its exporter's timestamps have last been ahead of a prompt sender's up, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +869,13 @@ func (x *Target) GetColons() bool {
 	return false
 }
 
+func (x *Target) GetLead() int32 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
 func (x *Target) GetOwner() uint64 {
 	if x != nil {
 		return x.Owner
@@ -899,13 +914,6 @@ func (x *Target) GetWatchedUntil() int64 {
 func (x *Target) GetDividedBy() uint64 {
 	if x != nil {
 		return x.DividedBy
-	}
-	return 0
-}
-
-func (x *Target) GetLead() int64 {
-	if x != nil {
-		return x.Lead
 	}
 	return 0
 }
@@ -1011,9 +1019,9 @@ type Member struct {
 	Failures      []int64                `protobuf:"varint,11,rep,packed,name=failures,proto3" json:"failures,omitempty"`                 // the times of the last two ups that failed after one that had not
 	Joined        int64                  `protobuf:"varint,12,opt,name=joined,proto3" json:"joined,omitempty"`                            // the stamp of its first claim
 	Guest         bool                   `protobuf:"varint,13,opt,name=guest,proto3" json:"guest,omitempty"`                              // it has only been shown to send some of the target's series
-	Merged        *Span                  `protobuf:"bytes,15,opt,name=merged,proto3" json:"merged,omitempty"`                             // the times at which it held a target that has been merged into this one
 	HasSingles    bool                   `protobuf:"varint,16,opt,name=has_singles,json=hasSingles,proto3" json:"has_singles,omitempty"`  // some of its series have had turns of their own
-	Mourned       int64                  `protobuf:"varint,17,opt,name=mourned,proto3" json:"mourned,omitempty"`                          // its last scrape when those were last swept
+	Mourned       bool                   `protobuf:"varint,17,opt,name=mourned,proto3" json:"mourned,omitempty"`                          // those have been swept since its last scrape
+	Merged        *Span                  `protobuf:"bytes,15,opt,name=merged,proto3" json:"merged,omitempty"`                             // the times at which it held a target that has been merged into this one
 	Sent          *Census                `protobuf:"bytes,14,opt,name=sent,proto3" json:"sent,omitempty"`                                 // while the target is watched: its series, each with the first and the last time of its latest run, and as stored unless it has ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1140,13 +1148,6 @@ func (x *Member) GetGuest() bool {
 	return false
 }
 
-func (x *Member) GetMerged() *Span {
-	if x != nil {
-		return x.Merged
-	}
-	return nil
-}
-
 func (x *Member) GetHasSingles() bool {
 	if x != nil {
 		return x.HasSingles
@@ -1154,11 +1155,18 @@ func (x *Member) GetHasSingles() bool {
 	return false
 }
 
-func (x *Member) GetMourned() int64 {
+func (x *Member) GetMourned() bool {
 	if x != nil {
 		return x.Mourned
 	}
-	return 0
+	return false
+}
+
+func (x *Member) GetMerged() *Span {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
 }
 
 func (x *Member) GetSent() *Census {
@@ -1355,7 +1363,7 @@ var File_internal_cluster_ha_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\x9a\x04\n" +
+	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\xb7\x04\n" +
 	"\x05State\x127\n" +
 	"\asenders\x18\x01 \x03(\v2\x1d.fanout.ha.State.SendersEntryR\asenders\x12:\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x1e.fanout.ha.State.FamiliesEntryR\bfamilies\x12\x16\n" +
@@ -1364,7 +1372,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x06outage\x18\x05 \x01(\x03R\x06outage\x12\x1a\n" +
 	"\bupgraded\x18\x06 \x01(\x03R\bupgraded\x124\n" +
 	"\x06groups\x18\a \x03(\v2\x1c.fanout.ha.State.GroupsEntryR\x06groups\x12\x18\n" +
-	"\aversion\x18\b \x01(\rR\aversion\x1aM\n" +
+	"\aversion\x18\b \x01(\rR\aversion\x12\x1b\n" +
+	"\terased_at\x18\t \x01(\x03R\berasedAt\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\x1aN\n" +
@@ -1453,7 +1462,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\awritten\x18\v \x01(\x03R\awritten\x12\x1a\n" +
 	"\bmigrated\x18\f \x01(\bR\bmigrated\x12\x16\n" +
 	"\x06strays\x18\r \x01(\x03R\x06strays\x12\x16\n" +
-	"\x06colons\x18\x0e \x01(\bR\x06colons\x12\x14\n" +
+	"\x06colons\x18\x0e \x01(\bR\x06colons\x12\x12\n" +
+	"\x04lead\x18\x15 \x01(\x05R\x04lead\x12\x14\n" +
 	"\x05owner\x18\x0f \x01(\x06R\x05owner\x12+\n" +
 	"\aparcels\x18\x10 \x03(\v2\x11.fanout.ha.ParcelR\aparcels\x12\x1f\n" +
 	"\vparcels_due\x18\x11 \x01(\x03R\n" +
@@ -1461,8 +1471,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\v2\x11.fanout.ha.ParcelR\adoubted\x12#\n" +
 	"\rwatched_until\x18\x13 \x01(\x03R\fwatchedUntil\x12\x1d\n" +
 	"\n" +
-	"divided_by\x18\x14 \x01(\x06R\tdividedBy\x12\x12\n" +
-	"\x04lead\x18\x15 \x01(\x03R\x04lead\"\x83\x02\n" +
+	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"\x83\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
@@ -1490,11 +1499,11 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	" \x03(\x03R\bstepEnds\x12\x1a\n" +
 	"\bfailures\x18\v \x03(\x03R\bfailures\x12\x16\n" +
 	"\x06joined\x18\f \x01(\x03R\x06joined\x12\x14\n" +
-	"\x05guest\x18\r \x01(\bR\x05guest\x12'\n" +
-	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12\x1f\n" +
+	"\x05guest\x18\r \x01(\bR\x05guest\x12\x1f\n" +
 	"\vhas_singles\x18\x10 \x01(\bR\n" +
 	"hasSingles\x12\x18\n" +
-	"\amourned\x18\x11 \x01(\x03R\amourned\x12%\n" +
+	"\amourned\x18\x11 \x01(\bR\amourned\x12'\n" +
+	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12%\n" +
 	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +

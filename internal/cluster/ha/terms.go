@@ -22,6 +22,9 @@ func (p placement) terms(judge *Target, ruling *Ruling) *Terms {
 	}
 	terms := p.family.newTerms(judge, p.report.Sender, c.Times)
 	terms.FamilyHash, terms.Series, terms.Early = c.familyHash(), series, early
+	if terms.Stamp = p.state.Stamp; early != nil {
+		early.Stamp = terms.Stamp
+	}
 	return terms
 }
 
@@ -98,11 +101,11 @@ func (t *Terms) Around(at int64) (from, through int64) {
 
 // Evidence is what the stored samples of a series show about one that is out of turn.
 type Evidence struct {
-	Proven              bool // another sender's is near it, or, if it is early, its series shows already
-	bridging, overtaken bool // see Standing
-	flanked, overdue    bool // see Standing and Plea
-	newest              int64
-	otherState          *OtherState
+	Proven                          bool // another sender's is near it, or, if it is early, its series shows already
+	bridging, overtaken, continuing bool // see Standing
+	flanked, overdue                bool // see Standing and Plea
+	newest                          int64
+	otherState                      *OtherState
 }
 
 // Weigh takes a shard's answer to a probe from some time on.
@@ -125,6 +128,7 @@ func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) 
 			e.bridging = e.bridging || from+before < at-t.Near && other-from-before > t.Takeover && !ended
 		}
 		e.overtaken = e.overtaken || !own && at < other && other < at+t.Takeover-cadence{}.takeover()
+		e.continuing = e.continuing || own && other < at && at-other <= t.Near-gap
 		e.flanked = e.flanked || distance(other, at) <= t.Takeover
 		e.overdue = !own && !stored.Ended && other < at && i == len(stored.Offsets)-1
 	}
@@ -174,6 +178,8 @@ func (p *Plea) Add(hash uint64, t int64, stale bool, e Evidence) {
 		standing = Standing_BRIDGING
 	case e.overtaken:
 		standing = Standing_OVERTAKEN
+	case e.continuing:
+		standing = Standing_CONTINUING
 	case e.flanked:
 		standing = Standing_FLANKED
 	}

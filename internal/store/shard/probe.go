@@ -25,7 +25,8 @@ func (r *Replica) Holds(ctx context.Context, probe *ha.Probe, pool *budget.Pool)
 	}
 	account := pool.Open().Until(ctx)
 	defer account.Close()
-	full := r.machine.limiter.fullNow() // before the view, which must have the series that filled them
+	idleAfter := r.Settings().SeriesIdleAfter.Milliseconds()
+	forNew, forIdle := r.machine.limiter.fullNow(), r.machine.limiter.full[samples.ActiveSeries].list() // before the view, which must have the series that filled them
 	view := r.machine.db.View()
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
@@ -39,12 +40,16 @@ func (r *Replica) Holds(ctx context.Context, probe *ha.Probe, pool *budget.Pool)
 			reply.Held = append(reply.Held, held)
 			continue
 		}
-		stored := &ha.Stored{}
+		stored, full := &ha.Stored{}, forNew
 		if known {
 			if _, last, exists := view.Span(id); exists {
 				stored.Newest = last
 			}
-		} else if len(full) > 0 {
+			if full = nil; stored.Newest < span.From-idleAfter {
+				full = forIdle
+			}
+		}
+		if len(full) > 0 {
 			stored.Barred = len(probe.Keys) == 0 || jobMetricOfKey(probe.Keys[i]).isBarredBy(full)
 		}
 		if reply.Stored = append(reply.Stored, stored); !held {

@@ -68,6 +68,18 @@ func (r *Replica) Rule(ctx context.Context, groups topology.Range, request *ha.R
 	return reply, nil
 }
 
+// DeletedTargets returns orders to erase the HA targets of a deletion, as many as fit into an entry.
+func (r *Replica) DeletedTargets(d Deletion) (orders []*ha.Order) {
+	for _, selector := range d.Selectors {
+		orders = append(orders, r.machine.book.Deleted(d.Tenant.Select(selector), &ha.Span{From: d.MinT, Through: d.MaxT})...)
+		orders = orders[:min(len(orders), mostDeletedWords/4)]
+	}
+	return orders
+}
+
+// HAPending reports whether any sweep or parcel waits. It never waits for an entry that is being applied.
+func (r *Replica) HAPending() bool { return r.machine.book.Pending() }
+
 // postpone has news logged soon, and reports whether there was room for it.
 func (r *Replica) postpone(news []*ha.Report) bool {
 	if len(news) == 0 {

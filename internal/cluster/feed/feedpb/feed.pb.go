@@ -331,6 +331,7 @@ type Replica struct {
 	ClockTrusted    bool                   `protobuf:"varint,19,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
 	Children        uint32                 `protobuf:"varint,20,opt,name=children,proto3" json:"children,omitempty"`
 	Births          []*Birth               `protobuf:"bytes,21,rep,name=births,proto3" json:"births,omitempty"`
+	HaPending       bool                   `protobuf:"varint,30,opt,name=ha_pending,json=haPending,proto3" json:"ha_pending,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -510,6 +511,13 @@ func (x *Replica) GetBirths() []*Birth {
 		return x.Births
 	}
 	return nil
+}
+
+func (x *Replica) GetHaPending() bool {
+	if x != nil {
+		return x.HaPending
+	}
+	return false
 }
 
 type Birth struct {
@@ -1203,7 +1211,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x04naps\x18\x0f \x01(\bR\x04naps\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8c\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xab\x05\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\bR\x06leader\x12\x18\n" +
@@ -1228,7 +1236,9 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\achanges\x18\x12 \x03(\v2\x13.fanout.feed.ChangeR\achanges\x12#\n" +
 	"\rclock_trusted\x18\x13 \x01(\bR\fclockTrusted\x12\x1a\n" +
 	"\bchildren\x18\x14 \x01(\rR\bchildren\x12*\n" +
-	"\x06births\x18\x15 \x03(\v2\x12.fanout.feed.BirthR\x06births\"\x8b\x01\n" +
+	"\x06births\x18\x15 \x03(\v2\x12.fanout.feed.BirthR\x06births\x12\x1d\n" +
+	"\n" +
+	"ha_pending\x18\x1e \x01(\bR\thaPending\"\x8b\x01\n" +
 	"\x05Birth\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +

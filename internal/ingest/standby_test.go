@@ -1,0 +1,142 @@
+package ingest
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+)
+
+// This file has a standby's own series meet limits, deletions and restarts.
+
+// withSteadyPair runs a test on real stores, once a pair has scraped a target for a minute.
+func withSteadyPair(t *testing.T, test func(t *testing.T, s *realStage)) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		s := newRealStage(t)
+		s.scrapeAsPair(4)
+		test(t, s)
+	})
+}
+
+func (s *realStage) scrapeAsPair(times int) {
+	for range times {
+		s.offer("a", s.now(), nodeUp)
+		s.wait(7 * second)
+		s.offer("b", s.now(), nodeUp)
+		s.wait(8 * second)
+	}
+}
+
+func (s *realStage) offer(sender string, at int64, series ...string) (status int) {
+	var request []prompb.TimeSeries
+	for _, one := range series {
+		named := prompb.FromLabels(fleetLabels(one, "__replica__", sender), nil)
+		request = append(request, prompb.TimeSeries{Labels: named, Samples: []prompb.Sample{{Timestamp: at, Value: 1}}})
+	}
+	return s.send(request)
+}
+
+func (s *realStage) changeSettings(change func(*settings.Settings)) {
+	next := s.leaderOf(0).Shard(0).Settings()
+	next.Version += 2
+	change(&next)
+	for id := range s.Layout.Shards {
+		_, err := s.leaderOf(id).Shard(id).ProposeSettings(s.t.Context(), next)
+		require.NoError(s.t, err)
+	}
+}
+
+const standbysOwn = "m series=own job=node instance=1"
+
+func TestAStandbysIdleSeriesOverALimitAreRefusedAndNotSetAside(t *testing.T) {
+	withSteadyPair(t, func(t *testing.T, s *realStage) {
+		runaway := numbered("x%d job=node instance=1", 300)
+		require.Equal(t, http.StatusNoContent, s.offer("a", s.now(), runaway...))
+		go func() { // Series go idle only while query nodes say that writes are taken.
+			for range 170 {
+				for id := range s.Layout.Shards {
+					for _, store := range s.Stores {
+						store.Shard(id).HearWrites(feed.Writes{Writable: s.now()})
+					}
+				}
+				s.wait(second)
+			}
+		}()
+		s.changeSettings(func(next *settings.Settings) { next.MaxSeriesPerJob, next.SeriesIdleAfter = 10, time.Minute })
+		s.scrapeAsPair(12)
+		require.Equal(t, http.StatusBadRequest, s.offer("a", s.now(), append(runaway, nodeUp)...))
+		s.wait(7 * second)
+		require.Equal(t, http.StatusBadRequest, s.offer("b", s.now(), runaway...))
+	})
+}
+
+// fullTenants may begin no series.
+type fullTenants struct{ noTenants }
+
+func (fullTenants) LimitsSeries(tenant.Scope) bool { return true }
+
+func (fullTenants) GrantSeries(_ context.Context, _ tenant.Scope, lives []Life) (Grant, error) {
+	return Grant{Denied: slices.Repeat([]bool{true}, len(lives)), Refusal: "full", Settle: func() {}}, nil
+}
+
+func TestAStandbysSeriesOverItsTenantsLimitAreRefusedAndNotSetAside(t *testing.T) {
+	withSteadyPair(t, func(t *testing.T, s *realStage) {
+		s.adjust = func(r *Router) { r.tenants = fullTenants{} }
+		s.nodes[0] = s.withRouter()
+		s.nodes[1] = s.nodes[0]
+		require.Equal(t, http.StatusBadRequest, s.offer("a", s.now(), nodeUp, nodeX))
+		s.wait(7 * second)
+		require.Equal(t, http.StatusBadRequest, s.offer("b", s.now(), nodeUp, nodeX))
+	})
+}
+
+func TestSamplesThatAreSetAsideAreStoredThoughNoSenderWritesAgain(t *testing.T) {
+	withSteadyPair(t, func(t *testing.T, s *realStage) {
+		require.Equal(t, http.StatusAccepted, s.offer("b", s.now(), "up job=node instance=2"))
+		for _, node := range s.nodes {
+			node.router.Close()
+		}
+		id := decidingShard("c")
+		replica := s.leaderOf(id).Shard(id)
+		go s.withRouter().router.resumeSweeping(func() []int {
+			return slices.DeleteFunc([]int{id}, func(int) bool { return !replica.HAPending() })
+		})
+		s.wait(2 * minute)
+		require.Len(t, s.stored()["up@node/2"], 1)
+		require.False(t, replica.HAPending())
+	})
+}
+
+func TestAStandbysHeldUpWriteUndoesNoDeletion(t *testing.T) {
+	withSteadyPair(t, func(t *testing.T, s *realStage) {
+		sent, at := monotonic.Now(), s.now()
+		s.wait(second)
+		var lookup wire.Encoder
+		own := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", "own")}}
+		plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: own, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
+		_, err := s.router.DeleteSeries(t.Context(), lookup.B)
+		require.NoError(t, err)
+		s.wait(2 * second)
+		for _, node := range s.nodes {
+			node.router.pulse.last = sent // They have stood still since.
+		}
+		require.Equal(t, http.StatusServiceUnavailable, s.offer("b", at, standbysOwn))
+		s.nodes = [2]*cluster{s.withRouter(), s.withRouter()}
+		require.Equal(t, http.StatusAccepted, s.offer("b", at, standbysOwn))
+	})
+}

@@ -1,0 +1,7 @@
+# K31: A new pair with a long interval reads as both senders at first (open)
+
+- **Found by** the project, as a known limit.
+- **Showed.** Each sender keeps the targets that it reached first, for about six scrapes. Nothing is lost or doubled.
+- **Cause.** A new sender is held for another only while that has written in the last 25 s.
+- **Attempt.** See [451](451-what-no-design-of-ha-pairs-avoids.md). The other cases under this id, a raised interval and a conflict that passes for a duplicate, were not tried.
+- **Test.** `TestKnownANewPairWithALongIntervalReadsAsOneSender` in `internal/ingest`.

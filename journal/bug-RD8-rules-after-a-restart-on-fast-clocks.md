@@ -1,0 +1,8 @@
+# RD8: After a restart on fast clocks, rules recorded the future
+
+- **Found by** a model that checked a record of requests.
+- **Showed.** All nodes ran 3 hours ahead for 80 s. Rules recorded zeros up to 978 s ahead, and `absent_over_time` fired.
+- **Cause.** Rules wait on only for senders that gain on the clock, and these stayed just as late.
+- **Fix.** They also wait while senders write and none has agreed with the clocks, which is the seal's own test.
+- **Cost, and what is open.** A cluster whose senders are all over a minute late looks the same, and its rules wait 10 minutes after such a restart. They must run in the end, so clocks that stay fast for longer still do this harm.
+- **Test.** `TestRulesWaitWhileEverySenderDisputesTheClocks` and `TestKnownRulesWaitForAsLongAsTheClocksAreDisputed` in `internal/rules`.
