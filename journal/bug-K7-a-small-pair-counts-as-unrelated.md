@@ -2,5 +2,5 @@
 
 - **Found by** the project, as a known limit.
 - **Cause.** It passes for two unrelated senders.
-- **Fix.** None was tried. Since [401](401-proof-from-the-series-own-shard.md), `strangers.go` could be confined to version 2, but real strangers would then lose their brief series.
+- **Failed attempt.** It mended this case and broke unrelated senders, which send the same. See [451](451-what-no-design-of-ha-pairs-avoids.md).
 - **Test.** `TestKnownASmallPairThatDiffersInACommonTargetCountsNothingTwice` in `internal/ingest`.

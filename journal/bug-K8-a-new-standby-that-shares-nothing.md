@@ -2,5 +2,5 @@
 
 - **Found by** the project, as a known limit.
 - **Cause.** An unrelated sender sends the same bytes.
-- **Fix.** None was tried. To drop those samples would lose that sender's.
+- **Failed attempt.** It mended this case and broke unrelated senders, which send the same. See [451](451-what-no-design-of-ha-pairs-avoids.md).
 - **Test.** `TestKnownANewStandbyThatLongSharesNothingCountsOnce` in `internal/ingest`.

@@ -2,4 +2,4 @@
 
 - **Found by** a model that tested what Fanout assumes of other programs.
 - **Cause.** With `read_recent`, Prometheus merges those samples with its own by timestamp.
-- **Fix.** None was tried. `TestKnownAStandbyReadsBackNoneOfItsTwinsSamples` in `internal/ingest` shows it. One could leave out other senders' turns within the reader's unbroken run and the last two hours. For older times, Fanout cannot know what the reader holds.
+- **Fix.** None is right for every reader, as [451](451-what-no-design-of-ha-pairs-avoids.md) shows. `TestKnownAStandbyReadsBackNoneOfItsTwinsSamples` in `internal/ingest` shows it. Leaving out the twin's recent turns would empty the reads of a standby that has restarted without its disk.
