@@ -25,7 +25,7 @@ func (b *Book) Deleted(selector []*labels.Matcher, span *Span) (orders []*Order)
 	for hash, f := range b.state.Families {
 		for _, tg := range f.Targets {
 			first := tg.firstTurn()
-			if first != nil && first.From < span.From || slices.ContainsFunc(tg.Members, func(m *Member) bool { return m.Heard.Through > span.Through }) {
+			if first != nil && first.From < span.From || slices.ContainsFunc(tg.Members, func(m *Member) bool { return !span.Has(m.Heard.From) || !span.Has(m.Heard.Through) }) {
 				continue
 			}
 			if selects(matchers, f.Key, false) || selects(matchers, slices.Concat(f.Key, tg.Labels), true) && b.isOver(tg) {
