@@ -4,3 +4,14 @@ In one run of CI, `vmstat` showed 41 to 56% of the machine's time as stolen by i
 In `lossy-zone`, and in `turned-away` in an earlier run, an answer lacked a sample that was acknowledged 5.2 and 6.5 s before. Neither was traced further. Both builds also had a slow comparison of histograms or other work beside them, so the theft is the likely cause, and not a proven one.
 
 The runner went on planning for 32 cores, of which it got about 15. It now reads the kernel's count of stolen time, and starts fewer tests at once. No test's limits, input or share of cores have changed.
+
+## `restart-in-outage`
+
+It failed in CI when a store took 10.5 s to be ready, where 10 s are allowed. The first guess was a new wait for the paused peer. The logs show none: the time goes into the replay of the log.
+
+| Six restarts | 0.2.0 | `17596401` |
+| --- | --- | --- |
+| Plain | 0.3 to 0.8 s | 0.5 to 0.8 s |
+| With the race detector | 1.3 to 2.2 s | 1.2 to 2.1 s |
+
+In the failing run, each restart took about five times as long as that, beside other clusters. The fault now runs on the cores that are set apart. It keeps its limit, its load and the race detector.

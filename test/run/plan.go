@@ -47,6 +47,9 @@ var (
 // faultsTest is the one test whose subtests are jobs.
 const faultsTest = "TestPromisesHold"
 
+// timesAReplay is the fault that holds a store's replay of its log to a deadline. On shared cores that would time the other tests.
+const timesAReplay = "restart-in-outage"
+
 // plan lists the jobs, with their expected costs.
 func plan(ctx context.Context, programs *builder) ([]*job, error) {
 	files, err := goCommand(ctx, "list", "-f", `{{range .TestGoFiles}}{{$.ImportPath}}/{{.}} {{end}}{{range .XTestGoFiles}}{{$.ImportPath}}/{{.}} {{end}}`, "./...")
@@ -110,6 +113,7 @@ func eachFault(ctx context.Context, programs *builder, all job) (jobs []*job, er
 	for _, name := range regexp.MustCompile(`(?m)^fault (\S+)$`).FindAllSubmatch(output, -1) {
 		one := all
 		one.test += "/" + string(name[1])
+		one.alone = *thorough && string(name[1]) == timesAReplay
 		jobs = append(jobs, &one)
 	}
 	if err != nil || len(jobs) == 0 {
