@@ -29,14 +29,14 @@ var errTakeoverWaits = errors.New("another sender of this HA group may be about 
 
 // A sender is one member of an HA group, as far as one request tells of it.
 type sender struct {
-	group, name     string
-	id, former      write.Sender // see ha.Report
-	groupLabel      string
-	groupHash       topology.Hash // of that label and the tenant; it picks the deciding shard
-	partial         [][]byte      // see ha.Report
-	lone            bool          // likewise
-	stored, dropped int           // samples, once the request is tallied
-	collidesWith    write.Sender  // see ha.Ruling
+	group, name        string
+	id, former, latter write.Sender // see ha.Report
+	groupLabel         string
+	groupHash          topology.Hash // of that label and the tenant; it picks the deciding shard
+	partial            [][]byte      // see ha.Report
+	lone               bool          // likewise
+	stored, dropped    int           // samples, once the request is tallied
+	collidesWith       write.Sender  // see ha.Ruling
 }
 
 // chargeHA returns the bytes to reserve for the sender and the piece of an HA series.
@@ -104,7 +104,7 @@ func (s *series) joinGroup(pairs pairSet) {
 		}
 		keeps = keeps || l.replicaOf != 0 && l.replicaOf&pairs == 0
 	}
-	if pairs != first && s.version >= version.V3 { // All query nodes must give a sender one name.
+	if pairs != first {
 		s.nameByAll(pairs)
 	}
 	if keeps {
@@ -165,7 +165,10 @@ func (r *request) senderOf(s *series) int32 {
 	label, group, name := strings.Clone(s.groupLabel), strings.Clone(s.group), strings.Clone(s.sender)
 	r.senders = append(r.senders, sender{group: group, name: name, id: write.SenderOf(group, name), groupLabel: label, groupHash: s.groupHash})
 	if s.formerName != "" && s.formerName != name {
-		r.senders[len(r.senders)-1].former = write.SenderOf(group, s.formerName)
+		own := &r.senders[len(r.senders)-1]
+		if own.former = write.SenderOf(group, s.formerName); s.version < version.V3 { // Older query nodes know only that id.
+			own.id, own.former, own.latter = own.former, 0, own.id
+		}
 	}
 	r.senderNumbers[[3]string{label, group, name}] = int32(len(r.senders))
 	return int32(len(r.senders))

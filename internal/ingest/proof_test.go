@@ -187,6 +187,17 @@ func TestASenderWithBothPairsOfLabelsKeepsItsTurnsAtTheUpgrade(t *testing.T) {
 	f.requireAll(20, 1, nodeUp+" prometheus=k8s")
 }
 
+func TestAQueryNodeThatHasYetToHearTheVersionNamesNoOtherSender(t *testing.T) {
+	f := newFleet(t)
+	for at := int64(0); at < 300; at += 15 {
+		if f.nodeVersion = 0; at%60 == 45 {
+			f.nodeVersion = version.Oldest
+		}
+		f.write("a", at, 1, nodeUp+" prometheus=k8s prometheus_replica=pod-0")
+	}
+	f.requireAll(20, 1, nodeUp+" prometheus=k8s")
+}
+
 func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {

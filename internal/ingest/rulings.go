@@ -213,7 +213,7 @@ func (r *request) petition(to owner, pieces []*piece, callLeader leaderCall) err
 func (c *petition) add(s *sender, p *piece, scrapes []scrape) {
 	const claimBytes = 256 // of its struct
 	if len(c.asked) == 0 || c.asked[len(c.asked)-1].piece.sender != p.sender {
-		report := &ha.Report{Sender: uint64(s.id), Former: uint64(s.former), Group: uint64(s.groupHash), Partial: s.partial, Lone: s.lone}
+		report := &ha.Report{Sender: uint64(s.id), Former: uint64(s.former), Latter: uint64(s.latter), Group: uint64(s.groupHash), Partial: s.partial, Lone: s.lone}
 		c.reports, c.bytes = append(c.reports, report), c.bytes+proto.Size(report)
 	}
 	report, claim := c.reports[len(c.reports)-1], p.claim(s.groupLabel, scrapes)

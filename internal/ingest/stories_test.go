@@ -34,7 +34,8 @@ var haVersion = flag.Uint("ha.version", uint(version.Newest), "the cluster versi
 type quickStage struct {
 	t              *testing.T
 	version        version.Cluster
-	owner          string // the tenant of the next request
+	nodeVersion    version.Cluster // the query node's, if that is another
+	owner          string          // the tenant of the next request
 	lateWindow     int64
 	clock, room    int64
 	memory         int64 // for one request
@@ -58,7 +59,7 @@ func newQuickStage(t *testing.T) *quickStage {
 }
 
 func (s *quickStage) blankSeries() series {
-	return series{ha: defaultHALabels, owner: s.owner, version: s.version}
+	return series{ha: defaultHALabels, owner: s.owner, version: cmp.Or(s.nodeVersion, s.version)}
 }
 
 func (s *quickStage) now() int64 { return s.clock }

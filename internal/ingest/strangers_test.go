@@ -195,19 +195,29 @@ func TestASmallPairWhosePodsChurnReadsAsOneSender(t *testing.T) {
 
 // Each scrapes itself and its machine under its own name, so by their targets they are strangers.
 func TestASmallPairWithTargetsOfItsOwnCountsNothingTwice(t *testing.T) {
-	forStories(t, []int64{5 * second, 15 * second, minute}, []string{"none", "dies", "restart", "cut off", "stuck queue", "failed scrapes", "lags for good"}, func(t *testing.T, seed uint64, interval int64, fault string) {
-		s := newStory(seed, interval, 2, fault)
-		for i := range 4 {
-			s.addFor(s.senders[i%2:][:1], 0, fmt.Sprint(exporter, "/own", i), func(int64) []string { return []string{"x"} })
-		}
-		s.add(exporter+"/0", s.states())
-		s.add(rule+"/0", s.states())
-		s.add(bare+"/0", s.states())
-		s.addFor(s.senders, 10*s.unit(), rule+"/later", s.states())
-		s.addFor(s.senders, 10*s.unit(), bare+"/later", s.states())
-		s.addFor(s.senders, 10*s.unit(), exporter+"/later", s.states())
-		s.requireOneAtATime(t, s.tell(t, newQuickStage(t)), func(r reading) bool { return !strings.Contains(r.target, "own") })
-	})
+	forStories(t, []int64{5 * second, 15 * second, minute}, []string{"none", "dies", "restart", "cut off", "stuck queue", "failed scrapes", "lags for good"}, tellOfASmallPair)
+}
+
+// A stuck queue must not make them unrelated, nor a handover give a common series turns of its own.
+func TestASmallPairCountsNothingTwiceInRareStories(t *testing.T) {
+	t.Parallel()
+	for seed, fault := range map[uint64]string{1: "stuck queue", 2: "stuck queue", 6: "lags for good", 11: "failed scrapes"} {
+		tellOfASmallPair(t, seed, 5*second, fault)
+	}
+}
+
+func tellOfASmallPair(t *testing.T, seed uint64, interval int64, fault string) {
+	s := newStory(seed, interval, 2, fault)
+	for i := range 4 {
+		s.addFor(s.senders[i%2:][:1], 0, fmt.Sprint(exporter, "/own", i), func(int64) []string { return []string{"x"} })
+	}
+	s.add(exporter+"/0", s.states())
+	s.add(rule+"/0", s.states())
+	s.add(bare+"/0", s.states())
+	s.addFor(s.senders, 10*s.unit(), rule+"/later", s.states())
+	s.addFor(s.senders, 10*s.unit(), bare+"/later", s.states())
+	s.addFor(s.senders, 10*s.unit(), exporter+"/later", s.states())
+	s.requireOneAtATime(t, s.tell(t, newQuickStage(t)), func(r reading) bool { return !strings.Contains(r.target, "own") })
 }
 
 // requireOneVersionOfASmallPair has two senders scrape themselves and one common target. The standby's rule changes its result first.

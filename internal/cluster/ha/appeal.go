@@ -137,6 +137,9 @@ func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
 	if s.Ended != 0 || !held.rivals(s.Sender) || next.GetSender() != s.Sender || next.From > s.Through+a.reach() || newest < next.From {
 		return false
 	}
+	if old := a.senders[held.Sender]; old.GetNewest() <= held.Last+a.reach() && a.now.Stamp < old.GetAdvanced()+outageAfter {
+		return false // The rest of that one's last scrape may be on its way.
+	}
 	return continues || newest-s.From >= a.takeover() && s.Samples >= leastLasting && s.From < held.Last
 }
 
@@ -202,8 +205,10 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		t, single := p.Times[i], a.family.Singles[p.Series[i]]
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
 		// A stint also counts the samples that only arrived before the holder's.
-		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN)
-		lasts = lasts || single.resumes(stint) || a.runsOn(stint, p.Newest[i], p.Standings[i] == Standing_CONTINUING)
+		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint)
+		if !stint.RunsOn && due && a.runsOn(stint, p.Newest[i], p.Standings[i] == Standing_CONTINUING) {
+			stint.RunsOn, hurry = true, true
+		}
 		if !stint.Lasting && due && !alone && (lasts || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
 			stint.Lasting, hurry = true, true
 			if m := a.target.member(p.Sender); m != nil {
@@ -213,7 +218,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		switch {
 		case stint.Lasting && p.Standings[i] != Standing_MARKER:
 			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()))
-		case stint.Lasting, due && (alone || p.Standings[i] == Standing_BRIDGING):
+		case stint.Lasting, stint.RunsOn, due && (alone || p.Standings[i] == Standing_BRIDGING):
 			single.give(p.Sender, t, 0)
 		case !due, open && !pressed:
 			decided = false

@@ -112,6 +112,7 @@ func (s *Sender) keepUpsWith(others []uint64) {
 // rename lets the first sender that had some id before cluster version 3 keep it, with its turns.
 func (b *Book) rename(r *Report) {
 	g := b.in(r.Group)
+	g.resolve(r)
 	if old := g.senders[r.Former]; !b.asV2() && old != nil && old.Renamed == 0 && g.senders[r.Sender] == nil {
 		old.Renamed = r.Sender
 	}
@@ -119,6 +120,9 @@ func (b *Book) rename(r *Report) {
 }
 
 func (g group) resolve(r *Report) {
+	if r.Latter != 0 && !g.asV2() {
+		r.Sender, r.Former, r.Latter = r.Latter, r.Sender, 0
+	}
 	if r.Former != 0 && g.senders[r.Former].GetRenamed() == r.Sender {
 		r.Sender, r.Former = r.Former, 0
 	}

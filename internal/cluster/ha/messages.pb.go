@@ -310,6 +310,7 @@ type Report struct {
 	Claims        []*Claim               `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
 	Lone          bool                   `protobuf:"varint,5,opt,name=lone,proto3" json:"lone,omitempty"`          // the write has only one series of the sender, which shows nothing of its labels
 	Former        uint64                 `protobuf:"fixed64,7,opt,name=former,proto3" json:"former,omitempty"`     // the sender's id before cluster version 3, if that was another
+	Latter        uint64                 `protobuf:"fixed64,8,opt,name=latter,proto3" json:"latter,omitempty"`     // its id from then on, if that is another, and the query node does not go by that version yet
 	Sightings     []*Sighting            `protobuf:"bytes,6,rep,name=sightings,proto3" json:"sightings,omitempty"` // only in news
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -383,6 +384,13 @@ func (x *Report) GetLone() bool {
 func (x *Report) GetFormer() uint64 {
 	if x != nil {
 		return x.Former
+	}
+	return 0
+}
+
+func (x *Report) GetLatter() uint64 {
+	if x != nil {
+		return x.Latter
 	}
 	return 0
 }
@@ -2027,14 +2035,15 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06erased\x18\t \x03(\v2\x10.fanout.ha.OrderR\x06erased\x12\x1a\n" +
 	"\bdeletion\x18\n" +
 	" \x01(\fR\bdeletion\x12\x1a\n" +
-	"\bfinished\x18\a \x01(\bR\bfinished\"\xd9\x01\n" +
+	"\bfinished\x18\a \x01(\bR\bfinished\"\xf1\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
 	"\apartial\x18\x03 \x03(\fR\apartial\x12(\n" +
 	"\x06claims\x18\x04 \x03(\v2\x10.fanout.ha.ClaimR\x06claims\x12\x12\n" +
 	"\x04lone\x18\x05 \x01(\bR\x04lone\x12\x16\n" +
-	"\x06former\x18\a \x01(\x06R\x06former\x121\n" +
+	"\x06former\x18\a \x01(\x06R\x06former\x12\x16\n" +
+	"\x06latter\x18\b \x01(\x06R\x06latter\x121\n" +
 	"\tsightings\x18\x06 \x03(\v2\x13.fanout.ha.SightingR\tsightings\"\xe8\x01\n" +
 	"\bSighting\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +

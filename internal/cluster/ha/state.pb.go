@@ -201,6 +201,7 @@ type Sender struct {
 	RoundEnds     int64                  `protobuf:"varint,13,opt,name=round_ends,json=roundEnds,proto3" json:"round_ends,omitempty"`          // the stamp by which it should have sent a scrape of each of its targets
 	StuckUntil    int64                  `protobuf:"varint,14,opt,name=stuck_until,json=stuckUntil,proto3" json:"stuck_until,omitempty"`       // up to this stamp, one of its queues is taken to be stuck
 	Renamed       uint64                 `protobuf:"fixed64,15,opt,name=renamed,proto3" json:"renamed,omitempty"`                              // the id by which query nodes know it from cluster version 3 on, if that is another
+	Straggled     int64                  `protobuf:"varint,17,opt,name=straggled,proto3" json:"straggled,omitempty"`                           // the last stamp at which one of its queues was behind in a watched target
 	Slowest       int64                  `protobuf:"varint,16,opt,name=slowest,proto3" json:"slowest,omitempty"`                               // the longest interval of any of its targets, from cluster version 3 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -337,6 +338,13 @@ func (x *Sender) GetStuckUntil() int64 {
 func (x *Sender) GetRenamed() uint64 {
 	if x != nil {
 		return x.Renamed
+	}
+	return 0
+}
+
+func (x *Sender) GetStraggled() int64 {
+	if x != nil {
+		return x.Straggled
 	}
 	return 0
 }
@@ -619,10 +627,11 @@ type Stint struct {
 	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Through       int64                  `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	Samples       uint32                 `protobuf:"varint,4,opt,name=samples,proto3" json:"samples,omitempty"`
-	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`     // the time of its stale marker, or 0
-	Heard         int64                  `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`     // the stamp at which it last grew
-	Lasting       bool                   `protobuf:"varint,7,opt,name=lasting,proto3" json:"lasting,omitempty"` // it has proved to be no version of what the target's holder has
-	Yielded       bool                   `protobuf:"varint,8,opt,name=yielded,proto3" json:"yielded,omitempty"` // it was ended by no marker, but to let the target's holder have the series
+	Ended         int64                  `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                 // the time of its stale marker, or 0
+	Heard         int64                  `protobuf:"varint,6,opt,name=heard,proto3" json:"heard,omitempty"`                 // the stamp at which it last grew
+	Lasting       bool                   `protobuf:"varint,7,opt,name=lasting,proto3" json:"lasting,omitempty"`             // it has proved to be no version of what the target's holder has
+	Yielded       bool                   `protobuf:"varint,8,opt,name=yielded,proto3" json:"yielded,omitempty"`             // it was ended by no marker, but to let the target's holder have the series
+	RunsOn        bool                   `protobuf:"varint,9,opt,name=runs_on,json=runsOn,proto3" json:"runs_on,omitempty"` // its series goes on by its target's turns, so it needs none beyond its own samples
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +718,13 @@ func (x *Stint) GetLasting() bool {
 func (x *Stint) GetYielded() bool {
 	if x != nil {
 		return x.Yielded
+	}
+	return false
+}
+
+func (x *Stint) GetRunsOn() bool {
+	if x != nil {
+		return x.RunsOn
 	}
 	return false
 }
@@ -1388,7 +1404,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\asenders\x18\x02 \x03(\v2\x1d.fanout.ha.Group.SendersEntryR\asenders\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xdc\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xfa\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
@@ -1407,7 +1423,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"round_ends\x18\r \x01(\x03R\troundEnds\x12\x1f\n" +
 	"\vstuck_until\x18\x0e \x01(\x03R\n" +
 	"stuckUntil\x12\x18\n" +
-	"\arenamed\x18\x0f \x01(\x06R\arenamed\x12\x18\n" +
+	"\arenamed\x18\x0f \x01(\x06R\arenamed\x12\x1c\n" +
+	"\tstraggled\x18\x11 \x01(\x03R\tstraggled\x12\x18\n" +
 	"\aslowest\x18\x10 \x01(\x03R\aslowest\"\xab\x02\n" +
 	"\x04Twin\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
@@ -1437,7 +1454,7 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SingleR\x05value:\x028\x01\"Y\n" +
 	"\x06Single\x12(\n" +
 	"\x06stints\x18\x01 \x03(\v2\x10.fanout.ha.StintR\x06stints\x12%\n" +
-	"\x05turns\x18\x02 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xc7\x01\n" +
+	"\x05turns\x18\x02 \x03(\v2\x0f.fanout.ha.TurnR\x05turns\"\xe0\x01\n" +
 	"\x05Stint\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x18\n" +
@@ -1446,7 +1463,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x14\n" +
 	"\x05heard\x18\x06 \x01(\x03R\x05heard\x12\x18\n" +
 	"\alasting\x18\a \x01(\bR\alasting\x12\x18\n" +
-	"\ayielded\x18\b \x01(\bR\ayielded\"\x90\x05\n" +
+	"\ayielded\x18\b \x01(\bR\ayielded\x12\x17\n" +
+	"\aruns_on\x18\t \x01(\bR\x06runsOn\"\x90\x05\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +

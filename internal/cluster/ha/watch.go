@@ -68,21 +68,30 @@ func (b *Book) unwatch(tg *Target) {
 
 // lastingBeside returns a series that a member has sent for over three scrapes, while another has gone on without ever sending it; or 0.
 func (tg *Target) lastingBeside(m, other *Member) (hash uint64) {
-	if len(other.GetSent().GetHashes()) == 0 || other.Sent.Incomplete {
+	if len(other.GetSent().GetHashes()) == 0 || other.Sent.Incomplete || tg.straggles(other, m) {
 		return 0
 	}
 	from, pace := max(other.Alive.From, slices.Min(other.Sent.Since)), tg.cadence(other.Alive.Through)
-	for l := range other.Sent.all() { // A series that has stopped without a marker is in a queue that is stuck, and so may others be.
-		if l.stored && l.until >= from && l.until < min(other.Alive.Through, m.Sent.find(l.hash).until)-pace.reach() {
-			return 0
-		}
-	}
 	for l := range m.Sent.all() {
 		if pace.confirmed && min(l.until, other.Alive.Through)-max(l.since, from) >= 2*pace.reach() && !other.Sent.find(l.hash).listed {
 			return l.hash
 		}
 	}
 	return 0
+}
+
+// straggles reports whether a member's series has stopped without a marker, and goes on in another. Its queue is stuck then, and may have others.
+func (tg *Target) straggles(m, other *Member) bool {
+	if len(m.GetSent().GetHashes()) == 0 {
+		return false
+	}
+	from, pace := max(m.Alive.From, slices.Min(m.Sent.Since)), tg.cadence(m.Alive.Through)
+	for l := range m.Sent.all() {
+		if l.stored && l.until >= from && l.until < min(m.Alive.Through, other.Sent.find(l.hash).until)-pace.reach() {
+			return true
+		}
+	}
+	return false
 }
 
 // isTwoTargets reports whether two members have had no series of a target in common but its up, and whether that has lasted.
@@ -101,8 +110,13 @@ func (tg *Target) isTwoTargets(m, other *Member) (is, lasts bool) {
 // partStrangers makes all strangers in a target unrelated, once the sender and another differ in a lasting series of it.
 func (h *hearing) partStrangers(tg *Target) {
 	own := tg.member(h.report.Sender)
+	for _, m := range tg.Members {
+		if !h.asV2() && h.mayBeSmallPair(h.sender.twin(m.Sender)) && h.senders[m.Sender] != nil && m.Alive.Through > own.Alive.Through-Lookback && tg.straggles(m, own) {
+			h.senders[m.Sender].Straggled = h.now.Stamp
+		}
+	}
 	inStep := func(m *Member) bool { // The queues of a sender that has just returned each deliver at their own pace.
-		return h.now.Stamp > h.senders[m.Sender].GetReturned()+minute
+		return h.now.Stamp > max(h.senders[m.Sender].GetReturned(), h.senders[m.Sender].GetStraggled())+minute
 	}
 	differs := func(m *Member) bool {
 		return h.mayBeSmallPair(h.sender.twin(m.Sender)) && inStep(own) && inStep(m) && cmp.Or(tg.lastingBeside(own, m), tg.lastingBeside(m, own)) != 0
