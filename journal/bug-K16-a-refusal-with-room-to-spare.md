@@ -6,6 +6,6 @@
 
 **Cause.** Probably a removed rule that ran on until its deadline, which `f1a5d9bb` mended. That is not proven.
 
-**Run again.** It held, once, on four busy cores. That is no proof, since a seed does not repeat the scheduler.
+**Run again.** It held, twice, on four busy cores. That is no proof, since a seed does not repeat the scheduler.
 
 **Test.** `faults.TestKnownReadsAreOnTimeOnBusyCores`, with `-late-reads`.

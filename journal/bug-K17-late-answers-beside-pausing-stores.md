@@ -6,6 +6,6 @@
 
 **Cause.** Unknown. Answers of over 5 s come with starved cores.
 
-**Run again.** It held, once, on four busy cores. The slowest answer took 4.7 s.
+**Run again.** It held, twice, on four busy cores. The slowest answers took 4.7 and 1.6 s.
 
 **Test.** `faults.TestKnownReadsAreOnTimeOnBusyCores`, with `-late-reads`.

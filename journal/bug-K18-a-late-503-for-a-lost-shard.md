@@ -6,6 +6,6 @@
 
 **Cause.** Three causes have been mended since. Whether another is left is not known.
 
-**Run again.** It held, once, on four busy cores. The slowest refusal took 1.4 s.
+**Run again.** It held, twice, on four busy cores. The slowest refusal took 1.4 s in each.
 
 **Test.** `faults.TestKnownReadsAreOnTimeOnBusyCores`, with `-late-reads`.
