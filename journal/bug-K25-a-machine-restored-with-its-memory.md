@@ -8,4 +8,6 @@
 
 **Why there is no fix.** The two running stores have the same disks, memory and messages as if the restored one had been paused, and the absent one had stopped, when the snapshot was taken. In that run they must serve. Without marks it is the same, since the snapshot has the running process. Some hypervisors tell a guest of a restore; that was not tried.
 
+**Failed attempt.** With marks ignored, the test passes, since it starts the process again. But `TestAKilledStoreRejoinsBesideOneThatHasJustGoneSilent` then fails, and that takes only ordinary faults.
+
 **Test.** `replica.TestKnownAMachineThatIsRestoredWithItsMemoryLosesNothing`.

@@ -6,6 +6,8 @@
 
 **Cause.** Such refusals do not hold the seal.
 
-**Why there is no fix.** A shard has one seal. If they held it, any client could stop it for everybody, which `e2e.TestATenantOverItsRateHoldsUpNobodysSeal` forbids. A seal for each tenant would cover the rate, and was not tried. It could not cover a sender whose tenant is unknown.
+**Why there is no fix.** A shard has one seal. If they held it, any client could stop it for everybody. A seal for each tenant could not cover a sender whose tenant is unknown. It would cover the rate, and was not tried.
+
+**Failed attempt.** Refusals for a tenant's rate were made to hold the seal. In `e2e.TestATenantOverItsRateHoldsUpNobodysSeal`, another tenant's seal then stood still until the test gave up after 3 minutes. A bounded hold only puts the loss off, since a sender that stays over its rate falls behind without bound.
 
 **Test.** `ingest.TestKnownTheSealWaitsForATenantOverItsRate`.

@@ -6,6 +6,8 @@
 
 **Cause.** The seal hears of a write only once that is refused.
 
-**Why it stays.** Word of a write takes time to reach the leader, so some margin is needed by any design. Holding the seal for every slow write would shorten the margin, but would stop the seal while nobody is refused, when it is promised to keep pace. That was not tried.
+**Why it stays.** Word of a write takes time to reach the leader, so some margin is needed by any design.
+
+**Failed attempt.** A write that had waited for a second was made to hold the seal, as a refusal does. All stores were then paused for 1.5 s, beside a sender that was 14 s behind the late window. Nobody got a 503, yet the reported seal trailed the window by 48.7 s, where P20 allows 40. The hold lets in writes from behind the window, and those take 30 s to settle.
 
 **Test.** `shard.TestKnownTheSealWaitsForAWriteThatIsYetToBeRefused`.

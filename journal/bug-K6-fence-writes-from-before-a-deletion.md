@@ -12,6 +12,8 @@
 
 **Still open.** A proxy holds a request until after the deletion, then passes it on and waits for the answer. No fix is possible. Take two runs: in one the proxy does that, and in the other a client writes the deleted series again through the same proxy, as the manual allows. Fanout gets the same bytes at the same times, and must store them in the second. Refusing the first copy only moves the case, since a proxy may hold or make two, and it would fail every client that writes again without retries.
 
+**Beside 0.2.0.** Its stores lack `deletion.recent`, so any old write that would start a series gets 503. They also put no stamp into a request for labels, so a fenced write's labels reach their logs. `upgrade.TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade` deletes and writes again beside that release, and after going back to it.
+
 **Not chosen.** Tombstones by sample time would drop writes that are sent after the deletion. Going only by the sender's leaving misses one whose close was lost.
 
 **Cost.** One `getsockopt` for each write request. Query nodes of 0.2.0 and later ones hand nothing off to each other. One poll when a batch is turned back, as each shard's first is. A write that overlaps a deletion waits for one more call. Applying a deletion reads the labels of up to 32,768 series. A sender that shuts its half of the connection may get 503 for two minutes after a deletion of its series.

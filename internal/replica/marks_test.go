@@ -133,3 +133,26 @@ func TestKnownAMachineThatIsRestoredWithItsMemoryLosesNothing(t *testing.T) {
 	c.start()
 	a.expectServed("K25", w.books[0].writes)
 }
+
+// An empty machine has taken its name meanwhile.
+func TestAReplacedMachineThatStartsAgainLosesNothing(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	w.manyHistories = true
+	a.kill()
+	disk, marks := a.disk.clone(), a.marks
+	a.disk, a.marks = emptyDisk(), nil
+	a.start()
+	w.until("the new machine serves", time.Minute, func() bool { return a.status(0).Serving })
+	w.run(5 * time.Second)
+	c.kill()
+	w.untilWritesSucceed()
+	w.run(time.Second)
+	a.kill()
+	b.kill()
+	a.disk, a.marks = disk, marks
+	a.start()
+	c.start()
+	w.run(20 * time.Second)
+	require.False(t, a.status(0).Serving)
+}

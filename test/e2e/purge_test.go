@@ -52,6 +52,7 @@ func (l *leaky) plant() {
 	for i, sender := range []string{"elected", "standby"} { // Each has a series that the other lacks.
 		at, target := now.Add(time.Duration(i)*time.Millisecond), []string{"cluster", "c", "__replica__", sender, "job", "j", "instance", "i"}
 		l.Write(harness.Sample(at, 1, "up", target...), harness.Sample(at, 1, "of_"+sender, append(target, "user", leak)...)).OK()
+		l.Write(harness.Sample(at, 1, "up", "cluster", "c", "__replica__", sender, "job", leak, "instance", leak)).OK()
 	}
 	postGroup(l.Client, "n", `{name: g, interval: 1s, query_offset: 0s, rules: [{record: "r:traced", expr: traced}, {alert: Leak, expr: traced}]}`).OK()
 	awaitValue(l.t, l.Client, "count(r:traced) + count(ALERTS)", 2)

@@ -1,0 +1,9 @@
+# K43: query nodes of two releases can answer a sealed window differently
+
+**Found by** the developers of 0.2.0, by reasoning. It stays open, and breaks P17.
+
+**How it shows.** A release changes a function. Until all query nodes are replaced, the answer depends on which one is asked.
+
+**Why it stays.** Whenever the new answer takes effect, it differs from the bytes that were given before. So a release that mends a function cannot keep P17 for it. To give the old answer until `upgrade --finish` would only make that one moment, and a binary that links one Prometheus often cannot ([131](131-an-answer-is-the-query-nodes-own.md)). To refuse such queries meanwhile would fail requests during an upgrade. Neither was tried.
+
+**Test.** `upgrade.TestKnownQueryNodesOfTwoReleasesAgreeOnASealedWindow`, with a made-up next release.
