@@ -18,3 +18,6 @@ PA1 and the rest of HY6 are about a series that begins after the old holder's la
 Storing those that run on passed HY6's test, and 1 of 20 stories then counted twice.
 
 The gap cannot close, since a scrape may read its counters 10 s after its timestamp. It could be shorter if all the standby's samples were kept until the holder's next scrape. That would put every one through a log, and was not tried.
+
+Of 2,010 fresh worlds (`-ha.worlds=134 -ha.first-world=50000`), 30 lost a brief state around a takeover, also beside an `up`.
+In one more, 50099 of the alerts, a standby that had just started found a flapping alert first, and the handback left a gap of 13 s.

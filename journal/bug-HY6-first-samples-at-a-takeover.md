@@ -3,6 +3,6 @@
 - **Found by** a model that tested HA pairs.
 - **Showed.** Series that only the standby had, and that began within about 15 s of the holder's kill, lacked up to six first samples.
 - **Cause.** A stint grows only by pleas, and those end when the standby takes over.
-- **Fix.** A stint lasts if its series runs on in its sender's next turn, and it began before the holder's last scrape. The test's loss fell from 21 samples to 10.
+- **Fix.** A stint is stored if its series runs on in its sender's next turn, and it began between the holder's first scrape and its last. The test's loss fell from 21 samples to 10.
 - **Open.** A series that begins within the gap is stored from the gap's end. [451](451-what-no-design-of-ha-pairs-avoids.md) has the argument and the attempt.
 - **Test.** `TestALastingSeriesThatBeginsBeforeATakeoverIsStoredWhole` and `TestKnownALastingSeriesThatBeginsAtATakeoverIsStoredWhole` in `internal/ingest`.

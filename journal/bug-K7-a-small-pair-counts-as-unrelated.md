@@ -2,5 +2,6 @@
 
 - **Found by** the project, as a known limit.
 - **Cause.** It passes for two unrelated senders.
+- **Mended in part.** A stuck queue no longer parts a pair: a sender that straggles in any watched target proves no difference in another (`TestASmallPairCountsNothingTwiceInRareStories`).
 - **Failed attempt.** It mended this case and broke unrelated senders, which send the same. See [451](451-what-no-design-of-ha-pairs-avoids.md).
 - **Test.** `TestKnownASmallPairThatDiffersInACommonTargetCountsNothingTwice` in `internal/ingest`.

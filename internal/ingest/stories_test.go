@@ -240,11 +240,11 @@ func TestAPairReadsAsOneSender(t *testing.T) {
 	})
 }
 
-// In two the holder brings a state just after the standby. In the others it dies within a scrape.
+// In two the holder brings a state just after the standby, and in one a state returns in a handover's gap. In the others the holder dies within a scrape.
 func TestAPairReadsAsOneSenderInRareStories(t *testing.T) {
 	t.Parallel()
 	for _, s := range []*story{
-		newStory(2, 30*second, 2, "failed scrapes"), newStory(12, 4*minute, 2, "stuck queue"),
+		newStory(2, 30*second, 2, "failed scrapes"), newStory(12, 4*minute, 2, "stuck queue"), newStory(6, 2*second, 2, "failed scrapes"),
 		newStory(11, 15*second, 2, "lags and dies"), newStory(9, 30*second, 2, "lags and dies"), newStory(12, minute, 2, "lags and dies"),
 	} {
 		s.addFleet().requireNoFlaws(t, newQuickStage(t))

@@ -140,7 +140,7 @@ func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
 	if old := a.senders[held.Sender]; old.GetNewest() <= held.Last+a.reach() && a.now.Stamp < old.GetAdvanced()+outageAfter {
 		return false // The rest of that one's last scrape may be on its way.
 	}
-	return continues || newest-s.From >= a.takeover() && s.Samples >= leastLasting && s.From < held.Last
+	return continues || newest-s.From >= a.takeover() && s.Samples >= leastLasting && held.From < s.From && s.From < held.Last
 }
 
 // mayLast reports whether a stint that cannot wait goes on, and is not merely in the gap before its sender's own turn.

@@ -124,11 +124,10 @@ func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) 
 		}
 		if own && i > 0 && other > at {
 			before := stored.Offsets[i-1]
-			ended := slices.ContainsFunc(stored.Markers, func(marker int64) bool { return before < marker && from+marker < other })
-			e.bridging = e.bridging || from+before < at-t.Near && other-from-before > t.Takeover && !ended
+			e.bridging = e.bridging || from+before < at-t.Near && other-from-before > t.Takeover && !stored.endsBetween(before, other-from)
 		}
 		e.overtaken = e.overtaken || !own && at < other && other < at+t.Takeover-cadence{}.takeover()
-		e.continuing = e.continuing || own && other < at && at-other <= t.Near-gap
+		e.continuing = e.continuing || own && other < at && at-other <= t.Near-gap && !stored.endsBetween(other-from, at-from)
 		e.flanked = e.flanked || distance(other, at) <= t.Takeover
 		e.overdue = !own && !stored.Ended && other < at && i == len(stored.Offsets)-1
 	}
@@ -240,4 +239,8 @@ func (s *Stored) Add(offset int64, stale bool) {
 	if n := len(s.Offsets); !stale && (n == 0 || offset >= s.Offsets[n-1]+second) {
 		s.Offsets = append(s.Offsets, offset)
 	}
+}
+
+func (s *Stored) endsBetween(after, before int64) bool {
+	return slices.ContainsFunc(s.Markers, func(offset int64) bool { return after < offset && offset < before })
 }
