@@ -254,3 +254,14 @@ func TestKnownAStandbyReadsBackNoneOfItsTwinsSamples(t *testing.T) {
 	finds := slices.ContainsFunc(selectors, func(s []*labels.Matcher) bool { return labels.Selector(s).Matches(fleetLabels(nodeUp)) })
 	known.Bug(t, "OU3", func(t known.T) { require.False(t, finds) })
 }
+
+func TestKnownADeletionFindsParcelsBeforeTheUpgradeIsFinished(t *testing.T) {
+	f := newFleet(t)
+	f.version = version.V2
+	f.book.Load(nil)
+	f.follower.Load(nil)
+	f.write("a", 0, 1, nodeUp)
+	f.write("b", 7, 2, nodeUp, nodeOwn)
+	require.Contains(t, f.book.State().String(), "doubted:")
+	known.Bug(t, "UQ3", func(t known.T) { require.NotEmpty(t, f.book.Parcels(1).Orders) })
+}
