@@ -12,7 +12,7 @@
 
 **Still open.** A proxy holds a request until after the deletion, then passes it on and waits for the answer. No fix is possible. Take two runs: in one the proxy does that, and in the other a client writes the deleted series again through the same proxy, as the manual allows. Fanout gets the same bytes at the same times, and must store them in the second. Refusing the first copy only moves the case, since a proxy may hold or make two, and it would fail every client that writes again without retries.
 
-**Beside 0.2.0.** Its stores lack `deletion.recent`, so any old write that would start a series gets 503. They also put no stamp into a request for labels, so a fenced write's labels reach their logs. `upgrade.TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade` deletes and writes again beside that release, and after going back to it.
+**Beside 0.2.0.** Its stores lack `deletion.recent`, so while a shard has no other, any old write that would start a series gets 503. They also put no stamp into a request for labels, so a fenced write's labels reach their logs. `upgrade.TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade` deletes and writes again beside that release, and after going back to it.
 
 **Not chosen.** Tombstones by sample time would drop writes that are sent after the deletion. Going only by the sender's leaving misses one whose close was lost.
 
