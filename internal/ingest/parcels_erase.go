@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
+var errSetAside = errors.New("an HA sender's samples of them are set aside, and until `fanout upgrade --finish` they must be stored or dropped first")
+
 // eraseSetAside takes the series of a deletion's look-up out of all parcels, and has their targets forgotten.
 // Those that a query node was just storing are stored by the time that it returns.
 func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
@@ -21,31 +24,39 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
 		return err
 	}
 	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
-		for from := uint64(1); ; {
-			reply, err := r.callLeader(ctx, to, ha.MethodRule, &ha.Request{ListFrom: from})
-			if !reply.GetErasable() {
+		return r.eraseParcels(lookup, f, func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) })
+	})
+}
+
+// eraseParcels is eraseSetAside for one deciding shard.
+func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Request) (*ha.Reply, error)) error {
+	for from := uint64(1); ; {
+		reply, err := ask(&ha.Request{ListFrom: from})
+		if !reply.GetErasable() && len(reply.GetOrders()) == 0 {
+			return err
+		}
+		if len(reply.Orders) == 0 { // Parcels that are done with are still in the log.
+			_, err := ask(&ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup})
+			return err
+		}
+		var erasure ha.Request
+		for _, order := range reply.Orders {
+			from = order.Parcel.Id + 1
+			if order.Parcel, err = r.erasureOf(order, f); err != nil {
 				return err
-			}
-			if len(reply.Orders) == 0 { // Parcels that are done with are still in the log.
-				_, err := r.callLeader(ctx, to, ha.MethodRule, &ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup})
-				return err
-			}
-			var erasure ha.Request
-			for _, order := range reply.Orders {
-				from = order.Parcel.Id + 1
-				if order.Parcel, err = r.erasureOf(order, f); err != nil {
-					return err
-				} else if len(order.Parcel.Series) > 0 {
-					erasure.Erased = append(erasure.Erased, order)
-				}
-			}
-			if len(erasure.Erased) > 0 {
-				if _, err := r.callLeader(ctx, to, ha.MethodRule, &erasure); err != nil {
-					return err
-				}
+			} else if len(order.Parcel.Series) > 0 {
+				erasure.Erased = append(erasure.Erased, order)
 			}
 		}
-	})
+		if len(erasure.Erased) > 0 {
+			if !reply.Erasable {
+				return errSetAside
+			}
+			if _, err := ask(&erasure); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // erasureOf returns the series of an order's parcel that a deletion covers, with the samples of the others.

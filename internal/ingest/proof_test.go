@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -225,6 +226,33 @@ func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
 		s.wait(2 * minute)
 		require.Len(t, s.stored()["kept@"+host], 5)
 		require.Len(t, s.stored(), 2)
+	})
+}
+
+func TestADeletionIsRefusedWhileVersion2HasItsSeriesSetAside(t *testing.T) {
+	f := newFleet(t)
+	bubble.Test(t, func(t *testing.T) {
+		router := startCluster(t).router
+		f.version = version.V2
+		f.book.Load(nil)
+		f.follower.Load(nil)
+		for at := int64(0); at <= 30; at += 15 {
+			f.write("a", at, 1, "up job=shop instance=a", "logins job=shop user=x")
+		}
+		f.write("b", 32, 1, "up job=shop instance=b", "logins job=shop user=secret")
+		erase := func(user string) error {
+			selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "user", user)}}
+			deletion := plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64})
+			return router.eraseParcels(nil, deletion, func(r *ha.Request) (*ha.Reply, error) {
+				require.Empty(t, r.Erased)
+				return f.book.Parcels(r.ListFrom), nil
+			})
+		}
+		require.ErrorIs(t, erase("secret"), errSetAside)
+		require.NoError(t, erase("x"))
+		f.wait(2 * minute)
+		require.Contains(t, f.stored(), fleetLabels("logins job=shop user=secret").String())
+		require.NoError(t, erase("secret"))
 	})
 }
 

@@ -47,8 +47,11 @@ func openBucket(ctx context.Context, at typed.Location) (Place, error) {
 		return b, err
 	}
 	// A default region need not be this bucket's. S3 then names the right one, and AWS's tools follow it.
-	_, err = b.client.BucketExists(ctx, b.name)
-	options.Region = cmp.Or(minio.ToErrorResponse(err).Region, options.Region)
+	// Some servers name it only in an error's body, which a HEAD lacks.
+	for first := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, MaxKeys: 1}) {
+		options.Region = cmp.Or(minio.ToErrorResponse(first.Err).Region, options.Region)
+		break
+	}
 	b.client, err = minio.New(endpoint.Host, options)
 	return b, err
 }

@@ -51,11 +51,14 @@ func open(t *testing.T, params string) Place {
 }
 
 func TestTheRegionIsFoundAsByAWSsTools(t *testing.T) {
+	var inBody atomic.Bool
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.Contains(r.Header.Get("Authorization"), "/eu-west-3/"):
 			w.WriteHeader(http.StatusNoContent)
-		case r.Method == http.MethodHead:
+		case inBody.Load():
+			http.Error(w, "<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-west-3</Region></Error>", http.StatusBadRequest)
+		case r.Method != http.MethodDelete:
 			w.Header().Set("X-Amz-Bucket-Region", "eu-west-3")
 			w.WriteHeader(http.StatusMovedPermanently)
 		default:
@@ -66,7 +69,10 @@ func TestTheRegionIsFoundAsByAWSsTools(t *testing.T) {
 	authority := file(t, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
 	for _, c := range [][]string{{"", "AWS_REGION=eu-west-3"}, {"", "AWS_DEFAULT_REGION=eu-west-3"}, {"region = eu-west-3"}, {"region = ap-south-1"}} {
 		isolate(t, c[0], append(c[1:], "AWS_CA_BUNDLE="+authority)...)
-		require.NoError(t, open(t, "endpoint="+server.URL).Remove(t.Context(), "x"), c)
+		for _, where := range []bool{false, true} {
+			inBody.Store(where)
+			require.NoError(t, open(t, "endpoint="+server.URL).Remove(t.Context(), "x"), c)
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 func (b *Book) Parcels(from uint64) *Reply {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if b.asV2() || len(b.state.Families) == 0 {
+	if len(b.state.Families) == 0 {
 		return &Reply{}
 	}
 	var orders []*Order
@@ -35,7 +35,7 @@ func (b *Book) Parcels(from uint64) *Reply {
 			break
 		}
 	}
-	return &Reply{Orders: orders, Erasable: true}
+	return &Reply{Orders: orders, Erasable: !b.asV2()}
 }
 
 // contents may be read without the book's lock, since a parcel's lists are replaced and never changed.
@@ -46,7 +46,7 @@ func (p *Parcel) contents() *Parcel {
 func (f *Family) parcelLists() []*[]*Parcel {
 	lists := []*[]*Parcel{&f.Released}
 	for _, tg := range f.Targets {
-		lists = append(lists, &tg.Doubted)
+		lists = append(lists, &tg.Doubted, &tg.Parcels)
 	}
 	return lists
 }
