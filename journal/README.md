@@ -307,6 +307,9 @@ Add a line here for each new entry; a test checks that.
 | [426](426-call-the-roll-once-for-all.md) | Ask every store again, and call the roll once for all |
 | [433](433-parts-of-a-shards-state.md) | Have each part of a shard's state say what happens to it |
 | [441](441-hold-a-surge-back-only-for-harm.md) | Hold a surge back only when others are harmed |
+| [450](450-successors-wait-for-the-sweep.md) | Successors wait for the sweep |
+| [451](451-what-no-design-of-ha-pairs-avoids.md) | What no design of HA pairs avoids |
+| [465](465-an-exemplar-knows-which-series-it-came-with.md) | An exemplar knows which series it came with |
 
 ## What the bugs taught
 
@@ -377,7 +380,9 @@ Where one is mended in part, its entry says what remains.
 | [GX3](bug-GX3-a-pause-ended-the-wait-for-a-late-query-node.md) | A short pause ended the stores' wait for a late query node |
 | [GX4](bug-GX4-a-retried-end-outlives-its-rule.md) | A retried end resolved an alert that fired again in another group |
 | [GX5](bug-GX5-a-saved-promise-blocked-other-growth.md) | A saved promise blocked other growth |
+| [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers were both dropped |
 | [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
+| [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
 | [JS2](bug-JS2-a-whole-float-refused-as-a-count.md) | `2500000.0` was refused as a setting |
@@ -395,8 +400,14 @@ Where one is mended in part, its entry says what remains.
 | [K21](bug-K21-an-exporter-that-sets-the-sites-label.md) | A series goes by another site's `up` |
 | [K22](bug-K22-equal-outages.md) | Two equal outages made the next gap longer |
 | [K25](bug-K25-a-machine-restored-with-its-memory.md) | A store that is restored with its memory takes its old disk for current |
+| [K26](bug-K26-safety-rested-on-three-unlisted-assumptions.md) | Safety rested on three assumptions that the fault model did not list |
 | [K27](bug-K27-a-last-batch-was-dropped-with-no-copy.md) | A log's last batch that failed its checksum was dropped with no copy |
+| [K30](bug-K30-takeover-counts-twice.md) | A takeover showed a replaced series beside its successor |
 | [K35](bug-K35-the-hash-of-a-replica-left-out-values.md) | Replicas did not notice if they differed in samples' values |
+| [K39](bug-K39-exemplars-from-a-node-that-was-away.md) | Deleted exemplars came back from a query node that was away |
+| [K40](bug-K40-answers-differ-where-prometheus-has-two.md) | Answers differ where Prometheus has two |
+| [K41](bug-K41-two-senders-of-one-series-give-wrong-rates.md) | Two senders of one series give wrong rates |
+| [K42](bug-K42-status-tsdb-estimates-large-counts.md) | `status/tsdb` estimates large counts |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
 | [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
@@ -427,14 +438,19 @@ Where one is mended in part, its entry says what remains.
 | [PG1](bug-PG1-the-page-misleads.md) | The page misled in five small ways |
 | [PS1](bug-PS1-many-sites-stalled-a-shard.md) | HA pairs of many sites stalled a shard |
 | [PS2](bug-PS2-scrapes-of-many-tenants-pass-the-memory-limit.md) | Scrapes of many tenants' metrics took a query node past its memory limit |
+| [PS5](bug-PS5-a-scrape-times-out-in-its-queue.md) | A scrape of /metrics ran out of time while it waited for its turn |
 | [RC2](bug-RC2-503-names-no-shard.md) | With tenants, the 503 for a lost shard named none |
 | [RD1](bug-RD1-a-refusal-dropped-other-series-exemplars.md) | One refused sample dropped the exemplars of other series |
 | [RD2](bug-RD2-an-exemplar-from-before-a-deletions-start.md) | An exemplar from before a deletion's `start` came back |
-| [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD4](bug-RD4-a-dead-senders-future-turn.md) | A dead sender's fast timestamps made the survivor lose scrapes |
 | [RD5](bug-RD5-a-refused-series-doubles-its-target.md) | One series that was too new doubled its target |
 | [RD6](bug-RD6-a-backlog-passes-a-tenants-limit.md) | A backlog passed a tenant's limit on series |
 | [RD7](bug-RD7-a-late-standby-with-fast-timestamps.md) | A late standby's fast timestamps were stored beside the holder's |
+| [RE1](bug-RE1-a-stall-cuts-a-hole-in-a-lasting-series.md) | A stall of the preferred HA sender cut a hole in its own series |
+| [RE2](bug-RE2-idle-series-over-a-limit-fill-the-book.md) | Idle series over a limit kept an HA standby on 503 |
+| [RE3](bug-RE3-parcels-wait-for-a-write.md) | Samples that were set aside waited for an HA sender's next write |
+| [RE4](bug-RE4-a-plea-undoes-a-deletion.md) | A standby's held-up write brought deleted series back |
+| [RE5](bug-RE5-a-new-query-node-gives-a-sender-its-old-name.md) | A query node on an empty folder made a sender its own standby |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
 | [RU3](bug-RU3-a-move-by-a-restart-runs-nowhere.md) | A moved rule ran nowhere if its file came by a restart |
@@ -480,12 +496,15 @@ Where one is mended in part, its entry says what remains.
 | [TN13](bug-TN13-a-hidden-metric-passes-a-tenants-limit.md) | A hidden metric passed a tenant's limit |
 | [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
 | [TN15](bug-TN15-exemplars-of-a-kept-series.md) | A deletion dropped the exemplars of a series that it left alone |
+| [U3](bug-U3-an-otlp-request-passed-the-memory-limit.md) | An OTLP request took a node past its memory limit (not seen again) |
 | [UP1](bug-UP1-restore-ends-the-day-of-grace.md) | A restored shard 0 deleted history by the backup's retention |
 | [UP2](bug-UP2-backfill-after-a-parents-restore.md) | Backfills failed after a parent was restored beside its child |
 | [UP3](bug-UP3-restore-lowers-the-cluster-version.md) | A restore left part of a cluster at an earlier cluster version |
 | [UP4](bug-UP4-two-releases-restore-one-backup.md) | Stores that two releases had restored never agreed across a split |
 | [UP5](bug-UP5-restored-child-before-its-birth.md) | A restore began a child that its parent had yet to bear |
 | [UP6](bug-UP6-a-sender-renamed-at-the-upgrade.md) | A sender with both pairs of labels lost scrapes at `--finish` |
+| [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
+| [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
 
 ## Open bugs and limits
 
@@ -499,14 +518,14 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [AM2](bug-AM2-two-clogged-links.md) | A query node waits for a clogged owner if its link to its own zone's store is clogged too |
 | [AV4](bug-AV4-an-owner-refuses-for-its-own-links.md) | An owner with slow links refuses another node's panels (mended in part) |
 | [AX2](bug-AX2-timeouts-near-the-top-rate.md) | Near 10,000 queries a second, requests timed out |
-| [B15](bug-B15-abandoned-panels-keep-their-turns.md) | Panels that were abandoned on the stores keep their turns |
+| [B15](bug-B15-abandoned-panels-keep-their-turns.md) | Panels that were abandoned on the stores keep their turns (mended in part) |
 | [B18](bug-B18-an-incident-costs-other-users-panels.md) | An incident costs other users their panels |
 | [B19](bug-B19-a-cold-cache-fails-requests.md) | Requests fail while a cold cache fills |
 | [B20](bug-B20-a-mild-surge-is-answered-late.md) | A mild surge of very heavy queries is answered late |
 | [BS3](bug-BS3-a-large-rule-file-waits-for-reads.md) | A large rule file that is edited waits for clients' reads |
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
-| [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series count together, whatever their times (mended in part) |
+| [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
 | [DX4](bug-DX4-a-paused-evaluation-brings-series-back.md) | An evaluation that was paused brings deleted series back |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
@@ -519,10 +538,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
-| [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers are both dropped, so an ended series still shows |
-| [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | A dead sender's alert is not swept, and shows as firing |
-| [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A standby that restarts on an empty disk doubles each firing alert |
-| [HY6](bug-HY6-first-samples-at-a-takeover.md) | A lasting series of the standby loses its first samples at a takeover |
+| [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
+| [HY6](bug-HY6-first-samples-at-a-takeover.md) | A lasting series of the standby loses its first samples at a takeover (partly open) |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
 | [K2](bug-K2-a-sender-behind-an-isolated-query-node.md) | The seal passes a sender whose only query node is cut off |
@@ -534,20 +551,20 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K16](bug-K16-a-refusal-with-room-to-spare.md) | A read got 429 with room to spare |
 | [K17](bug-K17-late-answers-beside-pausing-stores.md) | Answers were late beside pausing stores |
 | [K18](bug-K18-a-late-503-for-a-lost-shard.md) | The 503 for a lost shard came after over 2 s |
-| [K24](bug-K24-exemplars-are-lost-at-a-restart.md) | A query node's restart loses its exemplars |
+| [K24](bug-K24-exemplars-are-lost-at-a-restart.md) | A query node's restart lost its exemplars |
 | [K28](bug-K28-refusals-that-hold-no-seal.md) | The seal passes a sender that is refused for its own fault |
 | [K29](bug-K29-a-write-at-the-edge-of-the-late-window.md) | The seal can pass a write that waits at the edge of the late window |
-| [K30](bug-K30-takeover-counts-twice.md) | A takeover shows a replaced series beside its successor |
+| [K31](bug-K31-a-new-pair-with-a-long-interval.md) | A new pair with a long interval reads as both senders at first |
 | [K33](bug-K33-import-with-a-wrong-label.md) | An import succeeds with a forgotten or mistyped label |
 | [K34](bug-K34-refused-import-has-written.md) | An import that stops at another sender may have written other series |
 | [K37](bug-K37-a-reader-does-not-wait.md) | A rule may record from another group's previous result |
 | [K38](bug-K38-a-firing-that-is-held-up.md) | A firing that is held up on its way can undo an end |
-| [K39](bug-K39-exemplars-from-a-node-that-was-away.md) | Deleted exemplars come back from a query node that was away |
+| [K43](bug-K43-two-releases-answer-a-sealed-window-differently.md) | Query nodes of two releases can answer a sealed window differently |
 | [K45](bug-K45-a-cut-hand-over-blocked-other-splits.md) | A hand-over that was cut short blocked other splits (mended in part) |
 | [K52](bug-K52-what-a-running-node-kept-of-a-deleted-series.md) | Running nodes kept deleted labels after the purge |
 | [K55](bug-K55-a-cut-web-config-passes-for-whole.md) | A web config that was cut short before a start passed for a whole one |
 | [K57](bug-K57-other-stalls-of-writes.md) | Three rare faults stall writes for over 5 s |
-| [K58](bug-K58-the-wrong-status-at-the-edge-of-an-overload.md) | The wrong status at the edge of an overload |
+| [K58](bug-K58-the-wrong-status-at-the-edge-of-an-overload.md) | The wrong status at the edge of an overload (mended in part) |
 | [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 |
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late |
@@ -563,6 +580,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [R18](bug-R18-take-back-what-was-repeated.md) | A node takes back what it repeated |
 | [R19](bug-R19-catch-up-while-gaining.md) | A group catches up for as long as it gains |
 | [RC1](bug-RC1-last-replica-stops-after-24-s.md) | The last replica stops answering for the present after 24 s |
+| [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
+| [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
 | [RU14](bug-RU14-a-shorter-interval-pages-for-the-past.md) | Shortening an interval evaluated the past |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |

@@ -283,7 +283,7 @@ func TestKnownAStandbyReadsBackNoneOfItsTwinsSamples(t *testing.T) {
 	known.Bug(t, "OU3", func(t known.T) { require.False(t, finds) })
 }
 
-func TestKnownADeletionFindsParcelsBeforeTheUpgradeIsFinished(t *testing.T) {
+func TestADeletionFindsParcelsBeforeTheUpgradeIsFinished(t *testing.T) {
 	f := newFleet(t)
 	f.version = version.V2
 	f.book.Load(nil)
@@ -291,5 +291,5 @@ func TestKnownADeletionFindsParcelsBeforeTheUpgradeIsFinished(t *testing.T) {
 	f.write("a", 0, 1, nodeUp)
 	f.write("b", 7, 2, nodeUp, nodeOwn)
 	require.Contains(t, f.book.State().String(), "doubted:")
-	known.Bug(t, "UQ3", func(t known.T) { require.NotEmpty(t, f.book.Parcels(1).Orders) })
+	require.NotEmpty(t, f.book.Parcels(1).Orders)
 }

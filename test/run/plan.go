@@ -39,9 +39,9 @@ var (
 	// concurrent has the exceptions to deterministic.
 	concurrent = regexp.MustCompile(`^internal/replica/(node|request|archive)_test\.go `)
 
-	// alsoPlain has the tests that skip under the race detector, since they weigh memory or need a long queue.
+	// alsoPlain has the tests that skip a check under the race detector, since they weigh memory or need a long queue.
 	// A thorough run repeats them without it, and then they may not skip.
-	alsoPlain = regexp.MustCompile(` (TestAGreedyClientHurtsOnlyItself|TestRequestsHold|TestTheScaleFinds|TestRequestsThatAreScaledTwoWays)`)
+	alsoPlain = regexp.MustCompile(` (TestAGreedyClientHurtsOnlyItself|TestRequestsHold|TestTheScaleFinds|TestRequestsThatAreScaledTwoWays|TestScrapesOfManyTenants)`)
 )
 
 // faultsTest is the one test whose subtests are jobs.
