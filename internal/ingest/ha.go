@@ -177,6 +177,14 @@ func (r *request) senderOf(s *series) int32 {
 // HALabels returns the labels by which this node knows HA groups.
 func (r *Router) HALabels() HALabels { return r.ha }
 
+// learnVersion must succeed before a sender's samples are decoded for storing, since the version decides the sender's name.
+func (r *Router) learnVersion() error {
+	if r.awaitVersion == nil {
+		return nil
+	}
+	return r.awaitVersion(writeTimeout)
+}
+
 // version returns the cluster version that this node goes by.
 func (r *Router) version() version.Cluster {
 	if r.peers == nil {

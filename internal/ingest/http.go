@@ -149,6 +149,7 @@ type arrival struct {
 
 // take decodes a request, and has its shards store the samples.
 func (r *Router) take(in arrival) (status int, err error) {
+	unknown := r.learnVersion()
 	began := time.Now()
 	if in.bytes >= leastHandOffBytes && !in.backfill && r.strain.coreWaits != nil {
 		r.noteStrain(1)
@@ -169,6 +170,9 @@ func (r *Router) take(in arrival) (status int, err error) {
 	samples.flow = samples.flowKey(in.address)
 	if !r.hasRoomFor(samples) { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
+	}
+	if unknown != nil {
+		return http.StatusServiceUnavailable, unknown
 	}
 	if in.backfill {
 		err = r.backfill(samples)

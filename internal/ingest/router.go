@@ -62,6 +62,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
+	// AwaitVersion, unless it is nil, waits at most so long until the cluster version of Peers is no guess.
+	AwaitVersion func(time.Duration) error
 	// CoreWaits, unless it is nil, returns how often and how long this process's goroutines have waited for a core, or a sample of that.
 	CoreWaits func() (count uint64, total time.Duration)
 	// Starved, unless it is nil, is called a few times a second while writes are slow for want of cores.
@@ -127,9 +129,10 @@ type Router struct {
 	complain, complainOfDelay   rate.Sometimes
 	strain                      strainMeter
 	starved                     func()
-	handoff                     *handoff     // may be nil
-	away                        atomic.Int64 // requests that wait for their helpers
-	waiting                     atomic.Int64 // bytes held by the requests that wait for shards
+	awaitVersion                func(time.Duration) error // may be nil
+	handoff                     *handoff                  // may be nil
+	away                        atomic.Int64              // requests that wait for their helpers
+	waiting                     atomic.Int64              // bytes held by the requests that wait for shards
 
 	ctx  context.Context // ends at Close
 	stop context.CancelFunc
@@ -163,6 +166,7 @@ func New(config Config) *Router {
 		strain:    strainMeter{coreWaits: config.CoreWaits},
 		starved:   config.Starved,
 
+		awaitVersion:    config.AwaitVersion,
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},
 		exemplarSweeps:  exemplarSweeps{turn: make(chan struct{}, 1)},
 	}

@@ -64,7 +64,7 @@ func (n *Node) Close() {
 func (n *Node) watchReadiness(ctx context.Context) {
 	var previous error
 	for ctx.Err() == nil {
-		n.followVersion()
+		_ = n.followVersion() // Writes wait for it by themselves.
 		fault, pause := cmp.Or(n.Loss(), errNotHeard), checkPeriod/10
 		if n.Ready() {
 			fault, pause = n.ownFault(ctx), checkPeriod

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/google/renameio/v2"
@@ -21,40 +24,75 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
 )
 
-// versionFile holds the version.Mark of a query node's data folder.
+// versionFile holds the versionRecord of a query node's data folder.
 const versionFile = "version.json"
+
+type versionRecord struct {
+	version.Mark
+	Checksum uint32 `json:"checksum,omitempty"` // from version 3 on
+}
+
+func recordOf(mark version.Mark) versionRecord {
+	if mark.Version < version.V3 {
+		return versionRecord{Mark: mark}
+	}
+	return versionRecord{mark, crc32.ChecksumIEEE(fmt.Appendf(nil, "%d.%d", mark.Version, mark.Prerelease))}
+}
 
 // ResumeVersion puts the version of a query node's data folder in force, and has the folder follow each rise.
 // It must come before any other use of the folder, since it refuses one that a later release has written.
 func ResumeVersion(dir string, inForce *version.InForce) error {
 	path := filepath.Join(dir, versionFile)
 	save := func(mark version.Mark) error {
-		text, err := json.Marshal(mark)
+		text, err := json.Marshal(recordOf(mark))
 		if err != nil {
 			return err
 		}
-		return errors.Join(renameio.WriteFile(path, append(text, '\n'), 0o644, renameio.WithTempDir(dir)), fsync.Path(dir))
+		// A query node works on a full disk, and must then still go by the same version as the others.
+		if err := errors.Join(renameio.WriteFile(path, append(text, '\n'), 0o644, renameio.WithTempDir(dir)), fsync.Path(dir)); err != nil {
+			slog.Warn("cannot record the cluster version in the data folder", "err", err)
+		}
+		return nil
 	}
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var mark version.Mark
-	if json.Unmarshal(text, &mark) != nil {
+	var record versionRecord
+	if json.Unmarshal(text, &record) != nil || record.Version == 0 || record != recordOf(record.Mark) {
 		// The folder is new, or from version 1, or the file is damaged. The stores will tell of any higher version.
-		mark = version.Oldest.Mark()
-		if err := save(mark); err != nil { // A query node can work on a full disk.
-			slog.Warn("cannot record the cluster version in the data folder", "err", err)
-		}
+		inForce.Resume(version.Oldest, save)
+		return save(version.Oldest.Mark())
 	}
-	inForce.Resume(mark.Version, save)
-	return mark.Check(dir)
+	inForce.Resume(record.Version, save)
+	return record.Check(dir)
 }
 
-// followVersion puts in force the cluster version that the stores have told of.
-func (n *Node) followVersion() {
-	if err := n.config.Peers.Version().Raise(n.Settings().ClusterVersion); err != nil {
+var errVersionUnknown = errors.New("no store has told this node the cluster's version yet")
+
+// followVersion puts in force the cluster version that the stores have told of. It fails while the one in force is a guess:
+// the folder's is only a lower bound, since the folder may be new, or have been away during an upgrade.
+func (n *Node) followVersion() error {
+	told := n.Settings()
+	if told.Version == 0 {
+		return errVersionUnknown
+	}
+	err := n.config.Peers.Version().Raise(told.ClusterVersion)
+	if err != nil {
 		n.warnOfVersion.Do(func() { slog.Error("cannot follow the cluster's upgrade", "err", err) })
+	}
+	return err
+}
+
+// AwaitVersion returns nil once the version in force is no guess, and gives up after some time.
+func (n *Node) AwaitVersion(patience time.Duration) error {
+	if n.config.Peers.Version().Get() == version.Newest {
+		return nil
+	}
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if err := n.followVersion(); !errors.Is(err, errVersionUnknown) || time.Since(began) >= patience {
+			return err
+		}
 	}
 }
 

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+// Version 2 has another name for a sender with both pairs of HA labels, under which it would be its own standby.
+func TestANodeWithAnEmptyFolderNamesASenderAsTheOthersDo(t *testing.T) {
+	t.Parallel()
+	c, stores := small(t), []string{"store-0", "store-1", "store-2"}
+	last := time.Now()
+	send := func(at time.Time) error {
+		return c.Write(harness.Sample(at, 1, "up", "__replica__", "a", "cluster", "eu", "instance", "i", "job", "j", "prometheus", "p", "prometheus_replica", "pod-1")).Err()
+	}
+	harness.Eventually(t, func() error { return send(last.Add(-10 * time.Second)) })
+	c.Signal(syscall.SIGKILL, "query-0")
+	harness.Eventually(t, func() error { return os.RemoveAll(c.Node("query-0").Data) })
+	c.Signal(syscall.SIGSTOP, stores...)
+	c.Start("query-0")
+	harness.Eventually(t, func() error { return c.Get("/-/healthy").Err() })
+	reply := make(chan error, 1)
+	go func() { reply <- send(last.Add(-5 * time.Second)) }()
+	time.Sleep(time.Second)
+	c.Signal(syscall.SIGCONT, stores...)
+	if <-reply != nil {
+		harness.Eventually(t, func() error { return send(last.Add(-5 * time.Second)) })
+	}
+	harness.Eventually(t, func() error { return send(last) })
+	var count harness.Response
+	harness.Eventually(t, func() error {
+		count = c.Strong().Query("sum(count_over_time(up[1m]))", last)
+		return count.Err()
+	})
+	require.EqualValues(t, 3, count.Vector()[0].Value)
+}
