@@ -12,4 +12,6 @@
 
 **Cost:** Expired samples stay on disk for up to a day longer after a restore or a recovery. A backup of cluster version 2 begins under that version's rules, and so can still delete at its first entry.
 
+**Still open:** That case. Release 0.2.0 may apply the same first entry, so a replica that kept the samples would differ from it. No fix was built. `TestKnownARestoredShardOfVersion2BeginsItsDayOfGraceAgain` shows it.
+
 **Test:** `TestARestoredDecidingShardBeginsItsDayOfGraceAgain` in `internal/store/shard`.
