@@ -167,8 +167,7 @@ func TestADayOfAnotherSendersTargetIsRefusedWhole(t *testing.T) {
 	require.Empty(t, storedBeforeRefusal(t, "up"))
 }
 
-func TestKnownARefusedImportStoresNothing(t *testing.T) {
+func TestARefusedImportStoresNothing(t *testing.T) {
 	t.Parallel()
-	stored := storedBeforeRefusal(t, "recorded")
-	known.Bug(t, "K34", func(t known.T) { require.Empty(t, stored) })
+	require.Empty(t, storedBeforeRefusal(t, "recorded"))
 }

@@ -57,6 +57,8 @@ type run struct {
 	replicaLabels []string
 	// wasInRetention says that all samples were inside retention when the import began. One that has expired since is no loss.
 	wasInRetention bool
+	// rehearsing says that samples are only compared with the cluster's. Nothing is sent or counted.
+	rehearsing bool
 
 	mu    sync.Mutex
 	tally Tally
@@ -97,16 +99,36 @@ func (r *run) resumably(key string, work func(began time.Time) error) error {
 
 // attempt is part of the key of all progress. So none outlasts its import, after which the source and the cluster
 // may both change, and none outlasts a removal of samples. What the cluster still has is then compared, and not sent.
-func (r *run) attempt(began time.Time) string { return digest(began.UnixMilli(), r.Removals) }
+func (r *run) attempt(began time.Time) string {
+	return digest(began.UnixMilli(), r.Removals, r.rehearsing)
+}
+
+// rehearsed goes through the source twice, so that any series of another sender is refused before the first is sent.
+func (r *run) rehearsed(pass func() error) error {
+	if r.Overlap != Fill { // which refuses no sender
+		r.Logger.Info("comparing the source with what the cluster has")
+		r.rehearsing = true
+		if err := pass(); err != nil {
+			return err
+		}
+		r.rehearsing, r.share = false, 0
+	}
+	return pass()
+}
 
 func (r *run) advance(share float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.share += share
-	r.Progress(min(r.share, 0.99))
+	if !r.rehearsing {
+		r.Progress(min(r.share, 0.99))
+	}
 }
 
 func (r *run) count(t Tally) {
+	if r.rehearsing {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.tally.Sent += t.Sent

@@ -53,6 +53,9 @@ type receipt struct {
 }
 
 func (w *writer) add(ctx context.Context, name labels.Labels, samples []sample) {
+	if w.rehearsing {
+		return
+	}
 	w.request.Series(name)
 	for _, s := range samples {
 		if s.histogram != nil {

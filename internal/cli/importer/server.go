@@ -43,7 +43,13 @@ func (r *run) copyServer(ctx context.Context, from source, began time.Time) erro
 	if err != nil {
 		return err
 	}
-	from.version = r.attempt(began)
+	return r.rehearsed(func() error {
+		from.version = r.attempt(began)
+		return r.copyDays(ctx, from, first)
+	})
+}
+
+func (r *run) copyDays(ctx context.Context, from source, first span) error {
 	since := span{max(first.start, first.end), min(r.Until, time.Now().Add(ahead).UnixMilli())}
 	emptyKey := digest(from.id, from.version, first.start)
 	for _, d := range slices.Concat(first.days(), since.days()) {
@@ -59,7 +65,9 @@ func (r *run) copyServer(ctx context.Context, from source, began time.Time) erro
 			set(r.state, &r.state.EmptyUntil, emptyKey, d.end)
 		}
 	}
-	set(r.state, &r.state.EmptyUntil, emptyKey, 0)
+	if !r.rehearsing {
+		set(r.state, &r.state.EmptyUntil, emptyKey, 0)
+	}
 	return nil
 }
 

@@ -50,12 +50,14 @@ func Run(ctx context.Context, cfg Config, places []string) (Tally, error) {
 				}
 			}
 			total := weigh(found, span{r.Since, r.Until})
-			for _, s := range streams {
-				if err := s.copyAll(ctx, began, total); err != nil {
-					return err
+			return r.rehearsed(func() error {
+				for _, s := range streams {
+					if err := s.copyAll(ctx, began, total); err != nil {
+						return err
+					}
 				}
-			}
-			return nil
+				return nil
+			})
 		})
 	})
 }
@@ -181,7 +183,9 @@ func (s *stream) whole() span {
 // copyAll copies the stream day by day. total is the weight of all streams.
 func (s *stream) copyAll(ctx context.Context, began time.Time, total float64) error {
 	defer s.closeBefore(math.MaxInt64)
-	s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks))
+	if !s.rehearsing {
+		s.Logger.Info("importing", "externalLabels", s.external.String(), "blocks", len(s.blocks))
+	}
 	for _, d := range s.whole().days() {
 		var ids []string
 		for _, b := range s.overlapping(d) {
