@@ -61,11 +61,12 @@ func ResumeVersion(dir string, inForce *version.InForce) error {
 	var record versionRecord
 	if json.Unmarshal(text, &record) != nil || record.Version == 0 || record != recordOf(record.Mark) {
 		// The folder is new, or from version 1, or the file is damaged. The stores will tell of any higher version.
-		inForce.Resume(version.Oldest, save)
-		return save(version.Oldest.Mark())
+		record.Mark = version.Oldest.Mark()
+		_ = save(record.Mark) // It only logs a failure.
 	}
-	inForce.Resume(record.Version, save)
-	return record.Check(dir)
+	mark := record.Mark
+	inForce.Resume(mark.Version, save)
+	return mark.Check(dir)
 }
 
 var errVersionUnknown = errors.New("no store has told this node the cluster's version yet")
