@@ -25,13 +25,9 @@ func TestANodeWithAnEmptyFolderNamesASenderAsTheOthersDo(t *testing.T) {
 	c.Signal(syscall.SIGSTOP, stores...)
 	c.Start("query-0")
 	harness.Eventually(t, func() error { return c.Get("/-/healthy").Err() })
-	reply := make(chan error, 1)
-	go func() { reply <- send(last.Add(-5 * time.Second)) }()
-	time.Sleep(time.Second)
+	require.ErrorContains(t, send(last.Add(-5*time.Second)), "the cluster's version")
 	c.Signal(syscall.SIGCONT, stores...)
-	if <-reply != nil {
-		harness.Eventually(t, func() error { return send(last.Add(-5 * time.Second)) })
-	}
+	harness.Eventually(t, func() error { return send(last.Add(-5 * time.Second)) })
 	harness.Eventually(t, func() error { return send(last) })
 	var count harness.Response
 	harness.Eventually(t, func() error {
