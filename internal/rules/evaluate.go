@@ -58,6 +58,7 @@ type rule struct {
 	marked    labels.Labels          // the series of its last mark
 	leftCopy  leftCopy
 
+	restsUntil  time.Time                  // its state could not be taken over, and is not read again before then
 	speaksUntil *atomic.Pointer[time.Time] // is set once another node or group may have it; see stands
 
 	meanwhileAt  time.Time // if its state is from a wait for the wall clock, it owes the evaluations after this

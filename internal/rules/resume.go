@@ -115,8 +115,9 @@ func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (ma
 func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, departures []departure, until time.Time, strong bool) (err error) {
 	m, marked := marks[r.key]
 	var s state
+	began := time.Now()
 	switch news := m.at.After(r.stored) && (m.writer != g.writer || m.at.After(r.at)); {
-	case !strong && r.alerting == nil:
+	case !strong && r.alerting == nil, began.Before(r.restsUntil):
 		return nil
 	case news || strong && !r.resumed && !m.at.IsZero():
 		s, err = g.readState(ctx, m, strong)
@@ -146,6 +147,10 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, depart
 		}
 	}
 	r.resumed = strong && err == nil || !strong && err != nil && r.resumed
+	if strong && err != nil && !outOfReach(err) {
+		// A try may take longer than the interval, so the other rules get twice as long to catch up. But only a try repeats the alerts.
+		r.restsUntil = time.Now().Add(min(2*time.Since(began), resendDelay))
+	}
 	return err
 }
 

@@ -191,3 +191,25 @@ func TestAlertsAreNeverMissingWithoutAWarning(t *testing.T) {
 		}
 	})
 }
+
+func TestAStateWithNoRoomThatIsSlowToReadHoldsUpNoRule(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: broken == 1}, {record: other, expr: vector(1)}]}]`)
+		w.storm("", 1500, 0, 2*time.Minute)
+		w.start("a")
+		time.Sleep(10 * time.Second)
+		w.kill("a")
+		w.memory, w.failsToRead = 3<<20, func(selector labels.Selector) error {
+			if strings.Contains(fmt.Sprint(selector), memberPart) {
+				time.Sleep(8 * time.Second)
+			}
+			return nil
+		}
+		w.start("b")
+		time.Sleep(100 * time.Second)
+		require.Less(t, w.behind("other"), 25*time.Second)
+		require.True(t, w.firing("A0"))
+		time.Sleep(time.Minute)
+		require.False(t, w.firing("A0"))
+	})
+}
