@@ -364,6 +364,7 @@ Where one is mended in part, its entry says what remains.
 | [AL13](bug-AL13-a-cut-character-resolves-an-alert.md) | A label that was cut inside a character resolved its alert on a takeover |
 | [AL14](bug-AL14-a-move-to-a-slower-group-leaves-a-hole.md) | A rule that moved to a slower group left a hole in its series |
 | [AL15](bug-AL15-series-of-failing-rules-do-not-end.md) | A removed rule's series did not end if some rule was failing |
+| [AL16](bug-AL16-a-state-with-no-room-holds-up-its-group.md) | A state that had no room made its whole group fall behind |
 | [DL1](bug-DL1-a-broad-query-of-exemplars-after-a-deletion.md) | A broad query of exemplars got 422 after any deletion |
 | [DX1](bug-DX1-exemplars-of-a-series-that-starts-again.md) | Deleted exemplars stayed if their series started again during the deletion |
 | [DX3](bug-DX3-late-series-pass-a-tenants-limit.md) | Late series passed a tenant's limit fivefold |
@@ -403,6 +404,7 @@ Where one is mended in part, its entry says what remains.
 | [K26](bug-K26-safety-rested-on-three-unlisted-assumptions.md) | Safety rested on three assumptions that the fault model did not list |
 | [K27](bug-K27-a-last-batch-was-dropped-with-no-copy.md) | A log's last batch that failed its checksum was dropped with no copy |
 | [K30](bug-K30-takeover-counts-twice.md) | A takeover showed a replaced series beside its successor |
+| [K34](bug-K34-refused-import-has-written.md) | An import that stopped at another sender had written other series |
 | [K35](bug-K35-the-hash-of-a-replica-left-out-values.md) | Replicas did not notice if they differed in samples' values |
 | [K39](bug-K39-exemplars-from-a-node-that-was-away.md) | Deleted exemplars came back from a query node that was away |
 | [K40](bug-K40-answers-differ-where-prometheus-has-two.md) | Answers differ where Prometheus has two |
@@ -451,6 +453,8 @@ Where one is mended in part, its entry says what remains.
 | [RE3](bug-RE3-parcels-wait-for-a-write.md) | Samples that were set aside waited for an HA sender's next write |
 | [RE4](bug-RE4-a-plea-undoes-a-deletion.md) | A standby's held-up write brought deleted series back |
 | [RE5](bug-RE5-a-new-query-node-gives-a-sender-its-old-name.md) | A query node on an empty folder made a sender its own standby |
+| [RE5](bug-RE5-a-guessed-cluster-version.md) | A query node with an empty folder took writes under a guessed cluster version |
+| [RE6](bug-RE6-version-file-had-no-checksum.md) | One flipped bit in `version.json` kept a query node down |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
 | [RU3](bug-RU3-a-move-by-a-restart-runs-nowhere.md) | A moved rule ran nowhere if its file came by a restart |
@@ -497,12 +501,12 @@ Where one is mended in part, its entry says what remains.
 | [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
 | [TN15](bug-TN15-exemplars-of-a-kept-series.md) | A deletion dropped the exemplars of a series that it left alone |
 | [U3](bug-U3-an-otlp-request-passed-the-memory-limit.md) | An OTLP request took a node past its memory limit (not seen again) |
-| [UP1](bug-UP1-restore-ends-the-day-of-grace.md) | A restored shard 0 deleted history by the backup's retention |
 | [UP2](bug-UP2-backfill-after-a-parents-restore.md) | Backfills failed after a parent was restored beside its child |
 | [UP3](bug-UP3-restore-lowers-the-cluster-version.md) | A restore left part of a cluster at an earlier cluster version |
 | [UP4](bug-UP4-two-releases-restore-one-backup.md) | Stores that two releases had restored never agreed across a split |
 | [UP5](bug-UP5-restored-child-before-its-birth.md) | A restore began a child that its parent had yet to bear |
 | [UP6](bug-UP6-a-sender-renamed-at-the-upgrade.md) | A sender with both pairs of labels lost scrapes at `--finish` |
+| [UQ2](bug-UQ2-a-deletion-failed-other-writes-during-an-upgrade.md) | During an upgrade, a deletion failed writes of other series |
 | [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
 | [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
 
@@ -556,7 +560,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K29](bug-K29-a-write-at-the-edge-of-the-late-window.md) | The seal can pass a write that waits at the edge of the late window |
 | [K31](bug-K31-a-new-pair-with-a-long-interval.md) | A new pair with a long interval reads as both senders at first |
 | [K33](bug-K33-import-with-a-wrong-label.md) | An import succeeds with a forgotten or mistyped label |
-| [K34](bug-K34-refused-import-has-written.md) | An import that stops at another sender may have written other series |
 | [K37](bug-K37-a-reader-does-not-wait.md) | A rule may record from another group's previous result |
 | [K38](bug-K38-a-firing-that-is-held-up.md) | A firing that is held up on its way can undo an end |
 | [K43](bug-K43-two-releases-answer-a-sealed-window-differently.md) | Query nodes of two releases can answer a sealed window differently |
@@ -589,3 +592,4 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [S20](bug-S20-a-store-that-lies.md) | A store that lies is believed |
 | [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |
+| [UP1](bug-UP1-restore-ends-the-day-of-grace.md) | A restored shard 0 deleted history by the backup's retention |
