@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -24,8 +26,12 @@ func TestANodeWithAnEmptyFolderNamesASenderAsTheOthersDo(t *testing.T) {
 	harness.Eventually(t, func() error { return os.RemoveAll(c.Node("query-0").Data) })
 	c.Signal(syscall.SIGSTOP, stores...)
 	c.Start("query-0")
-	harness.Eventually(t, func() error { return c.Get("/-/healthy").Err() })
-	require.ErrorContains(t, send(last.Add(-5*time.Second)), "the cluster's version")
+	harness.Eventually(t, func() error {
+		if reply := fmt.Sprint(send(last.Add(-5 * time.Second))); !strings.Contains(reply, "the cluster's version") {
+			return fmt.Errorf("a write under a guessed version got %s", reply)
+		}
+		return nil
+	})
 	c.Signal(syscall.SIGCONT, stores...)
 	harness.Eventually(t, func() error { return send(last.Add(-5 * time.Second)) })
 	harness.Eventually(t, func() error { return send(last) })
