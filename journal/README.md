@@ -415,6 +415,7 @@ Where one is mended in part, its entry says what remains.
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [LD3](bug-LD3-timely-samples-were-taken-for-late.md) | After the clocks were set back, the cache took timely samples for late ones |
+| [NF1](bug-NF1-a-deletion-crashed-a-node-that-saved-exemplars.md) | A deletion crashed a query node that was saving its exemplars |
 | [O6b](bug-O6b-attribute-without-a-letter.md) | OTLP refused attribute names that Prometheus takes |
 | [OP1](bug-OP1-import-counts-a-pair-twice.md) | Importing from an HA standby makes a healthy pair count twice |
 | [OP2](bug-OP2-import-of-receivers.md) | The import of Thanos Receive's blocks mixes replicas within a histogram |

@@ -89,7 +89,8 @@ func (t *Table) remove(losses map[*Series]int) {
 		byShelf[own][s] = n
 	}
 	for own, lost := range byShelf {
-		own.arrivals = slices.Clone(slices.DeleteFunc(own.arrivals, func(s *Series) bool {
+		// dump may be reading the old list. The second copy frees the room of those that go.
+		own.arrivals = slices.Clone(slices.DeleteFunc(slices.Clone(own.arrivals), func(s *Series) bool {
 			if losses[s] == 0 {
 				return false
 			}

@@ -1,6 +1,7 @@
 package exemplars
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 	"math"
@@ -235,4 +236,30 @@ func TestADamagedFileOrAFailingDiskCostsOnlyTheCopy(t *testing.T) {
 		defer table.Close()
 		require.Equal(t, want, findAll(t, table))
 	})
+}
+
+// An interrupter is a file that calls a function after each write.
+type interrupter struct {
+	bytes.Buffer
+	then func()
+}
+
+func (w *interrupter) Write(b []byte) (int, error) {
+	defer w.then()
+	return w.Buffer.Write(b)
+}
+
+func TestADeletionWhileATableIsWrittenLeavesTheOtherSeriesWhole(t *testing.T) {
+	table, loaded := NewTable(8<<20), NewTable(8<<20)
+	for i := range 10_000 {
+		add(table, "a", "m", i%10, i)
+	}
+	deleted := table.Series()[:1]
+	drop := func(from *Table) { from.DropBefore(deleted, []write.Serial{math.MaxUint32}) }
+	file := &interrupter{then: func() { drop(table) }}
+	require.NoError(t, table.dump(file))
+	loaded.load(file)
+	drop(loaded)
+	require.Len(t, findAll(t, loaded), 9)
+	require.Equal(t, findAll(t, table), findAll(t, loaded))
 }
