@@ -574,6 +574,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late |
 | [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart can lose rules, and a failed notification was not tried again |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
+| [NF4](bug-NF4-exemplars-from-before-a-restore.md) | After a restore, a node that misses a deletion keeps its exemplars |
 | [OH1](bug-OH1-spans-without-buckets.md) | A histogram whose spans have no bucket fails some queries |
 | [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
 | [PA1](bug-PA1-a-pair-without-up.md) | A series that lives only within a takeover is never stored |

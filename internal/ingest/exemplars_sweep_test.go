@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func startTracedCluster(t *testing.T) *cluster {
@@ -88,4 +89,19 @@ func TestAWriteFromBeforeADeletionLeavesNoExemplar(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second cluster stands for the first, restored from a backup that had only one of its series.
+func TestKnownAnExemplarFromBeforeARestoreGoesWithItsSeries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		before, restored, now := startTracedCluster(t), startTracedCluster(t), time.Now().UnixMilli()
+		leak := point("leak", now, 1)
+		requireStatus(t, http.StatusNoContent, restored.write(leak))
+		requireStatus(t, http.StatusNoContent, before.write(spread(now, 1, nil)...))
+		requireStatus(t, http.StatusNoContent, before.write(leak, traceOf(leak, "deleted")))
+		restored.router.exemplars = before.router.exemplars
+		restored.withRouter().deleteAll()
+		left := restored.sweptTraces()
+		known.Bug(t, "NF4", func(t known.T) { require.Empty(t, left) })
+	})
 }
