@@ -214,16 +214,19 @@ func TestKnownAWriteThatAProxyHasHeldUndoesNoDeletion(t *testing.T) {
 	})
 }
 
-func TestKnownARulesResultFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
+func TestARulesResultFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startWatchedCluster(t), time.Now().UnixMilli()
 		requireStatus(t, http.StatusNoContent, c.write(point("a", now-1, 1)))
 		result, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("a", now, 1)}}).Marshal()
 		require.NoError(t, err)
+		began := time.Now()
 		c.deleteAll()
 		time.Sleep(stallDrain)
-		_, err = c.router.Record(tenant.Scope{}, result)
-		known.Bug(t, "DX4", func(t known.T) { require.Error(t, err) })
+		_, err = c.router.Record(tenant.Scope{}, result, began)
+		require.ErrorContains(t, err, errOvertaken.Error())
+		_, err = c.router.Record(tenant.Scope{}, result, time.Now())
+		require.NoError(t, err)
 	})
 }
 

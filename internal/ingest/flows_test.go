@@ -106,7 +106,7 @@ func TestAFloodDelaysNeitherOtherSendersNorRules(t *testing.T) {
 				fill()
 				result, _ := requestOfJob(flood.job, 10, flood.age).Marshal()
 				began = time.Now()
-				_, err := c.router.Record(tenant.Scope{}, result)
+				_, err := c.router.Record(tenant.Scope{}, result, time.Now())
 				require.NoError(t, err)
 				require.Less(t, time.Since(began), 2*time.Second)
 			})

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -9,7 +10,8 @@ import (
 
 // Record stores the result of a tenant's rule, given as a remote write 1.0 message that is not compressed.
 // A conflict is no error: another node evaluated the rule for the same time, and its samples stay.
-func (r *Router) Record(owner tenant.Scope, message []byte) (conflict bool, _ error) {
+// The result undoes no deletion since the work on it began, which is a time by package monotonic.
+func (r *Router) Record(owner tenant.Scope, message []byte, began time.Time) (conflict bool, _ error) {
 	if r.overfull() {
 		return false, failure.New(failure.Unavailable, "%w", errFull)
 	}
@@ -17,7 +19,7 @@ func (r *Router) Record(owner tenant.Scope, message []byte) (conflict bool, _ er
 	defer account.Close()
 	samples := newRequest(r.splits.Layout(), account)
 	defer samples.release()
-	samples.tenant = owner
+	samples.tenant, samples.sent.arrived = owner, earlier(began, r.pulse.beat())
 	d := &decoder{out: samples, series: series{owner: owner.Stored()}}
 	d.series.ruler, samples.ruler = true, true
 	if err := samples.fill(func() error { return d.version1(message) }); err != nil {

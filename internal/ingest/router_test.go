@@ -67,7 +67,7 @@ func TestARuleLearnsOfAConflictAndDoesNotFailOfIt(t *testing.T) {
 		record := func(series ...prompb.TimeSeries) (bool, error) {
 			message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 			require.NoError(t, err)
-			return c.router.Record(tenant.Scope{}, message)
+			return c.router.Record(tenant.Scope{}, message, time.Now())
 		}
 		for _, v := range []float64{1, 1, 2} {
 			conflict, err := record(point("mark", now, v))

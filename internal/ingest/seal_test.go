@@ -33,7 +33,7 @@ func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
 		requireStatus(t, http.StatusNoContent, c.backfill(point("b", now+1, 1)))
 		result, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("c", now+2, 1)}}).Marshal()
 		require.NoError(t, err)
-		_, err = c.router.Record(tenant.Scope{}, result)
+		_, err = c.router.Record(tenant.Scope{}, result, time.Now())
 		require.NoError(t, err)
 		require.Equal(t, []int64{now}, seal.delivered)
 

@@ -59,7 +59,7 @@ func (n splitNode) write(metric string, first, series int, at time.Time) {
 	}
 	message, err := request.Marshal()
 	assert.NoError(n.t, err)
-	_, err = n.router.Record(tenant.Scope{}, message)
+	_, err = n.router.Record(tenant.Scope{}, message, time.Now())
 	assert.NoError(n.t, err)
 }
 

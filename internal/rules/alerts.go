@@ -75,7 +75,7 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 			return nil, prom.ErrDuplicateAlertLabelSet
 		}
 		a := &alert{Alert: prom.Alert{State: prom.StatePending, Labels: own, ActiveAt: e.at}}
-		if old := before[hash]; old != nil && old.active() && (e.continues(r) || old.State == prom.StateFiring) {
+		if old := cmp.Or(before[hash], r.dormant[hash]); old != nil && old.active() && (e.continues(r) || old.State == prom.StateFiring) {
 			*a = *old
 		}
 		a.Value, a.KeepFiringSince, a.source, a.seenAt = sample.F, time.Time{}, sample.Metric, e.at
@@ -94,6 +94,11 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 			}
 		case !r.expired(old, e.at):
 			next[hash] = old
+		}
+	}
+	for hash, old := range r.dormant {
+		if next[hash] == nil && old.State == prom.StateFiring {
+			next[hash] = old.resolved(e.at)
 		}
 	}
 	e.makeRoom(r, next, len(result))
@@ -195,7 +200,7 @@ func (r *rule) unheard(next alerts) (brief []*prom.Alert) {
 	last := cmp.Or(r.meanwhileAt, r.at)
 	for hash, a := range r.alerts() {
 		changed := a.State == prom.StateFiring && a.FiredAt.Equal(last) || a.ResolvedAt.Equal(last)
-		if now := next[hash]; changed && !r.wasAbsent && a.LastSentAt.IsZero() && now != nil && now.active() != a.active() && !r.untold(a) {
+		if now := next[hash]; changed && a.LastSentAt.IsZero() && now != nil && now.active() != a.active() && !r.untold(a) {
 			brief = append(brief, new(a.Alert))
 		}
 	}

@@ -39,7 +39,8 @@ type cluster interface {
 	// samples returns the raw samples in [from, to] that match a selector.
 	samples(ctx context.Context, from, to time.Time, strong bool, _ *budget.Account, selector ...*labels.Matcher) (promql.Matrix, error)
 	// record reports whether some series had another value at that time, which stays.
-	record(promql.Vector) (conflict bool, _ error)
+	// It fails if any has been deleted since the work began.
+	record(_ promql.Vector, began time.Time) (conflict bool, _ error)
 	notify(expr string, alerts []*prom.Alert, validity time.Duration, stands notify.Stands)
 
 	// others names the other query nodes.
@@ -125,7 +126,7 @@ func (n node) samples(ctx context.Context, from, to time.Time, strong bool, acco
 	return root.Samples(ctx, l, read, account)
 }
 
-func (n node) record(samples promql.Vector) (conflict bool, _ error) {
+func (n node) record(samples promql.Vector, began time.Time) (conflict bool, _ error) {
 	scope, err := n.scope()
 	if err != nil {
 		return false, err
@@ -139,7 +140,7 @@ func (n node) record(samples promql.Vector) (conflict bool, _ error) {
 			request.Float(s.T, s.F)
 		}
 	}
-	return n.config.Ingest.Record(scope, request.Bytes())
+	return n.config.Ingest.Record(scope, request.Bytes(), began)
 }
 
 func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration, stands notify.Stands) {

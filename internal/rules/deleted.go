@@ -12,11 +12,26 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // Any sample creates its series. So what a group writes only from memory would bring deleted labels back: a stale
 // marker, or the member of an alert that has ended. After a deletion it first looks whether those series still exist.
+
+type dateKey struct{}
+
+// dated returns the context for work that begins now. However long that is held up, its writes undo no later deletion.
+func dated(ctx context.Context) context.Context {
+	return context.WithValue(ctx, dateKey{}, monotonic.Now())
+}
+
+func dateOf(ctx context.Context) time.Time {
+	if began, ok := ctx.Value(dateKey{}).(time.Time); ok {
+		return began
+	}
+	return monotonic.Now()
+}
 
 func (s series) isState() bool { return s.labels.Get(model.MetricNameLabel) == samples.RuleState }
 

@@ -26,3 +26,18 @@ func TestRulesBringNoDeletedLabelBack(t *testing.T) {
 		require.True(t, w.isStale("removed") && w.isStale("ALERTS"))
 	})
 }
+
+func TestAPausedEvaluationBringsNoDeletedSeriesBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: secret, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute + tick)
+		time.Sleep(10*time.Second + queryTime/2 - w.behind("secret"))
+		w.pause("a", 900*time.Millisecond)
+		w.save("rules", "groups: []")
+		time.Sleep(tick)
+		require.NotZero(t, w.deleteSeries("secret"))
+		time.Sleep(time.Minute)
+		require.Zero(t, w.deleteSeries(`__name__="secret"`))
+	})
+}

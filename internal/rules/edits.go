@@ -26,11 +26,14 @@ import (
 
 // inForceAt reports whether a rule may be evaluated for the time that is due. A recording rule always may.
 func (g *group) inForceAt(r *rule, at time.Time) bool {
-	if r.alerting == nil || r.inForce {
+	if r.alerting == nil || r.inForce && !r.wasAbsent {
 		return true
 	}
 	now, _ := g.ruler.cluster.Clocks()
 	loaded, has := g.ruler.ruleSet().Arrival(r.text.Edition)
+	if joined, _ := g.ruler.ruleSet().Joined(r.text.Key(), g.spec.ID); r.wasAbsent { // Until then another group had it, or none.
+		loaded = latest(loaded, joined)
+	}
 	return has && now.Sub(at) <= time.Since(loaded) // Ages outlast a jump of the clock.
 }
 
@@ -86,7 +89,9 @@ func (g *group) readDefinitions(ctx context.Context, until time.Time) error {
 			case r == nil:
 				ofGone[definition] = true
 			case value.IsStaleNaN(last.F):
-				r.noteAbsence(timeOf(last.T))
+				if timeOf(last.T).After(r.at) {
+					g.noteAbsence(r)
+				}
 			case r.text.Definition == definition || r.text.Former().Definition == definition:
 				r.inForce = true
 			}
@@ -146,14 +151,6 @@ func (g *group) endDefinitionsOf(ctx context.Context, rules []*rule) error {
 	}
 	_, err := g.ruler.record(ctx, g.spec.Tenant, ended.staleMarkers(time.Time{}))
 	return err
-}
-
-// noteAbsence is for a rule that was removed at some time, and is back. Its alerts from before then are
-// neither carried nor announced, and only those that fired go on, if its next evaluation has them.
-func (r *rule) noteAbsence(since time.Time) {
-	if r.wasAbsent = since.After(r.at); r.wasAbsent {
-		r.shown.Store(new(r.alerts().without(func(a *alert) bool { return a.State == prom.StatePending })))
-	}
 }
 
 func (e *evaluation) computeOrCarry(ctx context.Context, r *rule) (promql.Vector, alerts, error) {

@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/rules/templates"
@@ -49,6 +50,7 @@ type rule struct {
 
 	inForce   bool                   // its definition is known to hold from the evaluation that is due
 	wasAbsent bool                   // see noteAbsence
+	dormant   alerts                 // likewise
 	resumed   bool                   // its state is from a strong read, or its own evaluations
 	at        time.Time              // the evaluation that its state is of
 	offset    time.Duration          // the query offset that its state goes by
@@ -103,7 +105,7 @@ func (r *rule) common() labels.Labels {
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.leftCopy, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.leftCopy, old.bytes
 	r.offset, r.meanwhileAt, r.wasAbsent, r.speaksUntil = old.offset, old.meanwhileAt, old.wasAbsent, old.speaksUntil
-	r.inForce = old.inForce && r.text.Definition == old.text.Definition
+	r.inForce, r.dormant = old.inForce && r.text.Definition == old.text.Definition, old.dormant
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
 }
@@ -183,10 +185,13 @@ type evaluation struct {
 func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g, began := e.group, time.Now()
 	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
-	var definitions promql.Vector
+	withMark := promql.Vector{g.groupMark(e.at)}
+	if g.version >= version.V3 {
+		withMark = append(withMark, g.originSample(e.at))
+	}
 	for _, r := range g.rules {
 		if r.inForce = g.inForceAt(r, e.at); r.inForce && r.alerting != nil {
-			definitions = append(definitions, g.definitionSample(r, e.at))
+			withMark = append(withMark, g.definitionSample(r, e.at))
 		}
 	}
 	var stopped atomic.Bool
@@ -220,12 +225,12 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	for _, r := range g.rules {
 		maps.DeleteFunc(g.orphans, func(key string, _ series) bool { return r.series[key].last >= e.at.Add(-g.offset).UnixMilli() })
 	}
-	ending, err := g.withoutDeleted(ctx, g.orphans)
+	ending, err := g.endingOrphans(ctx)
 	unreachable = cmp.Or(unreachable, err)
 	whole := !e.stopsAt(unreachable)
 	g.unwritten = append(g.unwritten, e.marks...)
 	if whole {
-		g.unwritten = slices.Concat(g.unwritten, promql.Vector{g.groupMark(e.at)}, definitions, ending.staleMarkers(e.at.Add(-g.offset)))
+		g.unwritten = slices.Concat(g.unwritten, withMark, ending.staleMarkers(e.at.Add(-g.offset)))
 	}
 	if unreachable == nil && len(madeBefore) == 0 && e.marksMayWait(time.Since(began)) {
 		return nil
@@ -274,7 +279,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		return cmp.Or(failed, ctx.Err())
 	}
 	var vanished seriesSet
-	if failed == nil {
+	if failed == nil || r.wasAbsent {
 		r.series.noteAll(result)
 		vanished = r.series.before(sampleTime)
 		for _, s := range result {
@@ -340,8 +345,9 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	case e.insist:
 		return err
 	} // Otherwise a new alert cannot wait for the cluster.
-	if !r.wasAbsent {
-		g.notify(ctx, r, r.unheard(next))
+	g.notify(ctx, r, r.unheard(next))
+	if r.inForce {
+		r.dormant = nil
 	}
 	r.at, r.meanwhileAt, r.wasAbsent = e.at, time.Time{}, false
 	r.shown.Store(&next)
@@ -473,8 +479,9 @@ func (g *group) judge(r *rule, err error) {
 // record stores samples, and reports whether some series had another value at that time.
 func (r *Ruler) record(ctx context.Context, tenant string, samples promql.Vector) (conflict bool, err error) {
 	if len(samples) > 0 {
+		began := dateOf(ctx)
 		err = retry(ctx, func() (err error) {
-			conflict, err = r.cluster.of(tenant).record(samples)
+			conflict, err = r.cluster.of(tenant).record(samples, began)
 			return err
 		})
 	}

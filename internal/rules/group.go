@@ -45,6 +45,7 @@ type group struct {
 	rules     []*rule
 	batches   [][]*rule
 	orphans   seriesSet     // of rules that are gone, until they are marked as stale
+	dismissed []departure   // the rules that those are of
 	unwritten promql.Vector // marks and definitions; see marksTogether
 	memory    memory
 	logger    *slog.Logger
@@ -57,6 +58,7 @@ type group struct {
 	assignedAt  time.Time // when this node was given the group; but see keepBeginning
 	oldestState time.Time // what was stored before then does not count
 	first       time.Time // see findFirst
+	succeedsAt  time.Time // if it is new; see predecessorsEnd
 
 	departed reading // the furthest of any rule that has left
 
@@ -111,7 +113,9 @@ func newGroup(r *Ruler, s *rulefile.Group, reached time.Time) *group {
 }
 
 // firstDue returns the first evaluation of a group that is new.
-func (g *group) firstDue() time.Time { return g.dueAfter(g.assignedAt.Add(-handover)) }
+func (g *group) firstDue() time.Time {
+	return g.dueAfter(latest(g.assignedAt.Add(-handover), g.succeedsAt))
+}
 
 // install gives the group the rules of a spec. A rule inherits the state of the one that had its identity,
 // and rules that share one are matched in order, as in Prometheus. It returns those that nothing inherits from.
@@ -205,7 +209,7 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 func (g *group) announce(ctx context.Context, rules []*rule, next time.Time) {
 	now, _ := g.ruler.cluster.Clocks()
 	for _, r := range rules {
-		if r.resumed && !r.wasAbsent && now.Before(next) {
+		if r.resumed && now.Before(next) {
 			g.tell(ctx, r, r.isDue)
 		}
 	}

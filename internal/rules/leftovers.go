@@ -36,14 +36,15 @@ var rollSeries = labels.FromStrings(model.MetricNameLabel, samples.RuleState, pa
 // A search is one node's for the groups that are left over.
 type search struct {
 	*Ruler
-	ending sync.Map // the ids of the groups that have been found, until they are retired
+	parting sync.Map // the same as ending, until their removal is stored
+	ending  sync.Map // the ids of the groups that have been found, until they are retired
 }
 
 func (r *Ruler) followLeftovers(ctx context.Context) {
-	s := &search{Ruler: r}
+	s, hadFiles := &search{Ruler: r}, r.hasHadFiles()
 	for searched := ""; sleep.For(ctx, deadAfter); {
 		stores := r.cluster.Settings().StoresRules
-		if r.cluster.Readiness() != nil || stores && !r.stored.loaded.Load() || !stores && len(r.config.Files) == 0 {
+		if r.cluster.Readiness() != nil || stores && !r.stored.loaded.Load() || !stores && !hadFiles {
 			continue
 		}
 		if now := r.membership(); now != searched && !outOfReach(s.run(ctx)) {
@@ -63,8 +64,17 @@ func (r *Ruler) membership() string {
 	return fmt.Sprint(versions, len(r.ruleSet().Refused))
 }
 
-// exists reports whether any live node has a group, or a file that is refused may have it.
-func (r *Ruler) exists(tenant string, id uint64) bool {
+// takesNoRules reports whether the node gets groups neither from files nor by the API.
+func (r *Ruler) takesNoRules() bool {
+	return len(r.config.Files) == 0 && !r.cluster.Settings().StoresRules
+}
+
+// exists reports whether any live node has a group, or a file that is refused may have it. A node
+// that takes no rules knows only of the groups that it was the last to evaluate.
+func (r *Ruler) exists(tenant string, id uint64, from origin) bool {
+	if r.takesNoRules() && (!from.known || from.node != nodeHash(r.config.Name)) {
+		return true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range r.live() {
@@ -77,7 +87,7 @@ func (r *Ruler) exists(tenant string, id uint64) bool {
 			return true
 		}
 	}
-	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant)
+	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant) && (!from.known || r.ruleSet().Lacks(from.file))
 }
 
 // enroll keeps a tenant on the roll.
@@ -110,14 +120,37 @@ func (s *search) run(ctx context.Context) error {
 	for id, g := range s.ruleSet().Groups {
 		known[g.Tenant] = append(known[g.Tenant], strconv.FormatUint(id, 16))
 	}
-	groupMarks := labels.FromStrings(model.MetricNameLabel, samples.RuleState, partLabel, markPart, ruleLabel, wholeGroup)
 	for tenant, ids := range known {
-		err := s.read(ctx, tenant, from, now, true, append(rulefile.SelectorOf(groupMarks), excluding(groupLabel, ids)), func(marks promql.Series) { s.consider(ctx, tenant, marks) })
-		if outOfReach(err) {
+		if err := s.runFor(ctx, tenant, from, now, excluding(groupLabel, ids)); outOfReach(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// runFor searches among some groups of a tenant. Their beginnings end at once, since one that was never evaluated has nothing else to retire.
+func (s *search) runFor(ctx context.Context, tenant string, from, to time.Time, groups *labels.Matcher) error {
+	origins, err := s.readOrigins(ctx, tenant, from, to, groups)
+	if outOfReach(err) {
+		return err
+	}
+	selector, beginnings := rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState, ruleLabel, wholeGroup)), seriesSet{}
+	err = s.read(ctx, tenant, from, to, true, append(selector, anyOf(partLabel, markPart, beginningPart), groups), func(stored promql.Series) {
+		id, _ := strconv.ParseUint(stored.Metric.Get(groupLabel), 16, 64) // Only stateSeries writes it.
+		came := origins[stored.Metric.Get(groupLabel)]
+		exists := func() bool { return s.exists(tenant, id, came) }
+		switch n := len(stored.Floats); {
+		case n == 0 || value.IsStaleNaN(stored.Floats[n-1].F) || exists():
+		case stored.Metric.Get(partLabel) == beginningPart:
+			beginnings.note(stored.Metric.Copy(), timeOf(stored.Floats[n-1].T))
+		default:
+			s.retire(ctx, tenant, id, stored.Floats, came)
+		}
+	})
+	if !outOfReach(err) {
+		_, err = s.record(ctx, tenant, beginnings.staleMarkers(time.Time{}))
+	}
+	return err
 }
 
 // excluding spares a read most of the series that have some values of a label.
@@ -125,26 +158,29 @@ func excluding(label string, values []string) *labels.Matcher {
 	return labels.MustNewMatcher(labels.MatchNotRegexp, label, strings.Join(values[:min(len(values), mostExcluded)], "|"))
 }
 
-// consider retires a group in the background, if its own marks show that it is left over.
-func (s *search) consider(ctx context.Context, tenant string, marks promql.Series) {
-	id, _ := strconv.ParseUint(marks.Metric.Get(groupLabel), 16, 64) // Only stateSeries writes it.
-	n := len(marks.Floats)
-	if n == 0 || value.IsStaleNaN(marks.Floats[n-1].F) || s.exists(tenant, id) {
-		return
+// retire retires a group that is left over, in the background. While its last node is down, that may still
+// have it in files of its own. So until it is retired, it may go on as after an outage.
+func (s *search) retire(ctx context.Context, tenant string, id uint64, marks []promql.FPoint, came origin) {
+	last, interval := lastOf(marks, s.config.Interval)
+	spec, exists := &rulefile.Group{ID: id, Tenant: tenant, Interval: interval}, func() bool { return s.exists(tenant, id, came) }
+	from := last.Add(-interval - leastHole) // A rule may have been failing.
+	if !s.isDown(came) {
+		s.once(&s.parting, id, func() {
+			for !exists() && outOfReach(s.remnant(spec).noteRemoval(ctx, from)) && sleep.For(ctx, helloPeriod) {
+			}
+		})
 	}
-	g, last := s.remnant(&rulefile.Group{ID: id, Tenant: tenant}), timeOf(marks.Floats[n-1].T)
-	if n > 1 {
-		g.interval = last.Sub(timeOf(marks.Floats[n-2].T))
+	s.once(&s.ending, id, func() { s.remnant(spec).endLeftovers(ctx, from, exists) })
+}
+
+// once starts some work for a group, unless that is under way.
+func (s *search) once(underWay *sync.Map, id uint64, work func()) {
+	if _, found := underWay.LoadOrStore(id, true); !found {
+		s.running.Go(func() {
+			defer underWay.Delete(id)
+			work()
+		})
 	}
-	if _, found := s.ending.LoadOrStore(id, true); found {
-		return
-	}
-	s.running.Go(func() {
-		defer s.ending.Delete(id)
-		for !s.exists(tenant, id) && outOfReach(g.endDefinitions(ctx, last.Add(-g.interval))) && sleep.For(ctx, helloPeriod) {
-		}
-		g.endLeftovers(ctx, last.Add(-g.interval-leastHole)) // A rule may have been failing.
-	})
 }
 
 // remnant returns a group that has no rules, and serves only to read.
@@ -167,11 +203,11 @@ func (g *group) addLeftMarks(ctx context.Context, marks map[string]mark, until t
 }
 
 // endLeftovers retires the marks of a group that is gone, with their series, unless it has come back when that is due.
-func (g *group) endLeftovers(ctx context.Context, from time.Time) {
+func (g *group) endLeftovers(ctx context.Context, from time.Time, exists func() bool) {
 	find := func() (map[string]mark, error) {
 		_, later := g.ruler.cluster.Clocks()
 		marks, err := g.readMarks(ctx, from, later.Add(clockTolerance), true)
-		isBack := g.ruler.exists(g.spec.Tenant, g.spec.ID)
+		isBack := exists()
 		maps.DeleteFunc(marks, func(_ string, m mark) bool { return m.at.IsZero() || isBack })
 		return marks, err
 	}
@@ -191,6 +227,9 @@ func (g *group) endLeftovers(ctx context.Context, from time.Time) {
 	g.offset = last.offset
 	t := g.retirement(seriesSet{}, slices.Collect(maps.Keys(found))...)
 	t.late = max(t.at.Sub(latest(last.at, from).Add(-last.offset).Add(g.interval)), 0)
+	if goneFor := time.Since(g.ruler.ruleSet().Since); t.at.Add(-goneFor).After(last.through()) { // A successor may have begun then.
+		t.late = max(t.late, goneFor)
+	}
 	readSeries := func() error {
 		marks, err := find()
 		for key, m := range marks {
@@ -213,11 +252,21 @@ func (g *group) endLeftovers(ctx context.Context, from time.Time) {
 	t.run(ctx)
 }
 
-// endDefinitions ends those of a group that is gone, as retireAll does.
-func (g *group) endDefinitions(ctx context.Context, from time.Time) error {
-	now, _ := g.ruler.cluster.Clocks()
-	ended := seriesSet{}
-	err := g.ruler.read(ctx, g.spec.Tenant, from, now, true, g.stateSelector(definitionPart), func(s promql.Series) {
+// noteRemoval bids a group that is gone farewell and ends its definitions, as retireAll does.
+func (g *group) noteRemoval(ctx context.Context, from time.Time) error {
+	now, later := g.ruler.cluster.Clocks()
+	marks, err := g.readMarks(ctx, from, later.Add(clockTolerance), true)
+	if outOfReach(err) {
+		return err
+	}
+	open, ended := seriesSet{}, seriesSet{}
+	for _, m := range marks {
+		if !m.at.IsZero() && !m.left {
+			open.note(m.own, m.at)
+		}
+	}
+	g.ruler.bidFarewell(ctx, g.spec.Tenant, open)
+	err = g.ruler.read(ctx, g.spec.Tenant, from, now, true, g.stateSelector(definitionPart), func(s promql.Series) {
 		for _, p := range s.Floats[max(len(s.Floats)-1, 0):] {
 			if !value.IsStaleNaN(p.F) && !g.ruler.ruleSet().Has(identityOf(s.Metric.Get(ruleLabel)), uint64(p.F)) {
 				ended.note(s.Metric, timeOf(p.T))

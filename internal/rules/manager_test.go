@@ -63,7 +63,7 @@ type appender struct {
 func (n fakeNode) AppenderV2(context.Context) storage.AppenderV2 { return appender{node: n} }
 
 func (a appender) Append(_ storage.SeriesRef, own labels.Labels, _, t int64, f float64, _ *histogram.Histogram, _ *histogram.FloatHistogram, _ storage.AOptions) (storage.SeriesRef, error) {
-	_, err := a.node.record(promql.Vector{{Metric: own, T: t, F: f}})
+	_, err := a.node.record(promql.Vector{{Metric: own, T: t, F: f}}, time.Now())
 	return 0, err
 }
 

@@ -149,7 +149,7 @@ func (r *rule) shed(at time.Time) (more bool) {
 
 // kept counts a rule's series and alerts, among them those that are resolved or only kept firing.
 func (r *rule) kept() int64 {
-	return max(r.alerts().bytes(), r.series.bytes()) // An alert's footprint covers its series.
+	return max(r.alerts().bytes()+r.dormant.bytes(), r.series.bytes()) // An alert's footprint covers its series.
 }
 
 func (all alerts) bytes() (size int64) {

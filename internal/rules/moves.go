@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -127,8 +128,33 @@ func (g *group) dismiss(ctx context.Context, departures []departure) {
 			g.departed = d.last
 		}
 		d.series.remove(passed[i])
+		g.orphans.remove(passed[i])
 		g.orphans.add(d.series)
+		g.dismissed = append(slices.DeleteFunc(g.dismissed, func(old departure) bool { return old.key == d.key }), d)
 		t := g.retirement(passed[i], d.key)
 		g.ruler.running.Go(func() { t.run(ctx) })
 	}
+}
+
+// endingOrphans returns the orphans that get a stale marker. Another group may have got their rule, or gone on with some, since they were dismissed.
+func (g *group) endingOrphans(ctx context.Context) (_ seriesSet, unreachable error) {
+	again := g.dismissed
+	for _, d := range again {
+		maps.DeleteFunc(d.series, func(key string, _ series) bool { return !g.orphans.has(key) })
+	}
+	g.dismissed = nil
+	g.dismiss(ctx, slices.DeleteFunc(again, func(d departure) bool { return len(d.series) == len(d.series.state()) }))
+	if len(g.orphans) == 0 {
+		return nil, nil
+	}
+	now, _ := g.ruler.cluster.Clocks()
+	taken := seriesSet{}
+	err := g.ruler.lastSamples(ctx, g.spec.Tenant, g.orphans, 0, now, func(key string, last int64) {
+		if s := g.orphans[key]; last > s.last {
+			taken[key] = s
+		}
+	})
+	g.orphans.remove(taken)
+	ending, unreachable := g.withoutDeleted(ctx, g.orphans)
+	return ending, cmp.Or(ifOutOfReach(err), unreachable)
 }

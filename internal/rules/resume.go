@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // outageTolerance is how long no node may evaluate a group, though the cluster is up, before its alerts start over, as in Prometheus.
@@ -39,6 +41,9 @@ func (g *group) resume(ctx context.Context) error {
 		if next := g.dueAfter(whole.at); !g.placed() || next.After(g.due) {
 			g.due = next
 		}
+		if whole.left && !g.placed() && g.due.Before(g.assignedAt) {
+			g.due = g.dueAfter(latest(whole.at, g.predecessorsEnd(ctx, whole.at.Add(time.Millisecond), later.Add(clockTolerance))))
+		}
 		g.stored = whole.at
 	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.
 		g.due = g.firstDue()
@@ -52,6 +57,9 @@ func (g *group) resume(ctx context.Context) error {
 	for i, r := range g.rules {
 		if errs[i] != nil && ctx.Err() == nil {
 			g.judge(r, errs[i])
+		}
+		if whole := marks[wholeGroup]; whole.left && whole.writer != g.writer && r.alerting != nil && !r.at.After(whole.at) {
+			g.noteAbsence(r) // It may have no mark of its own.
 		}
 	}
 	g.dismiss(ctx, departures)
@@ -123,7 +131,13 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, depart
 		s, err = g.readState(ctx, m, strong)
 	case !marked && !r.resumed && r.alerting != nil && (strong || r.at.IsZero()):
 		s, err = g.readALERTS(ctx, r, departures, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
+		if err == nil {
+			s.dormant, err = g.takeLeftBehind(ctx, r, s, until, strong)
+		}
 	default:
+		if m.left && r.alerting != nil && m.at.Equal(r.at) && !r.resumed { // It has the state from a copy.
+			g.noteAbsence(r)
+		}
 		r.resumed = r.resumed || strong
 		return nil
 	}
@@ -136,7 +150,9 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, depart
 		err = g.keepOwn(ctx, r, s)
 	}
 	if err == nil && strong && r.alerting != nil && s.count < m.count {
-		err = g.addRefused(ctx, r, s)
+		if s.dormant, err = g.readLost(ctx, s); err == nil {
+			err = g.addRefused(ctx, r, s)
+		}
 	}
 	if err == nil {
 		whole := s.count >= m.count // One replica may have a mark, while another shard's has yet to hear of a member.
@@ -161,10 +177,41 @@ func (g *group) addRefused(ctx context.Context, r *rule, s state) error {
 		return err
 	}
 	for hash, a := range public.alerts {
-		s.alerts[hash] = cmp.Or(s.alerts[hash], a)
+		if s.dormant[hash] == nil || a.State == prom.StateFiring { // Without one of its two series, it would seem to be pending.
+			s.alerts[hash] = cmp.Or(s.alerts[hash], a)
+		}
 	}
 	s.series.add(public.series)
 	return nil
+}
+
+// readLost returns the alerts that a state lacks, and that fired in the last one which is whole. A backup has each
+// shard as of another time, so a mark may be later than all that some shards have of its members.
+func (g *group) readLost(ctx context.Context, s state) (lost alerts, unreachable error) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter) // The group waits meanwhile, and the state may be that of a storm.
+	defer cancel()
+	var earlier []promql.FPoint
+	err := g.ruler.read(ctx, g.spec.Tenant, s.at.Add(-outageTolerance), s.at.Add(-time.Millisecond), true, rulefile.SelectorOf(s.own), func(marks promql.Series) {
+		earlier = withoutStale(marks.Floats)
+	})
+	for err == nil && ctx.Err() == nil && len(earlier) > 0 {
+		middle, m := len(earlier)/2, s.mark
+		m.at, m.count = timeOf(earlier[middle].T), int(uint64(earlier[middle].F)>>writerBits)
+		var then state
+		if then, err = g.readState(ctx, m, true); then.count < m.count {
+			earlier = earlier[:middle]
+			continue
+		}
+		earlier = earlier[middle+1:]
+		lost = then.alerts.without(func(a *alert) bool { return a.State != prom.StateFiring || s.alerts[a.Labels.Hash()] != nil })
+	}
+	if ctx.Err() != nil {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, ifOutOfReach(err)
+	}
+	return lost, nil
 }
 
 // resultFits reports whether an evaluation may be made now, and there is room for a rule's result in it, which it then reserves.
@@ -203,7 +250,7 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 	if err := g.memory.admit(r, s.bytes()); err != nil {
 		var firing []*prom.Alert
 		for _, a := range s.alerts {
-			if a.State == prom.StateFiring && !g.standby.Load() {
+			if a.State == prom.StateFiring && !s.left && !g.standby.Load() {
 				firing = append(firing, &a.Alert)
 			}
 		}
@@ -214,7 +261,7 @@ func (g *group) adopt(ctx context.Context, r *rule, s state, whole bool) error {
 	return nil
 }
 
-func (s state) bytes() int64 { return max(s.alerts.bytes(), s.series.bytes()) }
+func (s state) bytes() int64 { return max(s.alerts.bytes()+s.dormant.bytes(), s.series.bytes()) }
 
 // setState replaces a rule's state. If that is whole, an alert that it lacks has ended, which Alertmanager must hear from whoever has been repeating it.
 func (g *group) setState(ctx context.Context, r *rule, s state, whole bool) {
@@ -252,7 +299,11 @@ func (g *group) setState(ctx context.Context, r *rule, s state, whole bool) {
 		r.marked = s.own
 	}
 	r.at, r.stored, r.offset, r.meanwhileAt = s.at, s.at, s.offset, s.meanwhileAt
+	r.inForce, r.wasAbsent, r.dormant = r.inForce && !r.wasAbsent, false, s.dormant
 	r.shown.Store(&s.alerts)
+	if s.left && r.alerting != nil {
+		g.noteAbsence(r)
+	}
 	if r.GetEvaluationTimestamp().IsZero() {
 		r.SetEvaluationTimestamp(s.at)
 	}

@@ -65,6 +65,7 @@ func (r *rule) lastMark() seriesSet {
 }
 
 func (t retirement) run(ctx context.Context) {
+	t.ruler.bidFarewell(ctx, t.tenant, t.series)
 	if len(t.series) == 0 || !t.wait(ctx, t.patience, nil) {
 		return
 	}
@@ -103,6 +104,7 @@ func (t retirement) isPassedBy(s *rulefile.Group) bool {
 }
 
 func (t retirement) mark(ctx context.Context) error {
+	ctx = dated(ctx)
 	now, _ := t.ruler.cluster.Clocks()
 	public := seriesSet{}
 	err := t.ruler.lastSamples(ctx, t.tenant, t.series, 0, now, func(key string, last int64) {

@@ -41,6 +41,8 @@
 //	successors.go which other rules go on with their series
 //	retire.go    the end of series whose rule is gone
 //	leftovers.go the same, if the node that had the rule is gone too
+//	origins.go   whether a group that no node has was removed
+//	returns.go   rules and groups that come back before they are retired
 //	deleted.go   what rules must not write again after a deletion
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations

@@ -47,6 +47,8 @@ const (
 	beginningPart               = "beginning"  // see keepBeginning
 	meanwhilePart               = "meanwhile"  // see meanwhile.go
 	tenantPart                  = "tenant"     // see leftovers.go
+	farewellPart                = "farewell"   // see returns.go
+	originPart                  = "origin"     // see origins.go
 	markParts                   = markPart + "|" + listingPart
 	writerBits, membersInAWrite = 24, 2000
 )
@@ -62,6 +64,7 @@ type mark struct {
 	own     labels.Labels // its series
 	common  labels.Labels // the rule's labels, and its metric if it records
 	listing bool
+	left    bool // it has a farewell
 	count   int
 	writer  uint32
 	all     []promql.FPoint // of the group's own, those that were read with it
@@ -116,11 +119,11 @@ func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {
 
 // readMarks returns the last mark in [from, to] of each of some rules, or of all. That of a rule which has been removed is zero.
 func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, rules ...string) (map[string]mark, error) {
-	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts, rules...))
+	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts+"|"+farewellPart, rules...))
 }
 
 func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool, selector []*labels.Matcher) (map[string]mark, error) {
-	marks, newest := map[string]mark{}, map[string]int64{}
+	marks, newest, farewells := map[string]mark{}, map[string]int64{}, map[string]int64{}
 	if to.Before(from) {
 		return marks, nil
 	}
@@ -134,6 +137,10 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 			return
 		}
 		last := s.Floats[len(s.Floats)-1]
+		if s.Metric.Get(partLabel) == farewellPart {
+			farewells[rule] = max(farewells[rule], last.T)
+			return
+		}
 		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
 			offset, _ := strconv.ParseInt(s.Metric.Get(offsetLabel), 10, 64) // The group's own has none.
 			m := mark{
@@ -146,6 +153,12 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 			marks[rule] = m
 		}
 	})
+	for rule, at := range farewells {
+		if m := marks[rule]; !m.at.IsZero() && at >= newest[rule] {
+			m.left = true
+			marks[rule] = m
+		}
+	}
 	return marks, err
 }
 
@@ -154,29 +167,46 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
 	ctx, cancel := context.WithTimeout(ctx, deadAfter)
 	defer cancel()
-	var keys, names, metrics []string
+	selectors := g.kindredMarks()
+	var names []string
 	for _, r := range g.rules {
 		if r.alerting != nil {
-			// A pattern must be UTF-8, and a name need not be.
-			keys, names = append(keys, r.key), append(names, regexp.QuoteMeta(strings.ToValidUTF8(r.Name(), "\uFFFD")))
+			names = append(names, regexp.QuoteMeta(strings.ToValidUTF8(r.Name(), "\uFFFD"))) // A pattern must be UTF-8, and a name need not be.
+		}
+	}
+	if len(names) > 0 { // With other labels an alerting rule has another key. Then only its alerts show that it ran.
+		selectors = append(selectors, append(rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)), anyOf(labels.AlertName, names...)))
+	}
+	return slices.ContainsFunc(selectors, func(selector []*labels.Matcher) (found bool) {
+		err := g.ruler.read(ctx, g.spec.Tenant, g.oldestState, until, true, selector, func(s promql.Series) { found = found || len(s.Floats) > 0 })
+		return found || err != nil
+	})
+}
+
+// kindredMarks returns selectors for the marks, in any group, of rules that record one of this group's metrics or are one of its alerting rules.
+func (g *group) kindredMarks() (selectors [][]*labels.Matcher) {
+	var keys, metrics []string
+	for _, r := range g.rules {
+		if r.alerting != nil {
+			keys = append(keys, r.key)
 		} else {
 			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(rulestate.Encode(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
 		}
 	}
-	stored := func(metric string, others ...*labels.Matcher) (found bool) {
-		selector := append([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)}, others...)
-		err := g.ruler.read(ctx, g.spec.Tenant, g.oldestState, until, true, selector, func(s promql.Series) { found = found || len(s.Floats) > 0 })
-		return found || err != nil
+	add := func(m *labels.Matcher) {
+		selectors = append(selectors, append(rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState)), anyOf(partLabel, markParts), m))
 	}
-	anyOf := func(label string, patterns ...string) *labels.Matcher {
-		return labels.MustNewMatcher(labels.MatchRegexp, label, strings.Join(patterns, "|"))
+	if len(metrics) > 0 {
+		add(anyOf(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*"))
 	}
-	marks := anyOf(partLabel, markPart, listingPart)
-	if len(metrics) > 0 && stored(samples.RuleState, marks, anyOf(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*")) {
-		return true
+	if len(keys) > 0 {
+		add(anyOf(ruleLabel, keys...))
 	}
-	// With other labels an alerting rule has another key. Then only its alerts show that it ran.
-	return len(keys) > 0 && (stored(samples.RuleState, marks, anyOf(ruleLabel, keys...)) || stored(rulestate.AlertsMetric, anyOf(labels.AlertName, names...)))
+	return selectors
+}
+
+func anyOf(label string, patterns ...string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchRegexp, label, strings.Join(patterns, "|"))
 }
 
 // times returns those of an alert's times that are stored.
@@ -245,7 +275,9 @@ type state struct {
 	alerts alerts
 	series seriesSet // that have not ended, among them those of later evaluations which were stored only in part
 
-	meanwhileAt time.Time // as for a rule
+	// These are as for a rule.
+	meanwhileAt time.Time
+	dormant     alerts
 }
 
 // readState returns the state that a mark stands for. The series of a rule that has no members may have others among them.

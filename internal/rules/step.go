@@ -25,6 +25,7 @@ func (g *group) observe() situation {
 // step does what the group's phase calls for, and returns how long to wait for the next step. No wait is
 // longer than the group can make up for, since a clock may be corrected meanwhile.
 func (g *group) step(ctx context.Context) (wait time.Duration) {
+	ctx = dated(ctx)
 	g.offset, g.version = g.ruler.offsetOf(g.spec), g.ruler.cluster.Settings().ClusterVersion
 	s := g.observe()
 	g.outdated = !s.awake || s.isOutdated()

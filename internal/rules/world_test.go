@@ -60,6 +60,7 @@ type world struct {
 	memory     int64         // of each node's pool
 	offset     time.Duration // the default query offset of the nodes that start
 	hasTenants bool
+	noFiles    bool    // the nodes that start have no --rule-files
 	log        journal // of all nodes
 	story      journal // what the test has done to them
 	// These make queries cost what they do in a cluster.
@@ -96,8 +97,9 @@ type world struct {
 	view         feed.View
 	writable     int64 // as the shards last heard it from a query node
 	series       map[string]*promql.Series
-	conflicts    int // samples that met another value
-	secondValues int // those among them that are no marks, which two nodes that both have a group are meant to meet
+	deleted      string // the text of the last deletion
+	conflicts    int    // samples that met another value
+	secondValues int    // those among them that are no marks, which two nodes that both have a group are meant to meet
 	senders      []*sender
 	validUntil   map[string]time.Time // of the alerts that fire, by name
 	fired        map[string]int       // how often each began to fire
@@ -190,7 +192,7 @@ func (w *world) deleteSeries(text string) (deleted int) {
 	defer w.mu.Unlock()
 	before := len(w.series)
 	maps.DeleteFunc(w.series, func(key string, _ *promql.Series) bool { return strings.Contains(key, text) })
-	w.view.DeletedAt = time.Now().UnixMilli()
+	w.view.DeletedAt, w.deleted = time.Now().UnixMilli(), text
 	return before - len(w.series)
 }
 
@@ -340,8 +342,12 @@ func (w *world) start(names ...string) {
 		if w.hasTenants {
 			files = "*/*"
 		}
+		patterns := []string{filepath.Join(dir, files)}
+		if w.noFiles {
+			patterns = nil
+		}
 		r := start(Config{
-			Options: Options{Files: []string{filepath.Join(dir, files)}, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
+			Options: Options{Files: patterns, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
 			Name:    name, Parser: worldParser, Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
 			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(dir), HasTenants: w.hasTenants,
 		}, fakeNode{world: w, name: name})
@@ -565,7 +571,7 @@ func (n fakeNode) samples(_ context.Context, from, to time.Time, strong bool, _ 
 	return n.selected(from.UnixMilli(), end, selector), nil
 }
 
-func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
+func (n fakeNode) record(samples promql.Vector, began time.Time) (conflict bool, err error) {
 	if !n.run() {
 		return false, errNoQuorum
 	}
@@ -576,7 +582,8 @@ func (n fakeNode) record(samples promql.Vector) (conflict bool, err error) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.noQuorum || n.busy {
+	overtaken := began.UnixMilli() < n.view.DeletedAt && slices.ContainsFunc(samples, func(s promql.Sample) bool { return strings.Contains(s.Metric.String(), n.deleted) })
+	if n.noQuorum || n.busy || overtaken {
 		return false, errNoQuorum
 	}
 	before := n.conflicts

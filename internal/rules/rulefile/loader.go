@@ -58,9 +58,10 @@ type file struct {
 	bytes      int64    // what those take
 	storedHash uint64   // if it is a Stored, and good
 	problem    error
-	room       int64 // that it had, if the problem is errNoRoom
-	waits      bool  // for memory that requests will give up
-	waited     int   // how many times, with this content
+	hashes     []uint32 // the FileHash that its groups have, or had on a node without --tenants
+	room       int64    // that it had, if the problem is errNoRoom
+	waits      bool     // for memory that requests will give up
+	waited     int      // how many times, with this content
 }
 
 // mostClaims is how many times, a second apart, reads give way to a file. If that has not helped, other work holds the memory.
@@ -159,6 +160,7 @@ func (f *Loader) read(path string, others int64) file {
 	if isStored {
 		from, text, misplaced = stored.origin(), stored.asFile(), nil
 	}
+	hashes := []uint32{f.hashOf(from.path), f.hashOf(cmp.Or(from.formerPath, from.path))}
 	if err = cmp.Or(err, misplaced); err == nil {
 		groups, err = f.parse(l, from, text)
 	}
@@ -170,9 +172,9 @@ func (f *Loader) read(path string, others int64) file {
 		if content != old.content || err.Error() != old.problem.Error() {
 			f.Logger.Error("a rule file is refused", "groupsKept", len(old.groups), "err", err)
 		}
-		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, room: l.room}
+		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, hashes: hashes, room: l.room}
 	}
-	now := file{content: content, storedHash: stored.Hash, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
+	now := file{content: content, storedHash: stored.Hash, hashes: hashes, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
 	if l.hasLaterDocuments {
 		now.problem = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, errLaterDocuments)}
 		f.Logger.Error("a part of a rule file is refused", "err", now.problem)
@@ -212,6 +214,10 @@ func (f *Loader) originOf(path string) (origin, error) {
 		return from, fmt.Errorf("its folder must be named after its tenant, but %w", err)
 	}
 	return from, nil
+}
+
+func (f *Loader) hashOf(path string) uint32 {
+	return uint32(xxhash.Sum64String(strings.TrimPrefix(path, f.Root)))
 }
 
 // keepUnchanged replaces each group by the one of an earlier load, if that has the same text.
@@ -263,7 +269,7 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 		return xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name)
 	}
 	g := &Group{
-		ID: idAt(from.path),
+		ID: idAt(from.path), FileHash: f.hashOf(from.path),
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
 		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,

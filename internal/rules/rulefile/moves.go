@@ -82,6 +82,14 @@ func (set *Set) MovedTo(key, definition, from uint64, after time.Time) (groups [
 	return groups
 }
 
+// Joined returns when a group last gained a rule with some key, on this node's monotonic clock.
+func (set *Set) Joined(key, group uint64) (_ time.Time, has bool) {
+	if h := set.homes[key][group]; h != nil {
+		return h.since, true
+	}
+	return time.Time{}, false
+}
+
 // Has reports whether some group has a rule with this key and definition.
 func (set *Set) Has(key, definition uint64) bool {
 	for _, h := range set.homes[key] {

@@ -30,6 +30,7 @@ type Group struct {
 	FormerID    uint64 // its id on a node without --tenants, if such a node has it under another; or 0
 	Tenant      string // whose series it reads and writes; empty in a cluster without tenants
 	File, Name  string
+	FileHash    uint32         // of the path, as it is in ID
 	Interval    time.Duration  // 0 if it gives none
 	QueryOffset *time.Duration // nil if it gives none
 	Limit       int
@@ -128,16 +129,18 @@ func SelectorOf(known labels.Labels) (selector labels.Selector) {
 // A Set is the groups of all files.
 type Set struct {
 	Groups  map[uint64]*Group
-	IDs     []uint64 // ascending
-	Version uint64   // a hash of IDs
-	Bytes   int64    // about what the rules take on a node that evaluates them all
-	Refused []error  // a *Refusal for each file that is not loaded as it is on disk
+	IDs     []uint64  // ascending
+	Version uint64    // a hash of IDs
+	Since   time.Time // when those last changed, on the node's monotonic clock
+	Bytes   int64     // about what the rules take on a node that evaluates them all
+	Refused []error   // a *Refusal for each file that is not loaded as it is on disk
 
 	fileBytes   int64                       // the part of Bytes that is not of stored groups
 	storedBytes map[uint64]int64            // of those that are loaded, by their hash
 	homes       map[uint64]map[uint64]*home // by key and group
 	arrivals    map[Edition]time.Time       // of the alerting rules
 	lacking     []string                    // the tenants of the files of which nothing is loaded
+	lacked      []uint32                    // the FileHash of each of those
 	writers     Writers
 	vertices    map[uint64]*vertex // by group
 	recording   map[uint64]*vertex // the same, for what recording rules alone read
@@ -160,6 +163,9 @@ func newSet(byPath map[string]file, last *Set) *Set {
 	}
 	set.IDs = slices.Sorted(maps.Keys(set.Groups))
 	set.Version = xxhash.Sum64(fmt.Append(nil, set.IDs))
+	if set.Since = time.Now(); last != nil && last.Version == set.Version {
+		set.Since = last.Since
+	}
 	set.findHomes(last)
 	set.link()
 	return set
@@ -170,7 +176,7 @@ func (set *Set) add(f file) {
 		set.Refused = append(set.Refused, f.problem)
 	}
 	if refusal, ok := errors.AsType[*Refusal](f.problem); ok && len(f.groups) == 0 {
-		set.lacking = append(set.lacking, refusal.Tenant)
+		set.lacking, set.lacked = append(set.lacking, refusal.Tenant), append(set.lacked, f.hashes...)
 	}
 	set.Bytes += f.bytes
 	for _, g := range f.groups {
@@ -199,6 +205,9 @@ func (set *Set) keepArrivals(before map[Edition]time.Time) {
 
 // MayLack reports whether a tenant may have groups that are not known, since their file has been refused from the start.
 func (set *Set) MayLack(tenant string) bool { return slices.Contains(set.lacking, tenant) }
+
+// Lacks reports whether a FileHash is that of such a file.
+func (set *Set) Lacks(file uint32) bool { return slices.Contains(set.lacked, file) }
 
 // HasAlerts reports whether there is any alerting rule.
 func (set *Set) HasAlerts() bool { return len(set.arrivals) > 0 }
