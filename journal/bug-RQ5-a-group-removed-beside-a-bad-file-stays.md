@@ -6,5 +6,5 @@ Found by a model that tested the fixes of rules, on `bf167d7f`.
 - **Cause:** Any refused file might have had the group. A node without the flag never searched, since other nodes' groups are not its business.
 - **Fix:** Each evaluation stores hashes of the group's file and node. A refused file spares only its own groups. A node that has lost the flag ends those that it ran last.
 - **Cost:** One series for each group, one sample for each evaluation, and one more read for each tenant in a search.
-- **What is left:** A node that loses both the flag and its folder does not search, so that clusters without rules make no such reads. Before cluster version 3 no origin is stored.
-- **Test:** `TestAGroupThatNoNodeHasIsRetiredOnlyIfItWasRemoved`.
+- **What is left:** A node that loses both the flag and its folder does not search, so that clusters without rules make no such reads. And while a group's last node is down, a return before the retirement still looks like the end of an outage; see [480](480-store-that-a-rule-has-left.md). Before cluster version 3 no origin is stored.
+- **Test:** `TestAGroupThatNoNodeHasIsRetiredOnlyIfItWasRemoved`. `TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn` shows what is left.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -175,4 +176,30 @@ func TestKnownAlertsOutlastARestartBesideABadFile(t *testing.T) {
 		w.set(func() { fires = w.validUntil["A"].After(time.Now()) })
 	})
 	known.Bug(t, "K63", func(t known.T) { require.True(t, fires) })
+}
+
+// No node that runs knows that the group was removed: its last may be down with files of its own, or has forgotten that it had any.
+func TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
+	for _, node := range []string{"a", "b"} {
+		var pages int
+		inWorld(t, func(w *world) {
+			w.save("rules", namedGroup, "g", ifBroken)
+			w.start("a")
+			w.afterBeat()
+			require.NoError(t, os.Remove(w.ruler("a").config.Dir+".had-files"))
+			w.kill("a")
+			w.save("rules", "groups: []")
+			w.noFiles = node == "a"
+			w.start(node)
+			w.storm("", 1, 5*time.Second, 80*time.Second)
+			time.Sleep(100 * time.Second)
+			w.killAll()
+			w.save("rules", namedGroup, "g", ifBroken)
+			w.noFiles = false
+			w.start(node)
+			time.Sleep(2 * time.Minute)
+			w.set(func() { pages = len(w.fired) })
+		})
+		t.Run(node, func(t *testing.T) { known.Bug(t, "RQ5", func(t known.T) { require.Zero(t, pages) }) })
+	}
 }
