@@ -310,6 +310,7 @@ Add a line here for each new entry; a test checks that.
 | [450](450-successors-wait-for-the-sweep.md) | Successors wait for the sweep |
 | [451](451-what-no-design-of-ha-pairs-avoids.md) | What no design of HA pairs avoids |
 | [465](465-an-exemplar-knows-which-series-it-came-with.md) | An exemplar knows which series it came with |
+| [480](480-store-that-a-rule-has-left.md) | Store that a rule has left, and keep its alerts out of reach |
 
 ## What the bugs taught
 
@@ -368,6 +369,7 @@ Where one is mended in part, its entry says what remains.
 | [DL1](bug-DL1-a-broad-query-of-exemplars-after-a-deletion.md) | A broad query of exemplars got 422 after any deletion |
 | [DX1](bug-DX1-exemplars-of-a-series-that-starts-again.md) | Deleted exemplars stayed if their series started again during the deletion |
 | [DX3](bug-DX3-late-series-pass-a-tenants-limit.md) | Late series passed a tenant's limit fivefold |
+| [DX4](bug-DX4-a-paused-evaluation-brings-series-back.md) | An evaluation that was paused brought deleted series back |
 | [DX5](bug-DX5-a-cut-after-a-key-admits-other-clients.md) | A web config that was cut after `client_allowed_sans:` admitted other clients |
 | [DX6](bug-DX6-a-fenced-write-put-labels-back-in-the-log.md) | A fenced write put deleted labels back into the log |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
@@ -456,6 +458,13 @@ Where one is mended in part, its entry says what remains.
 | [RE5](bug-RE5-a-new-query-node-gives-a-sender-its-old-name.md) | A query node on an empty folder made a sender its own standby |
 | [RE5](bug-RE5-a-guessed-cluster-version.md) | A query node with an empty folder took writes under a guessed cluster version |
 | [RE6](bug-RE6-version-file-had-no-checksum.md) | One flipped bit in `version.json` kept a query node down |
+| [RQ1](bug-RQ1-a-move-in-two-quick-steps-leaves-a-marker.md) | A rule that was moved by two quick calls got a stale marker |
+| [RQ2](bug-RQ2-a-move-by-a-restart-ends-an-absent-series.md) | A rule that was moved by a restart got a stale marker on a series that was briefly absent |
+| [RQ3](bug-RQ3-undoing-a-move-pages-again.md) | Undoing a move by a restart paged for an alert that had been resolved |
+| [RQ4](bug-RQ4-a-takeover-forgets-an-absence.md) | A takeover forgot that a group had been gone |
+| [RQ6](bug-RQ6-undoing-a-rename-pages-twice.md) | Undoing a rename paged twice for one incident |
+| [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
+| [RQ8](bug-RQ8-a-failing-rule-repeats-a-deleted-alert.md) | A deleted alert fired without end if its group returned with a rule that failed |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
 | [RU3](bug-RU3-a-move-by-a-restart-runs-nowhere.md) | A moved rule ran nowhere if its file came by a restart |
@@ -507,6 +516,7 @@ Where one is mended in part, its entry says what remains.
 | [UP4](bug-UP4-two-releases-restore-one-backup.md) | Stores that two releases had restored never agreed across a split |
 | [UP5](bug-UP5-restored-child-before-its-birth.md) | A restore began a child that its parent had yet to bear |
 | [UP6](bug-UP6-a-sender-renamed-at-the-upgrade.md) | A sender with both pairs of labels lost scrapes at `--finish` |
+| [UQ1](bug-UQ1-alerts-start-over-after-a-slow-backup.md) | After the restore of a slow backup, firing alerts started over |
 | [UQ2](bug-UQ2-a-deletion-failed-other-writes-during-an-upgrade.md) | During an upgrade, a deletion failed writes of other series |
 | [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
 | [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
@@ -531,7 +541,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
-| [DX4](bug-DX4-a-paused-evaluation-brings-series-back.md) | An evaluation that was paused brings deleted series back |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
@@ -588,6 +597,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
+| [RQ5](bug-RQ5-a-group-removed-beside-a-bad-file-stays.md) | A group that was removed beside a bad file, or with `--rule-files`, was never retired |
 | [RU14](bug-RU14-a-shorter-interval-pages-for-the-past.md) | Shortening an interval evaluated the past |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
