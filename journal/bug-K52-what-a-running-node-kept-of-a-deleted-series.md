@@ -16,7 +16,7 @@ Dropping all metadata without series would need no counts, but would take other 
 
 **Cost.** One or two look-ups of metric names for each deletion. `clean_tombstones` takes up to a second longer, and gets 503 while a query node is paused or cut off.
 
-**HA targets.** A deletion forgets a target if its selector covers all the target's series, or if it matches the target's labels and all its senders have stopped at one scrape (`e2e.TestAPurgeTakesTheLabelsOfAnHATarget`).
+**HA targets.** A deletion forgets a target if its selector covers all the target's series (`e2e.TestAPurgeTakesTheLabelsOfAnHATarget`). Forgetting also those whose senders had all stopped caused [NF2](bug-NF2-deleting-a-metric-doubles-the-others.md).
 
 **Still open.** Any other target keeps its labels until an hour after the seal has passed its last scrape. One shard has that state, and the target's series are in all.
 To forget a target is safe only if none of them remains, or its standby's samples would be stored beside them. That takes another round of the deletion, which was not tried. `ingest.TestKnownADeletionByAnyLabelForgetsATargetThatHasJustStopped` shows it.

@@ -265,7 +265,7 @@ func TestADeletionForgetsOnlyTargetsThatNeedNoTurns(t *testing.T) {
 		"its job":                              {"job=node", 60, 0, true},
 		"its job, at other times":              {"job=node", 150, 200, false},
 		"another job":                          {"job=app", 150, 0, false},
-		"a label of its up":                    {"__name__=x pod=secret", 150, 0, true},
+		"one metric, by a label of its up":     {"__name__=x pod=secret", 150, 0, false},
 		"that label, with a standby that lags": {"__name__=x pod=secret", 60, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -286,6 +286,30 @@ func TestADeletionForgetsOnlyTargetsThatNeedNoTurns(t *testing.T) {
 			require.Equal(t, !c.forgotten, strings.Contains(f.book.State().String(), "secret"))
 		})
 	}
+}
+
+// The standby is cut off for the whole life of a pod.
+func TestDeletingOneMetricDoublesNoOther(t *testing.T) {
+	const up, junk, kept = "up job=pod instance=1", "junk job=pod instance=1", "m job=pod instance=1"
+	f := newFleet(t)
+	seriesAt := func(at int64) []string {
+		if 25 <= at && at < 60 {
+			return []string{nodeUp, up, junk, kept}
+		}
+		return []string{nodeUp}
+	}
+	for at := int64(0); at < 100; at += 5 {
+		if f.write("a", at, 1, seriesAt(at)...); at < 20 {
+			f.write("b", at+2, 2, seriesAt(at)...)
+		}
+	}
+	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "junk"), labels.MustNewMatcher(labels.MatchEqual, "job", "pod")}
+	f.commit(&ha.Request{Erased: f.book.Deleted(selector, &ha.Span{Through: f.now()})})
+	for at := int64(20); at < 100; at += 5 {
+		f.writeNow("b", at+2, 2, seriesAt(at)...)
+	}
+	f.wait(2 * minute)
+	f.requireAll(7, 1, kept)
 }
 
 // Other series of the target may stay, and need its turns.

@@ -3,7 +3,6 @@ package ha
 import (
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/pattern"
@@ -12,7 +11,7 @@ import (
 )
 
 // A deletion must take its labels out of the book. But without a target's turns, a late standby's samples would be stored
-// beside those of any series that stays. So a target is forgotten only if no series of it stays, or if no sender is late.
+// beside those of any series that stays. So a target is forgotten only if no series of it stays.
 
 // Deleted returns orders to erase the targets that some matchers of stored labels select, and that have scrapes only in a span.
 func (b *Book) Deleted(selector []*labels.Matcher, span *Span) (orders []*Order) {
@@ -28,7 +27,7 @@ func (b *Book) Deleted(selector []*labels.Matcher, span *Span) (orders []*Order)
 			if first != nil && first.From < span.From || slices.ContainsFunc(tg.Members, func(m *Member) bool { return !span.Has(m.Heard.From) || !span.Has(m.Heard.Through) }) {
 				continue
 			}
-			if selects(matchers, f.Key, false) || selects(matchers, slices.Concat(f.Key, tg.Labels), true) && b.isOver(tg) {
+			if selects(matchers, f.Key) {
 				orders = append(orders, &Order{FamilyHash: hash, Target: tg.Id})
 			}
 		}
@@ -36,8 +35,8 @@ func (b *Book) Deleted(selector []*labels.Matcher, span *Span) (orders []*Order)
 	return orders
 }
 
-// selects reports whether every series with some labels is selected by one of them. With anyMetric, that may depend on its name.
-func selects(matchers []pattern.Matcher, key []byte, anyMetric bool) (byLabel bool) {
+// selects reports whether every series with some labels is selected by one of them.
+func selects(matchers []pattern.Matcher, key []byte) (byLabel bool) {
 	for i := range matchers {
 		m := &matchers[i]
 		value, known := "", m.Name == tenant.StoredLabel
@@ -46,7 +45,7 @@ func selects(matchers []pattern.Matcher, key []byte, anyMetric bool) (byLabel bo
 				value, known, byLabel = v, true, byLabel || !known
 			}
 		}
-		if known && !m.Matches(value) || !known && (!anyMetric || m.Name != model.MetricNameLabel) {
+		if !known || !m.Matches(value) {
 			return false
 		}
 	}
@@ -63,15 +62,4 @@ func (b *Book) eraseTargets(orders []*Order) {
 		}
 	}
 	b.recount()
-}
-
-// isOver reports whether all senders of a target have delivered it up to the same scrape, and then stopped.
-func (b *Book) isOver(tg *Target) bool {
-	var last int64
-	for _, m := range tg.Members {
-		last = max(last, m.Heard.Through)
-	}
-	pace := tg.cadence(last)
-	isLate := func(m *Member) bool { return m.Heard.Through < last-pace.reach() }
-	return !tg.isBusy() && !b.recovering() && b.state.Stamp > tg.Written+pace.patience() && !slices.ContainsFunc(tg.Members, isLate)
 }
