@@ -181,6 +181,74 @@ func TestAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
 	require.Zero(t, f.reads(own, 120))
 }
 
+// ownSeries has one sender of a pair send a series of its own, with timestamps of some age.
+type ownSeries struct {
+	sender, series   string
+	from, every, age int64
+}
+
+// cutOff plays 138 s, of which the series' sender is cut off for the last 70. It returns that one's backlog.
+func (o ownSeries) cutOff(f fleet) (backlog []func()) {
+	for at := range int64(138) {
+		send := func(sender string, stamp int64, series ...string) {
+			if sender == o.sender && at >= 68 {
+				backlog = append(backlog, func() { f.writeNow(sender, stamp, 1, series...) })
+			} else {
+				f.write(sender, stamp, 1, series...)
+			}
+		}
+		if sender, scrapes := map[int64]string{0: "a", 2: "b"}[at%5]; scrapes {
+			send(sender, at, nodeUp, nodeX)
+		}
+		if at >= o.from && (at-o.from)%o.every == 0 {
+			send(o.sender, at-o.age, o.series)
+		}
+	}
+	return backlog
+}
+
+const ownAlert = "ALERTS alertname=Own job=node instance=1"
+
+func TestASweepLeavesNoHoleIfTheSenderWasOnlyCutOff(t *testing.T) {
+	for name, own := range map[string]ownSeries{
+		"an alert every 5 s":          {"a", ownAlert, 11, 5, 0},
+		"an alert every 15 s":         {"a", ownAlert, 11, 15, 0},
+		"an alert with one sample":    {"a", ownAlert, 41, 60, 0},
+		"the standby's alert":         {"b", ownAlert, 11, 15, 0},
+		"a series with its own times": {"b", nodeOwn, 7, 5, 2},
+		"a slow series":               {"b", nodeOwn, 7, 15, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			for _, deliver := range own.cutOff(f) {
+				deliver()
+			}
+			f.wait(2 * minute)
+			for at := int64(45); at < 138; at++ {
+				require.Equal(t, 1.0, f.reads(own.series, at), "at %d", at)
+			}
+		})
+	}
+}
+
+// Nothing tells when its next sample is due, so any marker could cut a hole.
+func TestKnownADeadSendersNewAlertIsSwept(t *testing.T) {
+	f := newFleet(t)
+	ownSeries{"a", ownAlert, 41, 60, 0}.cutOff(f)
+	require.Equal(t, 1.0, f.reads(ownAlert, 45))
+	known.Bug(t, "HY3", func(t known.T) { require.Zero(t, f.reads(ownAlert, 135)) })
+}
+
+func TestKnownABacklogWithdrawsASweepsMarker(t *testing.T) {
+	f := newFleet(t)
+	for _, deliver := range (ownSeries{"a", ownAlert, 11, 5, 0}).cutOff(f) {
+		deliver()
+	}
+	f.wait(2 * minute)
+	require.Len(t, f.history(ownAlert).between(0, math.MaxInt64), 26)
+	known.Bug(t, "NF3", func(t known.T) { require.Equal(t, 26, len(f.history(ownAlert))) })
+}
+
 // Each series has 20 samples. The first begins long before the elected sender dies.
 func lostAtATakeover(t *testing.T, begins ...int64) (lost int) {
 	f, own := newFleet(t), numbered("own%d job=node instance=1", len(begins))

@@ -91,7 +91,15 @@ func (s *quickStage) sweep(order *ha.Order) {
 			continue
 		}
 		if p := s.samples[name].last(order.Sweep.Until); order.Sweep.After-ha.Lookback <= p.t && p.t <= order.Sweep.After && !math.IsNaN(p.f) {
-			s.store(name, timedValue{order.Sweep.At, math.Float64frombits(value.StaleNaN)})
+			var latest ha.Latest
+			for _, earlier := range s.samples[name] {
+				if earlier.t <= p.t && !math.IsNaN(earlier.f) {
+					latest.Add(earlier.t)
+				}
+			}
+			if at, placed := order.Sweep.MarkerTime(latest, math.MinInt64); placed {
+				s.store(name, timedValue{at, math.Float64frombits(value.StaleNaN)})
+			}
 		}
 	}
 }

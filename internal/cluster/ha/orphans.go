@@ -46,7 +46,7 @@ func (b *Book) sweepOrphans() {
 		b.openTab(hash, f)
 		for _, tg := range f.Targets {
 			if isAlert {
-				b.in(f.Group).doubtAlert(tg)
+				b.in(f.Group).sweepAlert(tg)
 			}
 			for _, m := range tg.Members {
 				b.in(f.Group).sweepSingles(tg, m)
@@ -56,8 +56,8 @@ func (b *Book) sweepOrphans() {
 	}
 }
 
-// doubtAlert counts an alert as gone if its holder is dead, and a twin that had it would have taken it over by now.
-func (g group) doubtAlert(tg *Target) {
+// sweepAlert ends an alert if its holder is dead, and a twin that had it would have taken it over by now.
+func (g group) sweepAlert(tg *Target) {
 	held := lastOf(tg.Live)
 	holder := g.senders[held.GetSender()]
 	if holder == nil || held.Ended > held.Last || tg.Doubt != 0 {
@@ -68,7 +68,8 @@ func (g group) doubtAlert(tg *Target) {
 	survives := func(twin *Twin) bool { return g.outlives(twin.Sender, holder, overdue) }
 	if holder.Newest < overdue-gap && !slices.ContainsFunc(tg.Members, hasIt) && slices.ContainsFunc(holder.Twins, survives) {
 		g.tab.touch(tg)
-		tg.Doubt = g.state.Stamp
+		held.Ended = held.Last + 1
+		g.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1, Paced: true})
 	}
 }
 
@@ -84,9 +85,33 @@ func (g group) sweepSingles(tg *Target, m *Member) {
 	}
 	g.tab.touch(tg)
 	m.Mourned = true
-	// If the standby was only cut off, its backlog has a scrape just after the markers.
-	at := last + 2*(pace.interval-jitter) - jitter - 1
-	g.arm(tg, &Sweep{After: last, At: at, Until: at + Lookback, Sender: m.Sender})
+	at := last + 2*pace.interval
+	g.arm(tg, &Sweep{After: last, At: at, Until: at + Lookback, Sender: m.Sender, Paced: true})
+}
+
+// mostUneven is by how much a series' last two steps may differ, if its next samples are to be foreseen.
+const mostUneven = 20
+
+// Latest has the times of a series' last samples, without stale markers. The newest is last, and 0 stands for none.
+type Latest [3]int64
+
+// Add takes in a newer sample.
+func (l *Latest) Add(t int64) { *l = Latest{l[1], l[2], t} }
+
+// MarkerTime returns where a series' stale marker stands, which is not before earliest, or false if it gets none.
+//
+// A silent sender may only be cut off, and a marker cannot be withdrawn: it hides its series until the backlog's next sample.
+// So a paced sweep puts it just before a sample that was due, and leaves a series to the lookback if it cannot tell when that was.
+func (s *Sweep) MarkerTime(l Latest, earliest int64) (int64, bool) {
+	if !s.GetPaced() {
+		return max(s.GetAt(), earliest), true
+	}
+	step, uneven := min(l[1]-l[0], l[2]-l[1])-jitter, distance(l[1]-l[0], l[2]-l[1])
+	at := l[2] + 2*step - uneven - jitter - 1
+	if at > s.At {
+		at -= step
+	}
+	return at, l[0] != 0 && uneven <= mostUneven && max(l[2]+1, earliest) <= at && at <= s.At
 }
 
 // singlesOf returns the series in which a sender has the last turn before t, sorted.

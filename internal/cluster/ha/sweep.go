@@ -27,7 +27,7 @@ func (b *Book) arm(tg *Target, s *Sweep) {
 	}
 	for _, old := range tg.Sweeps {
 		if old.At == s.At && old.Sender == s.Sender {
-			old.After, old.Armed = max(old.After, s.After), s.Armed
+			old.After, old.Armed, old.Paced = max(old.After, s.After), s.Armed, old.Paced && s.Paced
 			return
 		}
 	}

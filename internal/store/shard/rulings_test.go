@@ -84,14 +84,49 @@ func TestASweepEndsOnlyWhatItsTargetHasLost(t *testing.T) {
 			require.NoError(t, l.setState(l.encodeState()))
 			want := append(contents(t, l.Machine), "lost@"+c.at+"=NaN", "joined@"+c.at+"=NaN", "lost_histogram@"+c.at+"=NaN", "back_later@"+c.at+"=NaN")
 			l.wait(c.delay)
-			order := &ha.Order{Labels: keyOf("instance", "i"), Sweep: &ha.Sweep{After: epoch + 9*second, At: epoch + 20*second - 1, Until: epoch + 33*second}}
-			for range 2 {
-				require.NoError(t, l.sweep(t.Context(), []*ha.Order{order}, budget.NewPool("store", 1<<20), func(batch []byte) (write.Receipt, error) {
-					entry, _, err := l.prepare(batch, write.Origin{After: l.now})
-					return l.commit(entry).receipt, err
-				}))
-				require.ElementsMatch(t, want, contents(t, l.Machine))
-			}
+			l.requireSwept(t, &ha.Sweep{After: epoch + 9*second, At: epoch + 20*second - 1, Until: epoch + 33*second}, want)
 		})
+	}
+}
+
+func TestAPacedSweepMarksOnlyJustBeforeASampleThatWasDue(t *testing.T) {
+	for name, c := range map[string]struct {
+		times   []int64
+		delay   int64
+		markers []string
+	}{
+		"even":               {[]int64{-10000, -5000, 0}, 0, []string{"own@9993=NaN"}},
+		"older timestamps":   {[]int64{-11500, -6500, -1500}, 0, []string{"own@8493=NaN"}},
+		"slow":               {[]int64{-16000, -8000, 0}, 0, []string{"own@7995=NaN"}},
+		"a late last scrape": {[]int64{-10015, -5015, 0}, 0, []string{"own@9978=NaN"}},
+		"not yet due":        {[]int64{-24000, -12000, 0}, 0, nil},
+		"uneven":             {[]int64{-9000, -5000, 0}, 0, nil},
+		"new":                {[]int64{0}, 0, nil},
+		"behind the seal":    {[]int64{-10000, -5000, 0}, minute, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t, testLimits)
+			l.change(func(s *settings.Settings) { s.ClusterVersion = version.Newest })
+			for _, at := range c.times {
+				r := float("own", epoch+at, 1)
+				r.Labels, r.Sender = keyOf("__name__", "own", "instance", "i"), write.SenderOf("pair", "a")
+				require.Empty(t, l.write(r))
+			}
+			want := append(contents(t, l.Machine), c.markers...)
+			l.wait(c.delay)
+			l.requireSwept(t, &ha.Sweep{After: epoch, At: epoch + 10*second, Until: epoch + 10*second, Paced: true}, want)
+		})
+	}
+}
+
+// requireSwept carries out a sweep of instance i twice.
+func (l *leader) requireSwept(t *testing.T, sweep *ha.Sweep, want []string) {
+	order := &ha.Order{Labels: keyOf("instance", "i"), Sweep: sweep}
+	for range 2 {
+		require.NoError(t, l.sweep(t.Context(), []*ha.Order{order}, budget.NewPool("store", 1<<20), func(batch []byte) (write.Receipt, error) {
+			entry, _, err := l.prepare(batch, write.Origin{After: l.now})
+			return l.commit(entry).receipt, err
+		}))
+		require.ElementsMatch(t, want, contents(t, l.Machine))
 	}
 }

@@ -91,8 +91,7 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	sweep := order.GetSweep()
-	at := max(sweep.GetAt(), earliest)
-	from, until := sweep.GetAfter()-ha.Lookback, max(sweep.GetUntil(), at)
+	from, until := sweep.GetAfter()-ha.Lookback, max(sweep.GetUntil(), sweep.GetAt(), earliest)
 	search := view.Search([][]*labels.Matcher{order.Matchers()}, from, sweep.GetAfter(), account)
 	search.AsStored = true
 	ids, err := search.Candidates(context.Background())
@@ -104,11 +103,12 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 			continue
 		}
 		it = view.Series(id, from, until).Iterator(it)
-		last, shows := lastSample(it)
+		latest, shows := lastSamples(it)
 		if err := it.Err(); err != nil {
 			return nil, err
 		}
-		if !shows || last > sweep.GetAfter() || order.Spares(view.AppendKey(nil, id)) {
+		at, placed := sweep.MarkerTime(latest, earliest)
+		if !shows || !placed || latest[len(latest)-1] > sweep.GetAfter() || order.Spares(view.AppendKey(nil, id)) {
 			continue
 		}
 		if err := account.Reserve(markerBytes); err != nil {
@@ -119,12 +119,14 @@ func (m *Machine) appendMarkers(markers []marker, order *ha.Order, earliest int6
 	return markers, view.Verify()
 }
 
-// lastSample returns the time of an iterator's last sample, and whether there is one that is no stale marker.
-func lastSample(it chunkenc.Iterator) (t int64, shows bool) {
+// lastSamples returns the times of an iterator's last samples, and whether it ends with one that is no stale marker.
+func lastSamples(it chunkenc.Iterator) (latest ha.Latest, shows bool) {
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-		t, shows = it.AtT(), !isMarker(it, kind)
+		if shows = !isMarker(it, kind); shows {
+			latest.Add(it.AtT())
+		}
 	}
-	return t, shows
+	return latest, shows
 }
 
 func isMarker(it chunkenc.Iterator, kind chunkenc.ValueType) bool {

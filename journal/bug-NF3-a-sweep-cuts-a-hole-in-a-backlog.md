@@ -1,0 +1,9 @@
+# NF3: The sweep of a sender that was only cut off left holes
+
+- **Found by** a model that tested the newest fixes.
+- **Showed.** A sender was cut off for 70 s, and then delivered everything. Its own alerts were absent for 4.9 to 49.9 s, and a series with timestamps of its own for 3.5 s.
+- **Cause.** The sweep for [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) placed its markers by the target's times. A marker hides a series until its next sample.
+- **Fix.** The shard places each marker by the series' own last three samples, just before one that was due (`Sweep.MarkerTime`). It writes none if they are uneven or too few, if no sample was due, or if that time is sealed.
+- **Cost.** Those series of a dead sender show for 5 minutes. A sweep has a new field, which only cluster version 3 sets.
+- **Still open.** The marker stays, and hides an even series for 5 to 7 ms. If the backlog has another pace than the samples before, the hole lasts until its next sample. To withdraw a marker, a write would have to remove a stored sample, which was not tried. `TestKnownABacklogWithdrawsASweepsMarker` shows it.
+- **Test.** `ingest.TestASweepLeavesNoHoleIfTheSenderWasOnlyCutOff` and `shard.TestAPacedSweepMarksOnlyJustBeforeASampleThatWasDue`.
