@@ -87,7 +87,9 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 		return err
 	}
 	// A series that a limit refuses never has proof, and would fill the book. Its shard gets the sample, to refuse it.
-	full := r.tenantIsFull != nil && slices.ContainsFunc(open, func(d *doubt) bool { return d.isNew }) && r.tenantIsFull()
+	// A new holder is the first to bring its series, so no refusal of another sender has shown that the tenant is full.
+	inTurn := slices.ContainsFunc(open, func(d *doubt) bool { return d.isNew && d.terms.SweepAt != 0 })
+	full := r.tenantIsFull != nil && slices.ContainsFunc(open, func(d *doubt) bool { return d.isNew }) && r.tenantIsFull(inTurn)
 	open = slices.DeleteFunc(open, func(d *doubt) bool {
 		if d.barred = d.barred || full && d.isNew; d.barred {
 			r.verdicts[d.sample] = ha.Verdict_KEEP

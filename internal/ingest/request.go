@@ -44,9 +44,9 @@ type request struct {
 	sent           sending
 	handedOff      context.Context // unless nil, it ends when the node that handed the request off takes it back
 	tenant         tenant.Scope
-	needsGrants    bool        // for its new series
-	tenantIsFull   func() bool // unless nil, it asks whether the tenant is at its limit on series
-	overLimit      string      // why some of those got none
+	needsGrants    bool                      // for its new series
+	tenantIsFull   func(suspected bool) bool // unless nil, it asks whether the tenant is at its limit on series
+	overLimit      string                    // why some of those got none
 	flow           flowKey
 	tag, weight    int64 // see flows
 	patient        bool  // it may wait for a round; see steadiness

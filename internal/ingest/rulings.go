@@ -64,7 +64,7 @@ func (r *Router) rule(samples *request) error {
 		return r.callLeader(ctx, to, method, request)
 	}
 	if samples.needsGrants {
-		samples.tenantIsFull = func() bool { return r.isFull(samples) }
+		samples.tenantIsFull = func(suspected bool) bool { return r.isFull(samples, suspected) }
 		defer func() {
 			if slices.Contains(samples.verdicts, ha.Verdict_PUT_OFF) {
 				r.maybeFull.Store(samples.tenant.Stored(), true)
@@ -86,8 +86,8 @@ func (r *Router) rule(samples *request) error {
 }
 
 // isFull reports whether a request's tenant would be refused a new series. Asking takes room for one for a moment, so it needs a reason.
-func (r *Router) isFull(samples *request) bool {
-	if _, suspected := r.maybeFull.Load(samples.tenant.Stored()); !suspected {
+func (r *Router) isFull(samples *request, suspected bool) bool {
+	if _, refused := r.maybeFull.Load(samples.tenant.Stored()); !refused && !suspected {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, rollCallTimeout)

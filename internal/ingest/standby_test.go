@@ -140,3 +140,17 @@ func TestAStandbysHeldUpWriteUndoesNoDeletion(t *testing.T) {
 		require.Equal(t, http.StatusAccepted, s.offer("b", at, standbysOwn))
 	})
 }
+
+// The tenant is at its limit, but has not been refused a series so far.
+func TestANewHoldersSeriesOverItsTenantsLimitAreRefusedAndNotHeldBack(t *testing.T) {
+	withSteadyPair(t, func(t *testing.T, s *realStage) {
+		s.adjust = func(r *Router) { r.tenants = fullTenants{} }
+		s.nodes[0] = s.withRouter()
+		s.nodes[1] = s.nodes[0]
+		for scrapes := 0; s.offer("b", s.now(), nodeUp) != http.StatusNoContent; scrapes++ {
+			require.Less(t, scrapes, 20)
+			s.wait(15 * second)
+		}
+		require.Equal(t, http.StatusBadRequest, s.offer("b", s.now(), nodeX))
+	})
+}
