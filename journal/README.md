@@ -420,6 +420,8 @@ Where one is mended in part, its entry says what remains.
 | [NF1](bug-NF1-a-deletion-crashed-a-node-that-saved-exemplars.md) | A deletion crashed a query node that was saving its exemplars |
 | [NF2](bug-NF2-deleting-a-metric-doubles-the-others.md) | Deleting one metric doubled an HA target's other series |
 | [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md) | The sweep of a sender that was only cut off left holes (mended in part) |
+| [NF5](bug-NF5-a-takeover-at-a-tenants-limit.md) | At a takeover, a series over its tenant's limit got 202 |
+| [NF6](bug-NF6-last-samples-after-a-handover.md) | A handover loses the last samples of one sender's series (mended in part) |
 | [O6b](bug-O6b-attribute-without-a-letter.md) | OTLP refused attribute names that Prometheus takes |
 | [OP1](bug-OP1-import-counts-a-pair-twice.md) | Importing from an HA standby makes a healthy pair count twice |
 | [OP2](bug-OP2-import-of-receivers.md) | The import of Thanos Receive's blocks mixes replicas within a histogram |

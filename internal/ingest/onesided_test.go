@@ -297,3 +297,63 @@ func TestAStallCutsNoHoleInASeriesThatOnlyThePreferredSenderHas(t *testing.T) {
 		})
 	}
 }
+
+// stallBesideOwnSeries has the preferred sender stall from 52 to 83 s, and then deliver everything. Each sender has lasting series of its own.
+// It returns the times at which each of those lacks its sample, or does not show.
+func stallBesideOwnSeries(t *testing.T) (lost, holes map[string][]int64) {
+	lives := map[string][2]int64{"a_ends": {0, 80}, "a_lasts": {0, 145}, "b_early": {51, 106}, "b_ends": {71, 116}, "b_lasts": {71, 146}}
+	const target = " job=node instance=1"
+	f := newFleet(t)
+	scrape := func(sender string, at int64) {
+		series := []string{nodeUp, nodeX}
+		for name, life := range lives {
+			if name[:1] == sender && life[0] <= at && at < life[1] {
+				series = append(series, name+target)
+			}
+		}
+		f.write(sender, at, 1, series...)
+		for name, life := range lives {
+			if name[:1] == sender && at == life[1] {
+				f.write(sender, at, math.Float64frombits(value.StaleNaN), name+target)
+			}
+		}
+	}
+	for at := int64(0); at < 300; at += 5 {
+		if at < 52 || at > 82 {
+			scrape("a", at)
+		}
+		if scrape("b", at+1); at == 80 {
+			f.wait(2 * second)
+			for late := int64(55); late <= at; late += 5 {
+				scrape("a", late)
+			}
+		}
+	}
+	lost, holes = map[string][]int64{}, map[string][]int64{}
+	for name, life := range lives {
+		for at := life[0]; at < life[1]; at++ {
+			ms := f.start + at*second
+			if (at-life[0])%5 == 0 && f.history(name+target).last(ms).t != ms {
+				lost[name] = append(lost[name], at)
+			} else if f.reads(name+target, at) == 0 {
+				holes[name] = append(holes[name], at)
+			}
+		}
+	}
+	return lost, holes
+}
+
+func TestASeriesThatRanOnIntoATurnKeepsItsLastSamples(t *testing.T) {
+	lost, _ := stallBesideOwnSeries(t)
+	for _, name := range []string{"a_lasts", "b_early", "b_lasts"} {
+		require.Empty(t, lost[name], name)
+	}
+}
+
+func TestKnownOneSendersLastingSeriesStayWholeThroughHandovers(t *testing.T) {
+	lost, holes := stallBesideOwnSeries(t)
+	known.Bug(t, "NF6", func(t known.T) {
+		require.Empty(t, lost)
+		require.Empty(t, holes)
+	})
+}

@@ -206,7 +206,8 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
 		// A stint also counts the samples that only arrived before the holder's.
 		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint)
-		if !stint.RunsOn && due && a.runsOn(stint, p.Newest[i], p.Standings[i] == Standing_CONTINUING) {
+		continues := p.Standings[i] == Standing_CONTINUING
+		if !stint.RunsOn && due && (a.runsOn(stint, p.Newest[i], continues) || continues && single.runsOut(stint, a.takeover())) {
 			stint.RunsOn, hurry = true, true
 		}
 		if !stint.Lasting && due && !alone && (lasts || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
