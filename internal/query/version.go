@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/release"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -91,8 +93,11 @@ func (n *Node) AwaitVersion(patience time.Duration) error {
 		return nil
 	}
 	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if err := n.followVersion(); !errors.Is(err, errVersionUnknown) || time.Since(began) >= patience {
+		if err := n.followVersion(); !errors.Is(err, errVersionUnknown) {
 			return err
+		}
+		if time.Since(began) >= patience {
+			return fmt.Errorf("%w (%s)", errVersionUnknown, strings.Join(n.View().Reasons(0, monotonic.Now()), "; "))
 		}
 	}
 }

@@ -123,11 +123,15 @@ func (w *Watcher) awaitView(ctx context.Context) bool {
 
 // lost returns the error for some shards, of which no replica vouches.
 func (v *View) lost(shards []int, now time.Time) error {
-	var reasons []string
-	for _, h := range v.Shards[shards[0]] {
+	return Lost(topology.SetOf(shards...), v.Reasons(shards[0], now))
+}
+
+// Reasons says why each of a shard's replicas is of no use, if none is.
+func (v *View) Reasons(shard int, now time.Time) (reasons []string) {
+	for _, h := range v.Shards[shard] {
 		reasons = append(reasons, h.reason(now))
 	}
-	return Lost(topology.SetOf(shards...), reasons)
+	return reasons
 }
 
 // raise returns a stricter demand, which also asks for the writes into the window that are older than
