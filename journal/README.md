@@ -584,6 +584,9 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late |
 | [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart can lose rules, and a failed notification was not tried again |
+| [LF1](bug-LF1-a-group-in-a-renamed-bad-file-is-retired.md) | A group that a restart moves to a file with a typo is retired |
+| [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group can still record among its old results |
+| [LF3](bug-LF3-a-short-removal-ends-kept-alerts.md) | A group that is gone for seconds loses alerts that it would have kept |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md) | The sweep of a sender that was only cut off left holes |
 | [NF4](bug-NF4-exemplars-from-before-a-restore.md) | After a restore, a node that misses a deletion keeps its exemplars |

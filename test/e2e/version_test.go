@@ -27,8 +27,10 @@ func TestANodeWithAnEmptyFolderNamesASenderAsTheOthersDo(t *testing.T) {
 	c.Signal(syscall.SIGSTOP, stores...)
 	c.Start("query-0")
 	harness.Eventually(t, func() error {
-		if reply := fmt.Sprint(send(last.Add(-5 * time.Second))); !strings.Contains(reply, "the cluster's version") {
-			return fmt.Errorf("a write under a guessed version got %s", reply)
+		err := send(last.Add(-5 * time.Second))
+		require.Error(t, err, "a write was taken under a guessed version")
+		if !strings.Contains(err.Error(), "the cluster's version") {
+			return fmt.Errorf("a write under a guessed version got %w", err)
 		}
 		return nil
 	})
