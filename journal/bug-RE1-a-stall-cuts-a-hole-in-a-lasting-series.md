@@ -7,3 +7,5 @@
 - **Failed attempt.** Giving such a series lasting turns delayed its handback, and a target mixed senders. It now gets a turn for each sample only.
 - **Left,** by reading. A series that ends within the standby's short turn still loses those samples, as a brief one does.
 - **Test.** `TestAStallCutsNoHoleInASeriesThatOnlyThePreferredSenderHas` in `internal/ingest`.
+
+**What is left.** After the fix, the tester's recorded run under faults still lacked 5 such samples, in 26 handovers. They were not traced, and may have the cause of [NF6](bug-NF6-last-samples-after-a-handover.md).
