@@ -23,8 +23,9 @@ const (
 	// electionWait is how long a query waits for a shard that has a quorum to move its safe time.
 	electionWait = 5 * time.Second
 	// showsWithin is how soon a query demands a write that the feed has reported. It is longer than a
-	// cached step may stay stale, and shorter than the 5 s that are promised.
-	showsWithin = 4 * time.Second
+	// cached step may stay stale, and shorter than the time that is promised.
+	showsWithin    = 4 * time.Second
+	promisedWithin = 5 * time.Second
 )
 
 // Cover returns a view in which every shard has a live replica that vouches

@@ -119,6 +119,19 @@ func TestNoViewMissesAnAnnouncedBackfill(t *testing.T) {
 	})
 }
 
+// FR1.
+func TestWritesFallDueWhileReportsAreLate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: 100_000, Lag: 1000})
+		stores[0].change(func() { stores[0].muteUntil = time.Now().Add(2 * time.Second) })
+		time.Sleep(time.Second)
+		due := w.View().Due + promisedWithin.Milliseconds()
+		require.GreaterOrEqual(t, due, int64(102_000))
+		require.LessOrEqual(t, due, 102_000+(pollTime+viewLife).Milliseconds())
+		time.Sleep(2 * time.Second)
+	})
+}
+
 // A request without a time is for the present by that clock.
 func TestNoReadFollowsAJumpOfTheClockUnchecked(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

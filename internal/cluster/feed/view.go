@@ -28,6 +28,9 @@ type View struct {
 	Seal, SealedThrough int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
+	// Due is the stamp before which a timely write may have been acknowledged so long ago that it must show. Unlike
+	// Heard and Present, it keeps time while reports are late.
+	Due int64
 	// Ahead is the most that a shard's clock is past a store's wall clock. A sample may be that much younger than stamps make it.
 	Ahead int64
 	// DeletedAt is the latest stamp at which any shard has deleted series, or 0.
@@ -158,6 +161,7 @@ func (w *Watcher) build(now time.Time) *View {
 	}
 	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
 	v.Seal, v.SealedThrough, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MinInt64
+	v.Due = math.MaxInt64
 	room := make([]Holder, layout.Len()*topology.Replicas)
 	for shard := range layout.All() {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
@@ -211,6 +215,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Seal = min(v.Seal, w.shards[shard].seal)
 		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
+		v.Due = min(v.Due, dueOf(holders, now))
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
 		v.DeletedAt = max(v.DeletedAt, w.shards[shard].best.DeletedAt)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
@@ -249,6 +254,18 @@ func presentOf(holders []Holder, best Progress) int64 {
 		}
 	}
 	return present
+}
+
+// dueOf returns the most that a shard's clock can have read promisedWithin before the last use of a new view.
+func dueOf(holders []Holder, now time.Time) int64 {
+	due := int64(math.MinInt64)
+	for _, h := range holders {
+		if h.serves(now) {
+			asked := h.leased.Add(-Lease)
+			due = max(due, h.SafeTime+h.Lag+(now.Sub(asked)+viewLife-promisedWithin).Milliseconds())
+		}
+	}
+	return due
 }
 
 func (h Holder) merit() int64 {

@@ -35,6 +35,7 @@ type world struct {
 	seal     int64
 	latency  time.Duration
 	present  int64 // by the shards' clock; 0 is so late that no sample may be missing for long
+	due      int64
 	pressed  bool
 	ahead    int64
 	span     int64 // Reader.Range
@@ -86,7 +87,7 @@ func (w *world) view() *feed.View {
 	frontier := feed.NewFrontier([]feed.Timeline{w.timeline})
 	frontier.Add(w.read)
 	return &feed.View{
-		Ahead: w.ahead, Frontier: frontier, Heard: w.stamp, Latest: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
+		Ahead: w.ahead, Due: w.due, Frontier: frontier, Heard: w.stamp, Latest: w.stamp, Changes: w.changes, Seal: w.seal, Present: cmp.Or(w.present, math.MaxInt64/2),
 		Timelines: []feed.Timeline{w.timeline}, Generation: w.generation, Layout: topology.FirstLayout(1),
 	}
 }
@@ -347,6 +348,20 @@ func TestOnlyLateSamplesAndPressureAllowLongStaleness(t *testing.T) {
 			})
 		})
 	}
+}
+
+// FR1. The write was acknowledged seconds before the step was read, but a late report and a slow follower kept it from the pin.
+func TestAStepThatLacksADueWriteIsNotServedHoweverLatelyItWasRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g := newWorld(), steps.Range(0, 1000, 10)
+		w.stamp, w.present, w.latency = 1000, 1000, 100*time.Millisecond
+		before := w.ask(t, g)
+		w.due = w.stamp
+		w.write(500, false)
+		require.Equal(t, before, w.ask(t, g))
+		w.due++
+		require.Equal(t, w.truth(g), w.ask(t, g))
+	})
 }
 
 func TestNobodyWaitsForThePopularStepsOfALateSender(t *testing.T) {

@@ -88,6 +88,8 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	// All that the value lacks was written at asOf or later. It is late only if the wall clocks say so too.
 	leastAge := lateAge.Milliseconds() + r.View.Ahead
 	late := v.asOf > math.MinInt64+leastAge && c.MaxT < v.asOf-leastAge
+	// The value's age leaves out how far reports and followers trailed when it was read. Its stamp does not.
+	due := min(r.View.Due, r.Pin.AsOf)
 	switch {
 	case r.hasPin(v.pin):
 		return stale
@@ -95,7 +97,7 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 		return expired
 	case r.Role != plan.Alone || v.watermark < r.Watermark:
 		return expired
-	case age < timely && v.asOf >= max(r.Demand.SafeTime, r.View.Present-feed.MostBehind.Milliseconds()):
+	case age < timely && v.asOf >= max(due, r.Demand.SafeTime, r.View.Present-feed.MostBehind.Milliseconds()):
 		return stale
 	case (late || r.Pressed) && age < allowed && v.asOf > r.View.Present-allowed.Milliseconds():
 		return stale
