@@ -1,11 +1,9 @@
-# LF2: A renamed group can still record among its old results (open)
+# LF2: A renamed group could still record among its old results
 
-**Found by:** a model that tested the fixes of rules that move and return.
+Found by a model that tested the fixes of rules that move and return, on `f8cfa09e`.
 
-**How it showed:** A rename also gave a rule a label. Its sum was doubled for 24 s if `query_offset` rose from 2 to 30 s, and for 13 to 16 s if the new group was posted 2 s before the old one was deleted.
-
-**Cause, by reading:** `predecessorsEnd` compares the times of evaluations without their offsets, and passes over a group that still has the rule.
-
-**Why it is open:** No fix has been tried. Both cases are older than the fix of RQ7.
-
-**Test:** `TestKnownARenameWithALargerOffsetRecordsNothingAmongOldResults` in `internal/rules`.
+- **How it showed:** A rename also gave a rule a label. Its sum was doubled for 24 s if `query_offset` rose from 2 to 30 s, and for 13 to 16 s if the new group was posted 2 s before the old one was deleted.
+- **Cause:** A new group compared times of evaluations without their offsets, and passed over a group that still had the rule.
+- **Fix:** It pauses for a larger offset, as it would under its old name. Beside a group that still records one of its metrics, it begins at the present and not 15 s back.
+- **Not chosen:** To pause for a group that stays. Two groups may record one metric with offsets of 0 and 1 h, and the second must not be silent for an hour. While both are loaded both record, each at its own offset, as in Prometheus.
+- **Test:** `TestARenameWithALargerOffsetRecordsNothingAmongOldResults`, `TestAGroupThatIsAddedBesideItsOldSelfDoesNotReachBack`.

@@ -273,6 +273,7 @@ func (e *evaluation) stopsAt(err error) bool {
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
 	defer func() { g.conclude(ctx, r, began, err) }()
+	g.wake(ctx, r, e.at)
 	r.followOffset(g.offset)
 	result, next, failed := e.computeOrCarry(ctx, r)
 	if failed != nil && (r.alerting == nil || e.stopsAt(failed)) || ctx.Err() != nil {
@@ -346,7 +347,7 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		return err
 	} // Otherwise a new alert cannot wait for the cluster.
 	g.notify(ctx, r, r.unheard(next))
-	if r.inForce {
+	if r.inForce && failed == nil {
 		r.dormant = nil
 	}
 	r.at, r.meanwhileAt, r.wasAbsent = e.at, time.Time{}, false

@@ -58,7 +58,7 @@ type group struct {
 	assignedAt  time.Time // when this node was given the group; but see keepBeginning
 	oldestState time.Time // what was stored before then does not count
 	first       time.Time // see findFirst
-	succeedsAt  time.Time // if it is new; see predecessorsEnd
+	succeedsAt  time.Time // if it is new; see succeed
 
 	departed reading // the furthest of any rule that has left
 
@@ -200,8 +200,13 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 		keys[r.key] = true
 	}
 	maps.DeleteFunc(g.orphans, func(_ string, s series) bool { return keys[s.labels.Get(ruleLabel)] })
+	g.due = g.dueFollowing(previous, g.due.Sub(previous))
+}
+
+// dueFollowing returns the evaluation after one that was made with some interval. A shorter one does not reach into the past.
+func (g *group) dueFollowing(last time.Time, interval time.Duration) time.Time {
 	now, _ := g.ruler.cluster.Clocks()
-	g.due = g.dueAfter(latest(previous, earliest(now, g.due).Add(-g.interval))) // A shorter interval does not reach into the past.
+	return g.dueAfter(latest(last, earliest(now, last.Add(interval)).Add(-g.interval)))
 }
 
 // announce tells Alertmanager what the last owner may have stored of some rules, and not told. If their next evaluation

@@ -105,7 +105,7 @@ func (g *group) findFirst(ctx context.Context, marks []promql.FPoint, until time
 	}
 	if len(marks) == 0 {
 		g.keepBeginning(ctx, until)
-		g.succeedsAt = g.predecessorsEnd(ctx, g.oldestState, until)
+		g.succeedsAt = g.succeed(ctx, g.oldestState, until)
 	}
 	return first()
 }

@@ -157,12 +157,6 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
 
-// The old interval is not stored, so the time since the last evaluation looks like an outage.
-func TestKnownAnIntervalThatARestartShortensDoesNotReachIntoThePast(t *testing.T) {
-	pages := pagesOnShortening(t, true)
-	known.Bug(t, "RU14", func(t known.T) { require.Zero(t, pages) })
-}
-
 // The last good text was only in the node's memory.
 func TestKnownAlertsOutlastARestartBesideABadFile(t *testing.T) {
 	var fires bool
@@ -202,49 +196,4 @@ func TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
 		})
 		t.Run(node, func(t *testing.T) { known.Bug(t, "RQ5", func(t known.T) { require.Zero(t, pages) }) })
 	}
-}
-
-func TestKnownAGroupThatMovesToABadFileIsNotRetired(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.save("rules", namedGroup, "g", ifBroken)
-		w.start("a")
-		w.afterBeat()
-		w.kill("a")
-		w.save("rules", "groups: []")
-		w.save("renamed", namedGroup+" typo", "g", ifBroken)
-		w.start("a")
-		time.Sleep(4 * time.Minute)
-		known.Bug(w.T, "LF1", func(t known.T) { require.False(t, w.isStale("beat")) })
-	})
-}
-
-func TestKnownARenameWithALargerOffsetRecordsNothingAmongOldResults(t *testing.T) {
-	const rules = `groups: [{name: %s, interval: 1s, query_offset: %ds, rules: [{record: x, expr: vector(1), labels: {of: %[1]s}}]}]`
-	inWorld(t, func(w *world) {
-		w.save("rules", rules, "old", 2)
-		w.start("a")
-		time.Sleep(2 * time.Minute)
-		w.save("rules", rules, "new", 30)
-		time.Sleep(3 * time.Minute)
-		old, first := w.points(`x{of="old"}`, time.Time{}), w.points(`x{of="new"}`, time.Time{})[0]
-		known.Bug(w.T, "LF2", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, first.T) })
-	})
-}
-
-func TestKnownKeepFiringForOutlastsAShortRemoval(t *testing.T) {
-	const rule = `{alert: A, expr: broken == 1, keep_firing_for: 10m}`
-	inWorld(t, func(w *world) {
-		w.save("rules", namedGroup, "g", rule)
-		w.storm("dip", 1, 0, time.Hour)
-		w.start("a")
-		w.afterBeat()
-		w.storm("dip", 1, 0, time.Second)
-		w.afterBeat()
-		require.True(t, w.firing("Adip0"))
-		w.save("rules", "groups: []")
-		time.Sleep(3 * time.Second)
-		w.save("rules", namedGroup, "g", rule)
-		time.Sleep(2 * time.Minute)
-		known.Bug(w.T, "LF3", func(t known.T) { require.True(t, w.firing("Adip0")) })
-	})
 }

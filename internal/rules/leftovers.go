@@ -72,7 +72,7 @@ func (r *Ruler) takesNoRules() bool {
 // exists reports whether any live node has a group, or a file that is refused may have it. A node
 // that takes no rules knows only of the groups that it was the last to evaluate.
 func (r *Ruler) exists(tenant string, id uint64, from origin) bool {
-	if r.takesNoRules() && (!from.known || from.node != nodeHash(r.config.Name)) {
+	if r.takesNoRules() && (from.at == 0 || from.node != nodeHash(r.config.Name)) {
 		return true
 	}
 	r.mu.Lock()
@@ -87,7 +87,7 @@ func (r *Ruler) exists(tenant string, id uint64, from origin) bool {
 			return true
 		}
 	}
-	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant) && (!from.known || r.ruleSet().Lacks(from.file))
+	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant, from.Trace)
 }
 
 // enroll keeps a tenant on the roll.

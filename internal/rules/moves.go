@@ -124,9 +124,7 @@ func (g *group) dismiss(ctx context.Context, departures []departure) {
 	}
 	trials.Wait()
 	for i, d := range departures {
-		if d.last.through().After(g.departed.through()) {
-			g.departed = d.last
-		}
+		g.noteDeparted(d.last)
 		d.series.remove(passed[i])
 		g.orphans.remove(passed[i])
 		g.orphans.add(d.series)

@@ -282,4 +282,5 @@ func pagesOnShortening(t *testing.T, restarts bool) (pages int) {
 
 func TestAShorterIntervalDoesNotReachIntoThePast(t *testing.T) {
 	require.Zero(t, pagesOnShortening(t, false))
+	require.Zero(t, pagesOnShortening(t, true))
 }

@@ -41,6 +41,12 @@ type reading struct {
 
 func (r reading) through() time.Time { return r.at.Add(-r.offset) }
 
+func (g *group) noteDeparted(last reading) {
+	if last.through().After(g.departed.through()) {
+		g.departed = last
+	}
+}
+
 // wouldReadAgain reports whether the evaluation that is due has a sample time that the group has already passed under a smaller offset.
 func (g *group) wouldReadAgain() bool {
 	passed := func(last reading) bool { return last.offset < g.offset && !g.due.Add(-g.offset).After(last.through()) }

@@ -3,8 +3,10 @@ package rules
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,10 +20,11 @@ import (
 )
 
 // A group that no live node has need not have been removed. Its file may be refused, or the nodes that have rule
-// files may be down while others run. So each evaluation stores the group's origin: hashes of its file and of its node.
+// files may be down while others run. So each evaluation stores the group's origin: hashes of its file, its name and its node.
 type origin struct {
-	known      bool
-	file, node uint32
+	rulefile.Trace
+	node uint32
+	at   int64 // the evaluation, or 0 if no origin is known
 }
 
 // nodeBits leaves room for a file's hash in what a float holds exactly.
@@ -30,7 +33,8 @@ const nodeBits = 21
 func nodeHash(name string) uint32 { return uint32(xxhash.Sum64String(name) % (1 << nodeBits)) }
 
 func (g *group) originSample(at time.Time) promql.Sample {
-	return promql.Sample{Metric: g.stateSeries(wholeGroup, originPart), T: at.UnixMilli(), F: float64(uint64(g.spec.FileHash)<<nodeBits | uint64(nodeHash(g.ruler.config.Name)))}
+	own := g.stateSeries(wholeGroup, originPart, wordLabel, fmt.Sprint(g.spec.Trace.Name), intervalLabel, fmt.Sprint(g.interval.Milliseconds()))
+	return promql.Sample{Metric: own, T: at.UnixMilli(), F: float64(uint64(g.spec.Trace.File)<<nodeBits | uint64(nodeHash(g.ruler.config.Name)))}
 }
 
 // readOrigins returns the last of some groups, by their groupLabel.
@@ -38,9 +42,10 @@ func (r *Ruler) readOrigins(ctx context.Context, tenant string, from, to time.Ti
 	origins := map[string]origin{}
 	selector := rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState, partLabel, originPart))
 	err := r.read(ctx, tenant, from, to, true, append(selector, groups), func(s promql.Series) {
-		if n := len(s.Floats); n > 0 {
+		if n := len(s.Floats); n > 0 && s.Floats[n-1].T > origins[s.Metric.Get(groupLabel)].at {
+			name, _ := strconv.ParseUint(s.Metric.Get(wordLabel), 10, 32) // Only originSample writes it.
 			both := uint64(s.Floats[n-1].F)
-			origins[strings.Clone(s.Metric.Get(groupLabel))] = origin{true, uint32(both >> nodeBits), uint32(both % (1 << nodeBits))}
+			origins[strings.Clone(s.Metric.Get(groupLabel))] = origin{rulefile.Trace{File: uint32(both >> nodeBits), Name: uint32(name)}, uint32(both % (1 << nodeBits)), s.Floats[n-1].T}
 		}
 	})
 	return origins, err
@@ -51,7 +56,7 @@ func (r *Ruler) isDown(o origin) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for name, m := range r.members {
-		if o.known && nodeHash(name) == o.node && !m.alive() {
+		if o.at != 0 && nodeHash(name) == o.node && !m.alive() {
 			return true
 		}
 	}

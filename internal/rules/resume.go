@@ -38,11 +38,11 @@ func (g *group) resume(ctx context.Context) error {
 		return err
 	}
 	if whole := marks[wholeGroup]; whole.at.After(g.stored) {
-		if next := g.dueAfter(whole.at); !g.placed() || next.After(g.due) {
+		if next := g.dueFollowing(whole.at, whole.interval); !g.placed() || next.After(g.due) {
 			g.due = next
 		}
 		if whole.left && !g.placed() && g.due.Before(g.assignedAt) {
-			g.due = g.dueAfter(latest(whole.at, g.predecessorsEnd(ctx, whole.at.Add(time.Millisecond), later.Add(clockTolerance))))
+			g.due = g.dueAfter(latest(whole.at, g.succeed(ctx, whole.at.Add(time.Millisecond), later.Add(clockTolerance))))
 		}
 		g.stored = whole.at
 	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.

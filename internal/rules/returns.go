@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -43,7 +44,7 @@ func (r *Ruler) bidFarewell(ctx context.Context, tenant string, set seriesSet) {
 }
 
 // noteAbsence is for an alerting rule that left the group after its state was stored, and is back. Its alerts become *dormant*:
-// they are not shown, sent or stored, and go on only if its next result has them. Pending ones do not if it has missed an evaluation.
+// they are not shown, sent or stored, and go on only if its next result has them, or it wakes them. Pending ones do not if it has missed an evaluation.
 func (g *group) noteAbsence(r *rule) {
 	old := maps.Clone(r.alerts())
 	maps.Copy(old, r.dormant)
@@ -70,24 +71,56 @@ func (g *group) takeLeftBehind(ctx context.Context, r *rule, s state, until time
 	return taken, err
 }
 
-// predecessorsEnd returns up to when other groups, which have been evaluated since some time and have lost the rules since, stood
-// in for this one: until their next evaluation was due, or this one came. It is zero if there are none, or that cannot be found out soon.
-func (g *group) predecessorsEnd(ctx context.Context, from, until time.Time) (end time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, deadAfter)
-	defer cancel()
-	for _, selector := range g.kindredMarks() {
-		_ = g.ruler.read(ctx, g.spec.Tenant, from, until, true, selector, func(s promql.Series) {
-			id, _ := strconv.ParseUint(s.Metric.Get(groupLabel), 16, 64) // Only stateSeries writes it.
-			_, stays := g.ruler.ruleSet().Joined(identityOf(s.Metric.Get(ruleLabel)), id)
-			marks := withoutStale(s.Floats)
-			if stays || id == g.spec.ID || id == g.spec.FormerID || len(marks) == 0 {
-				return
-			}
-			last, interval := lastOf(marks, g.interval)
-			end = latest(end, earliest(last.Add(interval-time.Millisecond), g.assignedAt))
-		})
+// wake is for a rule's first evaluation after its return. If it was gone only briefly, and no other group
+// has had it meanwhile, its alerts are as good as those of any rule that is a little late.
+func (g *group) wake(ctx context.Context, r *rule, at time.Time) {
+	if !r.wasAbsent || len(r.dormant) == 0 || at.Sub(r.at) > g.interval+slack {
+		return
+	}
+	_, later := g.ruler.cluster.Clocks()
+	others, err := g.readKin(ctx, r.at, later.Add(clockTolerance), marksWith(anyOf(ruleLabel, r.key)))
+	if err == nil && !slices.ContainsFunc(others, func(k kin) bool { return !k.stays }) {
+		r.shown.Store(new(r.dormant))
+		r.wasAbsent, r.dormant = false, nil
+	}
+}
+
+// succeed has the group read no sample time again that another has read with its rules, and then lost them. It returns up to when other groups
+// that have been evaluated since some time stood in for it: until their next evaluation was due, or this one came. That is zero if none is found.
+func (g *group) succeed(ctx context.Context, from, until time.Time) (end time.Time) {
+	others, _ := g.readKin(ctx, from, until, g.kindredMarks()...) // It is better to begin too early than not at all.
+	for _, k := range others {
+		k.at = earliest(k.at.Add(k.interval-time.Millisecond), g.assignedAt)
+		end = latest(end, k.at)
+		if !k.stays {
+			g.noteDeparted(k.reading)
+		}
 	}
 	return end
+}
+
+// A kin is a rule of another group, as of its last evaluation.
+type kin struct {
+	reading
+	interval time.Duration
+	stays    bool // that group still has it
+}
+
+// readKin returns those that have some marks in [from, until], as far as they can be read soon.
+func (g *group) readKin(ctx context.Context, from, until time.Time, selectors ...[]*labels.Matcher) (found []kin, err error) {
+	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	defer cancel()
+	for _, selector := range selectors {
+		err = cmp.Or(err, g.ruler.read(ctx, g.spec.Tenant, from, until, true, selector, func(s promql.Series) {
+			id, _ := strconv.ParseUint(s.Metric.Get(groupLabel), 16, 64) // Only stateSeries writes it.
+			if marks := withoutStale(s.Floats); id != g.spec.ID && id != g.spec.FormerID && len(marks) > 0 {
+				_, stays := g.ruler.ruleSet().Joined(identityOf(s.Metric.Get(ruleLabel)), id)
+				last, interval := lastOf(marks, g.interval)
+				found = append(found, kin{reading{last, millisIn(s.Metric, offsetLabel)}, interval, stays})
+			}
+		}))
+	}
+	return found, err
 }
 
 // lastOf returns the time of the last of some marks, and the interval before it or, if there is no other, a guess.

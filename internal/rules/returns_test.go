@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -348,4 +350,81 @@ func TestASeriesThatIsAbsentAsARestartMovesItsRuleIsNotEnded(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		w.requireOnly("x", time.Time{}, 1)
 	})
+}
+
+func TestAGroupThatMovesToABadFileIsNotRetired(t *testing.T) {
+	for _, readable := range []bool{true, false} {
+		inWorld(t, func(w *world) {
+			w.save("rules", namedGroup, "my things", ifBroken)
+			w.start("a")
+			w.afterBeat()
+			w.kill("a")
+			if readable {
+				w.save("rules", "groups: []")
+				w.save("renamed", namedGroup+" typo", `"my things"`, ifBroken)
+			} else {
+				require.NoError(w, os.Remove(filepath.Join(w.dir, "rules")))
+				require.NoError(w, os.Symlink("nowhere", filepath.Join(w.dir, "renamed")))
+			}
+			w.start("a")
+			time.Sleep(4 * time.Minute)
+			require.False(w, w.isStale("beat"))
+		})
+	}
+}
+
+const labelledGroup = `groups: [{name: %s, interval: 1s, query_offset: %ds, rules: [{record: x, expr: vector(1), labels: {of: %[1]s}}]}]`
+
+func TestARenameWithALargerOffsetRecordsNothingAmongOldResults(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.save("rules", labelledGroup, "old", 2)
+			w.start("a")
+			time.Sleep(time.Minute)
+			w.edit(restarts, labelledGroup, "new", 30)
+			time.Sleep(2 * time.Minute)
+			old, first := w.points(`x{of="old"}`, time.Time{}), w.points(`x{of="new"}`, time.Time{})[0]
+			require.LessOrEqual(w, old[len(old)-1].T, first.T)
+			require.LessOrEqual(w, first.T-old[len(old)-1].T, int64(1000))
+		})
+	}
+}
+
+func TestAGroupThatIsAddedBesideItsOldSelfDoesNotReachBack(t *testing.T) {
+	for _, offset := range []int{2, 600} {
+		inWorld(t, func(w *world) {
+			w.save("rules", labelledGroup, "old", 2)
+			w.start("a")
+			time.Sleep(time.Minute)
+			w.save("more", labelledGroup, "new", offset)
+			added := time.Now().Add(-time.Duration(offset) * time.Second)
+			time.Sleep(10 * time.Second)
+			require.WithinRange(w, timeOf(w.points(`x{of="new"}`, time.Time{})[0].T), added, added.Add(3*time.Second))
+		})
+	}
+}
+
+func TestAlertsOutlastAShortRemoval(t *testing.T) {
+	const rules = `groups: [{name: g, interval: %s, limit: 1, rules: [{alert: A, expr: broken == 1, for: 20s, keep_firing_for: %s}]}]`
+	for _, interval := range []string{"2s", "1m"} {
+		for how, keep := range map[string]string{"dips": "10m", "fails": "0s"} {
+			t.Run(interval+" "+how, func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.save("rules", rules, interval, keep)
+					w.storm("", 1, 0, 150*time.Second)
+					if how == "fails" {
+						w.storm("more", 2, 150*time.Second, time.Hour)
+						w.storm("more", 2, 400*time.Second, time.Hour) // A sample lasts for the lookback.
+					}
+					w.start("a")
+					time.Sleep(215 * time.Second)
+					w.save("rules", "groups: []")
+					time.Sleep(3 * time.Second)
+					w.save("rules", rules, interval, keep)
+					time.Sleep(6 * time.Minute) // By then it has expired, unless it is repeated.
+					w.requireFiring("A0")
+				})
+			})
+		}
+	}
 }

@@ -34,11 +34,13 @@ import (
 // A *member* is an alert or, if another rule may write the same metric, a recorded series. Other recorded series need none: they are
 // those of the rule's metric and labels at the mark's sample time. A rule's state is its last mark, and the members of exactly that time.
 const (
-	groupLabel  = "__group__"
-	ruleLabel   = "__rule__"
-	partLabel   = rulestate.PartLabel
-	seriesLabel = rulestate.SeriesLabel // of a mark, what all of its rule's series have; of a member, its own
-	offsetLabel = "__offset__"          // of a mark, in milliseconds
+	groupLabel    = "__group__"
+	ruleLabel     = "__rule__"
+	partLabel     = rulestate.PartLabel
+	seriesLabel   = rulestate.SeriesLabel // of a mark, what all of its rule's series have; of a member, its own
+	offsetLabel   = "__offset__"          // of a mark, in milliseconds
+	intervalLabel = "__interval__"        // of an origin, likewise
+	wordLabel     = "__word__"            // of an origin; see rulefile.Trace
 
 	wholeGroup                  = "all" // as a rule
 	markPart, memberPart        = "mark", rulestate.MemberPart
@@ -59,15 +61,16 @@ const marksTogether = 4
 
 // A mark is the last of one rule.
 type mark struct {
-	at      time.Time
-	offset  time.Duration
-	own     labels.Labels // its series
-	common  labels.Labels // the rule's labels, and its metric if it records
-	listing bool
-	left    bool // it has a farewell
-	count   int
-	writer  uint32
-	all     []promql.FPoint // of the group's own, those that were read with it
+	at       time.Time
+	offset   time.Duration
+	own      labels.Labels // its series
+	common   labels.Labels // the rule's labels, and its metric if it records
+	listing  bool
+	left     bool // it has a farewell
+	count    int
+	writer   uint32
+	interval time.Duration   // of the group's own, if that is known
+	all      []promql.FPoint // of the group's own, those that were read with it
 }
 
 func (m mark) alerting() bool { return !m.common.Has(model.MetricNameLabel) }
@@ -119,7 +122,7 @@ func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {
 
 // readMarks returns the last mark in [from, to] of each of some rules, or of all. That of a rule which has been removed is zero.
 func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, rules ...string) (map[string]mark, error) {
-	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts+"|"+farewellPart, rules...))
+	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts+"|"+farewellPart+"|"+originPart, rules...))
 }
 
 func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool, selector []*labels.Matcher) (map[string]mark, error) {
@@ -127,7 +130,7 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 	if to.Before(from) {
 		return marks, nil
 	}
-	keys := map[string]string{}
+	keys, intervals := map[string]string{}, map[int64]time.Duration{}
 	for _, r := range g.rules {
 		keys[r.formerKey] = r.key
 	}
@@ -137,14 +140,17 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 			return
 		}
 		last := s.Floats[len(s.Floats)-1]
-		if s.Metric.Get(partLabel) == farewellPart {
+		switch s.Metric.Get(partLabel) {
+		case farewellPart:
 			farewells[rule] = max(farewells[rule], last.T)
+			return
+		case originPart:
+			intervals[last.T] = millisIn(s.Metric, intervalLabel)
 			return
 		}
 		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
-			offset, _ := strconv.ParseInt(s.Metric.Get(offsetLabel), 10, 64) // The group's own has none.
 			m := mark{
-				own: s.Metric.Copy(), at: timeOf(last.T), offset: time.Duration(offset) * time.Millisecond, common: rulestate.Own(s.Metric),
+				own: s.Metric.Copy(), at: timeOf(last.T), offset: millisIn(s.Metric, offsetLabel), common: rulestate.Own(s.Metric),
 				listing: s.Metric.Get(partLabel) == listingPart, count: int(uint64(last.F) >> writerBits), writer: uint32(uint64(last.F) % (1 << writerBits)),
 			}
 			if rule == wholeGroup {
@@ -153,13 +159,19 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 			marks[rule] = m
 		}
 	})
-	for rule, at := range farewells {
-		if m := marks[rule]; !m.at.IsZero() && at >= newest[rule] {
-			m.left = true
+	for rule, m := range marks {
+		if !m.at.IsZero() {
+			m.left, m.interval = farewells[rule] >= newest[rule], intervals[newest[rule]]
 			marks[rule] = m
 		}
 	}
 	return marks, err
+}
+
+// millisIn returns the duration in a label, or 0 if a series lacks that.
+func millisIn(own labels.Labels, name string) time.Duration {
+	millis, _ := strconv.ParseInt(own.Get(name), 10, 64)
+	return time.Duration(millis) * time.Millisecond
 }
 
 // ranBefore reports whether any group has recorded one of this group's metrics, or had one of its alerting rules, from oldestState
@@ -193,16 +205,18 @@ func (g *group) kindredMarks() (selectors [][]*labels.Matcher) {
 			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(rulestate.Encode(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
 		}
 	}
-	add := func(m *labels.Matcher) {
-		selectors = append(selectors, append(rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState)), anyOf(partLabel, markParts), m))
-	}
 	if len(metrics) > 0 {
-		add(anyOf(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*"))
+		selectors = append(selectors, marksWith(anyOf(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*")))
 	}
 	if len(keys) > 0 {
-		add(anyOf(ruleLabel, keys...))
+		selectors = append(selectors, marksWith(anyOf(ruleLabel, keys...)))
 	}
 	return selectors
+}
+
+// marksWith selects some marks of all groups.
+func marksWith(m *labels.Matcher) []*labels.Matcher {
+	return append(rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState)), anyOf(partLabel, markParts), m)
 }
 
 func anyOf(label string, patterns ...string) *labels.Matcher {

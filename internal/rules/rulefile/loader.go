@@ -58,7 +58,8 @@ type file struct {
 	bytes      int64    // what those take
 	storedHash uint64   // if it is a Stored, and good
 	problem    error
-	hashes     []uint32 // the FileHash that its groups have, or had on a node without --tenants
+	hashes     []uint32 // the Trace.File that its groups have, or had on a node without --tenants
+	words      []uint32 // if it is refused; see wordsOf
 	room       int64    // that it had, if the problem is errNoRoom
 	waits      bool     // for memory that requests will give up
 	waited     int      // how many times, with this content
@@ -172,7 +173,7 @@ func (f *Loader) read(path string, others int64) file {
 		if content != old.content || err.Error() != old.problem.Error() {
 			f.Logger.Error("a rule file is refused", "groupsKept", len(old.groups), "err", err)
 		}
-		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, hashes: hashes, room: l.room}
+		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, hashes: hashes, words: wordsOf(text), room: l.room}
 	}
 	now := file{content: content, storedHash: stored.Hash, hashes: hashes, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
 	if l.hasLaterDocuments {
@@ -269,7 +270,7 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 		return xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name)
 	}
 	g := &Group{
-		ID: idAt(from.path), FileHash: f.hashOf(from.path),
+		ID: idAt(from.path), Trace: Trace{f.hashOf(from.path), nameHash(text.Name)},
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
 		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,

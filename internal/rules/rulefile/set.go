@@ -30,7 +30,7 @@ type Group struct {
 	FormerID    uint64 // its id on a node without --tenants, if such a node has it under another; or 0
 	Tenant      string // whose series it reads and writes; empty in a cluster without tenants
 	File, Name  string
-	FileHash    uint32         // of the path, as it is in ID
+	Trace       Trace
 	Interval    time.Duration  // 0 if it gives none
 	QueryOffset *time.Duration // nil if it gives none
 	Limit       int
@@ -139,8 +139,8 @@ type Set struct {
 	storedBytes map[uint64]int64            // of those that are loaded, by their hash
 	homes       map[uint64]map[uint64]*home // by key and group
 	arrivals    map[Edition]time.Time       // of the alerting rules
-	lacking     []string                    // the tenants of the files of which nothing is loaded
-	lacked      []uint32                    // the FileHash of each of those
+	lacking     map[string][]file           // by tenant, the files of which nothing is loaded
+	files       map[uint32]bool             // the hashes of all files
 	writers     Writers
 	vertices    map[uint64]*vertex // by group
 	recording   map[uint64]*vertex // the same, for what recording rules alone read
@@ -149,7 +149,7 @@ type Set struct {
 
 // newSet returns the groups of some files. last is the set before it, or nil.
 func newSet(byPath map[string]file, last *Set) *Set {
-	set := &Set{Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, arrivals: map[Edition]time.Time{}}
+	set := &Set{Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, arrivals: map[Edition]time.Time{}, lacking: map[string][]file{}, files: map[uint32]bool{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 		if f := byPath[path]; !strings.HasPrefix(path, storedMark) {
@@ -176,7 +176,10 @@ func (set *Set) add(f file) {
 		set.Refused = append(set.Refused, f.problem)
 	}
 	if refusal, ok := errors.AsType[*Refusal](f.problem); ok && len(f.groups) == 0 {
-		set.lacking, set.lacked = append(set.lacking, refusal.Tenant), append(set.lacked, f.hashes...)
+		set.lacking[refusal.Tenant] = append(set.lacking[refusal.Tenant], f)
+	}
+	for _, hash := range f.hashes {
+		set.files[hash] = true
 	}
 	set.Bytes += f.bytes
 	for _, g := range f.groups {
@@ -202,12 +205,6 @@ func (set *Set) keepArrivals(before map[Edition]time.Time) {
 		set.arrivals[e] = cmp.Or(before[e], replaced[e.Definition], now)
 	}
 }
-
-// MayLack reports whether a tenant may have groups that are not known, since their file has been refused from the start.
-func (set *Set) MayLack(tenant string) bool { return slices.Contains(set.lacking, tenant) }
-
-// Lacks reports whether a FileHash is that of such a file.
-func (set *Set) Lacks(file uint32) bool { return slices.Contains(set.lacked, file) }
 
 // HasAlerts reports whether there is any alerting rule.
 func (set *Set) HasAlerts() bool { return len(set.arrivals) > 0 }
