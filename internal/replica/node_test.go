@@ -99,6 +99,7 @@ func (m *fileMachine) Reload() error                     { return ErrCorrupt }
 func (m *fileMachine) Reuse(string, string) bool         { return false }
 func (m *fileMachine) Clear() error                      { return m.Wipe() }
 func (m *fileMachine) Tick() []byte                      { return nil }
+func (*fileMachine) Preface(uint64) (int64, bool)        { return 0, false }
 func (m *fileMachine) Trace() []byte                     { return nil }
 func (m *fileMachine) LeadsTo([]byte) bool               { return true }
 func (m *fileMachine) TraceOf(string) []byte             { return nil }

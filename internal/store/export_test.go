@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
@@ -80,4 +81,13 @@ func (n *Node) AbandonBackup(t *testing.T) {
 		_, err := n.OpenSnapshot(t.Context(), snapshot.Open{Shard: r.ID, Index: r.Status().Applied})
 		require.NoError(t, err)
 	}
+}
+
+// InitOldest is Init for a cluster of the oldest version that this build runs.
+func InitOldest(t *testing.T, layout *topology.Topology, name string) (dir string) {
+	id, err := identify(layout, name)
+	require.NoError(t, err)
+	dir = t.TempDir()
+	require.NoError(t, id.found(dir, layout))
+	return dir
 }

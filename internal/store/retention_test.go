@@ -8,6 +8,8 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/store"
 )
 
 func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
@@ -24,5 +26,37 @@ func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
 		c.replaceAll(c.restorer(bases, func(shard int, dir string) error { return fills[shard](shard, dir) }))
 		c.requireRetention(raised.Retention)
 		require.Equal(t, raised.Tenant, c.feed.Settings().Tenant)
+	})
+}
+
+func TestTheAgeOfABackupOfVersion2EndsNoDayOfGrace(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startWatched(t)
+		c.returnWith([2]string{store.InitOldest(t, c.Layout, "store-0"), store.InitOldest(t, c.Layout, "store-1")})
+		c.Restart(t, 2, store.InitOldest(t, c.Layout, "store-2"))
+		c.acceptTheLoss()
+		c.settle()
+		require.Equal(t, version.V2, c.feed.Settings().ClusterVersion)
+		stopFor := func(d time.Duration) {
+			c.feed.Close()
+			for _, s := range c.Stores {
+				s.Stop()
+			}
+			time.Sleep(d)
+			c.restartFeed()
+		}
+		kept := time.Now().Add(-10 * 24 * time.Hour).UnixMilli()
+		c.shortenRetention()
+		stopFor(10 * time.Hour)
+		c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
+		nightly := c.restorer(c.Stores[0].BackUp(t))
+		stopFor(20 * time.Hour)
+		c.replaceAll(nightly)
+		for _, s := range c.Stores {
+			for _, r := range s.Shards() {
+				require.Less(t, r.Status().DeletedBefore, kept)
+				require.GreaterOrEqual(t, r.Status().HiddenBefore, time.Now().Add(-4*time.Hour).UnixMilli())
+			}
+		}
 	})
 }

@@ -100,3 +100,41 @@ func TestARestoredDecidingShardReturnsToTheOthersClusterVersion(t *testing.T) {
 	require.Equal(t, version.V3, restored.Version())
 	require.False(t, restored.settings.WentBackFrom(other.settings))
 }
+
+func TestARestoredShardOfVersion2BeginsItsDayOfGraceAgain(t *testing.T) {
+	for hours, kept := range map[int]bool{0: true, 23: true, 24: false} {
+		l, history := withHistory(t)
+		l.retain(100 * time.Hour)
+		l.idle(25) // so that it has deleted before
+		l.retain(time.Hour)
+		l.idle(23)
+		l.now += hour - second
+		l.commit(l.Tick())
+		_, wanted := l.Preface(0)
+		require.False(t, wanted)
+
+		l.now += 20 * hour
+		apply := func(wall int64, data []byte) {
+			_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: wall, Recovery: 7, Data: data})
+			require.NoError(t, err)
+		}
+		wall, wanted := l.Preface(7)
+		require.True(t, wanted)
+		deleted := l.expiry.deleted
+		apply(wall, l.Tick())
+		apply(l.now, l.Tick())
+		require.Equal(t, deleted, l.expiry.deleted)
+		require.Empty(t, contents(t, l.Machine))
+		_, wanted = l.Preface(7)
+		require.False(t, wanted)
+		for range hours {
+			l.now += hour
+			apply(l.now, l.Tick())
+		}
+		later := l.settings
+		later.Retention = 1000 * time.Hour
+		apply(l.now, l.tickOffering(l.settings.Succeeding(later)))
+		require.Equal(t, version.V2, l.Version())
+		require.Equal(t, kept, slices.Equal(history, contents(t, l.Machine)), "raised after %d hours", hours)
+	}
+}

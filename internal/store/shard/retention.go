@@ -31,6 +31,15 @@ func (m *Machine) expire(e replica.Entry) {
 	m.expireSamples()
 }
 
+// Preface begins the day of grace again after a restore or a recovery, where the entries are of cluster version 2, whose
+// rules cannot change. By those, wall clocks that go back show samples again, and the next entry hides them anew.
+// So it returns the time at which nothing had expired that the shard still has.
+func (m *Machine) Preface(recovery uint64) (wall int64, wanted bool) {
+	p := m.shownPolicy.Load()
+	wanted = m.Version() < version.V3 && recovery != m.shown.Load().recovery && p.HiddenBefore > p.DeletedBefore
+	return max(0, p.DeletedBefore+m.shownSettings.Load().Retention.Milliseconds()), wanted
+}
+
 // followFloors deletes what the floors of an entry's settings say, before those settings can raise retention.
 // It returns the floors that the shard then has.
 func (m *Machine) followFloors(offered settings.Settings) settings.Floors {

@@ -9,6 +9,7 @@ import (
 type shownEntry struct {
 	index         uint64
 	stamp         int64
+	recovery      uint64
 	seal, settled int64
 	owned         Hashes
 	clockTrusted  bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
@@ -19,7 +20,7 @@ type shownEntry struct {
 }
 
 func (m *Machine) lastEntry(clockTrusted bool) *shownEntry {
-	return &shownEntry{index: m.applied, stamp: m.stamp, seal: m.seal.through, settled: m.settling.settled(m.seal.through), owned: m.owned, clockTrusted: clockTrusted}
+	return &shownEntry{index: m.applied, stamp: m.stamp, recovery: m.recovery, seal: m.seal.through, settled: m.settling.settled(m.seal.through), owned: m.owned, clockTrusted: clockTrusted}
 }
 
 func (m *Machine) showEntry(clockTrusted bool) { m.shown.Store(m.lastEntry(clockTrusted)) }
