@@ -8,8 +8,11 @@
 
 **Fix.** A resize waits until each retired store answers, and holds nothing.
 
-**Not chosen.** `rebalance --wait` does not wait so, since a dead store can be retired and the command removes nothing. It names the store instead.
+`rebalance --wait` waits so for each store that has answered at any time since the command began.
 
-**Cost.** A resize waits for a store that is down, as the manual says.
+**What no wait can do.** A store that is silent from the start may be dead, and the manual retires a dead store with the same command. The command sees the same in both cases until the store returns.
+So it cannot wait for every store that will return, and also end for a dead one. It promises only that the wanted replicas are in place, and removes nothing. So it names that store, and ends.
 
-**Test.** `client.TestADepartureWaitsForARetiredStoreThatIsDown`.
+**Cost.** A resize waits for a store that is down, as the manual says. If a retired store dies for good during `rebalance --wait`, the operator must interrupt the wait.
+
+**Test.** `client.TestADepartureWaitsForARetiredStoreThatIsDown`. `TestKnownAPlacementWaitsForARetiredStoreThatWillReturn` shows the limit.

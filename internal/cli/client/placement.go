@@ -18,16 +18,20 @@ const (
 
 // AwaitPlacement returns once the shards have split and moved as a topology says, and each has a leader. It has no deadline, and shows
 // a line of progress every few seconds. If a query node fails, it asks the next.
+//
+// Each retired store must itself say that it holds nothing, unless it has never answered meanwhile: a dead store can be retired too.
 func AwaitPlacement(ctx context.Context, t *topology.Topology, show func(progress string), nodes ...*Client) error {
-	return await(ctx, t, placement.isDone, show, nodes)
+	return await(ctx, t, false, show, nodes)
 }
 
-// AwaitDeparture is AwaitPlacement, but also waits until each retired store has itself said that it holds nothing.
+// AwaitDeparture is AwaitPlacement, but takes no store for dead.
 func AwaitDeparture(ctx context.Context, t *topology.Topology, show func(progress string), nodes ...*Client) error {
-	return await(ctx, t, func(p placement) bool { return p.isDone() && p.away == "" }, show, nodes)
+	return await(ctx, t, true, show, nodes)
 }
 
-func await(ctx context.Context, t *topology.Topology, done func(placement) bool, show func(progress string), nodes []*Client) error {
+func await(ctx context.Context, t *topology.Topology, allAlive bool, show func(progress string), nodes []*Client) error {
+	heard := map[string]bool{}
+	alive := func(store string) bool { return allAlive || heard[store] }
 	ranges, err := t.Ranges()
 	if err != nil {
 		return err
@@ -39,6 +43,9 @@ func await(ctx context.Context, t *topology.Topology, done func(placement) bool,
 		try, cancel := context.WithTimeout(ctx, placementTimeout)
 		_, err := nodes[asked%len(nodes)].Get(try, "status/cluster", nil, &status)
 		cancel()
+		for _, s := range status.Stores {
+			heard[s.Name] = heard[s.Name] || s.Reachable
+		}
 		switch p := placementOf(t, ranges, status); {
 		case err != nil:
 			asked, progress = asked+1, fmt.Sprint("cannot see the cluster: ", err)
@@ -46,8 +53,8 @@ func await(ctx context.Context, t *topology.Topology, done func(placement) bool,
 			return fmt.Errorf("the cluster has gone on from version %d of the topology to %d", t.Version, status.TopologyVersion)
 		case status.TopologyVersion < t.Version:
 			progress = fmt.Sprintf("%s has yet to take version %d of the topology", status.Node, t.Version)
-		case done(p):
-			if p.away != "" {
+		case p.isDone() && !slices.ContainsFunc(p.away, alive):
+			if len(p.away) > 0 {
 				show(p.String() + ", and may still have replicas that it should not")
 			}
 			return nil
@@ -67,16 +74,16 @@ func await(ctx context.Context, t *topology.Topology, done func(placement) bool,
 // A placement compares a cluster with its topology.
 type placement struct {
 	shards, born, led int
-	placed, surplus   int     // replicas that serve where they should, and those that should not be where they are
-	missing           float64 // the shares of all hashes that the other wanted replicas have
-	away              string  // a store that does not answer, so that nobody knows what it holds
+	placed, surplus   int      // replicas that serve where they should, and those that should not be where they are
+	missing           float64  // the shares of all hashes that the other wanted replicas have
+	away              []string // the stores that do not answer, so that nobody knows what they hold
 }
 
 func placementOf(t *topology.Topology, ranges []topology.Range, status api.ClusterStatus) placement {
 	p := placement{shards: len(t.Shards), born: status.Shards, missing: topology.Replicas}
 	for _, s := range status.Stores {
 		if !s.Reachable {
-			p.away = s.Name
+			p.away = append(p.away, s.Name)
 		}
 		for _, r := range s.Replicas {
 			switch {
@@ -105,8 +112,11 @@ func (p placement) String() string {
 	if p.surplus > 0 {
 		text += fmt.Sprintf("; replicas to leave their stores: %d", p.surplus)
 	}
-	if p.away != "" {
-		text += fmt.Sprintf("; %s does not answer", p.away)
+	if len(p.away) > 0 {
+		text += fmt.Sprintf("; %s does not answer", p.away[0])
+	}
+	if len(p.away) > 1 {
+		text += fmt.Sprintf(", nor do %d more", len(p.away)-1)
 	}
 	return text
 }

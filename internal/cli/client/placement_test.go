@@ -12,15 +12,22 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
-func TestADepartureWaitsForARetiredStoreThatIsDown(t *testing.T) {
-	const backAt = 4
+const backAt = 4
+
+// besideRetired serves a cluster whose retired store has a replica until the first poll, is down from then on, and is empty from poll backAt.
+func besideRetired(t *testing.T) (*topology.Topology, *Client, *atomic.Int32) {
 	layout, err := topology.New(3, 1)
 	require.NoError(t, err)
 	var polls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		status := api.ClusterStatus{TopologyVersion: layout.Version, Shards: 3, Stores: []api.StoreStatus{{Name: "retired", Reachable: polls.Add(1) >= backAt}}}
+		poll := polls.Add(1)
+		status := api.ClusterStatus{TopologyVersion: layout.Version, Shards: 3, Stores: []api.StoreStatus{{Name: "retired", Reachable: poll >= backAt}}}
+		if poll <= 0 {
+			status.Stores[0].Reachable, status.Stores[0].Replicas = true, []api.ReplicaStatus{{Serving: true}}
+		}
 		for i, name := range layout.Stores() {
 			store := api.StoreStatus{Name: name, Reachable: true}
 			for shard := range layout.Shards {
@@ -30,14 +37,27 @@ func TestADepartureWaitsForARetiredStoreThatIsDown(t *testing.T) {
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{"status": "success", "data": status})
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	u, _ := url.Parse(server.URL)
-	node := &Client{URL: u, HTTP: server.Client()}
+	return layout, &Client{URL: u, HTTP: server.Client()}, &polls
+}
 
+func TestKnownAPlacementWaitsForARetiredStoreThatWillReturn(t *testing.T) {
+	layout, node, polls := besideRetired(t)
+	require.NoError(t, AwaitPlacement(t.Context(), layout, func(string) {}, node))
+	known.Bug(t, "GW7", func(t known.T) { require.EqualValues(t, backAt, polls.Load()) })
+}
+
+func TestADepartureWaitsForARetiredStoreThatIsDown(t *testing.T) {
+	layout, node, polls := besideRetired(t)
 	var shown string
 	show := func(progress string) { shown = progress }
 	require.NoError(t, AwaitPlacement(t.Context(), layout, show, node), "a dead store can be retired")
 	require.Contains(t, shown, "retired does not answer")
 	require.NoError(t, AwaitDeparture(t.Context(), layout, show, node))
 	require.EqualValues(t, backAt, polls.Load())
+
+	polls.Store(-1)
+	require.NoError(t, AwaitPlacement(t.Context(), layout, show, node))
+	require.EqualValues(t, backAt, polls.Load(), "it went down after it was retired")
 }

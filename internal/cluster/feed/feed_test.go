@@ -81,6 +81,11 @@ func watch(t *testing.T, now func() time.Time, progress ...Progress) (*Watcher, 
 
 // fakeStores runs the stores of a topology with so many query nodes, of which start starts the first.
 func fakeStores(t *testing.T, queries int, progress ...Progress) (stores []*fakeStore, start func(now func() time.Time) *Watcher) {
+	return fakeStoresOf(t, "", queries, progress...)
+}
+
+// fakeStoresOf is fakeStores for a query node that keeps a MemoryFile at some path.
+func fakeStoresOf(t *testing.T, memoryPath string, queries int, progress ...Progress) (stores []*fakeStore, start func(now func() time.Time) *Watcher) {
 	layout, err := topology.New(3, queries)
 	require.NoError(t, err)
 	var network transporttest.Network
@@ -96,7 +101,7 @@ func fakeStores(t *testing.T, queries int, progress ...Progress) (stores []*fake
 	return stores, func(now func() time.Time) *Watcher {
 		peers := transport.NewPeers(transport.Identity{Node: "query-0"}, layout)
 		peers.Dial = network.Dial
-		w := Watch("query-0", "", layout, peers, now)
+		w := Watch("query-0", memoryPath, layout, peers, now)
 		t.Cleanup(func() { w.Close(); peers.Close() })
 		return w
 	}

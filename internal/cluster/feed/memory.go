@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -240,18 +241,18 @@ func (w *Watcher) remember(path, cluster string, saved []byte) {
 }
 
 // memories returns what the file should say. Only an operator can take that back, so it needs the word of two stores,
-// or of the only one in reach, whose log has since gone on from there.
+// or of the only one in reach that keeps up, whose log has since gone on from there.
 func (w *Watcher) memories() []memory {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	logs, now := make([][]Timeline, len(w.shards)), monotonic.Now()
+	logs, lone, now := make([][]Timeline, len(w.shards)), map[int][]Timeline{}, monotonic.Now()
 	for _, s := range w.stores {
 		for _, r := range s.replicas {
 			known := &w.shards[r.Shard]
 			if r.Serving && !r.strays && r.History == known.history && r.Root == known.root && known.timeline.Reaches(r.Timeline.End()) {
 				logs[r.Shard] = append(logs[r.Shard], r.Timeline)
 				if w.isAlone(s, r.Shard, now) {
-					logs[r.Shard] = append(logs[r.Shard], s.goneOnFrom(r)...)
+					lone[r.Shard] = append(lone[r.Shard], s.goneOnFrom(r)...)
 				}
 			}
 		}
@@ -269,26 +270,69 @@ func (w *Watcher) memories() []memory {
 		}
 		for i, l := range heard {
 			reaches := func(other Timeline) bool { return other.Reaches(l.End()) }
-			if slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches) {
-				known.witness(l)
+			if (slices.ContainsFunc(heard[:i], reaches) || slices.ContainsFunc(heard[i+1:], reaches)) && known.witness(l) {
+				known.secondedAt = now
 			}
+		}
+		for _, l := range lone[shard] {
+			known.witness(l)
 		}
 	}
 	return ofEachShard(w.shards, func(r *shardRecord) memory { return r.witnessed })
 }
 
-// witness has the file say that the log has got at least so far.
-func (r *shardRecord) witness(l Timeline) {
-	if m := r.witnessed; m.history != r.history || !m.timeline.Reaches(l.End()) {
-		r.witnessed = memory{r.history, r.root, l, r.ancestors, nil, nil}.after(m)
+// witness has the file say that the log has got at least so far, and reports whether that is news.
+func (r *shardRecord) witness(l Timeline) bool {
+	m := r.witnessed
+	if m.history == r.history && m.timeline.Reaches(l.End()) {
+		return false
+	}
+	r.witnessed = memory{r.history, r.root, l, r.ancestors, nil, nil}.after(m)
+	return true
+}
+
+// isAlone reports whether, for a while, no other store has either seconded a shard's progress or cast doubt on it. One that is heard but
+// lags casts none on a history that the file has already.
+func (w *Watcher) isAlone(s *store, shard int, now time.Time) bool {
+	known := &w.shards[shard]
+	lately := func(t time.Time) bool { return !t.IsZero() && now.Sub(t) < aloneAfter }
+	dissents := func(r Replica) bool { return r.Shard == shard && (r.strays || r.outvoted) }
+	return !lately(w.began) && !lately(known.secondedAt) && !slices.ContainsFunc(known.placed, func(other *store) bool {
+		return other != s && lately(other.heardAt) && (known.witnessed.history != known.history || slices.ContainsFunc(other.replicas, dissents))
+	})
+}
+
+// awaitWitnesses polls, for at most a Lease, until the file would have all that this node has acknowledged or served.
+func (w *Watcher) awaitWitnesses() {
+	ctx, cancel := context.WithTimeout(w.ctx, Lease)
+	defer cancel()
+	for w.pollWitnesses() && sleep.For(ctx, leastGap) {
 	}
 }
 
-// isAlone reports whether no other store that should have a shard has been heard for a while.
-func (w *Watcher) isAlone(s *store, shard int, now time.Time) bool {
-	return now.Sub(w.began) >= aloneAfter && !slices.ContainsFunc(w.shards[shard].placed, func(other *store) bool {
-		return other != s && !other.heardAt.IsZero() && now.Sub(other.heardAt) < aloneAfter
-	})
+// pollWitnesses polls the holders of each shard of which the file would lack something, if two of them serve. It reports whether there is one.
+func (w *Watcher) pollWitnesses() (polled bool) {
+	saved := w.memories()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	serving := map[int]int{}
+	for _, s := range w.stores {
+		for _, r := range s.replicas {
+			if r.Serving && s.problem == nil {
+				serving[r.Shard]++
+			}
+		}
+	}
+	for shard, m := range saved {
+		if serving[shard] < 2 || !w.Layout().Has(shard) {
+			continue
+		}
+		if w.confirmReads(shard); m.timeline.Lacks(Timeline{w.shards[shard].confirmed}) {
+			w.pollHolders(shard)
+			polled = true
+		}
+	}
+	return polled
 }
 
 // goneOnFrom returns the log that a replica had at the last call, if it has that and more now.

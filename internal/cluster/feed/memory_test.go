@@ -16,7 +16,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // These are the Ancestors of a history that descends from 1, or from 2.
@@ -118,7 +117,7 @@ func TestTheFileFollowsTheOnlyStoreInReach(t *testing.T) {
 	})
 }
 
-func TestKnownTheFileHasWritesThatOnlyOneStoreInReachHas(t *testing.T) {
+func TestTheFileHasWritesThatOnlyOneStoreInReachHas(t *testing.T) {
 	var saved uint64
 	bubble.Test(t, func(t *testing.T) {
 		w, own, _ := watcherOfFour()
@@ -130,7 +129,7 @@ func TestKnownTheFileHasWritesThatOnlyOneStoreInReachHas(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, saved, uint64(5))
 	})
-	known.Bug(t, "H19", func(t known.T) { require.Greater(t, saved, uint64(20)) })
+	require.Greater(t, saved, uint64(20))
 }
 
 // The store has forked the shard with stores that it has left, so its log goes on.

@@ -27,10 +27,11 @@ type shardRecord struct {
 
 	// recalled is what the node had heard before its start, or what another query node has
 	// heard. It is the zero memory once the node has heard as much from the stores.
-	recalled  memory
-	rivals    []memory // what it or they have heard besides; see heedRivals
-	witnessed memory   // as much of all that as two stores have told it
-	parted    bool     // the shard has been seen to commit without that; see wentBack
+	recalled   memory
+	rivals     []memory  // what it or they have heard besides; see heedRivals
+	witnessed  memory    // as much of all that as two stores have told it
+	secondedAt time.Time // when the word of two stores last added to that
+	parted     bool      // the shard has been seen to commit without what was heard; see wentBack
 }
 
 // makeRecords sees to it that there are at least so many.

@@ -27,6 +27,7 @@ const (
 // A Watcher is a query node's end of the feed.
 type Watcher struct {
 	memoryErr error // see MemoryError
+	remembers bool  // it keeps a MemoryFile
 
 	name    string
 	cluster string
@@ -131,7 +132,7 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	if memoryPath != "" {
 		recalled, w.memoryErr = readMemories(memoryPath, t)
 	}
-	if memoryPath != "" && w.memoryErr == nil {
+	if w.remembers = memoryPath != "" && w.memoryErr == nil; w.remembers {
 		w.makeRecords(max(len(recalled), len(t.Shards)))
 		for shard := range w.shards {
 			r := &w.shards[shard]
@@ -156,7 +157,11 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 	return w
 }
 
+// Close stops the watcher, and brings its MemoryFile up to date.
 func (w *Watcher) Close() {
+	if w.remembers {
+		w.awaitWitnesses()
+	}
 	w.close()
 	w.polls.Wait()
 }
