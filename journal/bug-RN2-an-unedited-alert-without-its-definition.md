@@ -8,10 +8,12 @@
 
 **Cause.** Since [RS1](essay-rules-catching-up.md#alerts-that-are-new-or-edited), a rule holds for a time before its load only if its definition was stored just before that time.
 
-**Open.** In the first two cases no fix is possible with what is stored and in reach: a rule that was added or edited during the stop looks the same, and making up for that one fires false alerts.
-Waiting for the definitions without end would hold back all the group's rules.
-
 **Mended.** For the third, only looking an hour back was tried first. The moved rule was then on time, but one that had been removed 6 minutes before the stop, and put back during it, fired for a time at which it did not exist.
 Now a removed rule's definition ends at once, and an older one holds only if its group has no mark since. That costs one more read, and a write when an alerting rule is removed.
 
-**Test.** `rules.TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition`.
+For the first two, we had written that no fix was possible. But the group's own mark had 29 bits to spare. From cluster version 3 they hold a hash of the definitions in force, so an unedited group needs no other series.
+
+**Open.** If another alerting rule of the group is changed during the same stop, the hash differs, and does not say which. One number cannot hold any number of rules.
+A rule that was itself edited then looks the same, and making up for that one fires false alerts. Waiting for the definitions without end would hold back all the group's rules.
+
+**Test.** `rules.TestAnUneditedAlertMakesUpForAStopWithoutItsDefinition`. `TestKnownAnAlertInAnEditedGroupMakesUpForAStopWithoutItsDefinition` is expected to fail.

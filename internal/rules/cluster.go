@@ -17,6 +17,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -42,6 +43,8 @@ type cluster interface {
 	// It fails if any has been deleted since the work began.
 	record(_ promql.Vector, began time.Time) (conflict bool, _ error)
 	notify(expr string, alerts []*prom.Alert, validity time.Duration, stands notify.Stands)
+
+	callRuleStore(context.Context, *rulestore.Request) (*rulestore.Reply, error)
 
 	// others names the other query nodes.
 	others() []string
@@ -149,6 +152,10 @@ func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration, 
 		link += "&tenant=" + url.QueryEscape(n.tenant)
 	}
 	n.alertmanagers.Send(n.tenant, alerts, link, validity, stands)
+}
+
+func (n node) callRuleStore(ctx context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
+	return n.config.Ingest.CallRuleStore(ctx, request)
 }
 
 func (n node) others() []string { return n.OtherQueryNodes() }

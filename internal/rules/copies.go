@@ -52,7 +52,9 @@ type heldCopy struct {
 	ownersDue int64 // see outdate
 }
 
-func (c alertsCopy) size() int64 { return int64(256 + len(c.Rule) + len(c.Alerts)) }
+func (c alertsCopy) size() int64 {
+	return int64(256 + len(c.Rule) + len(c.Alerts) + len(c.Source.Tenant) + len(c.Source.Expr))
+}
 
 func (c heldCopy) expired() bool { return time.Since(c.since) > c.ValidFor }
 
@@ -128,8 +130,9 @@ func (c *copies) keep(given alertsCopy) error {
 		c.mu.Unlock()
 		return nil
 	}
+	given.Source = cmp.Or(given.Source, old.Source) // A node that has yet to hear from a store does not know the cluster's version.
 	err, saved := c.put(heldCopy{alertsCopy: given, since: time.Now()}), c.saved
-	changed := !bytes.Equal(old.Alerts, given.Alerts) || old.ValidFor != given.ValidFor
+	changed := !bytes.Equal(old.Alerts, given.Alerts) || old.ValidFor != given.ValidFor || old.Source != given.Source || old.Left != given.Left
 	c.saveSoon(copyKey{given.Group, given.Rule}, changed)
 	c.mu.Unlock()
 	if changed {
@@ -238,6 +241,28 @@ func (c *copies) of(group uint64) (found []alertsCopy) {
 	return found
 }
 
+func (c *copies) all() (found []alertsCopy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, group := range c.byGroup {
+		for _, held := range group {
+			found = append(found, held.alertsCopy)
+		}
+	}
+	return found
+}
+
+// edit changes the copy that is held of some copy's rule, but not its size.
+func (c *copies) edit(of alertsCopy, change func(*heldCopy)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if held, has := c.byGroup[of.Group][of.Rule]; has {
+		change(&held)
+		c.byGroup[of.Group][of.Rule] = held
+		c.saveSoon(copyKey{of.Group, of.Rule}, true)
+	}
+}
+
 // outdate is for a group of which this node gets no more copies. Those that it has expire once the owner, whose
 // next evaluation is given, has made one and so has left a copy with its new deputy. They would miss the end of an alert.
 func (c *copies) outdate(group uint64, due int64) {
@@ -269,20 +294,12 @@ func (c *copies) expire() {
 
 // Purge drops the copies of the groups that are gone, which no evaluation will rid of a deleted label. It reports whether their files are gone too.
 func (r *Ruler) Purge(ctx context.Context) bool {
-	c, inForce := r.copies, map[uint64]bool{}
-	for _, g := range r.ruleSet().Groups {
-		inForce[g.ID] = true
-	}
-	c.mu.Lock()
-	for id, group := range c.byGroup {
-		for rule, held := range group {
-			if !inForce[id] {
-				held.since = time.Time{}
-				group[rule] = held
-			}
+	c := r.copies
+	for _, one := range c.all() {
+		if !r.standsInFor(one) && r.ruleSet().Groups[one.Group] == nil {
+			c.edit(one, func(held *heldCopy) { held.since = time.Time{} })
 		}
 	}
-	c.mu.Unlock()
 	c.expire()
 	c.mu.Lock()
 	saved := c.saved

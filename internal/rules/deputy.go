@@ -3,7 +3,6 @@ package rules
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // A group's *deputy* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
@@ -32,11 +32,17 @@ type alertsCopy struct {
 	At       time.Time     // the evaluation
 	ValidFor time.Duration // as the alerts are
 	Alerts   json.RawMessage
+	Source   copySource `json:",omitzero"` // from cluster version 3
+	Left     bool       `json:",omitzero"` // likewise: the rule has left the group since
 }
 
 type copiedAlert struct {
 	Labels, Annotations labels.Labels
 	ActiveAt, FiredAt   int64
+}
+
+func (a copiedAlert) firing() prom.Alert {
+	return prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: timeOf(a.ActiveAt), FiredAt: timeOf(a.FiredAt)}
 }
 
 // A leftCopy is what a rule last left with a deputy.
@@ -73,7 +79,10 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 		}
 	}
 	list, _ := json.Marshal(firing) // Strings and integers always marshal.
-	own := alertsCopy{g.spec.ID, r.key, r.at, g.validity(), list}
+	own := alertsCopy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
+	if g.version >= version.V3 {
+		own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.Trace.File, g.spec.Stored}
+	}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.
@@ -89,34 +98,42 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	}
 }
 
-// inherit gives the rules that have yet to be resumed the latest copy that any node has, if that is news.
-func (g *group) inherit(ctx context.Context) {
-	request, _ := json.Marshal(alertsCopy{Group: g.spec.ID})
-	found := g.ruler.copies.of(g.spec.ID)
-	g.ruler.mu.Lock()
-	live := g.ruler.live()
-	g.ruler.mu.Unlock()
+// latestCopies returns, by rule, the latest that any node has of a group.
+func (r *Ruler) latestCopies(ctx context.Context, group uint64) map[string]alertsCopy {
+	request, _ := json.Marshal(alertsCopy{Group: group})
+	found := r.copies.of(group)
+	r.mu.Lock()
+	live := r.live()
+	r.mu.Unlock()
 	for name := range live {
 		ctx, cancel := context.WithTimeout(ctx, helloPeriod)
 		var theirs []alertsCopy
-		if reply, err := g.ruler.cluster.call(ctx, name, methodCopies, request); err == nil && json.Unmarshal(reply, &theirs) == nil {
+		if reply, err := r.cluster.call(ctx, name, methodCopies, request); err == nil && json.Unmarshal(reply, &theirs) == nil {
 			found = append(found, theirs...)
 		}
 		cancel()
 	}
-	slices.SortFunc(found, func(a, b alertsCopy) int { return b.At.Compare(a.At) })
+	byRule := map[string]alertsCopy{}
+	for _, c := range found {
+		if old, has := byRule[c.Rule]; !has || c.At.After(old.At) || c.At.Equal(old.At) && c.Left {
+			byRule[c.Rule] = c
+		}
+	}
+	return byRule
+}
+
+// inherit gives those to the rules that have yet to be resumed, if they are news.
+func (g *group) inherit(ctx context.Context) {
+	found := g.ruler.latestCopies(ctx, g.spec.ID)
 	g.each(g.rules, func(r *rule) error {
-		i := slices.IndexFunc(found, func(c alertsCopy) bool { return c.Rule == r.key })
+		c := found[r.key]
 		var firing []copiedAlert
-		if i < 0 || r.resumed || r.alerting == nil || !found[i].At.After(r.stored) || json.Unmarshal(found[i].Alerts, &firing) != nil {
+		if r.resumed || r.alerting == nil || !c.At.After(r.stored) || json.Unmarshal(c.Alerts, &firing) != nil {
 			return nil
 		}
-		s := state{mark: mark{at: found[i].At, offset: g.offset}, alerts: alerts{}}
+		s := state{mark: mark{at: c.At, offset: g.offset}, alerts: alerts{}}
 		for _, a := range firing {
-			s.alerts[a.Labels.Hash()] = &alert{
-				Alert:  prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: timeOf(a.ActiveAt), FiredAt: timeOf(a.FiredAt)},
-				source: a.Labels, seenAt: s.at,
-			}
+			s.alerts[a.Labels.Hash()] = &alert{Alert: a.firing(), source: a.Labels, seenAt: s.at}
 		}
 		return g.adopt(ctx, r, s, true)
 	})

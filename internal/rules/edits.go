@@ -14,6 +14,7 @@ import (
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -60,6 +61,28 @@ func (g *group) whileWanted(ctx context.Context, r *rule, work func(context.Cont
 // definitionSample says that an alerting rule was in force at an evaluation. It is written with the group's mark.
 func (g *group) definitionSample(r *rule, at time.Time) promql.Sample {
 	return promql.Sample{Metric: g.stateSeries(r.key, definitionPart), T: at.UnixMilli(), F: float64(r.text.Definition)}
+}
+
+// definitionsHash stands for the definitions of some alerting rules in the group's mark, in case their own series are refused or out of reach.
+func (g *group) definitionsHash(chosen func(*rule) bool) int {
+	var sum uint64
+	for _, r := range g.rules {
+		if r.alerting != nil && g.version >= version.V3 && chosen(r) {
+			sum += r.text.Definition
+		}
+	}
+	return int(sum % (1 << (53 - writerBits)))
+}
+
+// trustMark is for rules whose definitions have not been found. They were in force if the group's last mark has just the alerting rules that it has now.
+func (g *group) trustMark() {
+	m := g.lastRead
+	if m.count == 0 || m.left || !g.dueAfter(m.at).Equal(g.due) || m.count != g.definitionsHash(func(*rule) bool { return true }) {
+		return
+	}
+	for _, r := range g.rules {
+		r.inForce = r.inForce || !r.wasAbsent && r.at.Equal(m.at)
+	}
 }
 
 // readDefinitions finds the rules that were in force just before the evaluation that is due, though this node had yet to load them.

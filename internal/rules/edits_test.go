@@ -279,3 +279,43 @@ func TestARuleThatIsGoneStopsItsQuery(t *testing.T) {
 		})
 	}
 }
+
+// latenessAfterAStop is that of an unchanged rule, whose condition begins during the stop, and whose
+// stored definition is hard to find. Meanwhile its group may gain another rule.
+func latenessAfterAStop(t *testing.T, how, added string) (late time.Duration) {
+	const rules = `groups: [{name: slow, interval: 5m, rules: [%s]}, {name: fast, interval: 10s, rules: [%s]}]`
+	const rule = `{alert: A, expr: vector(time() % 3600) >= 600, for: 5m}` // A world begins on the hour.
+	before := []any{"", rule}
+	if how == "moved" {
+		before = []any{rule, ""}
+	}
+	inWorld(t, func(w *world) {
+		owed := time.Now().Add(15 * time.Minute)
+		w.refuses = func(l labels.Labels) bool { return how == "refused" && l.Get(partLabel) == definitionPart }
+		w.save("rules", rules, before...)
+		w.start("a")
+		time.Sleep(5*time.Minute + tick)
+		if how == "moved" { // The stop begins long after the slow group's last evaluation.
+			time.Sleep(4*time.Minute - w.behind(`{`+partLabel+`="`+definitionPart+`"}`))
+		}
+		w.killAll()
+		time.Sleep(time.Until(owed))
+		w.save("rules", rules, "", rule+","+added)
+		w.failsToRead = func(selector labels.Selector) error {
+			if how == "unreadable" && readsDefinitions(selector) && time.Since(owed) < 3*time.Minute {
+				return errNoQuorum
+			}
+			return nil
+		}
+		w.start("a")
+		time.Sleep(7 * time.Minute)
+		late = w.lastHeard("A").FiredAt.Sub(owed)
+	})
+	return late
+}
+
+func TestAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
+	for _, how := range []string{"refused", "unreadable", "moved"} {
+		t.Run(how, func(t *testing.T) { require.LessOrEqual(t, latenessAfterAStop(t, how, ""), 10*time.Second) })
+	}
+}

@@ -60,6 +60,7 @@ type group struct {
 	first       time.Time // see findFirst
 	succeedsAt  time.Time // if it is new; see succeed
 
+	lastRead mark    // the last of its own marks that was news
 	departed reading // the furthest of any rule that has left
 
 	phase phase

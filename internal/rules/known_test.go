@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
@@ -87,44 +86,6 @@ func TestKnownGroupsThatReadEachOtherGoOnAfterAHole(t *testing.T) {
 	})
 }
 
-// The rule is unchanged, and its condition begins during the stop. But no definition in reach shows that the rule is older than that.
-func TestKnownAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
-	const rules = `groups: [{name: slow, interval: 5m, rules: [%s]}, {name: fast, interval: 10s, rules: [%s]}]`
-	const rule = `{alert: A, expr: vector(time() % 3600) >= 600, for: 5m}` // A world begins on the hour.
-	for how, before := range map[string][]any{"refused": {"", rule}, "unreadable": {"", rule}, "moved": {rule, ""}} {
-		t.Run(how, func(t *testing.T) {
-			var late time.Duration
-			inWorld(t, func(w *world) {
-				owed := time.Now().Add(15 * time.Minute)
-				w.refuses = func(l labels.Labels) bool { return how == "refused" && l.Get(partLabel) == definitionPart }
-				w.save("rules", rules, before...)
-				w.start("a")
-				time.Sleep(5*time.Minute + tick)
-				if how == "moved" { // The stop begins long after the slow group's last evaluation.
-					time.Sleep(4*time.Minute - w.behind(`{`+partLabel+`="`+definitionPart+`"}`))
-				}
-				w.killAll()
-				time.Sleep(time.Until(owed))
-				w.save("rules", rules, "", rule)
-				w.failsToRead = func(selector labels.Selector) error {
-					if how == "unreadable" && readsDefinitions(selector) && time.Since(owed) < 3*time.Minute {
-						return errNoQuorum
-					}
-					return nil
-				}
-				w.start("a")
-				time.Sleep(7 * time.Minute)
-				late = w.lastHeard("A").FiredAt.Sub(owed)
-			})
-			if how == "moved" {
-				require.LessOrEqual(t, late, 10*time.Second)
-				return
-			}
-			known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
-		})
-	}
-}
-
 // The source has yet to record for the time that the reader reads.
 func TestKnownAReaderWaitsForASourceWithAGreaterOffset(t *testing.T) {
 	var ages []promql.FPoint
@@ -157,21 +118,6 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
 
-// The last good text was only in the node's memory.
-func TestKnownAlertsOutlastARestartBesideABadFile(t *testing.T) {
-	var fires bool
-	inWorld(t, func(w *world) {
-		for _, text := range []string{`groups: [{name: g, interval: 1m, rules: [{alert: A, expr: vector(1)}]}]`, "groups: ["} {
-			w.killAll()
-			w.save("rules", "%s", text)
-			w.start("a")
-			time.Sleep(5 * time.Minute)
-		}
-		w.set(func() { fires = w.validUntil["A"].After(time.Now()) })
-	})
-	known.Bug(t, "K63", func(t known.T) { require.True(t, fires) })
-}
-
 // No node that runs knows that the group was removed: its last may be down with files of its own, or has forgotten that it had any.
 func TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
 	for _, node := range []string{"a", "b"} {
@@ -196,4 +142,10 @@ func TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
 		})
 		t.Run(node, func(t *testing.T) { known.Bug(t, "RQ5", func(t known.T) { require.Zero(t, pages) }) })
 	}
+}
+
+// The group's mark vouches only for all of its alerting rules together.
+func TestKnownAnAlertInAnEditedGroupMakesUpForAStopWithoutItsDefinition(t *testing.T) {
+	late := latenessAfterAStop(t, "refused", `{alert: B, expr: none}`)
+	known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
 }

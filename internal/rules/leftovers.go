@@ -44,7 +44,7 @@ func (r *Ruler) followLeftovers(ctx context.Context) {
 	s, hadFiles := &search{Ruler: r}, r.hasHadFiles()
 	for searched := ""; sleep.For(ctx, deadAfter); {
 		stores := r.cluster.Settings().StoresRules
-		if r.cluster.Readiness() != nil || stores && !r.stored.loaded.Load() || !stores && !hadFiles {
+		if r.cluster.Readiness() != nil || stores && r.stored.loaded.Load() == nil || !stores && !hadFiles {
 			continue
 		}
 		if now := r.membership(); now != searched && !outOfReach(s.run(ctx)) {

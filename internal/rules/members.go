@@ -184,8 +184,14 @@ func (r *Ruler) assign(ctx context.Context) {
 		}
 		if owner == r.config.Name {
 			r.groups[id] = r.startGroup(ctx, s, live)
-		} else if p := live[owner].GetProgress()[id]; p.GetResumed() && r.isThird(id, live) {
-			r.copies.outdate(id, p.Due)
+		}
+	}
+	for name, m := range live {
+		for id, p := range m.Progress {
+			has := r.ruleSet().Groups[id] != nil
+			if p.GetResumed() && (!has || r.isThird(id, live)) && r.owner(id, live, false) == name {
+				r.copies.outdate(id, p.Due)
+			}
 		}
 	}
 	r.metrics.groups.Set(float64(len(r.groups)))

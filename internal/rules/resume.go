@@ -8,10 +8,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -44,7 +47,7 @@ func (g *group) resume(ctx context.Context) error {
 		if whole.left && !g.placed() && g.due.Before(g.assignedAt) {
 			g.due = g.dueAfter(latest(whole.at, g.succeed(ctx, whole.at.Add(time.Millisecond), later.Add(clockTolerance))))
 		}
-		g.stored = whole.at
+		g.stored, g.lastRead = whole.at, mark{at: whole.at, left: whole.left, count: whole.count}
 	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.
 		g.due = g.firstDue()
 	}
@@ -68,6 +71,7 @@ func (g *group) resume(ctx context.Context) error {
 	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); err != nil && patient && failure.KindOf(err) != failure.Execution { // That would fail again.
 		return err
 	}
+	g.trustMark()
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
 	}
@@ -177,7 +181,7 @@ func (g *group) addRefused(ctx context.Context, r *rule, s state) error {
 		return err
 	}
 	for hash, a := range public.alerts {
-		if s.dormant[hash] == nil || a.State == prom.StateFiring { // Without one of its two series, it would seem to be pending.
+		if lost := s.dormant[hash]; lost == nil || lost.State == prom.StatePending || a.State == prom.StateFiring { // Without one of its two series, it would seem to be pending.
 			s.alerts[hash] = cmp.Or(s.alerts[hash], a)
 		}
 	}
@@ -185,12 +189,13 @@ func (g *group) addRefused(ctx context.Context, r *rule, s state) error {
 	return nil
 }
 
-// readLost returns the alerts that a state lacks, and that fired in the last one which is whole. A backup has each
-// shard as of another time, so a mark may be later than all that some shards have of its members.
+// readLost returns the alerts that a state lacks, and that have not ended since the last one which is whole. A backup has each
+// shard as of another time, so a mark may be later than all that some shards have of its members. That time does not count toward `for`.
 func (g *group) readLost(ctx context.Context, s state) (lost alerts, unreachable error) {
 	ctx, cancel := context.WithTimeout(ctx, deadAfter) // The group waits meanwhile, and the state may be that of a storm.
 	defer cancel()
 	var earlier []promql.FPoint
+	var whole time.Time
 	err := g.ruler.read(ctx, g.spec.Tenant, s.at.Add(-outageTolerance), s.at.Add(-time.Millisecond), true, rulefile.SelectorOf(s.own), func(marks promql.Series) {
 		earlier = withoutStale(marks.Floats)
 	})
@@ -203,7 +208,16 @@ func (g *group) readLost(ctx context.Context, s state) (lost alerts, unreachable
 			continue
 		}
 		earlier = earlier[middle+1:]
-		lost = then.alerts.without(func(a *alert) bool { return a.State != prom.StateFiring || s.alerts[a.Labels.Hash()] != nil })
+		lost = then.alerts.without(func(a *alert) bool { return !a.active() || s.alerts[a.Labels.Hash()] != nil })
+		whole = m.at
+	}
+	if err == nil && len(lost) > 0 {
+		err = g.dropEnded(ctx, lost, s.mark, whole)
+	}
+	for _, a := range lost {
+		if a.State == prom.StatePending {
+			a.postpone(s.at.Sub(whole))
+		}
 	}
 	if ctx.Err() != nil {
 		return nil, nil
@@ -212,6 +226,23 @@ func (g *group) readLost(ctx context.Context, s state) (lost alerts, unreachable
 		return nil, ifOutOfReach(err)
 	}
 	return lost, nil
+}
+
+// dropEnded removes those of a rule's alerts whose public series have ended between an evaluation and a mark.
+func (g *group) dropEnded(ctx context.Context, some alerts, m mark, since time.Time) error {
+	var name string
+	bySeries := map[uint64]uint64{}
+	for hash, a := range some {
+		for _, s := range (alerts{hash: a}).samples(m.common, since) {
+			name, bySeries[s.Metric.Hash()] = s.Metric.Get(labels.AlertName), hash
+		}
+	}
+	selector := rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric, labels.AlertName, name))
+	return g.ruler.read(ctx, g.spec.Tenant, since.Add(-m.offset), m.at.Add(-m.offset), true, selector, func(s promql.Series) {
+		if hash, has := bySeries[s.Metric.Hash()]; has && len(withoutStale(s.Floats)) < len(s.Floats) {
+			delete(some, hash)
+		}
+	})
 }
 
 // resultFits reports whether an evaluation may be made now, and there is room for a rule's result in it, which it then reserves.

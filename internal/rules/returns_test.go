@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 )
@@ -289,6 +290,52 @@ func TestNoAlertIsSentLongAfterItsCauseWhereverItsRuleGoes(t *testing.T) {
 	}, 9, 12, 364)
 }
 
+// restoreEarlier takes their last samples from some of the series that rules have written. The marks of alerting rules keep theirs.
+func (w *world) restoreEarlier(by time.Duration, chosen func(labels.Labels) bool) {
+	w.set(func() {
+		w.heard = nil
+		early := time.Now().Add(-by).UnixMilli()
+		for _, key := range slices.Sorted(maps.Keys(w.series)) {
+			if s := w.series[key]; s.Metric.Get("__name__") != "broken" && s.Metric.Get(partLabel) != listingPart && chosen(s.Metric) {
+				s.Floats = slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return p.T > early })
+				s.Histograms = slices.DeleteFunc(s.Histograms, func(p promql.HPoint) bool { return p.T > early })
+			}
+		}
+	})
+}
+
+func TestAPendingAlertLosesOnlyTheTimeThatARestoredShardLacks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: vector(1), for: 4m}]}]`)
+		w.start("a")
+		owed := time.Now().Add(4 * time.Minute)
+		time.Sleep(3 * time.Minute)
+		w.kill("a")
+		w.restoreEarlier(30*time.Second, func(own labels.Labels) bool { return own.Get(partLabel) == memberPart || own.Has(labels.AlertName) })
+		w.start("b")
+		time.Sleep(5 * time.Minute)
+		require.WithinRange(w, w.lastHeard("A").FiredAt, owed, owed.Add(40*time.Second))
+	})
+}
+
+// The deleted alert leaves no state whole since it began, and the other has ended since.
+func TestADeletionRevivesNoAlertThatEndedLongAgo(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", namedGroup, "g", `{alert: A, expr: 'last_over_time(broken[1h]) == 1', for: 2m}`)
+		w.storm("old", 1, 0, 6*time.Minute)
+		w.storm("secret", 1, 4*time.Minute, time.Hour)
+		w.start("a")
+		time.Sleep(23 * time.Minute)
+		w.afterBeat()
+		w.kill("a")
+		w.deleteSeries("secret")
+		w.storm("old", 1, 0, 70*time.Second)
+		w.start("b")
+		time.Sleep(3 * time.Minute)
+		require.Equal(w, 1, w.pagesOf("Aold0"))
+	})
+}
+
 func TestAlertsOutlastTheRestoreOfShardsFromDifferentTimes(t *testing.T) {
 	tell(t, func(w *world, random *rand.Rand) {
 		w.save("rules", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: broken == 1, for: 40s}]}]`)
@@ -298,16 +345,7 @@ func TestAlertsOutlastTheRestoreOfShardsFromDifferentTimes(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		w.kill("a")
 		firedAt := w.lastHeard("A").FiredAt
-		w.set(func() {
-			w.heard = nil
-			early := time.Now().Add(-30 * time.Second).UnixMilli()
-			for _, key := range slices.Sorted(maps.Keys(w.series)) {
-				if s := w.series[key]; s.Metric.Get("__name__") != "broken" && s.Metric.Get(partLabel) != listingPart && random.IntN(2) == 0 {
-					s.Floats = slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return p.T > early })
-					s.Histograms = slices.DeleteFunc(s.Histograms, func(p promql.HPoint) bool { return p.T > early })
-				}
-			}
-		})
+		w.restoreEarlier(30*time.Second, func(labels.Labels) bool { return random.IntN(2) == 0 })
 		time.Sleep(upTo(random, time.Minute))
 		w.start("b")
 		time.Sleep(3 * time.Minute) // Rules wait for the senders' backlog.

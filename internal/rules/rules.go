@@ -37,6 +37,7 @@
 //	resume.go    taking over from another node
 //	deputy.go    the copy of firing alerts that the next owner holds
 //	copies.go    such copies, in memory and on disk
+//	unloaded.go  the alerts of groups that a node cannot load as it starts
 //	moves.go     rules that leave a group, for another or for good
 //	successors.go which other rules go on with their series
 //	retire.go    the end of series whose rule is gone
@@ -130,6 +131,7 @@ type Ruler struct {
 	sightings           sightings
 	copies              *copies
 	seenAt, wokeAt      atomic.Pointer[time.Time]    // see awake
+	stalledAt           atomic.Pointer[time.Time]    // when it last lacked news of some shard
 	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
 	files               *rulefile.Loader             // only reload uses it
 	stored              storedGroups
@@ -221,10 +223,12 @@ func start(config Config, c cluster) *Ruler {
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.seenAt.Store(new(time.Now()))
 	r.wokeAt.Store(new(time.Time))
+	r.stalledAt.Store(new(time.Time))
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.follow(ctx) })
 	r.running.Go(func() { r.followStored(ctx) })
 	r.running.Go(func() { r.followLeftovers(ctx) })
+	r.running.Go(func() { r.followUnloaded(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
 	r.running.Go(func() { r.copies.save(ctx) })
 	return r
@@ -252,7 +256,10 @@ func (r *Ruler) run(ctx context.Context) {
 // keepTime notices when the node has stood still. It waits for no file or peer, since those must not stop the groups.
 func (r *Ruler) keepTime(ctx context.Context) {
 	for waited := false; ctx.Err() == nil; {
-		_, why := r.horizon(0) // so that a wait ends on time even if no group is due
+		horizon, why := r.horizon(0) // so that a wait ends on time even if no group is due
+		if horizon.IsZero() {
+			r.stalledAt.Store(new(time.Now()))
+		}
 		if waits := errors.Is(why, errBacklog); waits != waited && len(r.ruleSet().Groups) > 0 {
 			r.config.Logger.Info("rules and the senders' backlog after an outage", "waiting", waits)
 			waited = waits
@@ -280,7 +287,7 @@ func (r *Ruler) follow(ctx context.Context) {
 
 func (r *Ruler) reload() {
 	r.giveStored()
-	defer r.stored.loaded.Store(r.stored.given != nil)
+	defer r.stored.loaded.Store(r.stored.given)
 	if set := r.files.LoadIfChanged(); set != nil {
 		r.metrics.filesRefused.Set(float64(len(set.Refused)))
 		if r.lacksAlertmanager(set) {

@@ -29,6 +29,9 @@ type standing struct {
 // horizon returns the latest evaluation that the group may make, and why it may not make a later one.
 func (g *group) horizon(now time.Time) (time.Time, error) {
 	r := g.ruler
+	if r.mayHaveMissedEdit(g.spec) {
+		return time.Time{}, errStalled
+	}
 	horizon, why := r.horizon(g.offset)
 	v, awaitedUntil := r.cluster.View(), g.awaitedUntil(now)
 	circle := r.circleOf(g.spec.ID)

@@ -67,7 +67,7 @@ type mark struct {
 	common   labels.Labels // the rule's labels, and its metric if it records
 	listing  bool
 	left     bool // it has a farewell
-	count    int
+	count    int  // of the group's own, see definitionsHash
 	writer   uint32
 	interval time.Duration   // of the group's own, if that is known
 	all      []promql.FPoint // of the group's own, those that were read with it
@@ -108,7 +108,7 @@ func (g *group) stateSelector(parts string, rules ...string) []*labels.Matcher {
 }
 
 func (g *group) groupMark(at time.Time) promql.Sample {
-	return promql.Sample{Metric: g.stateSeries(wholeGroup, markPart), T: at.UnixMilli(), F: float64(g.writer)}
+	return promql.Sample{Metric: g.stateSeries(wholeGroup, markPart), T: at.UnixMilli(), F: float64(uint64(g.definitionsHash(func(r *rule) bool { return r.inForce }))<<writerBits | uint64(g.writer))}
 }
 
 func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {

@@ -32,7 +32,8 @@ type storedGroups struct {
 	state    atomic.Pointer[rulestore.State]
 	updating semaphore // so that no answer replaces a later one
 	editing  semaphore
-	loaded   atomic.Bool // some state has reached the set of rules
+	loaded   atomic.Pointer[rulestore.State] // the last that has reached the set of rules
+	askedAt  atomic.Pointer[time.Time]       // when the last update began that has succeeded
 
 	// Only reload uses these. They are what it last gave the loader.
 	given     *rulestore.State
@@ -56,15 +57,28 @@ func (r *Ruler) updateStored(ctx context.Context) (state *rulestore.State, err e
 		return nil, nil
 	}
 	err = r.stored.updating.do(ctx, func() error {
+		began := time.Now()
 		state, err = r.stored.state.Load().Update(func(request *rulestore.Request) (*rulestore.Reply, error) {
-			return r.config.Ingest.CallRuleStore(ctx, request)
+			return r.cluster.callRuleStore(ctx, request)
 		})
 		if err == nil {
 			r.stored.state.Store(cmp.Or(state, new(rulestore.State)))
+			r.stored.askedAt.Store(&began)
 		}
 		return err
 	})
 	return state, err
+}
+
+// mayHaveMissedEdit reports whether a group may have been changed by the API while the node was cut off or paused just now.
+// It would make up for that time with its old rules. A node that goes on failing to ask must run them in the end.
+func (r *Ruler) mayHaveMissedEdit(s *rulefile.Group) bool {
+	back := latest(*r.stalledAt.Load(), *r.wokeAt.Load())
+	if !s.Stored || time.Since(back) > slack {
+		return false
+	}
+	asked := r.stored.askedAt.Load()
+	return asked == nil || asked.Before(back) || r.stored.state.Load().GetHash() != r.stored.loaded.Load().GetHash() || r.ruleSet().Groups[s.ID] != s
 }
 
 // giveStored tells the loader of any change.
@@ -154,11 +168,11 @@ func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore
 	if r.cluster.Settings().ClusterVersion >= version.V3 {
 		edit.CheckedBeside = new(state.GetHash())
 	}
-	return r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: edit})
+	return r.cluster.callRuleStore(ctx, &rulestore.Request{Edit: edit})
 }
 
 // DeleteStored deletes a group or, if its name is empty, a whole namespace.
 func (r *Ruler) DeleteStored(ctx context.Context, owner tenant.Scope, namespace, name string) error {
-	_, err := r.config.Ingest.CallRuleStore(ctx, &rulestore.Request{Edit: &rulestore.Edit{Group: rulestore.NewGroup(owner.Stored(), namespace, name, nil)}})
+	_, err := r.cluster.callRuleStore(ctx, &rulestore.Request{Edit: &rulestore.Edit{Group: rulestore.NewGroup(owner.Stored(), namespace, name, nil)}})
 	return err
 }

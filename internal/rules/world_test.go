@@ -36,6 +36,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/notify"
@@ -67,6 +68,7 @@ type world struct {
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
 
+	stored  atomic.Pointer[rulestore.State]
 	back    atomic.Int64 // how far the wall clocks have been set back
 	unheard atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
 
@@ -324,6 +326,12 @@ func (w *world) save(name, format string, args ...any) {
 	require.NoError(w, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))) // as in a reproducible archive
 }
 
+// post loads a group as the API does, or deletes it if there is no text.
+func (w *world) post(name, text string) {
+	next, _ := w.stored.Load().Apply(&rulestore.Edit{Group: rulestore.NewGroup("", "main", name, []byte(text)), MostBytes: mostStoredBytes})
+	w.stored.Store(next)
+}
+
 // saveFor writes the rule file of a node that has its own.
 func (w *world) saveFor(node, format string, args ...any) {
 	require.NoError(w, os.MkdirAll(w.ownDir(node), 0o700))
@@ -490,7 +498,7 @@ func (n fakeNode) Readiness() error {
 }
 
 func (n fakeNode) Settings() settings.Settings {
-	return settings.Settings{LateWindow: n.lateWindow, ClusterVersion: version.Newest}
+	return settings.Settings{LateWindow: n.lateWindow, ClusterVersion: version.Newest, StoresRules: n.stored.Load() != nil}
 }
 
 func (n fakeNode) View() (v *feed.View) {
@@ -631,6 +639,13 @@ func (n fakeNode) selected(mint, maxt int64, selector labels.Selector) promql.Ma
 		matrix[i].Metric = withTenant(s.Metric, "")
 	}
 	return matrix
+}
+
+func (n fakeNode) callRuleStore(_ context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
+	if err := n.vouch(0, true); err != nil {
+		return nil, err
+	}
+	return n.stored.Load().Answer(request), nil
 }
 
 func (n fakeNode) others() []string {

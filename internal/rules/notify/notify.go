@@ -1,6 +1,6 @@
 // Package notify sends alerts to Alertmanagers.
 //
-// Each has its own bounded queue, so one that hangs holds up no other. A request that fails is
+// Each has a bounded queue for each tenant, so one that hangs holds up no other. A request that fails is
 // counted, logged and tried again, and Problems tells of it until one succeeds.
 package notify
 
@@ -33,6 +33,8 @@ const (
 	// postTime and alertsInAPost are Prometheus's.
 	postTime                    = 10 * time.Second
 	alertsInAPost, bytesInAPost = 256, 1 << 20
+	// mostPosts bounds the requests to one Alertmanager at once. Each is another tenant's.
+	mostPosts = 16
 	// retryPause is how long the alerts of a failed request wait.
 	retryPause = time.Second
 	// longestReason is how much of a refusal is quoted.
@@ -71,28 +73,38 @@ func (n *notice) MarshalJSON() ([]byte, error) {
 	})
 }
 
-// An outbox is the queue for one Alertmanager. In the library's, every repeat of an alert piles up while Alertmanager hangs. Here it
+// An outbox has the queues for one Alertmanager. In the library's, every repeat of an alert piles up while Alertmanager hangs. Here it
 // replaces the one that is waiting. So the queue has little but the text that the groups keep, and have reserved.
 type outbox struct {
 	url                   *url.URL // without its user
 	client                *http.Client
 	external              map[string]string // labels; the same in all outboxes
 	logger                *slog.Logger
-	most                  int64 // bytes, beyond which the oldest are dropped
+	most                  int64 // bytes; see makeRoom
 	sent, errors, dropped prometheus.Counter
 	length                prometheus.Gauge
 
+	turns chan struct{} // has an entry for each request
+
 	mu         sync.Mutex
-	queue      []*notice
-	last       map[uint64]*notice // of each alert in the queue
-	bytes      int64
-	sweptAt    time.Time
-	sending    bool
-	posting    bool      // a request is under way
-	loggedAt   time.Time // the last failure that was logged
-	failure    error     // of the last request
+	lanes      map[string]*lane // by tenant, while it has alerts to send
+	bytes      int64            // of all lanes
+	loggedAt   time.Time        // the last failure that was logged
+	failure    error            // of the last request, or of another tenant's that is still being tried
 	failedAt   time.Time
-	overflowAt time.Time // when alerts last left the queue unsent
+	failedFor  string    // the tenant
+	overflowAt time.Time // when alerts last left a queue unsent
+}
+
+// A lane is one tenant's queue, which one goroutine sends in order. Its outbox's mu guards it.
+type lane struct {
+	outbox  *outbox
+	tenant  string
+	queue   []*notice
+	last    map[uint64]*notice // of each alert in the queue
+	bytes   int64
+	sweptAt time.Time
+	posting bool // a request is under way
 }
 
 // A Notifier has an outbox for each Alertmanager.
@@ -133,7 +145,8 @@ func New(c Config) (all Notifier, _ error) {
 		target := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: path.Join("/", u.Path, "api/v2/alerts")}
 		name := target.String()
 		all = append(all, &outbox{
-			url: target, client: client, external: c.ExternalLabels, logger: c.Logger.With("alertmanager", name), most: c.QueueBytes, last: map[uint64]*notice{},
+			url: target, client: client, external: c.ExternalLabels, logger: c.Logger.With("alertmanager", name), most: c.QueueBytes,
+			turns: make(chan struct{}, mostPosts), lanes: map[string]*lane{},
 			sent: sent.WithLabelValues(name), errors: errors.WithLabelValues(name), dropped: dropped.WithLabelValues(name), length: length.WithLabelValues(name),
 		})
 	}
@@ -153,7 +166,7 @@ func (all Notifier) Send(owner string, alerts []*prom.Alert, link string, validi
 		notices[i] = notice{&sentAlert{own, a.Annotations, a.FiredAt, cmp.Or(a.ResolvedAt, a.ValidUntil), link, owner, !a.ResolvedAt.IsZero()}, own.Hash(), expires, stands, time.Time{}}
 	}
 	for _, o := range all {
-		o.add(notices)
+		o.add(owner, notices)
 	}
 }
 
@@ -179,97 +192,128 @@ func (all Notifier) Flush(longest time.Duration) {
 func (o *outbox) busy() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.posting || slices.ContainsFunc(o.queue, func(n *notice) bool { return n.retryAt.IsZero() })
+	for _, l := range o.lanes {
+		if l.posting || slices.ContainsFunc(l.queue, func(n *notice) bool { return n.retryAt.IsZero() }) {
+			return true
+		}
+	}
+	return false
 }
 
-func (o *outbox) add(notices []notice) {
+func (o *outbox) add(owner string, notices []notice) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	l := o.lanes[owner]
+	if l == nil {
+		l = &lane{outbox: o, tenant: owner, last: map[uint64]*notice{}}
+		o.lanes[owner] = l
+		go l.drain()
+	}
 	for _, n := range notices {
-		waiting := o.last[n.hash]
-		if waiting != nil && waiting.alert.resolved == n.alert.resolved && labels.Equal(waiting.alert.labels, n.alert.labels) {
-			o.bytes -= waiting.alert.size()
-			if !waiting.retryAt.IsZero() {
-				o.dropped.Inc()
-			}
-		} else {
-			waiting = new(notice)
-			o.queue, o.last[n.hash] = append(o.queue, waiting), waiting
+		waiting := l.last[n.hash]
+		if waiting == nil || waiting.alert.resolved != n.alert.resolved || !labels.Equal(waiting.alert.labels, n.alert.labels) {
+			l.push(new(n))
+			continue
 		}
+		if !waiting.retryAt.IsZero() {
+			o.dropped.Inc()
+		}
+		l.count(waiting, -1)
 		*waiting = n
-		o.bytes += n.alert.size()
+		l.count(waiting, 1)
 	}
-	before := len(o.queue)
-	for o.bytes > o.most {
-		o.pop()
+	o.makeRoom()
+}
+
+// makeRoom drops the oldest alerts of the tenants that have the most. Its caller holds mu, as do those of the next five.
+func (o *outbox) makeRoom() {
+	var dropped int
+	for ; o.bytes > o.most; dropped++ {
+		var largest *lane
+		for _, l := range o.lanes {
+			if largest == nil || l.bytes > largest.bytes {
+				largest = l
+			}
+		}
+		largest.pop()
 	}
-	o.noteDropped(before)
-	if !o.sending {
-		o.sending = true
-		go o.drain()
+	o.noteDropped(dropped)
+}
+
+func (o *outbox) noteDropped(count int) {
+	if count > 0 {
+		o.dropped.Add(float64(count))
+		o.overflowAt = time.Now()
+		o.logger.Warn("alerts are dropped, since Alertmanager does not keep up", "count", count)
 	}
 }
 
-// pop removes the oldest. Its caller holds mu, as do those of the next two.
-func (o *outbox) pop() *notice {
-	n := o.queue[0]
-	o.queue[0], o.queue = nil, o.queue[1:]
-	o.forget(n)
+// count notes that a notice has entered the queue or, with a sign of -1, has left it.
+func (l *lane) count(n *notice, sign int64) {
+	l.bytes += sign * n.alert.size()
+	l.outbox.bytes += sign * n.alert.size()
+	l.outbox.length.Add(float64(sign))
+}
+
+func (l *lane) push(n *notice) {
+	l.queue, l.last[n.hash] = append(l.queue, n), n
+	l.count(n, 1)
+}
+
+// pop removes the oldest.
+func (l *lane) pop() *notice {
+	n := l.queue[0]
+	l.queue[0], l.queue = nil, l.queue[1:]
+	l.forget(n)
 	return n
 }
 
-func (o *outbox) forget(n *notice) {
-	if o.bytes -= n.alert.size(); o.last[n.hash] == n {
-		delete(o.last, n.hash)
+func (l *lane) forget(n *notice) {
+	if l.count(n, -1); l.last[n.hash] == n {
+		delete(l.last, n.hash)
 	}
 }
 
-func (o *outbox) noteDropped(before int) {
-	if n := before - len(o.queue); n > 0 {
-		o.dropped.Add(float64(n))
-		o.overflowAt = time.Now()
-		o.logger.Warn("alerts are dropped, since Alertmanager does not keep up", "count", n)
-	}
-	o.length.Set(float64(len(o.queue)))
-}
-
-// next returns the alerts for one request, or else how long to wait for them. If there is neither, the caller must stop.
-func (o *outbox) next() (batch []*notice, wait time.Duration) {
+// next returns the alerts for one request, or else how long to wait for them. If there is neither, the lane has ended.
+func (l *lane) next() (batch []*notice, wait time.Duration) {
+	o := l.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if now, before := time.Now(), len(o.queue); now.Sub(o.sweptAt) >= postTime {
-		o.sweptAt, o.queue = now, slices.DeleteFunc(o.queue, func(n *notice) bool {
+	if now, before := time.Now(), len(l.queue); now.Sub(l.sweptAt) >= postTime {
+		l.sweptAt, l.queue = now, slices.DeleteFunc(l.queue, func(n *notice) bool {
 			expired := now.After(n.expires)
 			if expired {
-				o.forget(n)
+				l.forget(n)
 			}
 			return expired
 		})
-		o.noteDropped(before)
+		o.noteDropped(before - len(l.queue))
 	}
-	for size := int64(0); len(o.queue) > 0 && len(batch) < alertsInAPost && size < bytesInAPost; {
-		wait = max(time.Until(o.queue[0].retryAt), 0)
-		if wait > 0 || len(batch) > 0 && o.queue[0].alert.tenant != batch[0].alert.tenant {
+	for size := int64(0); len(l.queue) > 0 && len(batch) < alertsInAPost && size < bytesInAPost; {
+		if wait = max(time.Until(l.queue[0].retryAt), 0); wait > 0 {
 			break
 		}
-		if n := o.pop(); n.stands(n.alert.resolved) {
+		if n := l.pop(); n.stands(n.alert.resolved) {
 			batch, size = append(batch, n), size+n.alert.size()+int64(len(n.alert.link)) // A rule's alerts share their link only in the queue.
 		}
 	}
-	o.posting = len(batch) > 0
-	if o.sending = o.posting || wait > 0; !o.sending {
-		o.queue, o.last = nil, map[uint64]*notice{} // They never shrink.
+	if l.posting = len(batch) > 0; !l.posting && wait == 0 {
+		delete(o.lanes, l.tenant)
 	}
-	o.length.Set(float64(len(o.queue)))
 	return batch, wait
 }
 
 // drain sends until the queue is empty.
-func (o *outbox) drain() {
-	for {
-		switch batch, wait := o.next(); {
+func (l *lane) drain() {
+	for o := l.outbox; ; {
+		o.turns <- struct{}{} // This comes first, so that an alert is checked just before it is sent.
+		batch, wait := l.next()
+		if len(batch) > 0 {
+			l.conclude(batch, o.post(batch))
+		}
+		<-o.turns
+		switch {
 		case len(batch) > 0:
-			o.conclude(batch, o.post(batch))
 		case wait > 0:
 			time.Sleep(wait)
 		default:
@@ -282,10 +326,14 @@ func (o *outbox) drain() {
 type refusal struct{ error }
 
 // conclude counts a request. If it may succeed later, its alerts go to the back of the queue, unless later news of them is waiting there.
-func (o *outbox) conclude(batch []*notice, err error) {
+func (l *lane) conclude(batch []*notice, err error) {
+	o := l.outbox
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.posting, o.failure, o.failedAt = false, err, time.Now()
+	l.posting = false
+	if err != nil || o.failedFor == l.tenant || o.lanes[o.failedFor] == nil {
+		o.failure, o.failedAt, o.failedFor = err, time.Now(), l.tenant
+	}
 	if err == nil {
 		o.sent.Add(float64(len(batch)))
 		return
@@ -296,11 +344,11 @@ func (o *outbox) conclude(batch []*notice, err error) {
 		o.logger.Error("alerts could not be sent", "count", len(batch), "err", err)
 	}
 	_, refused := err.(refusal)
-	again := slices.DeleteFunc(batch, func(n *notice) bool { return refused || o.last[n.hash] != nil })
+	again := slices.DeleteFunc(batch, func(n *notice) bool { return refused || l.last[n.hash] != nil })
 	o.dropped.Add(float64(len(batch) - len(again)))
 	for _, n := range again {
 		n.retryAt = o.failedAt.Add(retryPause)
-		o.queue, o.last[n.hash], o.bytes = append(o.queue, n), n, o.bytes+n.alert.size()
+		l.push(n)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // A slowManager is an Alertmanager that may hang.
@@ -75,7 +76,10 @@ func named(count int, prefix, text string) (alerts []*prom.Alert) {
 func (o *outbox) waiting() (alerts int, bytes int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.queue), o.bytes
+	for _, l := range o.lanes {
+		alerts += len(l.queue)
+	}
+	return alerts, o.bytes
 }
 
 func TestRepeatsDoNotPileUpWhileAlertmanagerHangs(t *testing.T) {
@@ -139,9 +143,9 @@ func TestANodeThatStopsFirstSendsWhatItHasQueued(t *testing.T) {
 
 func TestALongExpressionMakesNoLargeRequest(t *testing.T) {
 	withManagers(t, 1<<30, func(t *testing.T, n Notifier, _, _ *slowManager) {
-		n[0].sending = true // so that the test takes the batch
+		n[0].lanes[""] = &lane{outbox: n[0], last: map[uint64]*notice{}} // so that the test takes the batch
 		n[:1].Send("", named(alertsInAPost, "a", ""), strings.Repeat("x", 50_000), time.Hour, always)
-		batch, _ := n[0].next()
+		batch, _ := n[0].lanes[""].next()
 		body, err := json.Marshal(batch)
 		require.NoError(t, err)
 		require.Less(t, len(body), 2*bytesInAPost)
@@ -181,5 +185,29 @@ func TestAFailedAlertIsTriedAgainWhileItStands(t *testing.T) {
 		hanging.hangs.Store(false)
 		time.Sleep(postTime + 2*retryPause)
 		require.Equal(t, []string{"true0 still"}, hanging.all())
+	})
+}
+
+// byTenant is an Alertmanager with a part for each tenant, as Mimir's has.
+type byTenant map[string]*slowManager
+
+func (all byTenant) RoundTrip(r *http.Request) (*http.Response, error) {
+	return all[r.Header.Get(tenant.Header)].RoundTrip(r)
+}
+
+func TestATenantWhoseRequestsHangCostsOthersNoTimeOrRoom(t *testing.T) {
+	withManagers(t, 1<<20, func(t *testing.T, n Notifier, hanging, sound *slowManager) {
+		n, sound.takes = n[:1], 100*time.Millisecond
+		n[0].client.Transport = byTenant{"hangs": hanging, "sound": sound}
+		n.Send("hangs", named(1, "first", ""), "", postTime, always)
+		n.Send("sound", named(1000, "a", ""), "", time.Hour, always)
+		n.Send("hangs", named(8000, "storm", ""), "", postTime, always)
+		time.Sleep(time.Second)
+		require.Equal(t, 1000, len(sound.all()))
+
+		time.Sleep(postTime)
+		n.Send("sound", named(1, "b", ""), "", time.Hour, always)
+		time.Sleep(time.Second)
+		require.Contains(t, n.Problems()[0], "do not reach")
 	})
 }

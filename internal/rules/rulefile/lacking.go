@@ -52,3 +52,8 @@ func (set *Set) MayLack(tenant string, group Trace) bool {
 		return group == Trace{} || slices.Contains(f.hashes, group.File) || named || renamed
 	})
 }
+
+// Lacks reports whether a Trace.File is that of such a file.
+func (set *Set) Lacks(tenant string, hash uint32) bool {
+	return slices.ContainsFunc(set.lacking[tenant], func(f file) bool { return slices.Contains(f.hashes, hash) })
+}

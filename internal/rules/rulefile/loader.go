@@ -270,7 +270,7 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 		return xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name)
 	}
 	g := &Group{
-		ID: idAt(from.path), Trace: Trace{f.hashOf(from.path), nameHash(text.Name)},
+		ID: idAt(from.path), Trace: Trace{f.hashOf(from.path), nameHash(text.Name)}, Stored: strings.HasPrefix(from.path, storedMark),
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
 		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,

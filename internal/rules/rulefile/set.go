@@ -30,6 +30,7 @@ type Group struct {
 	FormerID    uint64 // its id on a node without --tenants, if such a node has it under another; or 0
 	Tenant      string // whose series it reads and writes; empty in a cluster without tenants
 	File, Name  string
+	Stored      bool // it was loaded by the API
 	Trace       Trace
 	Interval    time.Duration  // 0 if it gives none
 	QueryOffset *time.Duration // nil if it gives none

@@ -1,0 +1,86 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+)
+
+// A node that starts cannot load a group whose file is bad or, without a quorum, one that was loaded by the API.
+// That ends no alert, just as a failed evaluation does not: until some node runs the group, this one repeats its copies.
+
+// A copySource is what that takes to know of a copy's rule.
+type copySource struct {
+	Tenant, Expr string
+	File         uint32 // see rulefile.Trace
+	Stored       bool
+}
+
+func (r *Ruler) followUnloaded(ctx context.Context) {
+	toldAt := map[uint64]time.Time{}
+	for began := time.Now(); sleep.For(ctx, helloPeriod); {
+		maps.DeleteFunc(toldAt, func(_ uint64, at time.Time) bool { return time.Since(at) >= resendDelay })
+		for _, c := range r.copies.all() {
+			switch {
+			case c.Source == copySource{}, c.Left:
+			case !r.cannotLoad(c):
+				if _, has := r.ruleSet().Joined(identityOf(c.Rule), c.Group); !has {
+					r.copies.edit(c, func(held *heldCopy) { held.Left = true })
+				}
+			case time.Since(began) > deadAfter && toldAt[c.Group].IsZero() && r.standsInFor(c): // By then it has heard the other nodes.
+				toldAt[c.Group] = time.Now()
+				r.repeatCopies(ctx, c.Group)
+			}
+		}
+	}
+}
+
+// cannotLoad reports whether a copy's rule may still be in force, though this node does not have it.
+func (r *Ruler) cannotLoad(c alertsCopy) bool {
+	settings := r.cluster.Settings()
+	awaited := c.Source.Stored && r.stored.loaded.Load() == nil && (settings.StoresRules || settings.Version == 0)
+	set := r.ruleSet()
+	return (awaited || set.Lacks(c.Source.Tenant, c.Source.File)) && len(set.Candidates(identityOf(c.Rule), 0)) == 0
+}
+
+// standsInFor reports whether a copy is all that keeps its alerts firing.
+func (r *Ruler) standsInFor(c alertsCopy) bool {
+	if c.Left || !r.cannotLoad(c) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.live() {
+		if m.takes(c.Group) || m.Progress[c.Group] != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// repeatCopies tells Alertmanager of the latest that any node has of a group, and keeps those for as long as it does.
+func (r *Ruler) repeatCopies(ctx context.Context, group uint64) {
+	for _, c := range r.latestCopies(ctx, group) {
+		_ = r.copies.keep(c) // Without room for it, the alerts expire.
+		var firing []copiedAlert
+		if !r.standsInFor(c) || json.Unmarshal(c.Alerts, &firing) != nil {
+			continue
+		}
+		now, later := r.cluster.Clocks()
+		batch := make([]*prom.Alert, len(firing))
+		for i, a := range firing {
+			batch[i] = new(a.firing())
+			batch[i].ValidUntil = later.Add(c.ValidFor)
+		}
+		var speaksUntil atomic.Pointer[time.Time] // Any node may load the group at any time.
+		if speaksUntil.Store(&now); len(batch) > 0 && r.awake() {
+			r.cluster.of(c.Source.Tenant).notify(c.Source.Expr, batch, c.ValidFor, r.stands(&speaksUntil, time.Now()))
+		}
+	}
+}

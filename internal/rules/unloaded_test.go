@@ -1,0 +1,78 @@
+package rules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const firesAlways = `[{name: g, interval: 15s, rules: [{alert: A, expr: vector(1) unless on () mended}]}]`
+
+func TestAlertsOutlastARestartBesideABadFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, text := range []string{firesAlways, "[", "[", firesAlways} {
+			w.killAll()
+			w.save("rules", "groups: %s", text)
+			w.start("a")
+			require.True(w, w.ruler("a").Purge(w.Context()))
+			time.Sleep(5 * time.Minute)
+			w.requireFiring("A")
+		}
+		w.put(time.Now(), 1, "mended")
+		time.Sleep(3 * time.Minute)
+		require.False(w, w.firing("A"))
+		require.Equal(w, 1, w.pagesOf("A"))
+	})
+}
+
+func TestAlertsOfLoadedGroupsOutlastARestartWithoutAQuorum(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("g", " "+firesAlways)
+		w.start("a", "b")
+		time.Sleep(time.Minute)
+		w.loseAll(0, "a")
+		time.Sleep(10 * time.Minute)
+		w.requireFiring("A")
+	})
+}
+
+func TestARestartBesideABadFileRepeatsNoAlertThatIsOver(t *testing.T) {
+	for name, end := range map[string]func(*world){
+		"resolved":      func(w *world) { w.put(time.Now(), 1, "mended") },
+		"group removed": func(w *world) { w.save("rules", "groups: []") },
+		"rule removed":  func(w *world) { w.save("rules", namedGroup, "g", "") },
+		"resolved while one node is down": func(w *world) {
+			w.kill("a")
+			w.put(time.Now(), 1, "mended")
+		},
+		"resolved by a node that is then lost": func(w *world) {
+			w.saveFor("c", "groups: %s", firesAlways)
+			w.killAll()
+			w.save("rules", "groups: [")
+			w.start("a", "b", "c")
+			w.put(time.Now().Add(10*time.Second), 1, "mended")
+		},
+		"moved to a good file": func(w *world) {
+			w.killAll()
+			w.save("more", "groups: %s", firesAlways)
+			w.put(time.Now(), 1, "mended")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.save("rules", "groups: %s", firesAlways)
+				w.start("a", "b")
+				time.Sleep(time.Minute)
+				end(w)
+				time.Sleep(40 * time.Second)
+				w.killAll()
+				ended := time.Now()
+				w.save("rules", "groups: [")
+				w.start("a", "b")
+				time.Sleep(3 * time.Minute)
+				require.Zero(w, w.firingsSince(ended))
+			})
+		})
+	}
+}
