@@ -138,10 +138,3 @@ func (g *group) noteDeleted(ctx context.Context, r *rule, next alerts) (unreacha
 func (all alerts) toStore() []*alert {
 	return slices.DeleteFunc(slices.Collect(maps.Values(all)), func(a *alert) bool { return a.deleted })
 }
-
-func ifOutOfReach(err error) error {
-	if outOfReach(err) {
-		return err
-	}
-	return nil
-}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -12,158 +11,17 @@ import (
 	"time"
 	"weak"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/rules/rulefile"
-	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
 
 // linger is how long a rule waits for the others that are due in the same tick, to share messages with them.
 const linger = 50 * time.Millisecond
-
-// A rule is one of Prometheus's, with what its group knows of it.
-type rule struct {
-	prom.Rule
-	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
-	text       *rulefile.Rule
-	key        string                     // names it in the stored state
-	formerKey  string                     // the same on a node without --tenants
-	place      int                        // in its group
-	follows    int                        // how many of the group's first rules must have ended before it begins
-	namesake   *rule                      // the last before it that may write the same series
-	readsAhead bool                       // it may read what it or a later rule of its group wrote at the evaluation before
-	selects    bool                       // it reads series, so it needs the round to the leaders that a strong read begins with
-	listing    bool                       // its stored state has members
-	listingIn  weak.Pointer[rulefile.Set] // by which that was decided
-
-	labelTemplates, annotationTemplates []templates.Template
-
-	inForce   bool                   // its definition is known to hold from the evaluation that is due
-	wasAbsent bool                   // see noteAbsence
-	dormant   alerts                 // likewise
-	resumed   bool                   // its state is from a strong read, or its own evaluations
-	at        time.Time              // the evaluation that its state is of
-	offset    time.Duration          // the query offset that its state goes by
-	stored    time.Time              // its last mark that is known
-	shown     atomic.Pointer[alerts] // each evaluation makes new ones
-	series    seriesSet              // to be marked as stale if they vanish
-	marked    labels.Labels          // the series of its last mark
-	leftCopy  leftCopy
-
-	restsUntil  time.Time                  // its state could not be taken over, and is not read again before then
-	speaksUntil *atomic.Pointer[time.Time] // is set once another node or group may have it; see stands
-
-	meanwhileAt  time.Time // if its state is from a wait for the wall clock, it owes the evaluations after this
-	lookedAt     time.Time // when it last found out samplesAhead
-	samplesAhead bool      // see withNothingAhead
-
-	footprint footprint
-	admitted  int64 // the estimate for its last result
-	bytes     int64 // its reservation
-	overdrawn bool  // alerts or series that have ended take it past that
-}
-
-// compileRule is newRule for one rule at a time, since parsing a template may take far more than is kept.
-func (r *Ruler) compileRule(text *rulefile.Rule) *rule {
-	r.parsing.Lock()
-	defer r.parsing.Unlock()
-	return newRule(&r.config, text)
-}
-
-func newRule(config *Config, text *rulefile.Rule) *rule {
-	expr, own := text.Parsed, text.AllLabels
-	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, series: seriesSet{}, speaksUntil: new(atomic.Pointer[time.Time])}
-	if text.Alert != "" {
-		r.alerting = prom.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), own,
-			labels.FromMap(text.Annotations), labels.EmptyLabels(), config.ExternalURL.String(), true, config.Logger)
-		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templates.Of(own), templates.Of(r.alerting.Annotations())
-	}
-	r.shown.Store(&alerts{})
-	r.selects = len(parser.ExtractSelectors(expr)) > 0
-	r.footprint = footprintOf(r.Rule)
-	return r
-}
-
-func (r *rule) alerts() alerts { return *r.shown.Load() }
-
-// common returns the rule's labels, and its metric if it records.
-func (r *rule) common() labels.Labels {
-	return labels.NewBuilder(r.Labels()).Set(model.MetricNameLabel, r.text.Record).Labels()
-}
-
-// inherit takes the state of the rule that r replaces.
-func (r *rule) inherit(old *rule) {
-	r.resumed, r.at, r.stored, r.series, r.marked, r.leftCopy, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.leftCopy, old.bytes
-	r.offset, r.meanwhileAt, r.wasAbsent, r.speaksUntil = old.offset, old.meanwhileAt, old.wasAbsent, old.speaksUntil
-	r.inForce, r.dormant = old.inForce && r.text.Definition == old.text.Definition, old.dormant
-	r.shown.Store(old.shown.Load())
-	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())
-}
-
-// A series is one that a rule has written.
-type series struct {
-	labels labels.Labels
-	last   int64 // the time of its latest sample
-}
-
-// A seriesSet holds series by their encoded labels.
-type seriesSet map[string]series
-
-func (set seriesSet) note(own labels.Labels, last time.Time) {
-	key := string(own.Bytes(nil))
-	set[key] = series{own, max(set[key].last, last.UnixMilli())}
-}
-
-func (set seriesSet) noteAll(vector promql.Vector) {
-	for _, s := range vector {
-		set.note(s.Metric, timeOf(s.T))
-	}
-}
-
-func (set seriesSet) add(other seriesSet) {
-	for key, s := range other {
-		set[key] = series{s.labels, max(set[key].last, s.last)}
-	}
-}
-
-func (set seriesSet) remove(other seriesSet) {
-	maps.DeleteFunc(set, func(key string, _ series) bool { return other.has(key) })
-}
-
-func (set seriesSet) has(key string) bool {
-	_, ok := set[key]
-	return ok
-}
-
-// before returns the series that have no sample from a time on. Only those can end then. The others were written
-// by a node that was ahead, or with a smaller query offset.
-func (set seriesSet) before(at time.Time) seriesSet {
-	earlier := seriesSet{}
-	for key, s := range set {
-		if s.last < at.UnixMilli() {
-			earlier[key] = s
-		}
-	}
-	return earlier
-}
-
-// staleMarkers returns a sample that ends each series at a time, or after its last sample if that is later.
-func (set seriesSet) staleMarkers(at time.Time) (markers promql.Vector) {
-	for _, s := range set {
-		markers = append(markers, promql.Sample{Metric: s.labels, T: max(at.UnixMilli(), s.last+1), F: math.Float64frombits(value.StaleNaN)})
-	}
-	return markers
-}
 
 // An evaluation is one run of a group's rules. It holds their results' memory until release.
 type evaluation struct {
@@ -475,32 +333,4 @@ func (g *group) judge(r *rule, err error) {
 	}
 	r.SetHealth(health)
 	r.SetLastError(err)
-}
-
-// record stores samples, and reports whether some series had another value at that time.
-func (r *Ruler) record(ctx context.Context, tenant string, samples promql.Vector) (conflict bool, err error) {
-	if len(samples) > 0 {
-		began := dateOf(ctx)
-		err = retry(ctx, func() (err error) {
-			conflict, err = r.cluster.of(tenant).record(samples, began)
-			return err
-		})
-	}
-	return conflict, err
-}
-
-// outOfReach reports whether an error is the cluster's, and not the rule's.
-func outOfReach(err error) bool {
-	kind := failure.KindOf(err)
-	return kind == failure.Unavailable || kind == failure.Busy || kind == failure.Canceled
-}
-
-// retry repeats work while the cluster is briefly out of reach, as when a shard elects a leader.
-func retry(ctx context.Context, work func() error) error {
-	const patience = 4 * time.Second
-	for began, pause := time.Now(), 250*time.Millisecond; ; pause *= 2 {
-		if err := work(); !outOfReach(err) || time.Since(began)+pause > patience || !sleep.For(ctx, pause) {
-			return err
-		}
-	}
 }

@@ -25,7 +25,10 @@
 //	sources.go   waiting for the groups that it reads
 //	circle.go    groups that record from each other
 //	catchup.go   how late it may be, and when it skips
+//	rule.go      a rule, and what its group knows of it
+//	series.go    the series that it has written, and their stale markers
 //	evaluate.go  one evaluation
+//	reach.go     trying again while the cluster is out of reach
 //	edits.go     rules that are added, edited or removed while their group is late or at work
 //	holes.go     evaluations that a group has left out
 //	meanwhile.go alerts while the wall clock is behind the last evaluation
