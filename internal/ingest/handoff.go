@@ -15,13 +15,17 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 const (
 	methodStrain, methodHandOff = "ingest.strain", "ingest.handoff"
+	// methodHandOffAny is for what methodHandOff cannot say: a tenant, or OTLP. It needs cluster version 3.
+	methodHandOffAny = "ingest.handoff.any"
 
 	// A smaller body is not worth the trip, and a larger one would hold up the link.
 	leastHandOffBytes, mostHandOffBytes = 4 << 10, 1 << 20
@@ -38,7 +42,7 @@ var errHelperLost = errors.New("another query node was given these samples and d
 // handedHeaders are those of a reply that come from the helper. No value of theirs has a space.
 var handedHeaders = [...]string{samplesWrittenHeader, histogramsWrittenHeader, exemplarsWrittenHeader, RefusedHeader}
 
-// A handoff passes remote write requests from a query node that is short of cores to helpers that are not, as they came.
+// A handoff passes write requests from a query node that is short of cores to helpers that are not, as they came.
 // That costs it little beside decoding and routing them. The helper treats a request as a load balancer's choice, and
 // needs no state of this node's. A helper takes senders' writes itself, so a node that is kept for reads never is one.
 type handoff struct {
@@ -60,15 +64,19 @@ type handoff struct {
 }
 
 func newHandoff(r *Router, config Config) *handoff {
-	if config.Server == nil || config.Tenants != nil { // A tenant's limits are held to by the node that its senders reach.
+	if config.Server == nil {
 		return nil
 	}
 	h := &handoff{
 		router: r, name: config.Name, topology: config.Topology, flags: fmt.Sprint("dated ", config.HA),
 		began: monotonic.Now(), beganBy: map[string]time.Time{}, shunned: map[string]time.Time{},
 	}
+	if config.Tenants != nil {
+		h.flags += " with tenants"
+	}
 	config.Server.Handle(methodStrain, h.serveStrain)
 	config.Server.Handle(methodHandOff, h.serve)
+	config.Server.Handle(methodHandOffAny, h.serveAny)
 	return h
 }
 
@@ -135,7 +143,7 @@ func (h *handoff) askPeers(own strain) map[string]strain {
 
 func (h *handoff) checkFlags(flags string) error {
 	if flags != h.flags {
-		return failure.New(failure.BadData, "%s has other flags for HA pairs", h.name)
+		return failure.New(failure.BadData, "%s has other flags for HA pairs or tenants", h.name)
 	}
 	return nil
 }
@@ -152,9 +160,17 @@ func (h *handoff) serveStrain(_ context.Context, flags []byte) ([]byte, error) {
 	return reply.B, nil
 }
 
-// choose returns the helper for a body of so many bytes, or "" if this node should do the work.
-func (h *handoff) choose(bytes int64) string {
-	if h == nil || bytes < leastHandOffBytes || bytes > mostHandOffBytes || h.router.crowded() {
+// isPlain reports whether methodHandOff can carry a request.
+func (in arrival) isPlain() bool { return in.tenant.IsZero() && in.translation == "" }
+
+// choose returns the helper for a request, or "" if this node should do the work.
+func (h *handoff) choose(in arrival) string {
+	switch {
+	case h == nil, in.backfill, in.bytes < leastHandOffBytes, in.bytes > mostHandOffBytes, h.router.crowded():
+		return ""
+	case !in.isPlain() && h.router.version() < version.V3:
+		return ""
+	case h.router.tenants.LimitsSeries(in.tenant), h.router.tenants.LimitsRate(in.tenant): // Those are exact only through one node.
 		return ""
 	}
 	h.mu.Lock()
@@ -179,10 +195,17 @@ func (h *handoff) shun(helper string) {
 }
 
 // pass is Router.take by way of a helper. Unless that answers for good, this node does the work after all.
-func (h *handoff) pass(helper, contentType string, in arrival) (status int, err error) {
+func (h *handoff) pass(helper string, header http.Header, in arrival) (status int, err error) {
 	var call wire.Encoder
+	method := methodHandOff
+	if !in.isPlain() {
+		method = methodHandOffAny
+		call.String(in.tenant.Key())
+		call.String(in.translation)
+		call.String(header.Get("Content-Encoding"))
+	}
 	call.String(h.flags)
-	call.String(contentType)
+	call.String(header.Get("Content-Type"))
 	call.String(in.address)
 	h.mu.Lock()
 	call.Varint(int64(in.sent.earliest().Sub(h.beganBy[helper])))
@@ -198,7 +221,7 @@ func (h *handoff) pass(helper, contentType string, in arrival) (status int, err 
 	}
 	in.body = bytes.NewReader(call.B[head:])
 	h.router.waiting.Add(held)
-	reply, err := h.call(helper, call.B)
+	reply, err := h.call(helper, method, call.B)
 	h.router.waiting.Add(-held)
 	if status, refusal := parseHandedReply(reply, in.header); err == nil && status != 0 {
 		h.router.metrics.handedOff.WithLabelValues("answered").Inc()
@@ -214,7 +237,7 @@ func (h *handoff) pass(helper, contentType string, in arrival) (status int, err 
 }
 
 // call gives up on a helper as soon as it is silent.
-func (h *handoff) call(helper string, request []byte) ([]byte, error) {
+func (h *handoff) call(helper, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(h.router.ctx, handOffPatience)
 	defer cancel()
 	peer := h.router.peers.Apart(helper)
@@ -226,7 +249,7 @@ func (h *handoff) call(helper string, request []byte) ([]byte, error) {
 			sleep(ctx, probeInterval)
 		}
 	}()
-	return peer.Call(ctx, methodHandOff, request)
+	return peer.Call(ctx, method, request)
 }
 
 // isFinal reports whether a helper's status goes to the sender. Any other may be the helper's own trouble.
@@ -236,10 +259,29 @@ func isFinal(status int) bool {
 
 // serve takes a request that another query node has handed off. It is never handed on.
 func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
+	return h.serveAs(ctx, wire.NewDecoder(request), tenant.Scope{}, remoteWrite, "")
+}
+
+func (h *handoff) serveAny(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
+	key, translation, encoding := d.String(), d.String(), d.String()
+	sender, err := tenant.FromKey(key)
+	if err != nil {
+		return nil, err
+	}
+	switch translation {
+	case "":
+		return h.serveAs(ctx, d, sender, remoteWrite, encoding)
+	case h.router.otlp.translation:
+		return h.serveAs(ctx, d, sender, h.router.otlp.protocol, encoding)
+	}
+	return nil, failure.New(failure.BadData, "%s has other flags for OTLP", h.name)
+}
+
+func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Scope, choose func(http.Header) (protocol, error), encoding string) ([]byte, error) {
 	flags, contentType, address := d.String(), d.String(), d.String()
 	sent := sending{arrived: earlier(h.began.Add(time.Duration(d.Varint())), h.router.pulse.beat())}
-	p, err := remoteWrite(http.Header{"Content-Type": {contentType}})
+	p, err := choose(http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}})
 	if err := errors.Join(d.Err(), h.checkFlags(flags), err); err != nil {
 		return nil, failure.New(failure.BadData, "a write that was handed off: %w", err)
 	}
@@ -248,7 +290,7 @@ func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), address: address, account: account, header: header, sent: sent, handedOff: ctx})
+	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), tenant: sender, address: address, account: account, header: header, sent: sent, handedOff: ctx})
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

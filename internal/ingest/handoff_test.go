@@ -71,6 +71,10 @@ type pair struct {
 }
 
 func startPair(t *testing.T, configureHelper func(*Config)) *pair {
+	return startPairWith(t, func(*Config) {}, configureHelper)
+}
+
+func startPairWith(t *testing.T, configureSlow, configureHelper func(*Config)) *pair {
 	stores := storetest.Start(t)
 	layout, err := topology.New(3, 2)
 	require.NoError(t, err)
@@ -115,7 +119,7 @@ func startPair(t *testing.T, configureHelper func(*Config)) *pair {
 		})
 		return n
 	}
-	return &pair{slow: start("query-0", func(*Config) {}), helper: start("query-1", configureHelper), want: map[string][]float64{}}
+	return &pair{slow: start("query-0", configureSlow), helper: start("query-1", configureHelper), want: map[string][]float64{}}
 }
 
 // send makes a request of a sender's size, with a series of its own.

@@ -65,7 +65,7 @@ func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
 type protocol struct {
 	read        func(body io.Reader, account *budget.Account, begin func() *decoder) error
 	acknowledge func(w http.ResponseWriter, status int)
-	handsOff    bool // its requests may go to another query node
+	translation string // as in otlpReceiver; empty for remote write
 }
 
 func remoteWrite(header http.Header) (protocol, error) {
@@ -76,7 +76,7 @@ func remoteWrite(header http.Header) (protocol, error) {
 			return d.out.fill(func() error { return decode(d, message) })
 		})
 	}
-	return protocol{read: read, acknowledge: http.ResponseWriter.WriteHeader, handsOff: true}, err
+	return protocol{read: read, acknowledge: http.ResponseWriter.WriteHeader}, err
 }
 
 // serve answers a request, and returns its status with the cause of any refusal.
@@ -124,10 +124,8 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 		protocol: p, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
 		tenant: sender, address: req.RemoteAddr, backfill: backfill, account: account, header: w.Header(), sent: sent,
 	}
-	if p.handsOff && !backfill {
-		if helper := r.handoff.choose(in.bytes); helper != "" {
-			return r.handoff.pass(helper, req.Header.Get("Content-Type"), in)
-		}
+	if helper := r.handoff.choose(in); helper != "" {
+		return r.handoff.pass(helper, req.Header, in)
 	}
 	return r.take(in)
 }

@@ -58,7 +58,7 @@ func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
 		}
 		return o.translate(begin(), request.Metrics(), held)
 	}
-	return protocol{read: read, acknowledge: func(w http.ResponseWriter, _ int) {
+	return protocol{read: read, translation: o.translation, acknowledge: func(w http.ResponseWriter, _ int) {
 		// The reply is an empty message. OTLP allows no success but 200, so an HA standby gets that too.
 		if w.Header().Set("Content-Type", media); media != mediaType {
 			_, _ = io.WriteString(w, "{}")

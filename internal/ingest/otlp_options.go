@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,11 +22,13 @@ type otlpReceiver struct {
 	naming   config.OTLPConfig
 	settings translator.Settings
 	senders  *senderWatch
+	// translation is equal on nodes that make the same samples of a request.
+	translation string
 }
 
 func newOTLPReceiver(o OTLPOptions, senders *senderWatch) *otlpReceiver {
 	c := *cmp.Or(o.Naming, &config.DefaultOTLPConfig)
-	return &otlpReceiver{naming: c, senders: senders, settings: translator.Settings{
+	return &otlpReceiver{naming: c, senders: senders, translation: fmt.Sprintf("%#v %s", c, o.Lookback), settings: translator.Settings{
 		AddMetricSuffixes:                    c.TranslationStrategy.ShouldAddSuffixes(),
 		AllowUTF8:                            !c.TranslationStrategy.ShouldEscape(),
 		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(c),

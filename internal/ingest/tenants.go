@@ -23,6 +23,7 @@ type Tenants interface {
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
 	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
 	RefundSamples(_ tenant.Scope, samples int)
+	LimitsRate(tenant.Scope) bool
 	// LimitsSeries reports whether a tenant's new series need GrantSeries.
 	LimitsSeries(tenant.Scope) bool
 	GrantSeries(_ context.Context, _ tenant.Scope, _ []Life) (Grant, error)
@@ -44,6 +45,7 @@ func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)          { return
 func (noTenants) OwnerOf(string) (tenant.Scope, error)                  { return tenant.Scope{}, nil }
 func (noTenants) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
 func (noTenants) RefundSamples(tenant.Scope, int)                       {}
+func (noTenants) LimitsRate(tenant.Scope) bool                          { return false }
 func (noTenants) LimitsSeries(tenant.Scope) bool                        { return false }
 
 // admitRate returns the cause of a 503 if a tenant is over its rate. The seal does not wait for such a sender.

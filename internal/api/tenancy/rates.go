@@ -70,6 +70,11 @@ func (d *Directory) AdmitSamples(sender tenant.Scope, samples int) (retryAfter t
 	return 0, nil
 }
 
+// LimitsRate reports whether AdmitSamples may ever refuse a tenant.
+func (d *Directory) LimitsRate(sender tenant.Scope) bool {
+	return d.Limits().Of(sender.String())[settings.SampleRate] > 0
+}
+
 // RefundSamples gives back the samples of a write that the cluster has failed.
 func (d *Directory) RefundSamples(sender tenant.Scope, samples int) {
 	m, rate := d.meters.of(sender.String()), d.Limits().Of(sender.String())[settings.SampleRate]
