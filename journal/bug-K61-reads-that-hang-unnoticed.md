@@ -1,4 +1,4 @@
-# K61: a store whose reads hang unnoticed is hedged late (open)
+# K61: a store whose reads hang unnoticed is hedged late (mended in part)
 
 **Found by** the model that built [hedging](essay-hedging.md#reads-that-hang).
 
@@ -6,6 +6,11 @@
 
 **Cause.** Nothing tells it from a store that works. To hedge sooner would run every long job twice.
 
-**Not tried.** Stores could report the progress of each job.
+**Fix.** While a class's jobs have lately taken under 25 ms, there is no overload to feed, so its jobs are hedged in a quarter of the time: after 0.5 s, or 1.25 s for a refresh.
+An earlier hedge is likelier to find the other replicas a moment behind. Those are now asked again, as they were only beside a store that said it was stuck. Before, such a query waited for as long as the read hung.
 
-**Test.** `scatter.TestKnownAStoreWhoseReadsHangUnnoticedStallsNoQuery`, in which a light read takes 2.1 s.
+**Open.** The two heaviest classes still wait 5 and 20 s. Their jobs take seconds on sound stores too.
+
+**Cost.** The first jobs of an overload may run twice, within the same credit as before.
+
+**Tests.** `scatter.TestAStoreWhoseReadsHangUnnoticedStallsNoShortQuery`, `TestStoresThatHaveRefusedAreAskedAgainBesideOneThatHangsUnnoticed`. `TestKnownAStoreWhoseReadsHangUnnoticedStallsNoLongQuery` is expected to fail.

@@ -66,6 +66,15 @@ func (u *usual) firstPing() time.Duration {
 	return min(2*time.Duration(u.halfway.Load()), rarestCheck)
 }
 
+// overdueAfter is that of the job's class, or a quarter of it while the class's short jobs have been prompt, as they are in no overload.
+func (g *gather) overdueAfter() time.Duration {
+	class := g.job.Ticket.Class
+	if class <= Heavy && time.Duration(g.usual[class].halfway.Load()) < firstCheck {
+		return class.overdueAfter() / 4
+	}
+	return class.overdueAfter()
+}
+
 // A credit pays for hedges. It is a token bucket, in shards, that starts full. Its last tokens pay for
 // a hedge of any price, or the heaviest jobs could never get past a store that hangs.
 type credit struct {
@@ -133,7 +142,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 		if a.silent {
 			again = checkEvery
 		}
-		if a.store.Stuck() {
+		if a.store.Stuck() || a.hedged == slow && !g.overdueAt.IsZero() {
 			g.forgetRefusals(a, now)
 		}
 		switch {
@@ -146,7 +155,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			a.hedged = silent
 		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.worthHedging(a) && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
 			a.hedged = slow
-		case a.store.Stuck() && g.hasSoundRival(a), now.Sub(a.started) > g.job.Ticket.Class.overdueAfter() && g.hedgeOverdue(a):
+		case a.store.Stuck() && g.hasSoundRival(a), now.Sub(a.started) > g.overdueAfter() && g.hedgeOverdue(a):
 			a.hedged = slow
 		default:
 			continue
@@ -156,7 +165,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 	return again
 }
 
-// forgetRefusals lets the stores that have refused a stuck attempt's shards be asked again, each time that the job's age has
+// forgetRefusals lets the stores that have refused a stuck or overdue attempt's shards be asked again, each time that the job's age has
 // doubled. They may only have been a moment behind, and while the attempt lasts the job does not fail, so nobody else tries again.
 func (g *gather) forgetRefusals(a *attempt, now time.Time) {
 	for _, t := range a.shards {

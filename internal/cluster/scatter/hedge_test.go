@@ -47,12 +47,52 @@ func TestAZoneWhoseReadsHangIsHedgedInEveryClass(t *testing.T) {
 	}
 }
 
-func TestKnownAStoreWhoseReadsHangUnnoticedStallsNoQuery(t *testing.T) {
-	var took time.Duration
+func timeBesideAHungStore(t *testing.T, class Class) (took time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
-		took = start(t, 3, unless(taking(time.Minute, new(atomic.Int32)), func(store int) bool { return store == 0 })).timeOf(t, Light)
+		took = start(t, 3, unless(taking(time.Minute, new(atomic.Int32)), func(store int) bool { return store == 0 })).timeOf(t, class)
 	})
+	return took
+}
+
+// K61.
+func TestAStoreWhoseReadsHangUnnoticedStallsNoShortQuery(t *testing.T) {
+	for _, class := range []Class{Rule, LargeRule, Light, Heavy} {
+		require.Less(t, timeBesideAHungStore(t, class), time.Second)
+	}
+}
+
+func TestKnownAStoreWhoseReadsHangUnnoticedStallsNoLongQuery(t *testing.T) {
+	took := timeBesideAHungStore(t, Heaviest)
 	known.Bug(t, "K61", func(t known.T) { require.Less(t, took, time.Second) })
+}
+
+func TestStoresThatAreAllSlowAreSoonNotHedgedEarly(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var calls atomic.Int32
+		c := start(t, 3, func(int) Scanner { return taking(time.Second, &calls) })
+		for range 50 {
+			c.timeOf(t, Light)
+		}
+		require.LessOrEqual(t, calls.Load(), int32(50+5))
+	})
+}
+
+func TestStoresThatHaveRefusedAreAskedAgainBesideOneThatHangsUnnoticed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		c := start(t, 3, func(store int) Scanner {
+			if store == 0 {
+				return taking(time.Minute, new(atomic.Int32))
+			}
+			return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
+				if time.Since(began) < 3*time.Second {
+					return Scan{Problem: "behind"}, nil
+				}
+				return working(ctx, job, shards, a)
+			}
+		})
+		require.Less(t, c.timeOf(t, Light), 7*time.Second)
+	})
 }
 
 func TestAStoreThatSaysItIsStuckIsHedgedAtOnce(t *testing.T) {
