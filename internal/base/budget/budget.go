@@ -230,11 +230,19 @@ func (p *Pool) beside(n int64) int64 { return p.room(Vital, p.size) - p.lasting.
 // CanMakeRoom reports whether the Lasting account leaves n bytes.
 func (p *Pool) CanMakeRoom(n int64) bool { return p.beside(n) >= 0 }
 
+// OnlyReadsKeepOut reports whether there would be room for n more bytes if clients' reads held none.
+func (p *Pool) OnlyReadsKeepOut(n int64) bool {
+	return p.used.Load()-p.reads.Load()+n <= p.room(Vital, p.size)
+}
+
 // MakeRoom has clients' reads, but for small ones, leave n bytes for work that will ask again soon.
 func (p *Pool) MakeRoom(n int64) {
 	rest := p.beside(n)
 	p.claim.Store(&claim{time.Now(), max(rest-p.size/8, rest/2)}) // Writes and rules need some of the rest.
 }
+
+// EndClaim undoes MakeRoom.
+func (p *Pool) EndClaim() { p.claim.Store(nil) }
 
 // readsGiveWay reports whether clients' reads must stay below so many bytes for now.
 func (p *Pool) readsGiveWay(reads int64) bool {

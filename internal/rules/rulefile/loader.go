@@ -62,10 +62,11 @@ type file struct {
 	words      []uint32 // if it is refused; see wordsOf
 	room       int64    // that it had, if the problem is errNoRoom
 	waits      bool     // for memory that requests will give up
-	waited     int      // how many times, with this content
+	claims     int      // how many times reads have given way to this content
+	needs      int64    // the most that this content has lacked
 }
 
-// mostClaims is how many times, a second apart, reads give way to a file. If that has not helped, other work holds the memory.
+// mostClaims is how many times, a second apart, reads give way to a file. They do not while other work keeps it out too.
 const mostClaims = 60
 
 // paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
@@ -109,16 +110,21 @@ func (f *Loader) LoadIfChanged() *Set {
 		now := f.read(path, total-old.bytes)
 		lacked, busy := errors.AsType[busyError](now.problem)
 		if now.content == old.content {
-			now.waited = old.waited
+			now.claims, now.needs = old.claims, old.needs
 		}
 		if now.waits = busy && f.Pool.CanMakeRoom(int64(lacked)); now.waits {
 			waiting[now.content] = true
-			if now.waited++; now.waited <= mostClaims {
-				f.Pool.MakeRoom(int64(lacked))
+			if now.needs = max(now.needs, int64(lacked)); now.claims < mostClaims && f.Pool.OnlyReadsKeepOut(now.needs) {
+				now.claims++
+				// A file learns what it needs a step at a time, so it claims about the most that parsing may borrow.
+				f.Pool.MakeRoom(max(now.needs, (f.Pool.Size()-f.Pool.Lasting().Held())/2))
 			}
 		}
 		byPath[path], total = now, total-old.bytes+now.bytes
 		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
+	}
+	if len(waiting) == 0 {
+		f.Pool.EndClaim()
 	}
 	for path, old := range f.byPath {
 		if _, stays := byPath[path]; !stays && len(old.groups) > 0 && waiting[old.content] { // It waits under a new name.

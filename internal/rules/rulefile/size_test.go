@@ -306,3 +306,33 @@ func TestReadsGiveWayToTheLargestFileButNotForEver(t *testing.T) {
 		require.Empty(t, f.load().Refused)
 	})
 }
+
+// BS3.
+func TestALargeFileIsLoadedAsSoonAsTheReadsThatHadBegunHaveEnded(t *testing.T) {
+	for _, keptOutFor := range []int{0, mostClaims + 5} {
+		bubble.Test(t, func(t *testing.T) {
+			f := newFolder(t, 4<<20)
+			require.Empty(t, f.load(ordinary(5)).Refused)
+			other := f.Pool.Open()
+			if keptOutFor > 0 {
+				require.NoError(t, other.Reserve(f.Pool.Size()/4))
+			}
+			end := f.crowd()
+			set := f.load(ordinary(5) + "# edited")
+			pass := func(seconds int) {
+				for range seconds {
+					time.Sleep(time.Second)
+					end()
+					end = f.crowd()
+					set = cmp.Or(f.load(), set)
+				}
+			}
+			pass(keptOutFor)
+			other.Close()
+			pass(1 + min(keptOutFor, 1))
+			require.Empty(t, set.Refused, "kept out for %d s", keptOutFor)
+			f.crowd()
+			require.Greater(t, f.Pool.Used(), f.Pool.Size()*7/8, "reads have it all again")
+		})
+	}
+}
