@@ -17,8 +17,11 @@ import (
 // That takes the loss of two replicas of a shard, or more writes into the query's window than the stores can keep track of.
 // It also happens if a shard splits, and the child leaves its stores, while the query runs.
 
-// mostPins bounds the pins that one query tries, beside those that splits cost it.
+// mostPins bounds the pins that one query tries, beside those that splits and floods cost it.
 const mostPins = 4
+
+// A pin that is forgotten after outlastedAfter was lost to a flood of writes. The next may well last, so only the query's timeout bounds those.
+const outlastedAfter = time.Second
 
 // A pinning says how a read chooses its pin. The zero value is for a first try.
 type pinning struct {
@@ -33,7 +36,8 @@ func (p pinning) pollsFirst() bool { return p.tried > 1 || p.tried == 1 && !p.lo
 // evaluate evaluates a plan, and begins again for as long as another pin might mend its error.
 func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *budget.Account) (*Result, error) {
 	how := pinning{arrived: time.Now()}
-	for splits := 0; ; {
+	for splits, outlasted := 0, 0; ; {
+		began := time.Now()
 		result, err := n.evaluateOnce(ctx, r, p, how, account)
 		missed, ok := errors.AsType[scatter.PinMissed](err)
 		if missed.Miss == scatter.OtherRange && splits < dispatch.MostSplits {
@@ -42,8 +46,11 @@ func (n *Node) evaluate(ctx context.Context, r Request, p *plan.Plan, account *b
 				return result, err
 			}
 		}
+		if missed.Miss == scatter.Forgotten && time.Since(began) >= outlastedAfter {
+			outlasted++
+		}
 		how.tried, how.lowest = how.tried+1, missed.Miss == scatter.NotReached
-		if !ok || how.tried-splits == mostPins || r.Strong && how.lowest { // A strong read cannot take a lower pin.
+		if !ok || how.tried-splits-outlasted == mostPins || r.Strong && how.lowest { // A strong read cannot take a lower pin.
 			return result, err
 		}
 		n.repinned.Inc()

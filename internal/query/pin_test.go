@@ -217,16 +217,30 @@ func TestAQueryWhosePinIsForgottenBeginsAgain(t *testing.T) {
 }
 
 // Here the stores forget each pin because nothing holds it. A flood of writes does the same, by filling their undo lists.
-func TestKnownAQueryThatLosesEveryPinIsAnswered(t *testing.T) {
+func TestAQueryThatLosesManyPinsIsAnswered(t *testing.T) {
 	t.Parallel()
-	var err error
 	bubble.Test(t, func(t *testing.T) {
 		const writes = 250
 		over := time.After(writes * 2 * time.Second)
-		_, err = askSlowly(t, nil, writes)
+		restarts, err := askSlowly(t, nil, writes)
 		<-over
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, int(restarts), mostPins)
 	})
-	known.Bug(t, "K59", func(t known.T) { require.NoError(t, err) })
+}
+
+func TestKnownAQueryThatLosesEveryPinIsAnsweredWhileTheWritesGoOn(t *testing.T) {
+	t.Parallel()
+	const writes = 150
+	var took time.Duration
+	bubble.Test(t, func(t *testing.T) {
+		began, over := time.Now(), time.After(writes*2*time.Second)
+		_, err := askSlowly(t, nil, writes)
+		took = time.Since(began)
+		<-over
+		require.NoError(t, err)
+	})
+	known.Bug(t, "K59", func(t known.T) { require.Less(t, took, writes*time.Second) })
 }
 
 // writeWithoutAFollower writes m{1} while a follower is cut off from its peers, and returns that store once the pin has the write.

@@ -89,6 +89,7 @@ type Node struct {
 	skipper    *root.Skipper
 	standing   *standing
 	spent      tally
+	detour     atomic.Pointer[prepared] // see waitsForOwner
 	repinned   prometheus.Counter
 	took       *prometheus.HistogramVec
 	topology   atomic.Pointer[topology.Topology]
@@ -444,9 +445,9 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 		return nil, err
 	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
-	if how.tried > 0 { // It keeps its place in the queues, or its new pin would grow as old there as the last.
+	read.Request.Begun.Store(how.tried > 0)
+	if 0 < how.tried && how.tried < mostPins { // It keeps its place in the queues, or its new pin would grow as old there as the last.
 		read.Request.Arrived = how.arrived
-		read.Request.Begun.Store(true)
 	}
 	if o.Renewal {
 		read.Linger = renewalLinger
