@@ -77,3 +77,15 @@ func TestKnownPanelsThatWereAbandonedSlowNobodyOnOtherStoresOfTheirMachine(t *te
 	})
 	known.Bug(t, "B15", func(t known.T) { require.Less(t, slowdown, 1.25) })
 }
+
+func TestKnownASurgeOfSlowPanelsThatPassesForAColdCacheIsAllRefusedInTime(t *testing.T) {
+	var surge *stream
+	simulateWithLag(t, 2, 0, func(t *testing.T, l *load) {
+		surge = l.send("the surge", 0, 25*second, 24, func(i int, _ *rand.Rand) query.Request {
+			return panel(fmt.Sprint(i), taking(9*second, i/3))
+		})
+		l.wait()
+	})
+	late := surge.outcomes.where(func(o outcome) bool { return o.failed() && o.took > refusedWithin })
+	known.Bug(t, "B16", func(t known.T) { require.Zero(t, len(late)) })
+}
