@@ -8,9 +8,13 @@
 Busy stores answer echoes at once, so an overload does not meet the first condition. Where it does, the work passes this node's own admission, and the first long queue there ends the rule.
 Queries failed on the sound node in 2 runs of 13, against 4 of 5 without the rule: 4 got 429 in one, and in the other, on starved cores, 29 did and 12 timed out.
 
-**What stays.** A refusal is passed on if the owner's queue has outlasted its slow links, if it comes before the owner's word, or if this node's own echoes were late. Which of these those two runs met is not known.
+**What that left.** A refusal was passed on if the owner's queue had outlasted its slow links, if it came before the owner's word, or if this node's own echoes were late. Which of these those two runs met is not known.
 To compute whatever an owner refuses would put the same work to the stores by a second door in every overload.
 
-**Test.** `query.TestAnOwnersRefusalIsPassedOnUnlessItsLinksAloneAreToBlame`, and `query.TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores` for what stays.
+**Second fix.** A node whose own queues have held nothing up for a second takes any refused work, but that does not queue: it is refused again after 200 ms. So it gets only room that is free.
 
-**Cost.** The owner may have read a part of what it refused.
+**What failed.** To do that for the heaviest class too. The owner then reads the same rows again for the next query, and `overload.TestAColdCacheFillsUnderTheFullLoad` failed in 2 runs of 31. Without that class it passed 52 of 52. So such a refusal is still passed on.
+
+**Tests.** `query.TestAnOwnersRefusalIsPassedOnUnlessThisNodeHasRoom`, `TestAnOwnersFullQueueRefusesNobodyElseBesideIdleStores`. `admit.TestKnownTheHeaviestReadThatAnotherNodeHasRefusedTakesFreeRoom` is expected to fail.
+
+**Cost.** The owner may have read a part of what it refused. A refusal can come 250 ms later.

@@ -81,15 +81,19 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	e.Varint(int64(max(time.Until(q.read.Request.Deadline), 0)))
 	e.Int(q.node.queue.CoreWaiters())
 	asked := monotonic.Now()
+	wait := q.waitsForOwner(ctx)
 	ctx, stop := q.whileWanted(ctx)
 	defer stop()
 	defer q.node.askWhyBefore(q.read.Request.Deadline, owner)()
-	reply, err := q.node.callWhile(ctx, q.node.worthWaitingFor, owner, methodFill, e.B)
+	reply, err := q.node.callWhile(ctx, wait, owner, methodFill, e.B)
 	switch kind := failure.KindOf(err); {
 	case kind == failure.Shed && q.node.hasRoomThatOwnerLacks(owner):
 		return root.Part{}, nil
 	case kind == failure.Shed:
-		q.node.queue.PeerRefused()
+		if q.node.queue.PeerRefused(); q.node.queue.HasRoom() && q.node.hasClearLinks(owner) {
+			q.read.Request.Refused.Store(true)
+			return root.Part{}, nil
+		}
 		return root.Part{}, err
 	case kind == failure.Execution:
 		return root.Part{}, err // this node would fare no better
@@ -126,8 +130,8 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	return root.Part{Value: value, CachedSteps: theirs.CachedSteps}, nil
 }
 
-// hasRoomThatOwnerLacks reports whether an owner's refusal is down to its slow links. Any other is taken for the
-// stores', and passed on. So is each one while this node's own queues are long, whatever the links are like.
+// hasRoomThatOwnerLacks reports whether an owner's refusal is down to its slow links. Any other may be the
+// stores', so its work does not queue here. Nor does any while this node's own queues are long, whatever the links are like.
 func (n *Node) hasRoomThatOwnerLacks(owner *transport.Peer) bool {
 	owner.Echo() // for the next refusal, since one may come before any echo is sent
 	return owner.Onward() != transport.Clear && n.hasClearLinks(owner) && !n.queue.PressedWithin(admit.OverloadMemory)

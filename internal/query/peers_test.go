@@ -19,7 +19,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 var stores = []string{"store-0", "store-1", "store-2"}
@@ -90,8 +89,8 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 	}
 }
 
-// The links to the other zones' stores are clear, but so they are when this node's network is full.
-func TestKnownAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T) {
+// AM2. The links to the other zones' stores are clear, but so they are when this node's network is full.
+func TestAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var throttle transporttest.Throttle
 		nodes := startPair(t, &throttle, map[string][]string{"query-0": {"query-1", "store-0"}})
@@ -100,7 +99,7 @@ func TestKnownAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		_, err := askPanels(ctx, nodes[0])
-		known.Bug(t, "AM2", func(k known.T) { require.NoError(k, err) })
+		require.NoError(t, err)
 	})
 }
 
@@ -112,13 +111,14 @@ func fill(t *testing.T, n *Node, class scatter.Class) {
 }
 
 // AV4.
-func TestAnOwnersRefusalIsPassedOnUnlessItsLinksAloneAreToBlame(t *testing.T) {
+func TestAnOwnersRefusalIsPassedOnUnlessThisNodeHasRoom(t *testing.T) {
 	for name, c := range map[string]struct {
 		slow             map[string][]string
 		pressed, refused bool
 	}{
 		"its links are slow":       {slow: map[string][]string{"query-1": stores}},
-		"no links are slow":        {refused: true},
+		"no links are slow":        {},
+		"both nodes are pressed":   {pressed: true, refused: true},
 		"all links are slow":       {slow: map[string][]string{"query-0": stores, "query-1": stores}, refused: true},
 		"this node is pressed too": {slow: map[string][]string{"query-1": stores}, pressed: true, refused: true},
 	} {
@@ -161,7 +161,7 @@ func TestAnOwnersRefusalIsPassedOnUnlessItsLinksAloneAreToBlame(t *testing.T) {
 	}
 }
 
-func TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
+func TestAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		nodes := startPair(t, new(transporttest.Throttle), nil)
 		for class := range scatter.Classes {
@@ -170,10 +170,8 @@ func TestKnownAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		known.Bug(t, "AV4", func(k known.T) {
-			_, err := askPanels(t.Context(), nodes[0])
-			require.NoError(k, err)
-		})
+		_, err := askPanels(t.Context(), nodes[0])
+		require.NoError(t, err)
 	})
 }
 
@@ -203,4 +201,25 @@ func TestANodeWhoseLinksAreNoBetterDoesNotRepeatAnOwnersWork(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDetoursAreTakenInTurnAndRestAfterASlowOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := new(Node)
+		take := func(takes time.Duration) bool {
+			ctx, end := context.WithCancel(t.Context())
+			defer time.Sleep(time.Millisecond)
+			defer end()
+			q := &prepared{node: n}
+			taken := q.takeDetour(ctx)
+			require.Equal(t, taken, q.takeDetour(ctx), "for its other steps")
+			require.False(t, (&prepared{node: n}).takeDetour(ctx))
+			time.Sleep(takes)
+			return taken
+		}
+		require.True(t, take(0))
+		require.True(t, take(detourAfter))
+		require.False(t, take(detourRest))
+		require.True(t, take(0))
+	})
 }

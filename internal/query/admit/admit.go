@@ -163,6 +163,13 @@ func (q *Queue) FullWithin(d time.Duration) bool {
 	return time.Since(q.fullTill) < d || time.Since(q.peerRefusedAt) < d
 }
 
+// HasRoom reports whether nothing has lately been held up in this node's own queues.
+func (q *Queue) HasRoom() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return time.Since(q.fullTill) >= standsAfter && !q.PressedWithin(OverloadMemory)
+}
+
 // PeerRefused says that another query node has refused to compute for this one.
 func (q *Queue) PeerRefused() {
 	q.mu.Lock()
@@ -185,6 +192,9 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 		return scatter.Ticket{Class: class, Admitted: time.Now().UnixNano()}, func(time.Duration) {}, nil
 	}
 	l := &q.lanes[class]
+	if class == scatter.Heaviest && r.Refused.Load() && !r.Begun.Load() { // Its owner would read those rows again for the next query.
+		return scatter.Ticket{}, nil, l.errNoRoom(r)
+	}
 	g, err := q.await(ctx, l, r, 1, rows, r)
 	if err != nil {
 		return scatter.Ticket{}, nil, err

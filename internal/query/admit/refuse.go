@@ -123,6 +123,22 @@ func (l *lane) refuse(now time.Time, cold backlog) bool {
 	return len(refused) > 0
 }
 
+// turnAway refuses again what another node has refused, once it has had to wait. That says nothing of this lane's load.
+func (l *lane) turnAway(now time.Time) {
+	const moment = 200 * time.Millisecond
+	l.waiting = slices.DeleteFunc(l.waiting, func(g *group) bool {
+		if g.has(func(r *Request) bool { return !r.Refused.Load() }) || now.Sub(g.entered) < moment || g.isExempt() || g.hasBegun() {
+			return false
+		}
+		g.decide(l.errNoRoom(g.members[0]))
+		return true
+	})
+}
+
+func (l *lane) errNoRoom(r *Request) error {
+	return failure.New(failure.Shed, "the cluster is too busy for this query of client %q: the %s queue is full: try again, or ask for less at once", r.Client, l.name)
+}
+
 // noteRefusal also blames a late refusal on the lane that made it late. A fragment of a new shape waits among
 // the light ones until a store has priced it, and its refusal is due no later for that.
 func (l *lane) noteRefusal(g *group, now time.Time) {

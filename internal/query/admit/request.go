@@ -18,6 +18,8 @@ type Request struct {
 	Asks     *atomic.Int64 // how often its query has been asked; nil if each asking needs work of its own
 	Begun    atomic.Bool   // the stores have worked for it, so it waits for as long as it takes
 	Gone     atomic.Bool   // its client has no answer and waits no more, though its computations may go on
+	// Refused says that another query node has refused it. It then takes only room that is free here, and does not queue.
+	Refused atomic.Bool
 
 	onStores  atomic.Int32 // its fragments that have left and not ended
 	heldUpIn  *lane        // the last that kept one for longer than its short bound. Queue.mu guards it

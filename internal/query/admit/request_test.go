@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestARequestThatWaitsOnlyForItselfIsNeitherRefusedNorAnOverload(t *testing.T) {
@@ -93,4 +94,37 @@ func TestNobodyIsRefusedForAnothersDeadline(t *testing.T) {
 		require.Empty(t, n.refused(waiting, left, patient))
 		require.Len(t, n.refused(alone), 1)
 	})
+}
+
+// AV4.
+func TestWhatAnotherNodeHasRefusedTakesFreeRoomButDoesNotQueue(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		admit := func() error {
+			r := &Request{Arrived: time.Now()}
+			r.Refused.Store(true)
+			_, done, err := n.Admit(t.Context(), r, scatter.Heavy, nil)
+			if err == nil {
+				time.AfterFunc(time.Second, func() { done(0) })
+			}
+			require.Less(t, time.Since(r.Arrived), 300*ms)
+			return err
+		}
+		require.NoError(t, admit())
+		require.True(t, n.HasRoom())
+		require.Equal(t, failure.Shed, failure.KindOf(admit()))
+		require.False(t, n.HasRoom())
+		time.Sleep(time.Second)
+		require.False(t, n.PressedWithin(time.Hour))
+	})
+}
+
+func TestKnownTheHeaviestReadThatAnotherNodeHasRefusedTakesFreeRoom(t *testing.T) {
+	var err error
+	onNode(t, func(t *testing.T, n *node) {
+		r := from("a", time.Second).in(scatter.Heaviest)
+		r.Refused.Store(true)
+		n.refused(n.send(r))
+		err = r.err
+	})
+	known.Bug(t, "AV4", func(t known.T) { require.NoError(t, err) })
 }

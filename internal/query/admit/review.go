@@ -27,6 +27,7 @@ func (q *Queue) review() {
 		l := &q.lanes[i]
 		l.yielding = urgentWorkQueues && l.isNewWork()
 		l.sortOut(now)
+		l.turnAway(now)
 		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
 		if len(l.waiting) > 0 {
 			q.reviewLane(l, now)
