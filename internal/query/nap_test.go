@@ -124,3 +124,21 @@ func TestShardsSplitInAClusterThatNaps(t *testing.T) {
 		c.use(time.Second)
 	})
 }
+
+// P26 holds in a nap too: the write wakes the leader's peers, wherever in the nap it fails and however soon after that the write comes.
+func TestWritesResumeInTimeWhenALeaderFailsInItsSleep(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := startSleepy(t)
+		for round := range 8 {
+			time.Sleep(time.Duration(round) * feed.NapTime / 8)
+			leader := c.Stores[slices.IndexFunc(c.Stores, func(s *storetest.Store) bool { return s.Shard(14) != nil && s.Shard(14).Status().Leader })]
+			leader.Deaf.Store(true)
+			leader.Hung.Store(true)
+			time.Sleep(time.Duration(round%3) * time.Second)
+			c.use(5 * time.Second)
+			c.Heal()
+			c.awaitNap()
+		}
+	})
+}
