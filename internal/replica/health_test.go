@@ -514,3 +514,26 @@ func TestAFailedElectionAfterOneSlowSyncIsSoonRepeated(t *testing.T) {
 		})
 	}
 }
+
+// New stores often hear each other before they hear those that have the shard.
+func TestNewStoresReportNoLossOfAShardThatIsYetToCome(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d", "e", "f")
+	for _, old := range []*store{a, b, c} {
+		for _, s := range w.stores[3:] {
+			w.cutBetween(old, s)
+		}
+	}
+	w.moveShard0("d", "e", "f")
+	for _, s := range w.stores[3:] {
+		s.kill()
+	}
+	for _, s := range w.stores[3:] {
+		s.disk = emptyDisk()
+		s.start()
+	}
+	w.run(3 * time.Second)
+	require.Contains(t, w.store("d").status(0).Problem, "shard 0 has yet to come here")
+	clear(w.cut)
+	w.until("the shard has moved", time.Minute, func() bool { return w.store("d").status(0).Serving })
+}
