@@ -6,6 +6,10 @@
 
 **Cause:** Prometheus's `addBuckets` and `kahanAddBuckets` take the first span to have a bucket. Fanout leaves odd histograms to that code, so as to give Prometheus's answer, and Prometheus fails on the same queries.
 
-**Why it is open:** No fix has been tried. Leaving out empty spans as a query reads them would mend it, under a new version of the evaluator.
+**Why it is open:** P6 wants Prometheus's errors too, and the fix that was tried changes answers.
+
+**Failed attempt:** The cursor left out empty spans as a query read them. All seven queries then gave the tidy histogram's answer, but `kernel.FuzzHistogramFuncs`, which compares with Prometheus, failed.
+Prometheus does not always fail on an empty span: after one, it added buckets of 1 and 2 into a single bucket of 3. So the change alters 200s of `rate` and `+`, and needs a new version of the evaluator.
+Stores of 0.2.0 would then decline every `rate` during the upgrade, and a large one would fail while its release lacks a replica.
 
 **Test:** `TestKnownSpansWithoutBucketsChangeNoAnswer` in `test/e2e`.
