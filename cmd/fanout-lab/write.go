@@ -26,6 +26,7 @@ func writeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("long-only", "Write only the families that have a week's history.").BoolVar(&c.LongOnly)
 	cmd.Flag("late-region", "Run one region's sender 20 minutes late.").BoolVar(&c.LateRegion)
 	cmd.Flag("backfill", "Send by backfill what remote write refuses, such as a gap that has been sealed.").BoolVar(&c.Backfill)
+	cmd.Flag("replica", "Send as this replica of an HA pair. Each replica needs its own copy of the folder's dataset.json.").StringVar(&c.Replica)
 	share := shareFlag(cmd, "Write this sender's part of the targets.")
 	until := momentFlag(cmd, "until", "Stop once this time is written.")
 	balance := cmd.Flag("balance", balanceHelp).Bool()

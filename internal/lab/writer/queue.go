@@ -109,10 +109,19 @@ func (q *queue) advance(f *ledger.Frontier, to int64) {
 }
 
 type encoder struct {
-	batch client.Batch
-	pairs []labels.Label
-	ts    []int64
-	vs    []float64
+	replica string
+	batch   client.Batch
+	pairs   []labels.Label
+	ts      []int64
+	vs      []float64
+}
+
+// labelsOf returns a series' labels as they are sent. They are valid until the next call.
+func (e *encoder) labelsOf(s dataset.Series) []labels.Label {
+	if e.pairs = s.AppendLabels(e.pairs[:0]); e.replica != "" {
+		e.pairs = slices.Insert(e.pairs, 1, labels.Label{Name: "__replica__", Value: e.replica}) // Only the name sorts before it.
+	}
+	return e.pairs
 }
 
 // fill adds series to the batch until it is full, and returns the rest.
@@ -121,11 +130,10 @@ func (e *encoder) fill(series []dataset.Series, after *ledger.Frontier, to int64
 		s := series[0]
 		if s.Native() {
 			if ts, hs := s.Histograms(after.Of(s)+1, to); len(ts) > 0 {
-				e.batch.AddHistograms(s.AppendLabels(e.pairs[:0]), ts, hs)
+				e.batch.AddHistograms(e.labelsOf(s), ts, hs)
 			}
 		} else if e.ts, e.vs = s.Append(e.ts[:0], e.vs[:0], after.Of(s)+1, to); len(e.ts) > 0 {
-			e.pairs = s.AppendLabels(e.pairs[:0])
-			e.batch.Add(e.pairs, e.ts, e.vs)
+			e.batch.Add(e.labelsOf(s), e.ts, e.vs)
 		}
 	}
 	return series

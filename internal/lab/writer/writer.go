@@ -41,7 +41,9 @@ type Config struct {
 	BackfillOnly bool
 	// FloatsOnly leaves out native histograms, for a server that has none.
 	FloatsOnly bool
-	Logger     *slog.Logger
+	// Replica, if set, makes it that sender of an HA pair in each of the fleet's clusters.
+	Replica string
+	Logger  *slog.Logger
 }
 
 // Status is a Writer's state at one moment.
@@ -79,7 +81,7 @@ func New(c Config) *Writer {
 	}
 	w := &Writer{Config: c, encoders: make(chan *encoder, runtime.GOMAXPROCS(0))}
 	for range cap(w.encoders) {
-		w.encoders <- &encoder{}
+		w.encoders <- &encoder{replica: c.Replica}
 	}
 	for region := range dataset.Regions {
 		w.addQueues(region)
