@@ -169,7 +169,7 @@ func (r *Router) keepExemplars(samples *request) (written int) {
 			written++
 		case !leftOut && r.exemplars != nil && e.T <= time.Now().Add(write.MaxAhead).UnixMilli():
 			receipt := &cmp.Or(samples.lastPartFor(series), &part{}).receipt
-			r.exemplars.Add(samples.at(series.key), e.Exemplar, receipt.NextSerial)
+			r.exemplars.Add(samples.at(series.key), e.Exemplar, write.Date{Stamp: receipt.Stamp, Next: receipt.NextSerial})
 			if receipt.Stamp <= r.exemplarSweeps.latest.Load() {
 				r.exemplarSweeps.missed.Store(true)
 			}

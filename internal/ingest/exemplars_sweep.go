@@ -19,26 +19,32 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// Each exemplar is kept with the serial that its shard would then have given to a new series. If its series now has
-// that serial or a later one, it has been deleted since. So a node need not be told what was deleted while it was away.
+// Each exemplar is kept with the write.Date at which it came. If its series is gone, or was created later, it has
+// been deleted since, or lost to a restore. So a node need not be told what was deleted while it was away.
 
 const sweepEvery, sweptAtOnce = time.Second, 4096
 
 // exemplarSweeps says which deletions the exemplars have been checked against.
 type exemplarSweeps struct {
-	turn    chan struct{} // is full during a sweep, and guards through
-	through map[int]int64 // by shard
-	latest  atomic.Int64  // the last deletion for which a sweep has begun
-	missed  atomic.Bool   // exemplars from before that have been added since
+	turn       chan struct{} // is full during a sweep, and guards the next two
+	through    map[int]int64 // by shard; nil if a sweep is due anyway
+	generation uint64        // of the shards' logs
+	latest     atomic.Int64  // the last deletion for which a sweep has begun
+	missed     atomic.Bool   // exemplars from before that have been added since
 }
 
-func (r *Router) keepSweepingExemplars() {
-	for ; r.ctx.Err() == nil; sleep(r.ctx, sweepEvery) {
-		_ = r.SweepExemplars(r.ctx) // A read or a purge reports it.
+func (r *Router) startSweepingExemplars() {
+	if r.exemplars.IsEmpty() { // or else the node may have missed a restore
+		r.exemplarSweeps.through = map[int]int64{}
 	}
+	go func() {
+		for ; r.ctx.Err() == nil; sleep(r.ctx, sweepEvery) {
+			_ = r.SweepExemplars(r.ctx) // A read or a purge reports it.
+		}
+	}()
 }
 
-// SweepExemplars drops the exemplars of the series that were deleted, as far as this node has heard of deletions.
+// SweepExemplars drops the exemplars of the series that were deleted or lost, as far as this node has heard of deletions and restores.
 func (r *Router) SweepExemplars(ctx context.Context) error {
 	if r.version() < version.V3 {
 		return nil
@@ -53,7 +59,7 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 	if s.missed.Swap(false) {
 		s.through = nil
 	}
-	layout, due := r.splits.Layout(), map[int]int64{}
+	generation, layout, due := r.histories.Generation(), r.splits.Layout(), map[int]int64{}
 	for shard := range layout.All() {
 		at, _, err := r.histories.LastDeletion(ctx, shard, math.MinInt64)
 		if err != nil {
@@ -64,7 +70,7 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 			s.latest.Store(max(s.latest.Load(), at))
 		}
 	}
-	if maps.Equal(due, s.through) {
+	if s.through != nil && generation == s.generation && maps.Equal(due, s.through) {
 		return nil
 	}
 	doubted := map[int][]labels.Labels{}
@@ -90,13 +96,13 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 	if err := calls.Wait(); err != nil {
 		return err
 	}
-	s.through = due
+	s.through, s.generation = due, generation
 	r.exemplars.Purge() // The files may have series that the table has evicted.
 	return nil
 }
 
 // serialsOf asks one replica after another, until one has the deletion with some stamp.
-func (r *Router) serialsOf(ctx context.Context, of owner, deletedAt int64, series []labels.Labels) (serials []write.Serial, err error) {
+func (r *Router) serialsOf(ctx context.Context, of owner, deletedAt int64, series []labels.Labels) (serials []write.Date, err error) {
 	census := deletion.Census{Shard: of.shard, Hashes: of.hashes, DeletedAt: deletedAt}
 	for _, ls := range series {
 		census.Series = append(census.Series, samples.DigestOf(samples.AppendKey(nil, ls)))

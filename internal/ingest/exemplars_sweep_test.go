@@ -15,7 +15,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 func startTracedCluster(t *testing.T) *cluster {
@@ -91,17 +90,40 @@ func TestAWriteFromBeforeADeletionLeavesNoExemplar(t *testing.T) {
 	}
 }
 
-// The second cluster stands for the first, restored from a backup that had only one of its series.
-func TestKnownAnExemplarFromBeforeARestoreGoesWithItsSeries(t *testing.T) {
+// The second cluster stands for the first, restored from a backup that had only two of its series.
+func TestAnExemplarFromBeforeARestoreGoesWithItsSeries(t *testing.T) {
+	for name, writtenAgain := range map[string]bool{"gone": false, "written again": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				before, restored, now := startTracedCluster(t), startTracedCluster(t), time.Now().UnixMilli()
+				leak, kept := point("leak", now, 1), point("kept", now, 1)
+				kept.Labels[0].Value = "other"
+				requireStatus(t, http.StatusNoContent, restored.write(leak, kept))
+				requireStatus(t, http.StatusNoContent, before.write(spread(now, 1, nil)...))
+				requireStatus(t, http.StatusNoContent, before.write(leak, traceOf(leak, "deleted"), kept, traceOf(kept, "kept")))
+				time.Sleep(time.Second)
+				restored.withRouter().deleteAll()
+				if time.Sleep(2 * time.Second); writtenAgain {
+					requireStatus(t, http.StatusNoContent, restored.write(leak))
+				}
+				restored.router.exemplars = before.router.exemplars
+				require.Equal(t, []string{"kept"}, restored.sweptTraces())
+			})
+		})
+	}
+}
+
+// A deletion would find no such series, and so leave no trace for a node that is away.
+func TestAnExemplarGoesWithASeriesThatARestoreHasLost(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		before, restored, now := startTracedCluster(t), startTracedCluster(t), time.Now().UnixMilli()
-		leak := point("leak", now, 1)
-		requireStatus(t, http.StatusNoContent, restored.write(leak))
+		before, now := startTracedCluster(t), time.Now().UnixMilli()
+		lost, again := point("lost", now, 1), point("again", now, 1)
 		requireStatus(t, http.StatusNoContent, before.write(spread(now, 1, nil)...))
-		requireStatus(t, http.StatusNoContent, before.write(leak, traceOf(leak, "deleted")))
+		requireStatus(t, http.StatusNoContent, before.write(lost, traceOf(lost, "lost"), again, traceOf(again, "old"), traceOf(again, "resent")))
+		time.Sleep(time.Second)
+		restored := startTracedCluster(t)
 		restored.router.exemplars = before.router.exemplars
-		restored.withRouter().deleteAll()
-		left := restored.sweptTraces()
-		known.Bug(t, "NF4", func(t known.T) { require.Empty(t, left) })
+		requireStatus(t, http.StatusNoContent, restored.write(again, traceOf(again, "new"), traceOf(again, "resent")))
+		require.ElementsMatch(t, []string{"new", "resent"}, restored.sweptTraces())
 	})
 }

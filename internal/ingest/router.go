@@ -86,11 +86,14 @@ type Histories interface {
 	Follows(ctx context.Context, shard int, era, entries uint64) bool
 	// LastDeletion returns the stamp of a shard's last deletion, or 0, and when this node heard of it. It waits to hear the log up to a stamp.
 	LastDeletion(ctx context.Context, shard int, through int64) (stamp int64, heard time.Time, err error)
+	// Generation rises whenever a shard's log is replaced by one that does not continue it.
+	Generation() uint64
 }
 
 type oneHistory struct{}
 
 func (oneHistory) Outvoted(int) string                               { return "" }
+func (oneHistory) Generation() uint64                                { return 0 }
 func (oneHistory) Doubts(int, string) bool                           { return false }
 func (oneHistory) Contradicted(int, uint64) bool                     { return false }
 func (oneHistory) Follows(context.Context, int, uint64, uint64) bool { return true }
@@ -179,7 +182,7 @@ func New(config Config) *Router {
 	if config.Histories != nil { // or else it hears of no deletion
 		go r.pulse.run(r.ctx)
 		if r.exemplars != nil {
-			go r.keepSweepingExemplars()
+			r.startSweepingExemplars()
 		}
 	}
 	if config.Pending != nil {

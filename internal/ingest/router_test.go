@@ -398,6 +398,8 @@ func TestAWriteFindsHoldersThatReturnWhileItWaits(t *testing.T) {
 	})
 }
 
+func (forkedOn) Generation() uint64 { return 0 }
+
 func (forkedOn) LastDeletion(context.Context, int, int64) (int64, time.Time, error) {
 	return 0, time.Time{}, nil
 }

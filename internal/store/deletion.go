@@ -39,7 +39,7 @@ func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
 }
 
 func (n *Node) handleSerials(_ context.Context, request []byte) ([]byte, error) {
-	return deletion.ServeSerials(request, func(c deletion.Census) ([]write.Serial, error) {
+	return deletion.ServeSerials(request, func(c deletion.Census) ([]write.Date, error) {
 		r, err := n.serving(c.Shard)
 		if err != nil {
 			return nil, err

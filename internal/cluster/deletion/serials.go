@@ -19,8 +19,9 @@ type Census struct {
 	Series    []samples.Digest
 }
 
-// Serials returns each series' serial, or the least that it can get if the replica lacks it. It needs cluster version 3.
-func Serials(ctx context.Context, holder *transport.Peer, c Census) ([]write.Serial, error) {
+// Serials returns each series' serial, with a stamp that is no later than its creation. If the replica lacks
+// the series, they are the least that it can get. It needs cluster version 3.
+func Serials(ctx context.Context, holder *transport.Peer, c Census) ([]write.Date, error) {
 	var e wire.Encoder
 	e.Int(c.Shard)
 	c.Hashes.Encode(&e)
@@ -29,15 +30,15 @@ func Serials(ctx context.Context, holder *transport.Peer, c Census) ([]write.Ser
 		e.B = append(e.B, digest[:]...)
 	}
 	reply, err := holder.Call(ctx, MethodSerials, e.B)
-	d, serials := wire.NewDecoder(reply), make([]write.Serial, len(c.Series))
+	d, serials := wire.NewDecoder(reply), make([]write.Date, len(c.Series))
 	for i := range serials {
-		serials[i] = write.Serial(d.Uvarint())
+		serials[i] = write.DecodeDate(d)
 	}
 	return serials, cmp.Or(err, d.Finish())
 }
 
 // ServeSerials answers a call of Serials.
-func ServeSerials(request []byte, find func(Census) ([]write.Serial, error)) ([]byte, error) {
+func ServeSerials(request []byte, find func(Census) ([]write.Date, error)) ([]byte, error) {
 	d := wire.NewDecoder(request)
 	c := Census{Shard: d.Int(), Hashes: topology.DecodeRange(d), DeletedAt: d.Varint()}
 	for size := len(samples.Digest{}); d.Err() == nil && len(d.B) >= size; {
@@ -49,7 +50,7 @@ func ServeSerials(request []byte, find func(Census) ([]write.Serial, error)) ([]
 	serials, err := find(c)
 	var e wire.Encoder
 	for _, serial := range serials {
-		e.Uvarint(uint64(serial))
+		serial.Encode(&e)
 	}
 	return e.B, err
 }

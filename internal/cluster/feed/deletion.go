@@ -25,3 +25,10 @@ func (w *Watcher) LastDeletion(ctx context.Context, shard int, through int64) (s
 		}
 	}
 }
+
+// Generation is that of the next View.
+func (w *Watcher) Generation() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.generation
+}

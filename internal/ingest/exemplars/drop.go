@@ -51,8 +51,8 @@ func (t *Table) Series() (all []labels.Labels) {
 	return all
 }
 
-// DropBefore forgets the exemplars that some series had got before they were created with the given serials.
-func (t *Table) DropBefore(series []labels.Labels, serials []write.Serial) {
+// DropBefore forgets the exemplars that some series had got before they were created at the given dates.
+func (t *Table) DropBefore(series []labels.Labels, created []write.Date) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	losses := map[*Series]int{}
@@ -63,8 +63,8 @@ func (t *Table) DropBefore(series []labels.Labels, serials []write.Serial) {
 		}
 		s := own.metrics[metricOf(ls)][ls]
 		isOld := func(e Exemplar) bool {
-			next := own.next[s.digest(e)]
-			return next != 0 && next <= serials[i]
+			came := own.came[s.digest(e)]
+			return came.Next != 0 && came.Precedes(created[i])
 		}
 		if s == nil || !slices.ContainsFunc(s.Exemplars, isOld) {
 			continue

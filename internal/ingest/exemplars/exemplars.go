@@ -28,7 +28,7 @@ type Exemplar struct {
 }
 
 // These are what a table takes beside the text of labels, with the slack of its maps and lists.
-const exemplarBytes, digestBytes, seriesBytes, metricBytes, shelfBytes = 96, 32, 160, 352, 1024
+const exemplarBytes, digestBytes, seriesBytes, metricBytes, shelfBytes = 96, 48, 160, 352, 1024
 
 // Size returns the memory that an exemplar takes in a list.
 func (e Exemplar) Size() int64 { return exemplarBytes + int64(e.Labels.ByteSize()) }
@@ -68,22 +68,22 @@ type Table struct {
 type shelf struct {
 	owner    string
 	metrics  map[string]map[labels.Labels]*Series
-	arrivals []*Series               // one for each exemplar, oldest first
-	next     map[uint64]write.Serial // by each exemplar's digest: see Add
+	arrivals []*Series             // one for each exemplar, oldest first
+	came     map[uint64]write.Date // by each exemplar's digest: see Add
 	bytes    int64
 }
 
 // NewTable returns one that takes up to limit bytes.
 func NewTable(limit int64) *Table { return &Table{limit: limit, shelves: map[string]*shelf{}} }
 
-// Add keeps an exemplar of the series with some key, unless that has the same one. next is the
-// write.Receipt.NextSerial of its shard. Without that it is not saved, since nothing could tell later whether it was deleted.
-func (t *Table) Add(key []byte, e Exemplar, next write.Serial) {
+// Add keeps an exemplar of the series with some key, unless that has the same one. came is from a
+// receipt of its shard. Without a serial it is not saved, since nothing could tell later whether it was deleted.
+func (t *Table) Add(key []byte, e Exemplar, came write.Date) {
 	series := samples.KeyLabels(key)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.add(series, e, next) && next != 0 && t.folder != nil {
-		t.folder.note(record{0, series, next, e})
+	if t.add(series, e, came) && came.Next != 0 && t.folder != nil {
+		t.folder.note(record{0, series, came, e})
 	}
 }
 
@@ -94,19 +94,23 @@ func (t *Table) IsEmpty() bool {
 	return len(t.shelves) == 0
 }
 
-func (t *Table) add(series labels.Labels, e Exemplar, next write.Serial) (changed bool) {
+func (t *Table) add(series labels.Labels, e Exemplar, came write.Date) (changed bool) {
 	owner := series.Get(tenant.StoredLabel)
 	own := t.shelves[owner]
 	if own == nil {
-		own = &shelf{owner: strings.Clone(owner), metrics: map[string]map[labels.Labels]*Series{}, next: map[uint64]write.Serial{}}
+		own = &shelf{owner: strings.Clone(owner), metrics: map[string]map[labels.Labels]*Series{}, came: map[uint64]write.Date{}}
 		t.shelves[own.owner] = own
 		t.charge(own, shelfBytes)
 	}
 	s := t.seriesOn(own, series)
 	digest := s.digest(e)
-	before, has := own.next[digest]
-	if own.next[digest] = max(before, next); has {
-		return next > before
+	before, has := own.came[digest]
+	later := cmp.Or(cmp.Compare(came.Stamp, before.Stamp), cmp.Compare(came.Next, before.Next)) > 0
+	if !has || later && came.Next != 0 {
+		own.came[digest] = came
+	}
+	if has {
+		return later
 	}
 	s.Exemplars, own.arrivals = append(s.Exemplars, e), append(own.arrivals, s)
 	t.charge(own, e.Size()+digestBytes)
@@ -153,7 +157,7 @@ func (t *Table) shorten(own *shelf, losses map[*Series]int) {
 	shrunk := map[string]bool{}
 	for s, n := range losses {
 		for _, e := range s.Exemplars[:n] {
-			delete(own.next, s.digest(e))
+			delete(own.came, s.digest(e))
 			t.charge(own, -e.Size()-digestBytes)
 		}
 		if s.Exemplars = slices.Clone(s.Exemplars[n:]); len(s.Exemplars) == 0 {
@@ -162,7 +166,7 @@ func (t *Table) shorten(own *shelf, losses map[*Series]int) {
 			t.charge(own, -s.size())
 		}
 	}
-	own.next = maps.Collect(maps.All(own.next))
+	own.came = maps.Collect(maps.All(own.came))
 	if len(shrunk) > 0 {
 		metrics := map[string]map[labels.Labels]*Series{}
 		for metric, series := range own.metrics {

@@ -28,7 +28,7 @@ import (
 
 func add(table *Table, owner, metric string, series, t int) {
 	key := samples.AppendKey(nil, labels.FromStrings("__name__", metric, tenant.StoredLabel, owner, "i", fmt.Sprint(series)))
-	table.Add(key, Exemplar{Labels: labels.FromStrings("trace_id", fmt.Sprintf("%032x", t)), T: int64(t)}, write.Serial(t+1))
+	table.Add(key, Exemplar{Labels: labels.FromStrings("trace_id", fmt.Sprintf("%032x", t)), T: int64(t)}, write.Date{Next: write.Serial(t + 1)})
 }
 
 func allOf(t *testing.T, owner string) Query {
@@ -177,7 +177,7 @@ func TestAFolderHasWhatWasSavedAndNothingThatWasPurged(t *testing.T) {
 			table.Save()
 			if round%2 == 1 {
 				series, from := table.Series(), round*200+random.IntN(200)
-				table.DropBefore(series, slices.Repeat([]write.Serial{write.Serial(from)}, len(series)))
+				table.DropBefore(series, slices.Repeat([]write.Date{{Next: write.Serial(from)}}, len(series)))
 				table.Purge()
 				require.Eventually(t, func() bool { return !table.Purging() }, time.Minute, time.Second)
 				text := textIn(t, dir)
@@ -255,7 +255,7 @@ func TestADeletionWhileATableIsWrittenLeavesTheOtherSeriesWhole(t *testing.T) {
 		add(table, "a", "m", i%10, i)
 	}
 	deleted := table.Series()[:1]
-	drop := func(from *Table) { from.DropBefore(deleted, []write.Serial{math.MaxUint32}) }
+	drop := func(from *Table) { from.DropBefore(deleted, []write.Date{{Next: math.MaxUint32}}) }
 	file := &interrupter{then: func() { drop(table) }}
 	require.NoError(t, table.dump(file))
 	loaded.load(file)

@@ -21,7 +21,7 @@ const frameHeaderBytes, mostFrameBytes = 12, 8 << 20
 type record struct {
 	number int           // of its series among those that the file has spelled out, from 1; or 0
 	series labels.Labels // if number is 0
-	next   write.Serial
+	came   write.Date
 	Exemplar
 }
 
@@ -29,7 +29,7 @@ func (r record) encode(e *wire.Encoder) {
 	if e.Int(r.number); r.number == 0 {
 		e.Labels(r.series)
 	}
-	e.Uvarint(uint64(r.next))
+	r.came.Encode(e)
 	e.Labels(r.Labels)
 	e.Varint(r.T)
 	e.Uint64(r.Bits)
@@ -64,11 +64,11 @@ func (t *Table) load(file io.Reader) {
 				spelled = append(spelled, d.Labels())
 				number = len(spelled)
 			}
-			next, e := write.Serial(d.Uvarint()), Exemplar{d.Labels(), d.Varint(), d.Uint64()}
+			came, e := write.DecodeDate(d), Exemplar{d.Labels(), d.Varint(), d.Uint64()}
 			if d.Err() != nil || number > len(spelled) {
 				return
 			}
-			t.add(spelled[number-1], e, next)
+			t.add(spelled[number-1], e, came)
 		}
 	}
 }
@@ -98,8 +98,8 @@ func (t *Table) dump(file io.Writer) error {
 			t.mu.Lock()
 			for ; len(arrivals) > 0 && len(e.B) < frameBytes; arrivals = arrivals[1:] {
 				s, p := arrivals[0], series[arrivals[0]]
-				if next := own.next[s.digest(p.rest[0])]; next != 0 {
-					if (record{p.number, s.Labels, next, p.rest[0]}).encode(&e); p.number == 0 {
+				if came := own.came[s.digest(p.rest[0])]; came.Next != 0 {
+					if (record{p.number, s.Labels, came, p.rest[0]}).encode(&e); p.number == 0 {
 						spelled++
 						p.number = spelled
 					}

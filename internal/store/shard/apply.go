@@ -73,6 +73,9 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.db.BeginEntry(e.Index)
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.reach(m.versionAfter(a.header))
+	if a.header.proposer != m.timeline.proposer || len(*m.milestones.Load()) == 0 {
+		m.setMilestone(e.Stamp)
+	}
 	m.adopt(a.offered)
 	a.receipt.Stored = m.limitStored(a.header)
 	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)

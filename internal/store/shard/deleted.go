@@ -75,24 +75,24 @@ func (r *Replica) RecentChanges(from, through int64) (c deletion.Changes, _ erro
 func serialOf(id samples.ID) write.Serial { return write.Serial(id + 1) }
 
 // Serials is deletion.Serials.
-func (r *Replica) Serials(c deletion.Census) (serials []write.Serial, err error) {
+func (r *Replica) Serials(c deletion.Census) (created []write.Date, err error) {
 	m := r.machine
 	if r.DeletedAt() < c.DeletedAt {
 		return nil, failure.New(failure.Unavailable, "this replica of shard %d has yet to apply a deletion", r.ID)
 	}
-	next := m.shownIDs.Load().next
+	stamp, next := m.shown.Load().stamp, m.shownIDs.Load().next
 	view := m.db.View()
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	for i := range c.Series {
-		id, known := view.Lookup(&c.Series[i])
-		if !known {
-			id = next
+		date := write.Date{Stamp: stamp, Next: serialOf(next)}
+		if id, known := view.Lookup(&c.Series[i]); known {
+			date = write.Date{Stamp: m.milestones.Load().before(id), Next: serialOf(id)}
 		}
-		serials = append(serials, serialOf(id))
+		created = append(created, date)
 	}
 	if view.Generation().Next < next || !m.shown.Load().owned.Takes(c.Hashes) {
 		return nil, failure.New(failure.Unavailable, "this replica of shard %d has split, or been replaced", r.ID)
 	}
-	return serials, view.Verify()
+	return created, view.Verify()
 }

@@ -93,6 +93,7 @@ type Machine struct {
 
 	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
 	lastDeletion atomic.Pointer[lastDeletion]
+	milestones   atomic.Pointer[milestones]
 
 	recentDeletions recentDeletions
 	recentRefusals  recentRefusals

@@ -30,7 +30,7 @@ type part interface {
 
 // parts are always taken in this order, and each may rely on those before it.
 var parts = []part{
-	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{},
+	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{}, milestonesPart{},
 	changesPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, deletionPart{},
 }
 

@@ -53,6 +53,7 @@ type State struct {
 	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                 // those that led to the shard, and then those of its children
 	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
 	Ungrouped     []*IdPage              `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
+	Milestones    []*Milestone           `protobuf:"bytes,81,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +263,66 @@ func (x *State) GetUngrouped() []*IdPage {
 	return nil
 }
 
+func (x *State) GetMilestones() []*Milestone {
+	if x != nil {
+		return x.Milestones
+	}
+	return nil
+}
+
+// A Milestone says that the series from some id on were created at a stamp, or later.
+type Milestone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Next          uint32                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Milestone) Reset() {
+	*x = Milestone{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Milestone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Milestone) ProtoMessage() {}
+
+func (x *Milestone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
+func (*Milestone) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Milestone) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Milestone) GetNext() uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type LastDeletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -273,7 +334,7 @@ type LastDeletion struct {
 
 func (x *LastDeletion) Reset() {
 	*x = LastDeletion{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +346,7 @@ func (x *LastDeletion) String() string {
 func (*LastDeletion) ProtoMessage() {}
 
 func (x *LastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +359,7 @@ func (x *LastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
 func (*LastDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LastDeletion) GetIndex() uint64 {
@@ -335,7 +396,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +408,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +421,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -408,7 +469,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +481,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +494,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Era) GetId() uint64 {
@@ -460,7 +521,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +533,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +546,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -520,7 +581,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +593,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +606,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -629,7 +690,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +702,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +715,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -688,7 +749,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +761,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +774,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -741,7 +802,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +814,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +827,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -807,7 +868,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +880,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +893,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -908,7 +969,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +981,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +994,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -960,7 +1021,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1033,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1046,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1016,7 +1077,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1089,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1102,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1096,7 +1157,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1169,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1182,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Label) GetName() []byte {
@@ -1148,7 +1209,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1221,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1234,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1202,7 +1263,7 @@ type IdPage struct {
 
 func (x *IdPage) Reset() {
 	*x = IdPage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1275,7 @@ func (x *IdPage) String() string {
 func (*IdPage) ProtoMessage() {}
 
 func (x *IdPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1288,7 @@ func (x *IdPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdPage.ProtoReflect.Descriptor instead.
 func (*IdPage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdPage) GetNumber() uint32 {
@@ -1255,7 +1316,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xf5\a\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xae\b\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1284,7 +1345,13 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
 	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12?\n" +
 	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\x122\n" +
-	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\"T\n" +
+	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\x127\n" +
+	"\n" +
+	"milestones\x18Q \x03(\v2\x17.fanout.shard.MilestoneR\n" +
+	"milestones\"5\n" +
+	"\tMilestone\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"T\n" +
 	"\fLastDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -1376,59 +1443,61 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*LastDeletion)(nil),        // 1: fanout.shard.LastDeletion
-	(*Birth)(nil),               // 2: fanout.shard.Birth
-	(*Era)(nil),                 // 3: fanout.shard.Era
-	(*Lead)(nil),                // 4: fanout.shard.Lead
-	(*Seal)(nil),                // 5: fanout.shard.Seal
-	(*Settling)(nil),            // 6: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 7: fanout.shard.YoungWrite
-	(*Period)(nil),              // 8: fanout.shard.Period
-	(*Expiry)(nil),              // 9: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 10: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 11: fanout.shard.ChangeLog
-	(*Change)(nil),              // 12: fanout.shard.Change
-	(*Label)(nil),               // 13: fanout.shard.Label
-	(*Lineage)(nil),             // 14: fanout.shard.Lineage
-	(*IdPage)(nil),              // 15: fanout.shard.IdPage
-	(*settingspb.Settings)(nil), // 16: fanout.settings.Settings
-	(*ha.State)(nil),            // 17: fanout.ha.State
-	(*rulestore.State)(nil),     // 18: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 19: fanout.shard.ApplyHash
-	(*Range)(nil),               // 20: fanout.shard.Range
-	(*Numbering)(nil),           // 21: fanout.shard.Numbering
+	(*Milestone)(nil),           // 1: fanout.shard.Milestone
+	(*LastDeletion)(nil),        // 2: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 3: fanout.shard.Birth
+	(*Era)(nil),                 // 4: fanout.shard.Era
+	(*Lead)(nil),                // 5: fanout.shard.Lead
+	(*Seal)(nil),                // 6: fanout.shard.Seal
+	(*Settling)(nil),            // 7: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 8: fanout.shard.YoungWrite
+	(*Period)(nil),              // 9: fanout.shard.Period
+	(*Expiry)(nil),              // 10: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 11: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 12: fanout.shard.ChangeLog
+	(*Change)(nil),              // 13: fanout.shard.Change
+	(*Label)(nil),               // 14: fanout.shard.Label
+	(*Lineage)(nil),             // 15: fanout.shard.Lineage
+	(*IdPage)(nil),              // 16: fanout.shard.IdPage
+	(*settingspb.Settings)(nil), // 17: fanout.settings.Settings
+	(*ha.State)(nil),            // 18: fanout.ha.State
+	(*rulestore.State)(nil),     // 19: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 20: fanout.shard.ApplyHash
+	(*Range)(nil),               // 21: fanout.shard.Range
+	(*Numbering)(nil),           // 22: fanout.shard.Numbering
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	3,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	4,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	5,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	6,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	8,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	16, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	9,  // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	11, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	17, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	18, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	14, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	19, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	2,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	1,  // 13: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	15, // 14: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
-	20, // 15: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	7,  // 16: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	10, // 17: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	12, // 18: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	13, // 19: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	21, // 20: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	21, // 21: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	5,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	6,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	7,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	9,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	17, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	10, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	12, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	18, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	19, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	15, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	20, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	3,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	2,  // 13: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	16, // 14: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
+	1,  // 15: fanout.shard.State.milestones:type_name -> fanout.shard.Milestone
+	21, // 16: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	8,  // 17: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	11, // 18: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	13, // 19: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	14, // 20: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	22, // 21: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	22, // 22: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1443,7 +1512,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
