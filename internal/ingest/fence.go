@@ -131,6 +131,14 @@ func (p *pulse) beat() time.Time {
 	return now
 }
 
+// lastStallEnded returns the zero time if the process has never stood still.
+func (p *pulse) lastStallEnded() time.Time {
+	p.beat()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.resumed
+}
+
 // A clockReading says that a shard's clock had reached a stamp by some time of this node's.
 type clockReading struct {
 	stamp int64
@@ -254,14 +262,24 @@ func (p *part) mayHaveBeenRefused(refusals deletion.Refusals, since int64) bool 
 
 // failOvertaken fails the parts of the batch that could undo a deletion.
 func (l *shardQueue) failOvertaken() {
+	l.failParts(errOvertaken, func(p *part) bool { return p.overtaken && (p.unknown > 0 || p.request.sent.isHeldUp()) })
+}
+
+func (l *shardQueue) failParts(err error, picks func(*part) bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.batch = slices.DeleteFunc(l.batch, func(p *part) bool {
-		fails := p.overtaken && (p.unknown > 0 || p.request.sent.isHeldUp())
+		fails := picks(p)
 		if fails {
 			p.held = false
-			l.finish(p, write.Receipt{}, errOvertaken)
+			l.finish(p, write.Receipt{}, err)
 		}
 		return fails
 	})
+}
+
+// failGivenUp fails the parts of the batch that a pause has held up until their senders left, as if they had lain unread.
+func (l *shardQueue) failGivenUp() {
+	resumed := l.router.pulse.lastStallEnded()
+	l.failParts(sendersFault{errUnread}, func(p *part) bool { return p.request.sent.arrived.Before(resumed) && p.request.sent.isGivenUp() })
 }

@@ -95,3 +95,31 @@ func TestKnownAWriteThatAProxyHasHeldStoresNothingThatATenantsLimitHasRefused(t 
 	status := statusOfAnOldCopy(t, false)
 	known.Bug(t, "RD3", func(t known.T) { require.NotEqual(t, http.StatusNoContent, status) })
 }
+
+func TestAWriteThatAPauseHasHeldStoresNothingThatATenantsLimitHasRefused(t *testing.T) {
+	for name, limitGoes := range map[string]bool{"the limit is gone": true, "a later write has begun the series": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, limit, sample := startCluster(t), &limitedTenant{full: true}, point("a", time.Now().UnixMilli(), 1)
+				c.router.tenants = limit
+				sender, leave := context.WithCancel(t.Context())
+				defer leave()
+				requireStatus(t, http.StatusServiceUnavailable, c.writeAfter(sender, func() {
+					time.Sleep(time.Second)
+					leave()
+					requireStatus(t, http.StatusBadRequest, c.write(sample))
+					if limit.full = false; limitGoes {
+						c.router.tenants = noTenants{}
+					} else {
+						requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 2)))
+					}
+					c.router.pulse.mu.Lock()
+					defer c.router.pulse.mu.Unlock()
+					c.router.pulse.last = c.router.pulse.last.Add(-time.Second)
+				}, sample))
+				sample.Samples[0].Value++ // which would be a conflict
+				requireStatus(t, http.StatusNoContent, c.write(sample))
+			})
+		})
+	}
+}

@@ -62,7 +62,7 @@ func (l *shardQueue) run() {
 	for took := time.Duration(0); l.awaitTurn(took); {
 		l.failOvertaken()
 		deadline := l.fillBatch()
-		if len(l.batch) == 0 {
+		if l.failGivenUp(); len(l.batch) == 0 {
 			continue
 		}
 		began, leader := time.Now(), l.leader
