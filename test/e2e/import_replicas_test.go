@@ -138,12 +138,22 @@ func TestAnImportLeavesALiveSendersTimeAlone(t *testing.T) {
 	}
 }
 
-func TestKnownAMistypedLabelIsRefused(t *testing.T) {
+func TestAMistypedLabelIsRefused(t *testing.T) {
 	t.Parallel()
 	c, live := small(t), t.TempDir()
 	uploaded(t, live, map[string]string{"site": "eu"}, counter(900, 1500, 1, "scrape_duration_seconds", "job", "a"))
 	harness.MustRun(t, importInto(t, c, live)...)
-	_, err := harness.Run(t, importInto(t, c, "--label", "site=ue", snapshot(t, counter(0, 900, 1, "scrape_duration_seconds", "job", "a")))...)
+	earlier := snapshot(t, counter(0, 900, 1, "scrape_duration_seconds", "job", "a"))
+	requireImportRefused(t, c, `external labels {site="eu"}`, "--label", "site=ue", earlier)
+	standby := snapshot(t, counter(7, 1500, 2, "scrape_duration_seconds", "job", "a"))
+	requireImportRefused(t, c, `external labels {site="eu"}`, "--label", "site=ue,replica=b", "--replica-label", "replica", standby)
+	harness.MustRun(t, importInto(t, c, "--label", "site=us", "--exact-labels", snapshot(t, counter(3, 900, 3, "scrape_duration_seconds", "job", "a")))...)
+	harness.MustRun(t, importInto(t, c, "--label", "site=eu", earlier)...)
+}
+
+func TestKnownALabelMistypedInAnEmptyClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	_, err := harness.Run(t, importInto(t, small(t), "--label", "site=ue", snapshot(t, counter(0, 900, 1, "scrape_duration_seconds", "job", "a")))...)
 	known.Bug(t, "K33", func(t known.T) { require.Error(t, err) })
 }
 

@@ -51,6 +51,8 @@ type testimony struct {
 
 	// These are external labels under which it has a series that is not its own: with the same samples, and with more labels than the import's.
 	sameSamples, moreLabels *labels.Labels
+	// sameTarget are those of a sender that scrapes one of the blocks' targets, and that nothing shows to be another server.
+	sameTarget *labels.Labels
 }
 
 // verdict says why the import must not begin. stated says that the user has given labels.
@@ -66,6 +68,9 @@ func (t *testimony) verdict(stated bool) error {
 		return nil
 	case t.moreLabels != nil:
 		return fmt.Errorf("the cluster has these blocks' series with the external labels %s, which the history would not join: %s", t.moreLabels, labelAdvice)
+	case t.sameTarget != nil && t.known == 0:
+		return fmt.Errorf("the cluster has this server's targets with the external labels %s, and none with those of --label, so it cannot show that those are right. "+
+			"If that is the same server, correct --label, or the history will not join its series. If it is another, give --exact-labels", t.sameTarget)
 	case stated || t.compared > 0 && t.known == t.compared && t.foreign == 0:
 		return nil
 	case t.foreign > 0:
@@ -229,6 +234,11 @@ func (r *run) compareSeries(ctx context.Context, own piece, within span, t *test
 	for _, name := range namesakes {
 		if hasMore(name, own.name) {
 			t.moreLabels = externalOf(name, own)
+		}
+		isAnother := own.origin == origin{} && // An HA twin has other samples too.
+			slices.ContainsFunc(other, func(o labels.Labels) bool { return labels.Equal(o, name) })
+		if !isAnother && len(same) == 0 && len(r.Labels) > 0 && own.name.Get(model.MetricNameLabel) == witness && !externalOf(name, own).IsEmpty() {
+			t.sameTarget = externalOf(name, own)
 		}
 	}
 	return nil
