@@ -21,6 +21,8 @@ import (
 func (s *server) deletionRoutes() {
 	const path, flag = "/api/v1/admin/tsdb/", "--web.enable-admin-api"
 	deletion.ServeLeftovers(s.Server, s.leftovers)
+	s.Server.Handle(methodSyncMetadata, s.serveSyncMetadata)
+	s.Server.InTurn(methodSyncMetadata)
 	s.handle(OneTenant, administering, path+"delete_series", only(s.EnableAdminAPI, flag, s.serve(s.deleteSeries)), http.MethodPost, http.MethodPut)
 	s.handle(OneTenant, administering, path+"clean_tombstones", only(s.EnableAdminAPI, flag, takingOnly(withoutBody(s.serve(s.awaitPurge)), "timeout")), http.MethodPost, http.MethodPut)
 }

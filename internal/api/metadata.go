@@ -3,6 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -77,10 +79,26 @@ func (s *server) eraseMetadata(ctx context.Context, c *call, selectors [][]*labe
 		if metrics, err = s.metricsOf(ctx, c, nil); err == nil {
 			mark(metrics, false)
 			s.Metadata.Erase(c.tenants.Stored(), gone)
+			err = s.spreadMetadata(c)
 		}
 	}
 	if err != nil {
 		return failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", err)
 	}
 	return nil
+}
+
+const methodSyncMetadata = "metadata.sync"
+
+func (s *server) serveSyncMetadata(ctx context.Context, _ []byte) ([]byte, error) {
+	return json.Marshal(s.Metadata.Sync(ctx))
+}
+
+// spreadMetadata has the query nodes that are in reach merge this one's, and fails unless some have saved it.
+func (s *server) spreadMetadata(c *call) error {
+	saved, _, err := gatherFor(s, c, methodSyncMetadata, nil, "metadata", 0, func(ctx context.Context) (bool, error) { return s.Metadata.Sync(ctx), nil })
+	if err == nil && !slices.Contains(saved, true) {
+		return errors.New("no query node can write to its data folder")
+	}
+	return err
 }

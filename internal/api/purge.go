@@ -20,7 +20,7 @@ import (
 // Each node is asked every leftoversEvery, and has leftoversPatience to answer.
 const leftoversEvery, leftoversPatience = 200 * time.Millisecond, 5 * time.Second
 
-// awaitPurge stands for clean_tombstones. The replicas purge unasked, so it only waits for them.
+// awaitPurge stands for clean_tombstones.
 func (s *server) awaitPurge(c *call) error {
 	timeout := min(s.Timeout, c.timeout())
 	if c.err != nil {
@@ -36,7 +36,7 @@ func (s *server) awaitPurge(c *call) error {
 	deletedAt := s.Query.View().DeletedAt
 	var nodes errgroup.Group
 	for _, node := range s.Topology().Nodes {
-		if deletedAt != 0 && (node.Name == s.Name || s.Peers.Version().Get() >= version.V3) {
+		if node.Name == s.Name || s.Peers.Version().Get() >= version.V3 {
 			nodes.Go(func() error { return s.awaitNode(ctx, node, c.tenants, deletedAt) })
 		}
 	}

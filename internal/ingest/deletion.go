@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 )
 
@@ -60,6 +61,16 @@ func (all *round) of(to owner) *deletion.Reply {
 	return nil
 }
 
+func lastEntriesOf(rounds ...*round) map[int]uint64 {
+	entries := map[int]uint64{}
+	for _, all := range rounds {
+		for from, reply := range all.replies {
+			entries[from.shard] = max(entries[from.shard], reply.Index)
+		}
+	}
+	return entries
+}
+
 // DeleteSeries deletes the series of an encoded look-up, unless its range covers only a part of any, and says how many
 // it has found. Like a backfill, it starts only if all replicas are in reach, and ends only when none shows those series.
 func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64, err error) {
@@ -88,13 +99,7 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64,
 		return nil, nil
 	})
 	if err == nil {
-		entries := map[int]uint64{}
-		for _, all := range []*round{surveyed, deleted} {
-			for from, reply := range all.replies {
-				entries[from.shard] = max(entries[from.shard], reply.Index)
-			}
-		}
-		err = r.awaitShown("a deletion", entries)
+		err = r.awaitShown("a deletion", lastEntriesOf(surveyed, deleted))
 	}
 	if err != nil {
 		return deleted.series, failure.New(failure.Unavailable, "some series may have been deleted, and sending the request again will finish the job: %v", err)
@@ -117,10 +122,17 @@ func describeStraddler(s *deletion.Straddler) string {
 	return fmt.Sprintf("%.2000s, which has had samples from %s to %s", s.Labels, at(s.First), at(s.Last))
 }
 
-// AwaitPurge returns once no replica's files have anything of the series that were deleted before the call.
+// AwaitPurge returns once no replica's files have anything of the series that were deleted before the call,
+// or from cluster version 3 on, of those that had expired or been refused.
 func (r *Router) AwaitPurge(ctx context.Context) error {
-	for {
-		err := r.everyReplica("a purge", slices.Collect(r.splits.Layout().All()), backfillTimeout, deletion.Purged)
+	for begun := r.version() < version.V3; ; {
+		var err error
+		if !begun {
+			err = r.beginPurge(ctx)
+		}
+		if begun = err == nil; begun {
+			err = r.everyReplica("a purge", slices.Collect(r.splits.Layout().All()), backfillTimeout, deletion.Purged)
+		}
 		if err == nil {
 			return nil
 		}
@@ -128,4 +140,15 @@ func (r *Router) AwaitPurge(ctx context.Context) error {
 			return failure.New(failure.Unavailable, "the purge goes on in the background: %v", err)
 		}
 	}
+}
+
+func (r *Router) beginPurge(ctx context.Context) error {
+	if err := r.rollCall("a purge", slices.Collect(r.splits.Layout().All())); err != nil { // or each try would purge the other shards again
+		return err
+	}
+	begun, err := r.ask(ctx, deletion.MethodPurge, func(owner) (*deletion.Request, error) { return &deletion.Request{}, nil })
+	if err != nil {
+		return err
+	}
+	return r.awaitShown("a purge", lastEntriesOf(begun))
 }

@@ -18,14 +18,14 @@ import (
 
 // serveDeletions answers the calls of package deletion.
 func (n *Node) serveDeletions() {
-	for _, method := range []string{deletion.MethodSurvey, deletion.MethodDelete} {
+	for _, method := range []string{deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurge} {
 		n.config.Server.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) { return n.handleDeletion(ctx, method, body) })
 	}
 	n.config.Server.Handle(deletion.MethodPurged, n.handlePurged)
 	n.config.Server.Handle(deletion.MethodRecent, n.handleRecent)
 	n.config.Server.Handle(deletion.MethodSerials, n.handleSerials)
 	deletion.ServeLeftovers(n.config.Server, func(ctx context.Context, _ tenant.Scope, _ int64) (string, error) { return n.raft.Leftovers(ctx) })
-	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurged, deletion.MethodRecent, deletion.MethodSerials, deletion.MethodLeftovers)
+	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurge, deletion.MethodPurged, deletion.MethodRecent, deletion.MethodSerials, deletion.MethodLeftovers)
 }
 
 func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
@@ -54,6 +54,11 @@ func (n *Node) handleDeletion(ctx context.Context, method string, body []byte) (
 	var request deletion.Request
 	var reply *deletion.Reply
 	from, err := n.whileLeading(body, &request, func(r *shard.Replica, hashes topology.Range) error {
+		if method == deletion.MethodPurge {
+			var err error
+			reply, err = r.Purge(ctx, hashes)
+			return err
+		}
 		d, err := decodeDeletion(request.Lookup, account)
 		switch {
 		case err != nil:

@@ -59,15 +59,19 @@ func (l *leaky) plant() {
 	l.Do(http.MethodDelete, "/prometheus/config/v1/rules/n/g", nil).OK()
 	awaitValue(l.t, l.Client, "absent(r:traced) + absent(ALERTS)", 2) // The group has then stopped writing.
 
+	l.plantMetadata()
+	l.With("Content-Type", "application/json").Do(http.MethodPost, otlpPath, fmt.Appendf(nil, `{"resourceMetrics": [{"resource": {"attributes": [
+		{"key": "service.name", "value": {"stringValue": %q}}, {"key": "host", "value": {"stringValue": %[1]q}}]}, "scopeMetrics": [{"metrics": [
+		{"name": "m", "description": "kept", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": 1}]}}]}]}]}`, leak, now.UnixNano())).OK()
+}
+
+func (l *leaky) plantMetadata() {
 	body, err := (&writev2.Request{Symbols: []string{"", "__name__", leak + "_total", "job", leak}, Timeseries: []writev2.TimeSeries{{
-		LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: now.UnixMilli()}},
+		LabelsRefs: []uint32{1, 2, 3, 4}, Samples: []writev2.Sample{{Timestamp: l.planted.UnixMilli()}},
 		Metadata: writev2.Metadata{Type: writev2.Metadata_METRIC_TYPE_COUNTER, HelpRef: 4},
 	}}}).Marshal()
 	require.NoError(l.t, err)
 	l.Via("query-1").With("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request").Do(http.MethodPost, "/api/v1/write", snappy.Encode(nil, body)).OK()
-	l.With("Content-Type", "application/json").Do(http.MethodPost, otlpPath, fmt.Appendf(nil, `{"resourceMetrics": [{"resource": {"attributes": [
-		{"key": "service.name", "value": {"stringValue": %q}}, {"key": "host", "value": {"stringValue": %[1]q}}]}, "scopeMetrics": [{"metrics": [
-		{"name": "m", "description": "kept", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": 1}]}}]}]}]}`, leak, now.UnixNano())).OK()
 }
 
 // ask has caches and the ledger of costs take the label in, from answers and from the text of a query.
@@ -258,4 +262,34 @@ func TestAPurgeTakesTheLabelsOfAnHATarget(t *testing.T) {
 	l.Write(harness.Sample(l.planted, 1, "up", "cluster", "c", "__replica__", "a", "job", leak, "instance", "i")).OK()
 	l.delete()
 	l.requirePurged()
+}
+
+func TestAPurgeTakesTheLabelsOfARefusedSeries(t *testing.T) {
+	t.Parallel()
+	l := startLeaky(t)
+	require.Equal(t, http.StatusBadRequest, l.Write(harness.Sample(l.planted.Add(-4*time.Hour), 1, "m", "job", leak)).Code)
+	require.NotEmpty(t, faults.FilesWith(l.Node("store-1").Data, leak))
+	l.delete()
+	l.Post(cleanPath).OK()
+	for _, n := range l.Nodes {
+		require.Empty(t, faults.FilesWith(n.Data, leak))
+	}
+}
+
+func TestDeletedMetadataStaysAwayWhenItsNodeIsKilled(t *testing.T) {
+	t.Parallel()
+	l := startLeaky(t)
+	l.plantMetadata()
+	harness.Eventually(t, func() error {
+		if faults.FilesWith(l.Node("query-0").Data, leak) == nil {
+			return errors.New("query-0 has yet to save the metadata")
+		}
+		return nil
+	})
+	deleteSeries(t, l.Via("query-0"), "match[]", `{job=~"leaked.+"}`)
+	l.Signal(syscall.SIGKILL, "query-0")
+	require.NotContains(t, l.Via("query-1").Get("/api/v1/metadata").OK().Body, leak)
+	saved, err := os.ReadFile(filepath.Join(l.Node("query-0").Data, "metadata.json"))
+	require.NoError(t, err)
+	require.NotContains(t, string(saved), leak)
 }

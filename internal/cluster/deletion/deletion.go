@@ -19,6 +19,7 @@ import (
 const (
 	MethodSurvey  = "deletion.survey" // a Request to a shard's leader
 	MethodDelete  = "deletion.delete" // likewise
+	MethodPurge   = "deletion.purge"  // likewise, but empty
 	MethodPurged  = "deletion.purged"
 	MethodRecent  = "deletion.recent"
 	MethodSerials = "deletion.serials"

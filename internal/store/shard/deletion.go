@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -171,6 +172,10 @@ func (a *entryWriter) deleteSeries(body []byte) error {
 	var proposed shardpb.Deletion
 	if err := wire.Unmarshal(body, &proposed); err != nil {
 		return err
+	}
+	if len(proposed.Bases) == 0 && a.version >= version.V3 {
+		a.beginPurge()
+		return nil
 	}
 	ids := a.noteDeleted(&proposed)
 	if ids.Len() == 0 {
