@@ -12,7 +12,7 @@ A late series still needs room now, beside those of its request that are as late
 **What failed.** At first a search that had taken 48 counts refused by the longer spans that it had. A property test found a refusal with 7 of 8 active.
 
 **Open.** After 96 counts, only the ends of each span of five minutes are counted, so late series can pass the limit at a shorter peak. That takes a tenant whose series churn just under its limit, and one request with new series from all over that time.
-Without a bound the search could outlast the write, at every resend. Of the two errors, this one loses no sample.
+Removing the bound was tried. It finds the peak, but the test's request of 24 series then takes 2,048 counts in a row, each a strong read of every shard. At over 4 ms a count that outlasts the write's 8 s, at every resend. Of the two errors, this one loses no sample.
 
 **Cost.** With room, a request takes at most one count. At the limit a timely one takes two, a late one about 15, and one such as that 220.
 

@@ -8,6 +8,6 @@
 
 **Cost.** A request with exemplars waits for one write to a file, for a second at most. Once one has taken 100 ms, none waits for a minute.
 
-**Still open.** They are not replicated, so they are missing while their node is down, and backups lack them. That needs them in the shards' logs, which is a new kind of stored data and was not tried. Malformed and excess ones are still dropped without an error, which would have the sender drop or repeat its samples.
+**Still open.** They are not replicated, so they are missing while their node is down, and backups lack them. They are promised as best effort, and no read passes for whole meanwhile: each asks every query node of the topology, and has a warning for each that fails to answer. More needs them in the shards' logs, which is a new kind of stored data and was not tried. Malformed and excess ones are still dropped without an error, which would have the sender drop or repeat its samples.
 
 **Tests.** `e2e.TestExemplarsOutliveARestart`, `exemplars.TestAFolderHasWhatWasSavedAndNothingThatWasPurged`, `TestADamagedFileOrAFailingDiskCostsOnlyTheCopy`, and for what is open `e2e.TestKnownExemplarsOutliveTheirNode`.

@@ -170,6 +170,7 @@ func TestKnownExemplarsOutliveTheirNode(t *testing.T) {
 	c.Via("query-1").Write(traced(harness.Sample(time.Now(), 1, "m"), "kept")).OK()
 	kill(t, c, "query-1")
 	found := exemplarsOf(c.Client, "m")
+	require.Regexp(t, "kept|the exemplars of query-1 are missing", found)
 	known.Bug(t, "K24", func(t known.T) { require.Contains(t, found, "kept") })
 }
 
