@@ -24,10 +24,11 @@ import (
 // A cluster is three real stores and a router inside a synctest bubble.
 type cluster struct {
 	*storetest.Cluster
-	t      *testing.T
-	router *Router
-	pool   *budget.Pool
-	adjust func(*Router) // unless nil, it is given each new router
+	t       *testing.T
+	router  *Router
+	pool    *budget.Pool
+	adjust  func(*Router) // unless nil, it is given each new router
+	pending func() []int  // the Config.Pending of each new router
 }
 
 func startCluster(t *testing.T) *cluster {
@@ -40,7 +41,7 @@ func (c cluster) withRouter() *cluster {
 	c.pool = budget.NewPool("query-0", 64<<20)
 	c.router = New(Config{
 		Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool,
-		HA: defaultHALabels, Logger: slog.New(slog.DiscardHandler),
+		Pending: c.pending, HA: defaultHALabels, Logger: slog.New(slog.DiscardHandler),
 	})
 	if c.adjust != nil {
 		c.adjust(c.router)

@@ -113,12 +113,15 @@ func TestSamplesThatAreSetAsideAreStoredThoughNoSenderWritesAgain(t *testing.T) 
 		}
 		id := decidingShard("c")
 		replica := s.leaderOf(id).Shard(id)
-		go s.withRouter().router.resumeSweeping(func() []int {
-			return slices.DeleteFunc([]int{id}, func(int) bool { return !replica.HAPending() })
-		})
+		peers := s.Peers("query-0")
+		w := feed.Watch("query-0", "", s.Layout, peers, time.Now)
+		t.Cleanup(func() { w.Close(); peers.Close() })
+		s.pending = w.HAPending
+		s.withRouter()
 		s.wait(2 * minute)
 		require.Len(t, s.stored()["up@node/2"], 1)
 		require.False(t, replica.HAPending())
+		require.Empty(t, w.HAPending())
 	})
 }
 

@@ -34,6 +34,7 @@ type fakeStore struct {
 	leader   bool
 	stalls   bool
 	trusted  bool
+	uptime   Uptime
 	writes   Writes
 	clocks   Clocks
 	history  uint64
@@ -63,7 +64,7 @@ func (s *fakeStore) Report(since map[int]int64) (all []Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for shard, stamp := range since {
-		all = append(all, Replica{Shard: shard, History: s.history, Timeline: s.timeline, Leader: s.leader, Stalls: s.stalls, ClockTrusted: s.trusted, Progress: s.progress, Changes: s.changes.Since(stamp)})
+		all = append(all, Replica{Shard: shard, History: s.history, Timeline: s.timeline, Leader: s.leader, Stalls: s.stalls, ClockTrusted: s.trusted, Uptime: s.uptime, Progress: s.progress, Changes: s.changes.Since(stamp)})
 	}
 	return all
 }

@@ -83,6 +83,28 @@ func TestOnlyATimelyWriteMakesTheShardsClocksTrusted(t *testing.T) {
 	}
 }
 
+func TestLateWritesDisputeTheClocksUntilATimelyOneComes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now().UnixMilli()
+		w, stores := watch(t, time.Now, Progress{Serving: true, SafeTime: began})
+		w.mu.Lock()
+		w.settings.Settings = settings.Defaults()
+		w.mu.Unlock()
+		disputedAfter := func(newest, through int64) int64 {
+			stores[0].change(func() { stores[0].uptime.Through = through })
+			stores[0].heardWrites()
+			w.Delivered(newest)
+			stores[0].heardWrites()
+			return w.View().Disputed
+		}
+		require.Zero(t, disputedAfter(began+hour, began), "a sender that is ahead is no sign of fast clocks")
+		require.Equal(t, began+1, disputedAfter(began-3*hour, began+1))
+		require.Equal(t, began+2, disputedAfter(began-3*hour, began+2))
+		require.Zero(t, disputedAfter(began, began+3))
+		require.Zero(t, disputedAfter(began-3*hour, began+4))
+	})
+}
+
 // The stores restart, and the query node does not.
 func TestTrustInAClockOutlivesTheStoresUnlessItIsSetForward(t *testing.T) {
 	for leap, trusted := range map[int64]bool{0: true, hour: false} {
