@@ -1,7 +1,7 @@
 package store
 
 import (
-	"strconv"
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,7 +25,7 @@ func TestHeadsShareTheirMemoryWithShardsThatMoveIn(t *testing.T) {
 	for _, r := range n.Shards() {
 		db := r.Samples() // With no peers nothing is applied, so the test is its one writer.
 		for i := 0; !db.Due(); i++ {
-			id, err := db.Create(samples.AppendLabel(nil, "i", strconv.FormatInt(int64(i), 36))) // so short that the slots fill the head before the keys do
+			id, err := db.Create(samples.AppendLabel(nil, "i", fmt.Sprint(i)))
 			require.NoError(t, err)
 			_, err = db.Append(id, 1, 1)
 			require.NoError(t, err)
