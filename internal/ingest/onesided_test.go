@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 
@@ -343,17 +344,57 @@ func stallBesideOwnSeries(t *testing.T) (lost, holes map[string][]int64) {
 	return lost, holes
 }
 
-func TestASeriesThatRanOnIntoATurnKeepsItsLastSamples(t *testing.T) {
+func TestOneSendersSeriesKeepTheirLastSamplesAfterAHandover(t *testing.T) {
 	lost, _ := stallBesideOwnSeries(t)
-	for _, name := range []string{"a_lasts", "b_early", "b_lasts"} {
-		require.Empty(t, lost[name], name)
-	}
+	require.Empty(t, lost)
 }
 
-func TestKnownOneSendersLastingSeriesStayWholeThroughHandovers(t *testing.T) {
-	lost, holes := stallBesideOwnSeries(t)
-	known.Bug(t, "NF6", func(t known.T) {
-		require.Empty(t, lost)
-		require.Empty(t, holes)
-	})
+func TestKnownOneSendersLastingSeriesShowThroughHandovers(t *testing.T) {
+	_, holes := stallBesideOwnSeries(t)
+	known.Bug(t, "NF6", func(t known.T) { require.Empty(t, holes) })
+}
+
+// troubledPair has each sender keep stalling and restarting, and each has a lasting series of its own.
+// It returns the times of the samples that those series lack between their first stored sample and their last.
+func troubledPair(t *testing.T, seed uint64) (lost map[string][]int64) {
+	const length = 400
+	f, random := newFleet(t), rand.New(rand.NewPCG(seed, 0))
+	interval, sent := []int64{4, 5, 15}[seed%3], map[string][]int64{}
+	senders := []*struct {
+		name                string
+		next, back, trouble int64
+	}{{"a", 0, 0, 90 + random.Int64N(60)}, {"b", 2, 0, 90 + random.Int64N(60)}}
+	for now := range int64(length + 120) {
+		for i, s := range senders {
+			if now == s.trouble && now < length {
+				s.back = now + 5 + random.Int64N(55)
+				if restarts := random.IntN(3) > 0; restarts {
+					s.next += (s.back - s.next) / interval * interval
+				}
+				s.trouble = s.back + 40 + random.Int64N(100)
+			}
+			for ; s.next <= now && now >= s.back && f.offer(s.name, s.next, float64(i+1), nodeUp, nodeX, nodeOwn+" of="+s.name) != http.StatusServiceUnavailable; s.next += interval {
+				sent[s.name] = append(sent[s.name], s.next)
+			}
+		}
+		f.wait(second)
+	}
+	f.wait(7 * minute)
+	lost = map[string][]int64{}
+	for sender, times := range sent {
+		h := f.history(nodeOwn+" of="+sender).between(0, math.MaxInt64)
+		for _, at := range times {
+			if ms := f.start + at*second; h[0].t < ms && ms < h[len(h)-1].t && h.last(ms).t != ms {
+				lost[sender] = append(lost[sender], at)
+			}
+		}
+	}
+	return lost
+}
+
+func TestStallsAndRestartsCutNoHoleInOneSendersSeries(t *testing.T) {
+	t.Parallel()
+	for seed := range 10 * *haWorlds {
+		t.Run(fmt.Sprint(*haFirstWorld+seed), func(t *testing.T) { require.Empty(t, troubledPair(t, *haFirstWorld+seed)) })
+	}
 }

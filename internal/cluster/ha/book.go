@@ -282,7 +282,7 @@ func (r *Request) Valid() bool {
 		}
 	}
 	for _, p := range r.Pleas {
-		if len(p.Times) == 0 || len(p.Series) != len(p.Times) || len(p.Standings) != len(p.Times) || len(p.Newest) != len(p.Times) {
+		if len(p.Times) == 0 || len(p.Series) != len(p.Times) || len(p.Standings) != len(p.Times) || len(p.Newest) != len(p.Times) || len(p.Previous) != len(p.Times) {
 			return false
 		}
 	}

@@ -245,7 +245,10 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 		h.sender.Slowest = max(h.sender.Slowest, s.interval)
 	}
 	m.Mourned = m.Mourned && s.t <= m.Heard.Through
-	m.Heard.add(s.t, s.cadence)
+	before := m.Heard.Through
+	if m.Heard.add(s.t, s.cadence); before != 0 && m.Heard.From > before && !h.asV2() {
+		m.Absences = newest(append(m.Absences, &Span{From: before, Through: s.t}), mostAbsences)
+	}
 	if s.health == Health_ALIVE {
 		m.Alive.add(s.t, s.cadence)
 	}

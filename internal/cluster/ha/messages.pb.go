@@ -129,12 +129,11 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 type Standing int32
 
 const (
-	Standing_ISOLATED   Standing = 0
-	Standing_FLANKED    Standing = 1 // its series has a stored sample within a takeover of it
-	Standing_MARKER     Standing = 2 // it is a stale marker
-	Standing_BRIDGING   Standing = 3 // its series has changed hands, unended, with a gap around it that is longer than a takeover
-	Standing_OVERTAKEN  Standing = 4 // another sender's sample of its series follows within two scrapes
-	Standing_CONTINUING Standing = 5 // its sender's own sample of the series is stored just before it
+	Standing_ISOLATED  Standing = 0
+	Standing_FLANKED   Standing = 1 // its series has a stored sample within a takeover of it
+	Standing_MARKER    Standing = 2 // it is a stale marker
+	Standing_BRIDGING  Standing = 3 // its series has changed hands, unended, with a gap around it that is longer than a takeover
+	Standing_OVERTAKEN Standing = 4 // another sender's sample of its series follows within two scrapes
 )
 
 // Enum value maps for Standing.
@@ -145,15 +144,13 @@ var (
 		2: "MARKER",
 		3: "BRIDGING",
 		4: "OVERTAKEN",
-		5: "CONTINUING",
 	}
 	Standing_value = map[string]int32{
-		"ISOLATED":   0,
-		"FLANKED":    1,
-		"MARKER":     2,
-		"BRIDGING":   3,
-		"OVERTAKEN":  4,
-		"CONTINUING": 5,
+		"ISOLATED":  0,
+		"FLANKED":   1,
+		"MARKER":    2,
+		"BRIDGING":  3,
+		"OVERTAKEN": 4,
 	}
 )
 
@@ -966,6 +963,7 @@ type Terms struct {
 	Timely        *Span                  `protobuf:"bytes,10,opt,name=timely,proto3" json:"timely,omitempty"`                                                                            // likewise: its samples outside this span go to their shards, which say why they refuse them
 	Early         *Terms                 `protobuf:"bytes,14,opt,name=early,proto3" json:"early,omitempty"`                                                                              // if any, those for the samples that are in turn, but may have to wait for a sweep
 	SweepAt       int64                  `protobuf:"varint,15,opt,name=sweep_at,json=sweepAt,proto3" json:"sweep_at,omitempty"`                                                          // in those terms: see Sweep.at
+	Recalls       bool                   `protobuf:"varint,17,opt,name=recalls,proto3" json:"recalls,omitempty"`                                                                         // the probe reaches back by the lookback, to what the sender had before it was away
 	Stamp         int64                  `protobuf:"varint,16,opt,name=stamp,proto3" json:"stamp,omitempty"`                                                                             // in a ruling: one that the deciding shard's clock had reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1104,6 +1102,13 @@ func (x *Terms) GetSweepAt() int64 {
 		return x.SweepAt
 	}
 	return 0
+}
+
+func (x *Terms) GetRecalls() bool {
+	if x != nil {
+		return x.Recalls
+	}
+	return false
 }
 
 func (x *Terms) GetStamp() int64 {
@@ -1256,11 +1261,12 @@ type Plea struct {
 	Overdue    bool                   `protobuf:"varint,7,opt,name=overdue,proto3" json:"overdue,omitempty"`                       // another sender's samples of one of the series have just stopped without a stale marker
 	Early      bool                   `protobuf:"varint,15,opt,name=early,proto3" json:"early,omitempty"`                          // the samples are in turn, and only wait for a sweep
 	SentAfter  int64                  `protobuf:"varint,16,opt,name=sent_after,json=sentAfter,proto3" json:"sent_after,omitempty"` // unless 0, the deciding shard's clock had reached this stamp when their request was sent
-	// These four have one element for each sample.
+	// These five have one element for each sample.
 	Series        []uint64               `protobuf:"fixed64,8,rep,packed,name=series,proto3" json:"series,omitempty"`
 	Times         []int64                `protobuf:"fixed64,9,rep,packed,name=times,proto3" json:"times,omitempty"`
 	Standings     []Standing             `protobuf:"varint,10,rep,packed,name=standings,proto3,enum=fanout.ha.Standing" json:"standings,omitempty"`
 	Newest        []int64                `protobuf:"varint,12,rep,packed,name=newest,proto3" json:"newest,omitempty"`                                                                                                 // see Stored
+	Previous      []int64                `protobuf:"varint,17,rep,packed,name=previous,proto3" json:"previous,omitempty"`                                                                                             // the time of the series' stored sample before it, if that is its sender's, whose turn has not ended the series; or 0
 	OtherStates   map[uint32]*OtherState `protobuf:"bytes,14,rep,name=other_states,json=otherStates,proto3" json:"other_states,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by the index of a sample
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1397,6 +1403,13 @@ func (x *Plea) GetStandings() []Standing {
 func (x *Plea) GetNewest() []int64 {
 	if x != nil {
 		return x.Newest
+	}
+	return nil
+}
+
+func (x *Plea) GetPrevious() []int64 {
+	if x != nil {
+		return x.Previous
 	}
 	return nil
 }
@@ -2121,7 +2134,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\x92\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xac\x05\n" +
 	"\x05Terms\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2140,7 +2153,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06timely\x18\n" +
 	" \x01(\v2\x0f.fanout.ha.SpanR\x06timely\x12&\n" +
 	"\x05early\x18\x0e \x01(\v2\x10.fanout.ha.TermsR\x05early\x12\x19\n" +
-	"\bsweep_at\x18\x0f \x01(\x03R\asweepAt\x12\x14\n" +
+	"\bsweep_at\x18\x0f \x01(\x03R\asweepAt\x12\x18\n" +
+	"\arecalls\x18\x11 \x01(\bR\arecalls\x12\x14\n" +
 	"\x05stamp\x18\x10 \x01(\x03R\x05stamp\x1aI\n" +
 	"\n" +
 	"MovedEntry\x12\x10\n" +
@@ -2157,7 +2171,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x03R\athrough\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x03R\x04last\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x03R\x05ended\x12\x12\n" +
-	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\xb8\x04\n" +
+	"\x04heir\x18\x06 \x01(\x06R\x04heir\"\xd4\x04\n" +
 	"\x04Plea\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2177,7 +2191,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05times\x18\t \x03(\x10R\x05times\x121\n" +
 	"\tstandings\x18\n" +
 	" \x03(\x0e2\x13.fanout.ha.StandingR\tstandings\x12\x16\n" +
-	"\x06newest\x18\f \x03(\x03R\x06newest\x12C\n" +
+	"\x06newest\x18\f \x03(\x03R\x06newest\x12\x1a\n" +
+	"\bprevious\x18\x11 \x03(\x03R\bprevious\x12C\n" +
 	"\fother_states\x18\x0e \x03(\v2 .fanout.ha.Plea.OtherStatesEntryR\votherStates\x1aU\n" +
 	"\x10OtherStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12+\n" +
@@ -2253,16 +2268,14 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x04KEEP\x10\x01\x12\b\n" +
 	"\x04DROP\x10\x02\x12\v\n" +
 	"\aPUT_OFF\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x04*^\n" +
+	"\aNO_ROOM\x10\x04*N\n" +
 	"\bStanding\x12\f\n" +
 	"\bISOLATED\x10\x00\x12\v\n" +
 	"\aFLANKED\x10\x01\x12\n" +
 	"\n" +
 	"\x06MARKER\x10\x02\x12\f\n" +
 	"\bBRIDGING\x10\x03\x12\r\n" +
-	"\tOVERTAKEN\x10\x04\x12\x0e\n" +
-	"\n" +
-	"CONTINUING\x10\x05B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
+	"\tOVERTAKEN\x10\x04B0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
 
 var (
 	file_internal_cluster_ha_messages_proto_rawDescOnce sync.Once

@@ -73,14 +73,6 @@ func (s *Single) resumes(stint *Stint) bool {
 	})
 }
 
-// runsOut reports whether a stint is the rest of a series that ran on into its sender's turn, and has outlasted that turn and some length.
-func (s *Single) runsOut(stint *Stint, length int64) bool {
-	return slices.ContainsFunc(s.Stints, func(old *Stint) bool {
-		return old.Sender == stint.Sender && old.RunsOn && old.Ended == 0 && old.Samples >= leastLasting &&
-			old.Through < stint.From && stint.From < old.Through+Lookback && stint.Through-old.From >= length
-	})
-}
-
 // give has a series' turns keep a sender's sample at t, and those for ahead more, unless another sender's turn keeps it out.
 func (s *Single) give(sender uint64, t, ahead int64) {
 	if verdictOf(s.Turns, sender, t) == Verdict_DROP {

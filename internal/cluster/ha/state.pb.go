@@ -1028,6 +1028,7 @@ type Member struct {
 	Witnesses     []*Witness             `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Steps         []int64                `protobuf:"varint,5,rep,packed,name=steps,proto3" json:"steps,omitempty"` // the latest between two samples of a witness
 	Barred        []*Span                `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`       // times at which it was dropped though no turn kept it out
+	Absences      []*Span                `protobuf:"bytes,18,rep,name=absences,proto3" json:"absences,omitempty"`  // the latest between two runs of its scrapes, from cluster version 3 on
 	Trail         *Trail                 `protobuf:"bytes,7,opt,name=trail,proto3" json:"trail,omitempty"`
 	Down          int64                  `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`                                 // the time of its last up, if that has failed; or 0
 	Derives       bool                   `protobuf:"varint,9,opt,name=derives,proto3" json:"derives,omitempty"`                           // it has sent samples between two failed scrapes, and no scrape has succeeded since
@@ -1111,6 +1112,13 @@ func (x *Member) GetSteps() []int64 {
 func (x *Member) GetBarred() []*Span {
 	if x != nil {
 		return x.Barred
+	}
+	return nil
+}
+
+func (x *Member) GetAbsences() []*Span {
+	if x != nil {
+		return x.Absences
 	}
 	return nil
 }
@@ -1502,14 +1510,15 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"taken_over\x18\x06 \x03(\v2 .fanout.ha.Census.TakenOverEntryR\ttakenOver\x1a<\n" +
 	"\x0eTakenOverEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa5\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd2\x04\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
 	"\x05alive\x18\x03 \x01(\v2\x0e.fanout.ha.RunR\x05alive\x120\n" +
 	"\twitnesses\x18\x04 \x03(\v2\x12.fanout.ha.WitnessR\twitnesses\x12\x14\n" +
 	"\x05steps\x18\x05 \x03(\x03R\x05steps\x12'\n" +
-	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12&\n" +
+	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12+\n" +
+	"\babsences\x18\x12 \x03(\v2\x0f.fanout.ha.SpanR\babsences\x12&\n" +
 	"\x05trail\x18\a \x01(\v2\x10.fanout.ha.TrailR\x05trail\x12\x12\n" +
 	"\x04down\x18\b \x01(\x03R\x04down\x12\x18\n" +
 	"\aderives\x18\t \x01(\bR\aderives\x12\x1b\n" +
@@ -1599,19 +1608,20 @@ var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	10, // 20: fanout.ha.Member.alive:type_name -> fanout.ha.Run
 	12, // 21: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
 	19, // 22: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	11, // 23: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	19, // 24: fanout.ha.Member.merged:type_name -> fanout.ha.Span
-	8,  // 25: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	2,  // 26: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 27: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 28: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 29: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	5,  // 30: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 23: fanout.ha.Member.absences:type_name -> fanout.ha.Span
+	11, // 24: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	19, // 25: fanout.ha.Member.merged:type_name -> fanout.ha.Span
+	8,  // 26: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	2,  // 27: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 28: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 29: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 30: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 31: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

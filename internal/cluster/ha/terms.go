@@ -20,7 +20,7 @@ func (p placement) terms(judge *Target, ruling *Ruling) *Terms {
 	if len(series)+len(ruling.Taken) == 0 && early == nil && !slices.Contains(ruling.Verdicts, Verdict_DROP) {
 		return nil
 	}
-	terms := p.family.newTerms(judge, p.report.Sender, c.Times)
+	terms := p.family.newTerms(judge, p.report.Sender, c.Times, false)
 	terms.FamilyHash, terms.Series, terms.Early = c.familyHash(), series, early
 	if terms.Stamp = p.state.Stamp; early != nil {
 		early.Stamp = terms.Stamp
@@ -29,15 +29,19 @@ func (p placement) terms(judge *Target, ruling *Ruling) *Terms {
 }
 
 // newTerms returns a target's part of the terms for samples at some times, which ascend.
-func (f *Family) newTerms(tg *Target, sender uint64, times []int64) *Terms {
+func (f *Family) newTerms(tg *Target, sender uint64, times []int64, recalls bool) *Terms {
 	first, last := times[0], times[len(times)-1]
 	pace := f.paceOf(tg, last)
-	terms := &Terms{Target: tg.Id, Sender: sender, Near: pace.near(), Takeover: pace.takeover()}
-	if merged := tg.member(sender).GetMerged(); merged != nil && first <= merged.Through+2*terms.Near {
+	terms := &Terms{Target: tg.Id, Sender: sender, Near: pace.near(), Takeover: pace.takeover(), Recalls: recalls}
+	back := 2 * terms.Near
+	if recalls {
+		back += Lookback
+	}
+	if merged := tg.member(sender).GetMerged(); merged != nil && first <= merged.Through+back {
 		terms.Own = append(terms.Own, merged)
 	}
 	for _, u := range tg.Live {
-		if u.Sender == sender && u.From-terms.Near <= last && first <= u.Through+2*terms.Near {
+		if u.Sender == sender && u.From-terms.Near <= last && first <= u.Through+back {
 			terms.Own = append(terms.Own, &Span{From: u.From, Through: u.Through})
 		}
 	}
@@ -94,6 +98,13 @@ func (t *Terms) Around(at int64) (from, through int64) {
 	if t.SweepAt != 0 {
 		return t.SweepAt - Lookback, t.SweepAt
 	}
+	if from, through = t.nearby(at); t.Recalls {
+		from -= Lookback
+	}
+	return from, through
+}
+
+func (t *Terms) nearby(at int64) (from, through int64) {
 	const farthest = 1 << 62 // so that nothing overflows
 	at = min(max(at, -farthest), farthest)
 	return at - max(2*t.Near, t.Takeover), at + max(t.Near, t.Takeover)
@@ -101,11 +112,11 @@ func (t *Terms) Around(at int64) (from, through int64) {
 
 // Evidence is what the stored samples of a series show about one that is out of turn.
 type Evidence struct {
-	Proven                          bool // another sender's is near it, or, if it is early, its series shows already
-	bridging, overtaken, continuing bool // see Standing
-	flanked, overdue                bool // see Standing and Plea
-	newest                          int64
-	otherState                      *OtherState
+	Proven              bool  // another sender's is near it, or, if it is early, its series shows already
+	bridging, overtaken bool  // see Standing
+	flanked, overdue    bool  // see Standing and Plea
+	newest, previous    int64 // see Plea
+	otherState          *OtherState
 }
 
 // Weigh takes a shard's answer to a probe from some time on.
@@ -113,12 +124,12 @@ func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) 
 	if t.SweepAt != 0 {
 		return Evidence{Proven: len(stored.Offsets) > 0 && !stored.Ended}
 	}
-	e.newest = stored.Newest
-	first, last := t.Around(at)
+	e.newest, e.previous = stored.Newest, t.previous(hash, at, from, stored)
+	first, last := t.nearby(at)
 	i, _ := slices.BinarySearch(stored.Offsets, first-from)
 	for ; i < len(stored.Offsets) && from+stored.Offsets[i] <= last; i++ {
 		other := from + stored.Offsets[i]
-		own := !t.Ceded && covers(t.Own, other, 0) || t.Moved[hash].Has(other) || verdictOf(t.Series[hash].GetTurns(), t.Sender, other) == Verdict_KEEP
+		own := t.isOwn(hash, other)
 		if !own && distance(other, at) <= t.Near {
 			return Evidence{Proven: true}
 		}
@@ -127,11 +138,31 @@ func (t *Terms) Weigh(hash uint64, at, from int64, stored *Stored) (e Evidence) 
 			e.bridging = e.bridging || from+before < at-t.Near && other-from-before > t.Takeover && !stored.endsBetween(before, other-from)
 		}
 		e.overtaken = e.overtaken || !own && at < other && other < at+t.Takeover-cadence{}.takeover()
-		e.continuing = e.continuing || own && other < at && at-other <= t.Near-gap && !stored.endsBetween(other-from, at-from)
 		e.flanked = e.flanked || distance(other, at) <= t.Takeover
 		e.overdue = !own && !stored.Ended && other < at && i == len(stored.Offsets)-1
 	}
 	return e
+}
+
+// isOwn reports whether what a series has at some time is the sender's.
+func (t *Terms) isOwn(hash uint64, at int64) bool {
+	return !t.Ceded && covers(t.Own, at, 0) || t.Moved[hash].Has(at) || verdictOf(t.Series[hash].GetTurns(), t.Sender, at) == Verdict_KEEP
+}
+
+// previous returns a sample's element of Plea.Previous.
+func (t *Terms) previous(hash uint64, at, from int64, stored *Stored) int64 {
+	i, _ := slices.BinarySearch(stored.Offsets, at-from)
+	if i == 0 {
+		return 0
+	}
+	last := from + stored.Offsets[i-1]
+	ends := func(offset int64) bool {
+		return last < from+offset && from+offset < at && covers(t.Own, from+offset, 0)
+	}
+	if !t.isOwn(hash, last) || slices.ContainsFunc(stored.Markers, ends) {
+		return 0
+	}
+	return last
 }
 
 // WeighOtherState adds to the evidence on an alert's sample what is stored of its other state, which has that hash.
@@ -177,8 +208,6 @@ func (p *Plea) Add(hash uint64, t int64, stale bool, e Evidence) {
 		standing = Standing_BRIDGING
 	case e.overtaken:
 		standing = Standing_OVERTAKEN
-	case e.continuing:
-		standing = Standing_CONTINUING
 	case e.flanked:
 		standing = Standing_FLANKED
 	}
@@ -189,7 +218,8 @@ func (p *Plea) Add(hash uint64, t int64, stale bool, e Evidence) {
 		p.OtherStates[uint32(len(p.Times))] = e.otherState
 	}
 	p.Series, p.Times, p.Standings = append(p.Series, hash), append(p.Times, t), append(p.Standings, standing)
-	p.Newest, p.Overdue = append(p.Newest, e.newest), p.Overdue || e.overdue && !stale
+	p.Newest, p.Previous = append(p.Newest, e.newest), append(p.Previous, e.previous)
+	p.Overdue = p.Overdue || e.overdue && !stale
 }
 
 // movedFrom returns the times at which some series of a target's parcel are stored from its sender, though not by the turns in its terms.
