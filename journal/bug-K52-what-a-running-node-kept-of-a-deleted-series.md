@@ -18,8 +18,11 @@ Dropping all metadata without series would need no counts, but would take other 
 
 **HA targets.** A deletion forgets a target if its selector covers all the target's series (`e2e.TestAPurgeTakesTheLabelsOfAnHATarget`). Forgetting also those whose senders had all stopped caused [NF2](bug-NF2-deleting-a-metric-doubles-the-others.md).
 
-**Still open.** Any other target keeps its labels until an hour after the seal has passed its last scrape. One shard has that state, and the target's series are in all.
-To forget a target is safe only if none of them remains, or its standby's samples would be stored beside them. That takes another round of the deletion, which was not tried. `ingest.TestKnownADeletionByAnyLabelForgetsATargetThatHasJustStopped` shows it.
+A target also keeps hashes of the labels that all of its series have had, so a deletion by `pod` or any other of those forgets it too (`ingest.TestADeletionByALabelOfAllItsSeriesForgetsATarget`). Each claim's shared labels are hashed for that.
+
+**Still open.** A target of which some series stay, or that dates from cluster version 2, keeps its labels until an hour after the seal has passed its last scrape. With `honor_labels`, a series can lack the `pod` of its `up`.
+Going by all labels of the `up` was tried: a late standby's samples were then stored beside those of the series that stayed (`ingest.TestDeletingByALabelOfAnUpDoublesNoSeriesThatLacksIt`).
+The book would have to keep the turns under hashes of the labels, which sweeps cannot select by. `ingest.TestKnownADeletionTakesItsLabelOutOfATargetThatStays` shows it.
 An alert also keeps its labels for as long as it fires.
 
 **Tests.** `e2e.TestAPurgeTakesWhatRulesHaveMadeOfALabel`, `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `TestAPurgeTakesTheTextOfQueriesThatTheDeletionHasMissed`, `store.TestAStoreAnswersForWhatItHasOfAShardThatHasLeft`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.

@@ -2,4 +2,6 @@
 
 - **Found by** a model that tested what Fanout assumes of other programs.
 - **Cause.** With `read_recent`, Prometheus merges those samples with its own by timestamp.
-- **Fix.** None is right for every reader, as [451](451-what-no-design-of-ha-pairs-avoids.md) shows. `TestKnownAStandbyReadsBackNoneOfItsTwinsSamples` in `internal/ingest` shows it. Leaving out the twin's recent turns would empty the reads of a standby that has restarted without its disk.
+- **Failed attempt.** A reader that the query node lists as a standby got none of its group's series. With Prometheus as the reader, the tester's script then had the right rate, from 20 samples.
+  But the same Prometheus on an empty disk read nothing, where it reads 20 samples today, as the manual promises. No answer is right for both: see [451](451-what-no-design-of-ha-pairs-avoids.md).
+- **Test.** `TestKnownAStandbyReadsBackNoneOfItsTwinsSamples` in `internal/ingest`.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -81,9 +82,12 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64,
 		return 0, failure.New(failure.Unavailable, "nothing was deleted: %v", err)
 	}
 	if s := surveyed.straddler; s != nil {
-		return 0, failure.New(failure.BadData, "only whole series can be deleted, and start and end cover just a part of %s. Nothing was deleted: leave out start and end, or narrow match[]", describeStraddler(s))
+		return 0, onlyAPartOf(describeStraddler(s))
 	}
-	if err = r.eraseSetAside(ctx, lookup); err == nil {
+	err = r.eraseSetAside(ctx, lookup)
+	if s, straddles := errors.AsType[setAsideStraddler](err); straddles {
+		return 0, onlyAPartOf(s.Error())
+	} else if err == nil {
 		surveyed, err = r.survey(ctx, lookup) // Samples that were set aside may have been stored since the first.
 	}
 	if err != nil {
@@ -115,6 +119,10 @@ func (r *Router) survey(ctx context.Context, lookup []byte) (*round, error) {
 		return nil, err
 	}
 	return r.ask(ctx, deletion.MethodSurvey, func(owner) (*deletion.Request, error) { return &deletion.Request{Lookup: lookup}, nil })
+}
+
+func onlyAPartOf(series string) error {
+	return failure.New(failure.BadData, "only whole series can be deleted, and start and end cover just a part of %s. Nothing was deleted: leave out start and end, or narrow match[]", series)
 }
 
 func describeStraddler(s *deletion.Straddler) string {

@@ -3,14 +3,17 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
@@ -179,4 +182,25 @@ func (r *Router) storeFor(tenant string, samples *request) error {
 		r.logger.Warn("some samples of an HA sender that had been set aside were refused", "err", err)
 	}
 	return nil
+}
+
+// storeParcelsBefore returns once a shorter late window would seal no sample that is set aside.
+// It leaves out a shard that does not answer: the seal stands still for that, and afterwards moves up gradually.
+func (r *Router) storeParcelsBefore(ctx context.Context, lateWindow time.Duration) error {
+	const patience = 3 * time.Second
+	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+		for ; ; sleep(ctx, probeInterval) {
+			try, cancel := context.WithTimeout(ctx, patience)
+			reply, err := r.callLeader(try, to, ha.MethodRule, &ha.Request{LateWindow: lateWindow.Milliseconds()})
+			cancel()
+			switch _, split := errors.AsType[splitError](err); {
+			case split:
+				return err
+			case ctx.Err() != nil:
+				return failure.New(failure.Unavailable, "shard %d may have set aside HA samples that this late window would seal, so nothing was changed: try again", to.shard)
+			case !reply.GetSealsParcels():
+				return nil
+			}
+		}
+	})
 }

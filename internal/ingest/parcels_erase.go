@@ -23,40 +23,56 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkSetAside(ctx, f); err != nil {
+		return err
+	}
 	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
 		return r.eraseParcels(lookup, f, func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) })
 	})
 }
 
-// eraseParcels is eraseSetAside for one deciding shard.
-func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Request) (*ha.Reply, error)) error {
+// listParcels passes on one deciding shard's parcels, a few at a time, and reports whether that shard can erase any.
+func listParcels(ask func(*ha.Request) (*ha.Reply, error), take func(*ha.Reply) error) (erasable bool, err error) {
 	for from := uint64(1); ; {
 		reply, err := ask(&ha.Request{ListFrom: from})
-		if !reply.GetErasable() && len(reply.GetOrders()) == 0 {
-			return err
+		if len(reply.GetOrders()) == 0 {
+			return reply.GetErasable(), err
 		}
-		if len(reply.Orders) == 0 { // Parcels that are done with are still in the log.
-			_, err := ask(&ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup})
-			return err
+		from = reply.Orders[len(reply.Orders)-1].Parcel.Id + 1
+		if err := take(reply); err != nil {
+			return false, err
 		}
+	}
+}
+
+// eraseParcels is eraseSetAside for one deciding shard.
+func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Request) (*ha.Reply, error)) error {
+	erasable, err := listParcels(ask, func(reply *ha.Reply) (err error) {
 		var erasure ha.Request
 		for _, order := range reply.Orders {
-			from = order.Parcel.Id + 1
 			if order.Parcel, err = r.erasureOf(order, f); err != nil {
 				return err
 			} else if len(order.Parcel.Series) > 0 {
 				erasure.Erased = append(erasure.Erased, order)
 			}
 		}
-		if len(erasure.Erased) > 0 {
-			if !reply.Erasable {
-				return errSetAside
-			}
-			if _, err := ask(&erasure); err != nil {
-				return err
-			}
+		if len(erasure.Erased) == 0 {
+			return nil
+		} else if !reply.Erasable {
+			return errSetAside
 		}
+		_, err = ask(&erasure)
+		return err
+	})
+	if erasable { // Parcels that are done with are still in the log.
+		_, err = ask(&ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup})
 	}
+	return err
+}
+
+func selectsKey(deletion *plan.Fragment, key []byte) bool {
+	shown := deletion.Tenants.Show(samples.KeyLabels(key))
+	return slices.ContainsFunc(deletion.Lookup.Matchers, func(selector []*labels.Matcher) bool { return labels.Selector(selector).Matches(shown) })
 }
 
 // erasureOf returns the series of an order's parcel that a deletion covers, with the samples of the others.
@@ -75,9 +91,7 @@ func (r *Router) erasureOf(order *ha.Order, deletion *plan.Fragment) (*ha.Parcel
 	stays := map[uint64]bool{}
 	for _, s := range all.samples {
 		key := all.at(all.series[s.series].key)
-		shown := deletion.Tenants.Show(samples.KeyLabels(key))
-		selected := slices.ContainsFunc(deletion.Lookup.Matchers, func(selector []*labels.Matcher) bool { return labels.Selector(selector).Matches(shown) })
-		if !selected || s.t < deletion.Lookup.MinT || s.t > deletion.Lookup.MaxT {
+		if !selectsKey(deletion, key) || s.t < deletion.Lookup.MinT || s.t > deletion.Lookup.MaxT {
 			stays[ha.SeriesHash(key)] = true
 		}
 	}

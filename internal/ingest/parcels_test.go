@@ -264,6 +264,7 @@ func TestADeletionForgetsOnlyTargetsThatNeedNoTurns(t *testing.T) {
 	}{
 		"its job":                              {"job=node", 60, 0, true},
 		"its job, at other times":              {"job=node", 150, 200, false},
+		"a label of all its series":            {"pod=secret", 60, 0, true},
 		"another job":                          {"job=app", 150, 0, false},
 		"one metric, by a label of its up":     {"__name__=x pod=secret", 150, 0, false},
 		"that label, with a standby that lags": {"__name__=x pod=secret", 60, 0, false},
@@ -312,10 +313,48 @@ func TestDeletingOneMetricDoublesNoOther(t *testing.T) {
 	f.requireAll(7, 1, kept)
 }
 
-// Other series of the target may stay, and need its turns.
-func TestKnownADeletionByAnyLabelForgetsATargetThatHasJustStopped(t *testing.T) {
+// forgetsItsPod reports whether a deletion by a label of a target's up takes that out of the book. A pair has sent each series in a request of its own.
+func forgetsItsPod(t *testing.T, series ...string) bool {
 	f := newFleet(t)
-	f.write("a", 0, 1, nodeUp+" pod=secret")
-	orders := f.book.Deleted([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "pod", "secret")}, &ha.Span{Through: f.now()})
-	known.Bug(t, "K52", func(t known.T) { require.NotEmpty(t, orders) })
+	for at := int64(0); at < 150; at += 15 {
+		for _, one := range series[:min(len(series), 2+int(at/90))] {
+			f.write("a", at, 1, one, "up job=other instance=2")
+			f.write("b", at+7, 2, one, "up job=other instance=2")
+		}
+	}
+	f.wait(10 * minute)
+	f.commit(&ha.Request{Erased: f.book.Deleted([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "pod", "secret")}, &ha.Span{Through: f.now()})})
+	require.Len(t, f.stored(), len(series)+1)
+	return !strings.Contains(f.book.State().String(), "secret")
+}
+
+func TestADeletionByALabelOfAllItsSeriesForgetsATarget(t *testing.T) {
+	const up, x = nodeUp + " pod=secret", nodeX + " pod=secret"
+	t.Run("up first", func(t *testing.T) { require.True(t, forgetsItsPod(t, up, x)) })
+	t.Run("up last", func(t *testing.T) { require.True(t, forgetsItsPod(t, x, up)) })
+}
+
+// A series with a pod of its own stays, and needs the target's turns.
+func TestKnownADeletionTakesItsLabelOutOfATargetThatStays(t *testing.T) {
+	forgotten := forgetsItsPod(t, nodeUp+" pod=secret", nodeX+" pod=secret", nodeX+" pod=honored")
+	known.Bug(t, "K52", func(t known.T) { require.True(t, forgotten) })
+}
+
+// The standby is cut off meanwhile.
+func TestDeletingByALabelOfAnUpDoublesNoSeriesThatLacksIt(t *testing.T) {
+	const up, honored = nodeUp + " pod=secret", nodeX + " pod=honored"
+	f := newFleet(t)
+	for at := int64(0); at < 100; at += 5 {
+		if f.write("a", at, 1, up, "up job=other instance=2"); at < 30 {
+			f.write("b", at+2, 2, up, "up job=other instance=2")
+		} else if at >= 50 {
+			f.write("a", at, 1, honored, "up job=other instance=2")
+		}
+	}
+	f.commit(&ha.Request{Erased: f.book.Deleted([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "pod", "secret")}, &ha.Span{Through: f.now()})})
+	for at := int64(50); at < 100; at += 5 {
+		f.writeNow("b", at+2, 2, up, honored)
+	}
+	f.wait(2 * minute)
+	f.requireAll(10, 1, honored)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
@@ -15,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/test/known"
@@ -199,28 +201,97 @@ func TestAQueryNodeThatHasYetToHearTheVersionNamesNoOtherSender(t *testing.T) {
 	f.requireAll(20, 1, nodeUp+" prometheus=k8s")
 }
 
-func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
+// scrapeWithOwn has a pair scrape a target every 15 s, with some series that only the standby has. Times are after start.
+func (s *realStage) scrapeWithOwn(start, from, through int64, own ...string) {
+	for at := from; at <= through; at += 15 * second {
+		for i, names := range [][]string{{"up"}, append(own, "up")} {
+			var series []prompb.TimeSeries
+			for _, name := range names {
+				series = append(series, reading{target: host, series: name, sender: "ab"[i:][:1], t: at, readAt: 1}.timeSeries(start))
+			}
+			for s.send(series) == http.StatusServiceUnavailable {
+				s.wait(second)
+			}
+		}
+	}
+}
+
+func (s *realStage) deleteSecret(from, through int64) error {
+	var lookup wire.Encoder
+	secret := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", "secret")}}
+	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: secret, MinT: from, MaxT: through}).Encode(&lookup)
+	_, err := s.nodes[0].router.DeleteSeries(s.t.Context(), lookup.B)
+	return err
+}
+
+func TestADeletionTakesNoPartOfASeriesThatIsSetAside(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		earlier       bool // the series also has a stored sample, 10 minutes old
+		from, through int64
+		refused       bool
+		left          int
+	}{
+		"some of what is set aside": {false, -20 * second, 0, true, 5},
+		"only what is set aside":    {true, -minute, 0, true, 6},
+		"only what is stored":       {true, -20 * minute, -5 * minute, true, 6},
+		"the time in between":       {true, -6 * minute, -5 * minute, true, 6},
+		"an earlier time":           {true, -30 * minute, -20 * minute, false, 6},
+		"all":                       {true, -10 * minute, 0, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := newRealStage(t)
+				start := s.now()
+				if c.earlier {
+					plain := reading{target: host, series: "secret", sender: "b", t: -10 * minute}.timeSeries(start)
+					plain.Labels = slices.DeleteFunc(plain.Labels, func(l prompb.Label) bool { return l.Name == "__replica__" })
+					require.Equal(t, http.StatusNoContent, s.send([]prompb.TimeSeries{plain}))
+				}
+				s.scrapeWithOwn(start, -minute, 0, "secret")
+				if err := s.deleteSecret(start+c.from, start+c.through); c.refused {
+					require.ErrorContains(t, err, "only whole series")
+				} else {
+					require.NoError(t, err)
+				}
+				s.wait(2 * minute)
+				require.Len(t, s.stored()["secret@"+host], c.left)
+			})
+		})
+	}
+}
+
+func TestAShorterLateWindowSealsNoSampleThatIsSetAside(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		s := newRealStage(t)
 		start := s.now()
-		for at := -60 * second; at <= 0; at += 15 * second {
-			for i, names := range [][]string{{"up"}, {"up", "secret", "kept"}} {
-				var series []prompb.TimeSeries
-				for _, name := range names {
-					series = append(series, reading{target: host, series: name, sender: "ab"[i:][:1], t: at, readAt: 1}.timeSeries(start))
-				}
-				for s.send(series) == http.StatusServiceUnavailable {
-					s.wait(second)
+		takeWrites := func(millis int64) {
+			for end := s.now() + millis; s.now() < end; s.wait(250) {
+				for id := range s.Layout.Shards {
+					s.leaderOf(id).Shard(id).HearWrites(feed.Writes{Writable: s.now()})
 				}
 			}
 		}
-		require.Len(t, s.stored(), 1)
-		var lookup wire.Encoder
-		secret := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", "secret")}}
-		plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: secret, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
-		_, err := s.nodes[0].router.DeleteSeries(t.Context(), lookup.B)
+		w := s.watch("query-0")
+		takeWrites(second)
+		s.scrapeWithOwn(start, -minute, 0, "own")
+		shorter := SettingsChange{Values: settings.Values{"late-window": int64(30 * time.Second)}}
+		_, err := s.nodes[0].router.ChangeSettings(t.Context(), w, shorter)
 		require.NoError(t, err)
+		takeWrites(2 * minute)
+		require.Greater(t, s.leaderOf(0).Shard(0).Status().Seal, start+minute)
+		require.Len(t, s.stored()["own@"+host], 5)
+	})
+}
+
+func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		s := newRealStage(t)
+		s.scrapeWithOwn(s.now(), -minute, 0, "secret", "kept")
+		require.Len(t, s.stored(), 1)
+		require.NoError(t, s.deleteSecret(math.MinInt64, math.MaxInt64))
 		require.NoError(t, s.nodes[0].router.AwaitPurge(t.Context()))
 		require.NotZero(t, s.leaderOf(decidingShard("c")).Shard(decidingShard("c")).Status().ErasedThrough, "its log is not purged")
 		s.wait(2 * minute)

@@ -34,6 +34,11 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 			return settings.Settings{}, failure.New(failure.Unavailable, "the gap ends %s ahead of this node's clock, so nothing was changed: set the clocks right first", ahead.Round(time.Second))
 		}
 	}
+	if next := w.Settings().With(change.Values); next.LateWindow < w.Settings().LateWindow && next.Validate() == nil {
+		if err := r.storeParcelsBefore(ctx, next.LateWindow); err != nil {
+			return settings.Settings{}, err
+		}
+	}
 	return r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)

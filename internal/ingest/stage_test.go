@@ -25,13 +25,19 @@ type realStage struct {
 func newRealStage(t *testing.T) *realStage {
 	c := startCluster(t)
 	requireStatus(t, http.StatusNoContent, c.write(spread(time.Now().UnixMilli(), 1, nil)...)) // A shard has settings from its first entry on.
-	patient := c.leaderOf(0).Shard(0).Settings()
-	patient.Version, patient.LateWindow = patient.Version+2, 2*time.Hour
-	for id := range c.Layout.Shards {
-		_, err := c.leaderOf(id).Shard(id).ProposeSettings(t.Context(), patient)
-		require.NoError(t, err)
+	s := &realStage{cluster: c}
+	s.setLateWindow(2 * time.Hour)
+	s.nodes = [2]*cluster{c.withRouter(), c.withRouter()}
+	return s
+}
+
+func (s *realStage) setLateWindow(window time.Duration) {
+	changed := s.leaderOf(0).Shard(0).Settings()
+	changed.Version, changed.LateWindow = changed.Version+2, window
+	for id := range s.Layout.Shards {
+		_, err := s.leaderOf(id).Shard(id).ProposeSettings(s.t.Context(), changed)
+		require.NoError(s.t, err)
 	}
-	return &realStage{cluster: c, nodes: [2]*cluster{c.withRouter(), c.withRouter()}}
 }
 
 func (s *realStage) now() int64        { return time.Now().UnixMilli() }

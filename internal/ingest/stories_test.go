@@ -254,6 +254,8 @@ func TestAPairReadsAsOneSenderInRareStories(t *testing.T) {
 	for _, s := range []*story{
 		newStory(2, 30*second, 2, "failed scrapes"), newStory(12, 4*minute, 2, "stuck queue"), newStory(6, 2*second, 2, "failed scrapes"),
 		newStory(11, 15*second, 2, "lags and dies"), newStory(9, 30*second, 2, "lags and dies"), newStory(12, minute, 2, "lags and dies"),
+		// In these, a state that the twin has ended looks like the tail of one sender's series.
+		newStory(1, 15*second, 2, "restart"), newStory(4, minute, 2, "failed scrapes"), newStory(13, 15*second, 2, "lags for good"),
 	} {
 		s.addFleet().requireNoFlaws(t, newQuickStage(t))
 	}

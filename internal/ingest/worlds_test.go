@@ -299,3 +299,11 @@ func TestASenderWithoutATargetsUpDoesNotTakeItBack(t *testing.T) {
 	worldKinds[kind](w)
 	require.Empty(t, w.audit(w.tell(t, nil)))
 }
+
+// The standby's first request has an alert that has just begun to fire again.
+func TestANewStandbyDoesNotTakeATargetThatReturns(t *testing.T) {
+	const kind = "alerts at several intervals"
+	w := newWorld(50099, kind)
+	worldKinds[kind](w)
+	require.Empty(t, w.audit(w.tell(t, nil)))
+}

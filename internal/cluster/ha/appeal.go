@@ -35,7 +35,8 @@ func (b *Book) appealOf(p *Plea) appeal {
 
 // isPressed reports whether the samples would be sealed if they waited any longer.
 func (a appeal) isPressed() bool {
-	return a.first <= a.now.Seal+min(max((a.state.Stamp-a.now.Seal)/4, comebackWait), Lookback)
+	seal := a.comingSeal()
+	return a.first <= seal+min(max((a.state.Stamp-seal)/4, comebackWait), Lookback)
 }
 
 // hasRoom reports whether the samples fit into the book. They leave an eighth of it to new targets.
@@ -132,7 +133,7 @@ func (a appeal) lasts(s *Stint) bool {
 
 // runsOn reports whether a stint is a part of a longer series, which goes on in its sender's next turn and has newest as its last sample.
 // One that begins only in the gap before that turn may replace a series that still shows.
-func (a appeal) runsOn(s *Stint, newest int64) bool {
+func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
 	held, next := around(a.target.Live, s.Through)
 	if s.Ended != 0 || !held.rivals(s.Sender) || next.GetSender() != s.Sender || next.From > s.Through+a.reach() || newest < next.From {
 		return false
@@ -140,35 +141,7 @@ func (a appeal) runsOn(s *Stint, newest int64) bool {
 	if old := a.senders[held.Sender]; old.GetNewest() <= held.Last+a.reach() && a.now.Stamp < old.GetAdvanced()+outageAfter {
 		return false // The rest of that one's last scrape may be on its way.
 	}
-	return newest-s.From >= a.takeover() && s.Samples >= leastLasting && held.From < s.From && s.From < held.Last
-}
-
-// goesOn reports whether a stint follows its sender's stored sample at previous, and that sender has had no scrape without the series since.
-func (a appeal) goesOn(single *Single, s *Stint, previous int64) bool {
-	ended := func(old *Stint) bool { return old.Sender == s.Sender && previous < old.Ended && old.Ended < s.From }
-	away := func(absence *Span) bool {
-		return absence.From <= previous+a.reach() && s.From <= absence.Through+a.interval/2
-	}
-	if previous == 0 || s.Samples == 0 || slices.ContainsFunc(single.Stints, ended) {
-		return false
-	}
-	return s.From <= previous+a.reach() || slices.ContainsFunc(a.target.member(s.Sender).GetAbsences(), away)
-}
-
-// keepTail gives a turn to the sample with that index, whose stint goes on from what is stored. It returns false if that must wait.
-// A series that stops before the next sender's turn is left for the sweep to end, just as its successor begins. That would spare it for a sample in the gap.
-func (a appeal) keepTail(single *Single, s *Stint, i int, pressed bool) bool {
-	t := a.plea.Times[i]
-	if !pressed && slices.ContainsFunc(a.target.Sweeps, func(s *Sweep) bool { return s.After < t && t <= s.Until }) {
-		return false
-	}
-	if held, _ := around(a.target.Live, s.Through); held.rivals(s.Sender) {
-		a.noteSingles()
-	} else if a.plea.Standings[i] == Standing_MARKER {
-		return true
-	}
-	single.give(s.Sender, t, 0)
-	return true
+	return continues || newest-s.From >= a.takeover() && s.Samples >= leastLasting && held.From < s.From && s.From < held.Last
 }
 
 // noteSingles has the sender's single series swept if it dies.
@@ -241,7 +214,8 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
 		// A stint also counts the samples that only arrived before the holder's.
 		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint)
-		if !stint.RunsOn && due && a.runsOn(stint, p.Newest[i]) {
+		goesOn := due && a.goesOn(single, stint, p.Previous[i])
+		if !stint.RunsOn && due && a.runsOn(stint, p.Newest[i], goesOn && stint.From <= p.Previous[i]+a.reach()) {
 			stint.RunsOn, hurry = true, true
 		}
 		if !stint.Lasting && due && !alone && (lasts || pressed && open && p.Standings[i] == Standing_ISOLATED && a.mayLast(stint)) {
@@ -253,7 +227,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()))
 		case stint.Lasting, stint.RunsOn, due && (alone || p.Standings[i] == Standing_BRIDGING):
 			single.give(p.Sender, t, 0)
-		case due && a.goesOn(single, stint, p.Previous[i]):
+		case goesOn && !a.twinMayHaveEnded(p.Series[i], p.Previous[i]):
 			decided = a.keepTail(single, stint, i, pressed) && decided
 		case !due, open && !pressed:
 			decided = false

@@ -164,6 +164,9 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	for _, plea := range request.Pleas {
 		reply.Answers = append(reply.Answers, b.answer(plea))
 	}
+	if request.LateWindow != 0 && !b.asV2() {
+		reply.SealsParcels = b.expectWindow(request.LateWindow)
+	}
 	reply.SweepsPending = len(b.busy) > 0
 	return reply, tally
 }
@@ -173,7 +176,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 func (b *Book) Lookup(request *Request) (reply *Reply, news []*Report) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if request.Backfill || len(request.Swept)+len(request.Erased) > 0 {
+	if request.Backfill || len(request.Swept)+len(request.Erased) > 0 || request.LateWindow != 0 && len(b.state.Families) > 0 && !b.asV2() {
 		return nil, nil
 	}
 	reply = &Reply{SweepsPending: len(b.busy) > 0}
@@ -233,9 +236,12 @@ func (h *hearing) lookUp(c *Claim) (ruling *Ruling, note *Claim) {
 	if m == nil || c.Colons && !tg.Colons || p.alike() != nil || tg == home && (len(home.Parcels) > 0 || p.startsSeries()) {
 		return nil, nil
 	}
+	if home.isNarrowedBy(c) || tg != home && tg.isNarrowedBy(c) {
+		return nil, nil
+	}
 	ruling = p.newRuling(tg)
 	watched := h.isWatched(home)
-	isNews := c.Up || !tg.HasUp || len(unlisted) > 0 || watched || h.newLead(tg, m, c) != 0
+	isNews := c.Up || !tg.HasUp || len(unlisted) > 0 || watched || h.newLead(tg, m, c) != 0 || h.hasNewEnds(tg, m, c)
 	for i := range c.Times {
 		t, health := h.scrapeOf(tg, m, c, i)
 		verdict := tg.ruled(m, t, health)
@@ -300,6 +306,9 @@ func (b *Book) forget() {
 		for _, tg := range f.Targets {
 			tg.Census.prune(b.now.Seal)
 			b.unwatch(tg)
+			for _, m := range tg.Members {
+				m.Past.forgetEnds(b.now.Stamp - 3*Lookback)
+			}
 			if tg.HasUp && len(f.Targets) == 1 {
 				tg.Census = nil
 			}

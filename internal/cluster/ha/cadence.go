@@ -16,7 +16,7 @@ const (
 	// usualInterval is Prometheus's default.
 	usualInterval = minute
 
-	mostMembers, mostWitnesses, mostSteps, mostAbsences = 16, 4, 4, 4
+	mostMembers, mostWitnesses, mostSteps = 16, 4, 4
 )
 
 // A cadence is what is known of a target's scrape interval.

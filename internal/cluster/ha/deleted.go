@@ -3,6 +3,7 @@ package ha
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/pattern"
@@ -27,12 +28,55 @@ func (b *Book) Deleted(selector []*labels.Matcher, span *Span) (orders []*Order)
 			if first != nil && first.From < span.From || slices.ContainsFunc(tg.Members, func(m *Member) bool { return !span.Has(m.Heard.From) || !span.Has(m.Heard.Through) }) {
 				continue
 			}
-			if selects(matchers, f.Key) {
+			if selects(matchers, tg.appendCommonLabels(slices.Clip(f.Key))) {
 				orders = append(orders, &Order{FamilyHash: hash, Target: tg.Id})
 			}
 		}
 	}
 	return orders
+}
+
+func labelHash(name, value string) uint64 {
+	return 31*xxhash.Sum64String(name) + xxhash.Sum64String(value)
+}
+
+func appendLabelHashes(hashes []uint64, key []byte) []uint64 {
+	for name, value := range samples.KeyPairs(key) {
+		hashes = append(hashes, labelHash(name, value))
+	}
+	return hashes
+}
+
+// narrow leaves a target those of its common labels that have one of some hashes. With honor_labels, a series may lack a label of its up.
+func (tg *Target) narrow(shared []uint64) {
+	if c := tg.Common; c != nil {
+		c.Hashes = slices.DeleteFunc(c.Hashes, func(hash uint64) bool { return !slices.Contains(shared, hash) })
+	}
+}
+
+func (c *Common) bytes() int {
+	if c == nil {
+		return 0
+	}
+	return 128 + copies*8*len(c.Hashes)
+}
+
+// isNarrowedBy reports whether any series of a claim lacks one of a target's common labels.
+func (tg *Target) isNarrowedBy(c *Claim) bool {
+	if len(tg.Common.GetHashes()) == 0 {
+		return false
+	}
+	shared := appendLabelHashes(make([]uint64, 0, 32), c.Labels)
+	return slices.ContainsFunc(tg.Common.Hashes, func(hash uint64) bool { return !slices.Contains(shared, hash) })
+}
+
+func (tg *Target) appendCommonLabels(key []byte) []byte {
+	for name, value := range samples.KeyPairs(tg.Labels) {
+		if slices.Contains(tg.Common.GetHashes(), labelHash(name, value)) {
+			key = samples.AppendLabel(key, name, value)
+		}
+	}
+	return key
 }
 
 // selects reports whether every series with some labels is selected by one of them.

@@ -112,6 +112,9 @@ func (h *hearing) identify(f *Family, c *Claim) *Target {
 	case h.roomy() && len(f.Targets) < mostTargets:
 		h.compareSoon()
 		tg = &Target{Owner: h.report.Sender, Labels: f.outer(c.Labels)}
+		if !h.asV2() {
+			tg.Common = &Common{Hashes: appendLabelHashes(nil, c.Labels)}
+		}
 		if c.Up && firstOf(f.Targets, func(other *Target) bool { return other.Written > h.now.Stamp-minute }) != nil {
 			tg.Strays = min(c.Times[0], h.now.Newest) + gap
 		}
@@ -189,6 +192,7 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 				m.Merged = &Span{From: u.From, Through: u.Last}
 			}
 		}
+		best.narrow(tg.Common.GetHashes())
 		best.Strays = max(best.Strays, tg.Strays)
 		best.Sweeps = newest(append(best.Sweeps, tg.Sweeps...), mostSweeps)
 		best.Doubted = append(best.Doubted, tg.Doubted...)

@@ -79,8 +79,14 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	}
 	tg := p.judge()
 	tg.Written, tg.Colons = h.now.Stamp, tg.Colons || c.Colons
+	if c.Target == 0 {
+		shared := appendLabelHashes(nil, c.Labels)
+		home.narrow(shared)
+		tg.narrow(shared)
+	}
 	m := tg.join(h.report.Sender, h.now.Stamp)
 	m.Guest = tg != home
+	h.noteEnds(tg, m, c)
 	if _, sentUp := tg.lastUp(m); c.Up && !sentUp && !h.backfill {
 		h.meet(tg)
 	}

@@ -190,10 +190,11 @@ type Request struct {
 	Swept         []*Order               `protobuf:"bytes,4,rep,name=swept,proto3" json:"swept,omitempty"`                                 // and has carried out these
 	News          []*Report              `protobuf:"bytes,5,rep,name=news,proto3" json:"news,omitempty"`                                   // only in the log: earlier reports that the leader has already answered
 	Pleas         []*Plea                `protobuf:"bytes,6,rep,name=pleas,proto3" json:"pleas,omitempty"`
-	ListFrom      uint64                 `protobuf:"varint,8,opt,name=list_from,json=listFrom,proto3" json:"list_from,omitempty"` // unless 0, this only asks for orders with the first parcels whose ids are no lower
-	Erased        []*Order               `protobuf:"bytes,9,rep,name=erased,proto3" json:"erased,omitempty"`                      // each has some series to take out of a parcel, and the samples that are left
-	Deletion      []byte                 `protobuf:"bytes,10,opt,name=deletion,proto3" json:"deletion,omitempty"`                 // with erased: the look-up of a deletion, which the leader replaces by orders that name the targets to forget
-	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`                 // the query node is done with its orders, though some may be neither carried out nor due
+	ListFrom      uint64                 `protobuf:"varint,8,opt,name=list_from,json=listFrom,proto3" json:"list_from,omitempty"`        // unless 0, this only asks for orders with the first parcels whose ids are no lower
+	Erased        []*Order               `protobuf:"bytes,9,rep,name=erased,proto3" json:"erased,omitempty"`                             // each has some series to take out of a parcel, and the samples that are left
+	Deletion      []byte                 `protobuf:"bytes,10,opt,name=deletion,proto3" json:"deletion,omitempty"`                        // with erased: the look-up of a deletion, which the leader replaces by orders that name the targets to forget
+	LateWindow    int64                  `protobuf:"varint,11,opt,name=late_window,json=lateWindow,proto3" json:"late_window,omitempty"` // unless 0, the late window is about to become this short; from cluster version 3 on
+	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`                        // the query node is done with its orders, though some may be neither carried out nor due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +290,13 @@ func (x *Request) GetDeletion() []byte {
 		return x.Deletion
 	}
 	return nil
+}
+
+func (x *Request) GetLateWindow() int64 {
+	if x != nil {
+		return x.LateWindow
+	}
+	return 0
 }
 
 func (x *Request) GetFinished() bool {
@@ -705,6 +713,7 @@ type Reply struct {
 	Stored        []*Stored              `protobuf:"bytes,9,rep,name=stored,proto3" json:"stored,omitempty"`                                       // in place of that, if the probe is exact
 	Answers       []*Terms               `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`                                    // one for each plea
 	Erasable      bool                   `protobuf:"varint,11,opt,name=erasable,proto3" json:"erasable,omitempty"`                                 // with a list of parcels: the shard's log may have others, which it purges after any erasure
+	SealsParcels  bool                   `protobuf:"varint,12,opt,name=seals_parcels,json=sealsParcels,proto3" json:"seals_parcels,omitempty"`     // the request's late window would seal samples that are still set aside
 	Moved         bool                   `protobuf:"varint,15,opt,name=moved,proto3" json:"moved,omitempty"`                                       // the call was cut for hashes that the shard no longer has all of, and nothing was done
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
@@ -796,6 +805,13 @@ func (x *Reply) GetAnswers() []*Terms {
 func (x *Reply) GetErasable() bool {
 	if x != nil {
 		return x.Erasable
+	}
+	return false
+}
+
+func (x *Reply) GetSealsParcels() bool {
+	if x != nil {
+		return x.SealsParcels
 	}
 	return false
 }
@@ -2044,7 +2060,7 @@ var File_internal_cluster_ha_messages_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\xea\x02\n" +
+	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\x8b\x03\n" +
 	"\aRequest\x12+\n" +
 	"\areports\x18\x01 \x03(\v2\x11.fanout.ha.ReportR\areports\x12\x1a\n" +
 	"\bbackfill\x18\x02 \x01(\bR\bbackfill\x12!\n" +
@@ -2055,7 +2071,9 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\tlist_from\x18\b \x01(\x04R\blistFrom\x12(\n" +
 	"\x06erased\x18\t \x03(\v2\x10.fanout.ha.OrderR\x06erased\x12\x1a\n" +
 	"\bdeletion\x18\n" +
-	" \x01(\fR\bdeletion\x12\x1a\n" +
+	" \x01(\fR\bdeletion\x12\x1f\n" +
+	"\vlate_window\x18\v \x01(\x03R\n" +
+	"lateWindow\x12\x1a\n" +
 	"\bfinished\x18\a \x01(\bR\bfinished\"\xf1\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
@@ -2102,7 +2120,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x03R\athrough\"\x8d\x03\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\"\xb2\x03\n" +
 	"\x05Reply\x12+\n" +
 	"\arulings\x18\x01 \x03(\v2\x11.fanout.ha.RulingR\arulings\x12%\n" +
 	"\x0esweeps_pending\x18\x02 \x01(\bR\rsweepsPending\x12(\n" +
@@ -2112,7 +2130,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06stored\x18\t \x03(\v2\x11.fanout.ha.StoredR\x06stored\x12*\n" +
 	"\aanswers\x18\n" +
 	" \x03(\v2\x10.fanout.ha.TermsR\aanswers\x12\x1a\n" +
-	"\berasable\x18\v \x01(\bR\berasable\x12\x14\n" +
+	"\berasable\x18\v \x01(\bR\berasable\x12#\n" +
+	"\rseals_parcels\x18\f \x01(\bR\fsealsParcels\x12\x14\n" +
 	"\x05moved\x18\x0f \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x04 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\x06R\x03era\x12\x15\n" +

@@ -15,10 +15,10 @@ func (f *Family) bytes() int {
 }
 
 func (tg *Target) bytes() int {
-	n := targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)) + tg.Census.bytes() + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
+	n := targetBytes + copies*(len(tg.Labels)+2*len(tg.Mark)) + tg.Common.bytes() + tg.Census.bytes() + itemBytes*(len(tg.Live)+len(tg.Failed)+len(tg.Sweeps))
 	n += bytesOf(tg.Parcels) + bytesOf(tg.Doubted)
 	for _, m := range tg.Members {
-		n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred)+len(m.Absences)) + m.Sent.bytes()
+		n += memberBytes + itemBytes*(len(m.Witnesses)+len(m.Barred)) + m.Past.bytes() + m.Sent.bytes()
 	}
 	return n
 }

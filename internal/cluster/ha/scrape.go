@@ -43,9 +43,8 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	}
 	m.Mourned = m.Mourned && s.t <= m.Heard.Through
 	before := m.Heard.Through
-	if m.Heard.add(s.t, s.cadence); before != 0 && m.Heard.From > before && !h.asV2() {
-		m.Absences = newest(append(m.Absences, &Span{From: before, Through: s.t}), mostAbsences)
-	}
+	m.Heard.add(s.t, s.cadence)
+	h.noteAbsence(m, before)
 	if s.health == Health_ALIVE {
 		m.Alive.add(s.t, s.cadence)
 	}
@@ -107,7 +106,7 @@ func (h *hearing) decide(s scrape) Verdict {
 	// A standby that finds a target first waits for the preferred sender, unless the target's holder has simply stopped.
 	abandoned := s.isLive() && before != nil && before.Ended <= before.Last && s.t < before.Last+Lookback+2*s.interval
 	// Nor does the last holder wait, whose scrapes may only have come out of order.
-	waits := senior && young && after == nil && !abandoned && before.GetSender() != sender && !s.isAlone()
+	waits := (senior || h.expectsBack(before, s)) && young && after == nil && !abandoned && before.GetSender() != sender && !s.isAlone()
 	lastLive, _ := around(s.target.Live, s.t)
 	tooSoon := s.followsTooSoon(before, young) || s.followsTooSoon(lastLive, young)
 	// Nor does a target need a first scrape that comes just before another sender's.
@@ -126,6 +125,15 @@ func (h *hearing) decide(s scrape) Verdict {
 		return Verdict_PUT_OFF
 	}
 	return Verdict_KEEP
+}
+
+// expectsBack reports whether a target that has ended was a preferred sender's, which is still scraping. A new sender may be its twin, and have yet to prove so.
+func (h *hearing) expectsBack(ended *Turn, s scrape) bool {
+	other := h.senders[ended.GetSender()]
+	if h.asV2() || other == nil || other.Rank >= h.sender.Rank || ended.Ended <= ended.Last || !h.mayBeTwin(ended.Sender, s.t) {
+		return false
+	}
+	return other.Newest <= s.t+s.patience() && covers(other.Presence, s.t, gap)
 }
 
 // nearUpgrade reports whether a standby's scrape lies where the preferred sender must join its own scrapes to those that cluster version 1 stored.

@@ -34,6 +34,8 @@ type State struct {
 	Groups        map[uint64]*Group      `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // see Report.group
 	Version       uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                                                              // the cluster version whose rules are in force, or 0 before version 3
 	ErasedAt      int64                  `protobuf:"varint,9,opt,name=erased_at,json=erasedAt,proto3" json:"erased_at,omitempty"`                                                            // the stamp at which a deletion last went through the parcels, or 0
+	ComingWindow  int64                  `protobuf:"varint,10,opt,name=coming_window,json=comingWindow,proto3" json:"coming_window,omitempty"`                                               // see Request.late_window
+	ComingUntil   int64                  `protobuf:"varint,11,opt,name=coming_until,json=comingUntil,proto3" json:"coming_until,omitempty"`                                                  // the stamp up to which that is expected
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,20 @@ func (x *State) GetVersion() uint32 {
 func (x *State) GetErasedAt() int64 {
 	if x != nil {
 		return x.ErasedAt
+	}
+	return 0
+}
+
+func (x *State) GetComingWindow() int64 {
+	if x != nil {
+		return x.ComingWindow
+	}
+	return 0
+}
+
+func (x *State) GetComingUntil() int64 {
+	if x != nil {
+		return x.ComingUntil
 	}
 	return 0
 }
@@ -734,8 +750,9 @@ type Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	HasUp         bool                   `protobuf:"varint,2,opt,name=has_up,json=hasUp,proto3" json:"has_up,omitempty"`
-	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"` // those of its up, or else those of its series that are not inner; less the family's
-	Mark          []byte                 `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`     // those of the labels that are named in Family.apart
+	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"`  // those of its up, or else those of its series that are not inner; less the family's
+	Mark          []byte                 `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`      // those of the labels that are named in Family.apart
+	Common        *Common                `protobuf:"bytes,22,opt,name=common,proto3" json:"common,omitempty"` // unless it dates from cluster version 2
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	Census        *Census                `protobuf:"bytes,6,opt,name=census,proto3" json:"census,omitempty"` // of its owner's series. A target with an up has one only while it has rivals
 	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`     // of scrapes that succeeded
@@ -811,6 +828,13 @@ func (x *Target) GetLabels() []byte {
 func (x *Target) GetMark() []byte {
 	if x != nil {
 		return x.Mark
+	}
+	return nil
+}
+
+func (x *Target) GetCommon() *Common {
+	if x != nil {
+		return x.Common
 	}
 	return nil
 }
@@ -934,6 +958,51 @@ func (x *Target) GetDividedBy() uint64 {
 	return 0
 }
 
+// Common has hashes of the labels that all of a target's series have had.
+type Common struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Common) Reset() {
+	*x = Common{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Common) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Common) ProtoMessage() {}
+
+func (x *Common) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Common.ProtoReflect.Descriptor instead.
+func (*Common) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Common) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // A Census lists a target's series. Each list has one element for each series.
 type Census struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -949,7 +1018,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1030,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1043,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Census) GetHashes() []uint64 {
@@ -1028,7 +1097,7 @@ type Member struct {
 	Witnesses     []*Witness             `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Steps         []int64                `protobuf:"varint,5,rep,packed,name=steps,proto3" json:"steps,omitempty"` // the latest between two samples of a witness
 	Barred        []*Span                `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`       // times at which it was dropped though no turn kept it out
-	Absences      []*Span                `protobuf:"bytes,18,rep,name=absences,proto3" json:"absences,omitempty"`  // the latest between two runs of its scrapes, from cluster version 3 on
+	Past          *Past                  `protobuf:"bytes,18,opt,name=past,proto3" json:"past,omitempty"`          // from cluster version 3 on
 	Trail         *Trail                 `protobuf:"bytes,7,opt,name=trail,proto3" json:"trail,omitempty"`
 	Down          int64                  `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`                                 // the time of its last up, if that has failed; or 0
 	Derives       bool                   `protobuf:"varint,9,opt,name=derives,proto3" json:"derives,omitempty"`                           // it has sent samples between two failed scrapes, and no scrape has succeeded since
@@ -1046,7 +1115,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1127,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1140,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetSender() uint64 {
@@ -1116,9 +1185,9 @@ func (x *Member) GetBarred() []*Span {
 	return nil
 }
 
-func (x *Member) GetAbsences() []*Span {
+func (x *Member) GetPast() *Past {
 	if x != nil {
-		return x.Absences
+		return x.Past
 	}
 	return nil
 }
@@ -1200,6 +1269,67 @@ func (x *Member) GetSent() *Census {
 	return nil
 }
 
+// A Past is what a target remembers of a member, to tell the tail of one sender's series from a state that has ended.
+type Past struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Absences      []*Span                `protobuf:"bytes,1,rep,name=absences,proto3" json:"absences,omitempty"`                                                                      // the latest between two runs of its scrapes
+	Ends          map[uint64]int64       `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by hash, the times of its latest stale markers
+	EndsAfter     int64                  `protobuf:"varint,3,opt,name=ends_after,json=endsAfter,proto3" json:"ends_after,omitempty"`                                                  // those up to this time may be missing
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Past) GetAbsences() []*Span {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+func (x *Past) GetEnds() map[uint64]int64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *Past) GetEndsAfter() int64 {
+	if x != nil {
+		return x.EndsAfter
+	}
+	return 0
+}
+
 // A Run is a sender's scrapes of a target, with none missing between them.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1213,7 +1343,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1355,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1368,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Run) GetFrom() int64 {
@@ -1281,7 +1411,7 @@ type Trail struct {
 
 func (x *Trail) Reset() {
 	*x = Trail{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1423,7 @@ func (x *Trail) String() string {
 func (*Trail) ProtoMessage() {}
 
 func (x *Trail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[11]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1436,7 @@ func (x *Trail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trail.ProtoReflect.Descriptor instead.
 func (*Trail) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Trail) GetNewest() int64 {
@@ -1341,7 +1471,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[12]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1483,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_state_proto_msgTypes[12]
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1496,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witness) GetHash() uint64 {
@@ -1387,7 +1517,7 @@ var File_internal_cluster_ha_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\xb7\x04\n" +
+	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\xff\x04\n" +
 	"\x05State\x127\n" +
 	"\asenders\x18\x01 \x03(\v2\x1d.fanout.ha.State.SendersEntryR\asenders\x12:\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x1e.fanout.ha.State.FamiliesEntryR\bfamilies\x12\x16\n" +
@@ -1397,7 +1527,10 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\bupgraded\x18\x06 \x01(\x03R\bupgraded\x124\n" +
 	"\x06groups\x18\a \x03(\v2\x1c.fanout.ha.State.GroupsEntryR\x06groups\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x1b\n" +
-	"\terased_at\x18\t \x01(\x03R\berasedAt\x1aM\n" +
+	"\terased_at\x18\t \x01(\x03R\berasedAt\x12#\n" +
+	"\rcoming_window\x18\n" +
+	" \x01(\x03R\fcomingWindow\x12!\n" +
+	"\fcoming_until\x18\v \x01(\x03R\vcomingUntil\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\x1aN\n" +
@@ -1472,12 +1605,13 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\x05heard\x18\x06 \x01(\x03R\x05heard\x12\x18\n" +
 	"\alasting\x18\a \x01(\bR\alasting\x12\x18\n" +
 	"\ayielded\x18\b \x01(\bR\ayielded\x12\x17\n" +
-	"\aruns_on\x18\t \x01(\bR\x06runsOn\"\x90\x05\n" +
+	"\aruns_on\x18\t \x01(\bR\x06runsOn\"\xbb\x05\n" +
 	"\x06Target\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06has_up\x18\x02 \x01(\bR\x05hasUp\x12\x16\n" +
 	"\x06labels\x18\x03 \x01(\fR\x06labels\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\fR\x04mark\x12+\n" +
+	"\x04mark\x18\x04 \x01(\fR\x04mark\x12)\n" +
+	"\x06common\x18\x16 \x01(\v2\x11.fanout.ha.CommonR\x06common\x12+\n" +
 	"\amembers\x18\x05 \x03(\v2\x11.fanout.ha.MemberR\amembers\x12)\n" +
 	"\x06census\x18\x06 \x01(\v2\x11.fanout.ha.CensusR\x06census\x12#\n" +
 	"\x04live\x18\a \x03(\v2\x0f.fanout.ha.TurnR\x04live\x12'\n" +
@@ -1497,7 +1631,9 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\v2\x11.fanout.ha.ParcelR\adoubted\x12#\n" +
 	"\rwatched_until\x18\x13 \x01(\x03R\fwatchedUntil\x12\x1d\n" +
 	"\n" +
-	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"\x83\x02\n" +
+	"divided_by\x18\x14 \x01(\x06R\tdividedBy\" \n" +
+	"\x06Common\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\x83\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
@@ -1510,15 +1646,15 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"taken_over\x18\x06 \x03(\v2 .fanout.ha.Census.TakenOverEntryR\ttakenOver\x1a<\n" +
 	"\x0eTakenOverEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd2\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xca\x04\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12$\n" +
 	"\x05heard\x18\x02 \x01(\v2\x0e.fanout.ha.RunR\x05heard\x12$\n" +
 	"\x05alive\x18\x03 \x01(\v2\x0e.fanout.ha.RunR\x05alive\x120\n" +
 	"\twitnesses\x18\x04 \x03(\v2\x12.fanout.ha.WitnessR\twitnesses\x12\x14\n" +
 	"\x05steps\x18\x05 \x03(\x03R\x05steps\x12'\n" +
-	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12+\n" +
-	"\babsences\x18\x12 \x03(\v2\x0f.fanout.ha.SpanR\babsences\x12&\n" +
+	"\x06barred\x18\x06 \x03(\v2\x0f.fanout.ha.SpanR\x06barred\x12#\n" +
+	"\x04past\x18\x12 \x01(\v2\x0f.fanout.ha.PastR\x04past\x12&\n" +
 	"\x05trail\x18\a \x01(\v2\x10.fanout.ha.TrailR\x05trail\x12\x12\n" +
 	"\x04down\x18\b \x01(\x03R\x04down\x12\x18\n" +
 	"\aderives\x18\t \x01(\bR\aderives\x12\x1b\n" +
@@ -1531,7 +1667,15 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"hasSingles\x12\x18\n" +
 	"\amourned\x18\x11 \x01(\bR\amourned\x12'\n" +
 	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12%\n" +
-	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"n\n" +
+	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"\xba\x01\n" +
+	"\x04Past\x12+\n" +
+	"\babsences\x18\x01 \x03(\v2\x0f.fanout.ha.SpanR\babsences\x12-\n" +
+	"\x04ends\x18\x02 \x03(\v2\x19.fanout.ha.Past.EndsEntryR\x04ends\x12\x1d\n" +
+	"\n" +
+	"ends_after\x18\x03 \x01(\x03R\tendsAfter\x1a7\n" +
+	"\tEndsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"n\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x18\n" +
@@ -1558,7 +1702,7 @@ func file_internal_cluster_ha_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_state_proto_rawDescData
 }
 
-var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*State)(nil),   // 0: fanout.ha.State
 	(*Group)(nil),   // 1: fanout.ha.Group
@@ -1568,60 +1712,66 @@ var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*Single)(nil),  // 5: fanout.ha.Single
 	(*Stint)(nil),   // 6: fanout.ha.Stint
 	(*Target)(nil),  // 7: fanout.ha.Target
-	(*Census)(nil),  // 8: fanout.ha.Census
-	(*Member)(nil),  // 9: fanout.ha.Member
-	(*Run)(nil),     // 10: fanout.ha.Run
-	(*Trail)(nil),   // 11: fanout.ha.Trail
-	(*Witness)(nil), // 12: fanout.ha.Witness
-	nil,             // 13: fanout.ha.State.SendersEntry
-	nil,             // 14: fanout.ha.State.FamiliesEntry
-	nil,             // 15: fanout.ha.State.GroupsEntry
-	nil,             // 16: fanout.ha.Group.SendersEntry
-	nil,             // 17: fanout.ha.Family.SinglesEntry
-	nil,             // 18: fanout.ha.Census.TakenOverEntry
-	(*Span)(nil),    // 19: fanout.ha.Span
-	(*Parcel)(nil),  // 20: fanout.ha.Parcel
-	(*Turn)(nil),    // 21: fanout.ha.Turn
-	(*Sweep)(nil),   // 22: fanout.ha.Sweep
+	(*Common)(nil),  // 8: fanout.ha.Common
+	(*Census)(nil),  // 9: fanout.ha.Census
+	(*Member)(nil),  // 10: fanout.ha.Member
+	(*Past)(nil),    // 11: fanout.ha.Past
+	(*Run)(nil),     // 12: fanout.ha.Run
+	(*Trail)(nil),   // 13: fanout.ha.Trail
+	(*Witness)(nil), // 14: fanout.ha.Witness
+	nil,             // 15: fanout.ha.State.SendersEntry
+	nil,             // 16: fanout.ha.State.FamiliesEntry
+	nil,             // 17: fanout.ha.State.GroupsEntry
+	nil,             // 18: fanout.ha.Group.SendersEntry
+	nil,             // 19: fanout.ha.Family.SinglesEntry
+	nil,             // 20: fanout.ha.Census.TakenOverEntry
+	nil,             // 21: fanout.ha.Past.EndsEntry
+	(*Span)(nil),    // 22: fanout.ha.Span
+	(*Parcel)(nil),  // 23: fanout.ha.Parcel
+	(*Turn)(nil),    // 24: fanout.ha.Turn
+	(*Sweep)(nil),   // 25: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
-	13, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
-	14, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
-	15, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
-	16, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
-	19, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
+	15, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
+	16, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
+	17, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
+	18, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
+	22, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
 	3,  // 5: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
 	7,  // 6: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	20, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
-	17, // 8: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
+	23, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	19, // 8: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
 	6,  // 9: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
-	21, // 10: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
-	9,  // 11: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	8,  // 12: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	21, // 13: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	21, // 14: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	22, // 15: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	20, // 16: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	20, // 17: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
-	18, // 18: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
-	10, // 19: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	10, // 20: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	12, // 21: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	19, // 22: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	19, // 23: fanout.ha.Member.absences:type_name -> fanout.ha.Span
-	11, // 24: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	19, // 25: fanout.ha.Member.merged:type_name -> fanout.ha.Span
-	8,  // 26: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	2,  // 27: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 28: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 29: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 30: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	5,  // 31: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 10: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
+	8,  // 11: fanout.ha.Target.common:type_name -> fanout.ha.Common
+	10, // 12: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	9,  // 13: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	24, // 14: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	24, // 15: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	25, // 16: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	23, // 17: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	23, // 18: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	20, // 19: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
+	12, // 20: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	12, // 21: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	14, // 22: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	22, // 23: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	11, // 24: fanout.ha.Member.past:type_name -> fanout.ha.Past
+	13, // 25: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	22, // 26: fanout.ha.Member.merged:type_name -> fanout.ha.Span
+	9,  // 27: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	22, // 28: fanout.ha.Past.absences:type_name -> fanout.ha.Span
+	21, // 29: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
+	2,  // 30: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 31: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 32: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 33: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 34: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }
@@ -1636,7 +1786,7 @@ func file_internal_cluster_ha_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_state_proto_rawDesc), len(file_internal_cluster_ha_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

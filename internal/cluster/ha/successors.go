@@ -42,7 +42,7 @@ func (t *Terms) Awaiting(at int64) *Terms {
 func (a appeal) holdBack() *Terms {
 	p := a.plea
 	awaited := slices.ContainsFunc(a.target.GetSweeps(), (*Sweep).GetAwaited)
-	if !awaited || a.isOvertaken() || !a.hasRoom() || a.isPressed() || a.first <= a.now.Seal+minute || a.last > a.now.Newest {
+	if !awaited || a.isOvertaken() || !a.hasRoom() || a.isPressed() || a.first <= a.comingSeal()+minute || a.last > a.now.Newest {
 		return &Terms{Timely: &Span{From: 1}}
 	}
 	a.openTab(p.FamilyHash, a.family)

@@ -1,0 +1,130 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// Only whole series can be deleted, and a series' shard does not know of its samples that are set aside.
+
+// A setAsideStraddler is the labels of a series of which a deletion's range covers only a part, if those samples count.
+type setAsideStraddler string
+
+func (s setAsideStraddler) Error() string {
+	return fmt.Sprintf("%.2000s, of which an HA sender's samples are set aside", string(s))
+}
+
+// sides has a bit for each of the times before, within and after a deletion's range.
+type sides uint8
+
+func (s sides) several() bool { return s&(s-1) != 0 }
+
+// A straddleCheck goes through the parcels of one deciding shard, which has all those of its series.
+type straddleCheck struct {
+	*Router
+	deletion *plan.Fragment
+	spans    []*ha.Span // one for each bit of sides
+	seen     map[samples.Digest]sides
+}
+
+// checkSetAside returns a setAsideStraddler, if a deletion has one.
+func (r *Router) checkSetAside(ctx context.Context, f *plan.Fragment) error {
+	spans := []*ha.Span{{From: f.Lookup.MinT, Through: f.Lookup.MaxT}}
+	if f.Lookup.MinT > math.MinInt64 {
+		spans = append(spans, &ha.Span{From: math.MinInt64, Through: f.Lookup.MinT - 1})
+	}
+	if f.Lookup.MaxT < math.MaxInt64 {
+		spans = append(spans, &ha.Span{From: f.Lookup.MaxT + 1, Through: math.MaxInt64})
+	}
+	if len(spans) == 1 {
+		return nil
+	}
+	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+		const seenBytes = 64
+		account := r.pool.Open()
+		defer account.Close()
+		c := straddleCheck{r, f, spans, map[samples.Digest]sides{}}
+		ask := func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) }
+		_, err := listParcels(ask, func(reply *ha.Reply) error {
+			before := len(c.seen)
+			fresh, err := c.takeIn(reply.Orders)
+			if err = cmp.Or(err, account.Reserve(seenBytes*int64(len(c.seen)-before))); err != nil {
+				return err
+			}
+			hash := func(s selectedSeries) topology.Hash { return s.hash }
+			return byOwner(r.splits.Layout(), fresh, hash, func(to owner, own []selectedSeries) error { return c.probe(ctx, to, own) })
+		})
+		return err
+	})
+}
+
+type selectedSeries struct {
+	name   setAsideStraddler
+	digest samples.Digest
+	hash   topology.Hash
+}
+
+// takeIn notes the sides of the selected samples in some parcels, and returns the series that are new to it.
+func (c straddleCheck) takeIn(orders []*ha.Order) (fresh []selectedSeries, err error) {
+	one := func(order *ha.Order) error {
+		account := c.pool.Open()
+		defer account.Close()
+		all := newRequest(c.splits.Layout(), account)
+		defer all.release()
+		if _, err := all.unpack(order, nil); err != nil {
+			return err
+		}
+		for _, s := range all.samples {
+			key := all.at(all.series[s.series].key)
+			if !selectsKey(c.deletion, key) {
+				continue
+			}
+			digest, name := samples.DigestOf(key), setAsideStraddler(c.deletion.Tenants.Show(samples.KeyLabels(key)).String())
+			if c.seen[digest] == 0 {
+				fresh = append(fresh, selectedSeries{name, digest, all.series[s.series].hash})
+			}
+			for bit, span := range c.spans {
+				if span.Has(s.t) {
+					c.seen[digest] |= 1 << bit
+				}
+			}
+			if c.seen[digest].several() {
+				return name
+			}
+		}
+		return nil
+	}
+	for _, order := range orders {
+		if err == nil && c.deletion.Tenants.Sees(ownerOf(order)) {
+			err = one(order)
+		}
+	}
+	return fresh, err
+}
+
+// probe asks a shard whether it has any of some series on another side than their parcels do.
+func (c straddleCheck) probe(ctx context.Context, to owner, series []selectedSeries) error {
+	var probe ha.Probe
+	for i := range series {
+		for _, span := range c.spans {
+			probe.Digests, probe.Spans = append(probe.Digests, series[i].digest[:]), append(probe.Spans, span)
+		}
+	}
+	reply, err := c.callLeader(ctx, to, ha.MethodProbe, &probe)
+	if err != nil || len(reply.Held) != len(probe.Spans) {
+		return cmp.Or(err, errRulingsDoNotFit)
+	}
+	for i, held := range reply.Held {
+		if s := series[i/len(c.spans)]; held && (c.seen[s.digest] | 1<<(i%len(c.spans))).several() {
+			return s.name
+		}
+	}
+	return nil
+}
