@@ -6,4 +6,5 @@
 - **Fix.** A plea names its series' last stored sample. If that is the sender's own, the tail is stored, as for [RE1](bug-RE1-a-stall-cuts-a-hole-in-a-lasting-series.md).
   A tail that ends within the gap is stored after the sweep and without its marker. Otherwise the sweep would spare it, or a replaced series would end before its successor shows.
 - **Still open.** The holes need a marker to be withdrawn, as in [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md).
+- **Failed attempt.** The sweep spared a series that its old holder was still pleading for. That closed two of the test's five holes. It cannot close those of a stalled sender, whose backlog comes after the sweep, so it was left out.
 - **Test.** `TestOneSendersSeriesKeepTheirLastSamplesAfterAHandover`, and for the holes `TestKnownOneSendersLastingSeriesShowThroughHandovers`, in `internal/ingest`.
