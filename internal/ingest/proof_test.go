@@ -216,49 +216,36 @@ func (s *realStage) scrapeWithOwn(start, from, through int64, own ...string) {
 	}
 }
 
-func (s *realStage) deleteSecret(from, through int64) error {
+func (s *realStage) deleteSeries(name string, from, through int64) error {
 	var lookup wire.Encoder
-	secret := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", "secret")}}
-	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: secret, MinT: from, MaxT: through}).Encode(&lookup)
+	selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", name)}}
+	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: from, MaxT: through}).Encode(&lookup)
 	_, err := s.nodes[0].router.DeleteSeries(s.t.Context(), lookup.B)
 	return err
 }
 
 func TestADeletionTakesNoPartOfASeriesThatIsSetAside(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		earlier       bool // the series also has a stored sample, 10 minutes old
-		from, through int64
-		refused       bool
-		left          int
-	}{
-		"some of what is set aside": {false, -20 * second, 0, true, 5},
-		"only what is set aside":    {true, -minute, 0, true, 6},
-		"only what is stored":       {true, -20 * minute, -5 * minute, true, 6},
-		"the time in between":       {true, -6 * minute, -5 * minute, true, 6},
-		"an earlier time":           {true, -30 * minute, -20 * minute, false, 6},
-		"all":                       {true, -10 * minute, 0, false, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				s := newRealStage(t)
-				start := s.now()
-				if c.earlier {
-					plain := reading{target: host, series: "secret", sender: "b", t: -10 * minute}.timeSeries(start)
-					plain.Labels = slices.DeleteFunc(plain.Labels, func(l prompb.Label) bool { return l.Name == "__replica__" })
-					require.Equal(t, http.StatusNoContent, s.send([]prompb.TimeSeries{plain}))
-				}
-				s.scrapeWithOwn(start, -minute, 0, "secret")
-				if err := s.deleteSecret(start+c.from, start+c.through); c.refused {
-					require.ErrorContains(t, err, "only whole series")
-				} else {
-					require.NoError(t, err)
-				}
-				s.wait(2 * minute)
-				require.Len(t, s.stored()["secret@"+host], c.left)
-			})
-		})
-	}
+	bubble.Test(t, func(t *testing.T) {
+		s := newRealStage(t)
+		start := s.now()
+		s.scrapeWithOwn(start, -minute, 0, "new", "old", "whole")
+		plain := reading{target: host, series: "old", sender: "b", t: -10 * minute}.timeSeries(start)
+		plain.Labels = slices.DeleteFunc(plain.Labels, func(l prompb.Label) bool { return l.Name == "__replica__" })
+		require.Equal(t, http.StatusNoContent, s.send([]prompb.TimeSeries{plain}))
+
+		const refusal = "only whole series"
+		require.ErrorContains(t, s.deleteSeries("new", start-20*second, start), refusal, "some of what is set aside")
+		require.ErrorContains(t, s.deleteSeries("old", start-minute, start), refusal, "only what is set aside")
+		require.ErrorContains(t, s.deleteSeries("old", start-20*minute, start-5*minute), refusal, "only what is stored")
+		require.ErrorContains(t, s.deleteSeries("old", start-6*minute, start-5*minute), refusal, "the time in between")
+		require.NoError(t, s.deleteSeries("old", start-30*minute, start-20*minute))
+		require.NoError(t, s.deleteSeries("whole", start-minute, start))
+		s.wait(2 * minute)
+		for name, left := range map[string]int{"new": 5, "old": 6, "whole": 0} {
+			require.Len(t, s.stored()[name+"@"+host], left, name)
+		}
+	})
 }
 
 func TestAShorterLateWindowSealsNoSampleThatIsSetAside(t *testing.T) {
@@ -291,7 +278,7 @@ func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
 		s := newRealStage(t)
 		s.scrapeWithOwn(s.now(), -minute, 0, "secret", "kept")
 		require.Len(t, s.stored(), 1)
-		require.NoError(t, s.deleteSecret(math.MinInt64, math.MaxInt64))
+		require.NoError(t, s.deleteSeries("secret", math.MinInt64, math.MaxInt64))
 		require.NoError(t, s.nodes[0].router.AwaitPurge(t.Context()))
 		require.NotZero(t, s.leaderOf(decidingShard("c")).Shard(decidingShard("c")).Status().ErasedThrough, "its log is not purged")
 		s.wait(2 * minute)
