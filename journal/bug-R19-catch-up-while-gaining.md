@@ -17,3 +17,12 @@ A result that fills a hole costs two queries (three near its end), and may delay
 **Open.** The hole stays if the seal gets into it first (`TestKnownAGroupWithNoTimeToSpareMakesUpForAnOutage`): evaluations must be made in order, so it is the price of alerts that are current.
 It also stays in `ALERTS` and what is recorded of those: the alerts went on from their state before the hole, so what they would have been in it contradicts what is stored after it.
 It stays if all query nodes restart. The marks then show where it is ([RV3](essay-rules-catching-up.md#readers-and-holes)), but not which rules left it, and that is when rules are most often changed. The definitions that [RS1](essay-rules-catching-up.md#alerts-that-are-new-or-edited) stores do not help: they are those of alerting rules. Nor would a stored hash of the recording rules be enough, since the hole may be that of a renamed source, which only memory knows of, and filling it would give wrong values. It stays where filling it would give wrong values: see [RW1](essay-rules-catching-up.md#filling-a-hole) and [RW2](essay-rules-catching-up.md#filling-a-hole). With a late window of minutes, a result must be written before a slow sender's backlog is in, or never.
+
+
+**What failed.** Two ways to send an alert that began and ended in a hole (`TestKnownAnAlertThatBeginsAndEndsInAHoleIsSent`):
+
+- **No skip after an outage.** Ten minutes after the backlog, alerts were still late in 8 of 8 stories of `TestAlertsAreAtThePresentTenMinutesAfterTheBacklog`, by 39 minutes in the first. That delays pages for live incidents, for the sake of one that is over.
+- **Sending it afterwards.** We posted such alerts to Alertmanager 0.25. One with its end in the past reached no receiver. One that was sent as firing and then ended did page, as if it were live. And that end resolved a live alert with the same labels, though it lay 8 minutes before that one's start.
+  Holding it back while such an alert is live was not built. It would still page for an incident that is over, and contradict the stored `ALERTS`.
+
+A group that needs nine tenths of its interval takes nine times as long as the outage to make up for it, in any order. So no schedule fills every hole before the seal.

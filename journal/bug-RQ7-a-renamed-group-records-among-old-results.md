@@ -7,5 +7,5 @@ Found by a model that tested the fixes of rules, on `bf167d7f`.
 - **Fix:** One that takes over rules goes back no further than its predecessor's first missed evaluation.
 - **Missed at first:** After a restart the old series still ended up to 5 s late, in 20 of 60 stories. They now end no later than the load that lacked their group.
 - **Cost:** Up to two more reads when such a group starts.
-- **What is left:** While some nodes have the old file and others the new, both groups run.
-- **Test:** `TestARenamedGroupRecordsNothingAmongItsOldResults`.
+- **What is left:** While some nodes have the old file and others the new, both groups run. Nodes may have different files for good, and until the rollout ends it looks just like that: two groups that record one metric with different labels, each loaded on one node. Holding either back would lose its results in that case.
+- **Test:** `TestARenamedGroupRecordsNothingAmongItsOldResults`. `TestKnownAnUnevenRolloutRecordsUnderOneNameAtATime` is expected to fail.

@@ -163,7 +163,8 @@ func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 		err = store(ctx, g, samples, next.toStore(), func(a *alert) promql.Sample { return g.member(r, a, e.at) })
 	} else {
 		if set := g.ruler.ruleSet(); weak.Make(set) != r.listingIn {
-			r.listing, r.listingIn = set.SharesSeries(g.spec.ID, r.text), weak.Make(set)
+			awaitsChange := set.Groups[g.spec.ID] != g.spec // Its namesakes still run, though the set may lack them.
+			r.listing, r.listingIn = r.listing && awaitsChange || set.SharesSeries(g.spec.ID, r.text), weak.Make(set)
 		}
 		var members promql.Vector
 		if r.listing {

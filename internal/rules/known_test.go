@@ -92,8 +92,8 @@ func TestKnownAReaderWaitsForASourceWithAGreaterOffset(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save("rules", `groups: [{name: source, query_offset: 1m, rules: [{record: x, expr: vector(time())}]}, {name: reader, rules: [{record: age, expr: time() - x}]}]`)
 		w.start("a")
-		time.Sleep(2 * time.Minute)
-		ages = w.points("age", time.Now().Add(-time.Minute))
+		time.Sleep(3 * time.Minute)
+		ages = w.points("age", time.Now().Add(-2*time.Minute))
 	})
 	known.Bug(t, "K37", func(t known.T) { require.Zero(t, ages[0].F) })
 }
@@ -148,4 +148,49 @@ func TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
 func TestKnownAnAlertInAnEditedGroupMakesUpForAStopWithoutItsDefinition(t *testing.T) {
 	late := latenessAfterAStop(t, "refused", `{alert: B, expr: none}`)
 	known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
+}
+
+// Making up for the hole in order would leave the group's alerts late for longer than is promised.
+func TestKnownAnAlertThatBeginsAndEndsInAHoleIsSent(t *testing.T) {
+	var pages int
+	inWorld(t, func(w *world) {
+		w.storm("", 1, 14*time.Minute, 16*time.Minute)
+		w.leaveHole(ifBroken).Store(false)
+		time.Sleep(20 * time.Minute)
+		pages = w.pagesOf("A0")
+	})
+	known.Bug(t, "R19", func(t known.T) { require.Equal(t, 1, pages) })
+}
+
+// Until the second step, the rule has been removed.
+func TestKnownARuleThatIsInNoGroupForSecondsKeepsItsSeries(t *testing.T) {
+	const rules, rule = `groups: [{name: one, rules: [%s]}, {name: two, rules: [%s]}]`, `{record: x, expr: vector(1)}`
+	var points []promql.FPoint
+	inWorld(t, func(w *world) {
+		w.start("a")
+		for _, step := range [][]any{{rule, ""}, {"", ""}, {"", rule}} {
+			w.save("rules", rules, step...)
+			time.Sleep(4 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		points = w.points("x", time.Time{})
+	})
+	known.Bug(t, "RU4", func(t known.T) { require.Equal(t, len(points), len(withoutStale(points))) })
+}
+
+// Until it gets the new file, node a may just as well have a group of its own.
+func TestKnownAnUnevenRolloutRecordsUnderOneNameAtATime(t *testing.T) {
+	var old, renamed []promql.FPoint
+	inWorld(t, func(w *world) {
+		for _, name := range []string{"old", "new"} {
+			for _, node := range []string{"b", "a"} {
+				if w.saveFor(node, labelledGroup, name, 2); name == "old" {
+					w.start(node)
+				}
+				time.Sleep(30 * time.Second)
+			}
+		}
+		old, renamed = w.points(`x{of="old"}`, time.Time{}), w.points(`x{of="new"}`, time.Time{})
+	})
+	known.Bug(t, "RQ7", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
 }

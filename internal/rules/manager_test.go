@@ -160,5 +160,5 @@ func TestEditedRulesAreThoseOfPrometheussManager(t *testing.T) {
 		}
 		w.requireSame(twin.recorded(until), w.recorded(until))
 		w.requireSame(twin.news(until), w.news(until))
-	}, 32, 44)
+	}, 32, 44, 77)
 }

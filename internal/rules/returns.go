@@ -80,7 +80,12 @@ func (g *group) wake(ctx context.Context, r *rule, at time.Time) {
 	_, later := g.ruler.cluster.Clocks()
 	others, err := g.readKin(ctx, r.at, later.Add(clockTolerance), marksWith(anyOf(ruleLabel, r.key)))
 	if err == nil && !slices.ContainsFunc(others, func(k kin) bool { return !k.stays }) {
-		r.shown.Store(new(r.dormant))
+		woken := alerts{}
+		for hash, a := range r.dormant {
+			woken[hash] = new(*a)
+			woken[hash].LastSentAt = time.Now().Add(-resendDelay) // It is due, but if it ends now, its beginning is no news.
+		}
+		r.shown.Store(&woken)
 		r.wasAbsent, r.dormant = false, nil
 	}
 }

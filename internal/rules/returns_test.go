@@ -287,7 +287,7 @@ func TestNoAlertIsSentLongAfterItsCauseWhereverItsRuleGoes(t *testing.T) {
 				}
 			}
 		}
-	}, 9, 12, 364)
+	}, 9, 12, 36, 364)
 }
 
 // restoreEarlier takes their last samples from some of the series that rules have written. The marks of alerting rules keep theirs.
