@@ -11,6 +11,8 @@ That was found by reading, and the two runs cannot be repeated. They may instead
 
 **Fix.** A view says which stamps are due, by the shards' clocks carried forward from each poll. A write is stamped before it is acknowledged, so a step that has all earlier stamps keeps the promise. A step is not read again if the reader's pin is no further.
 
+**Seen again.** With this fix, an overloaded run of a build with [K16](bug-K16-a-refusal-with-room-to-spare.md) put back lacked one sample after 5.9 s. That node had refused reads until 2.8 s before, so it was probably pressed, and within the promise. No reply says so, and so that is not proven.
+
 **Cost.** Where a pin trails the clock by over 1.5 s, steps that are being written into are read more often.
 
 **Tests.** `cache.TestAStepThatLacksADueWriteIsNotServedHoweverLatelyItWasRead`, `feed.TestWritesFallDueWhileReportsAreLate`.

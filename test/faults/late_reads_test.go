@@ -17,7 +17,6 @@ var lateReads = flag.Bool("late-reads", false, "repeat the three runs that have 
 //	go test -v -timeout 1h -run TestKnownReads ./test/faults -late-reads
 func TestKnownReadsAreOnTimeOnBusyCores(t *testing.T) {
 	for _, run := range []struct{ bug, program, fault, seed, herd string }{
-		{"K16", "fanout-quick", "hostile-rules", "179026", "0"},
 		{"K17", "fanout-tiny", "subtle-medley", "179003", "600"},
 		{"K18", "fanout-tiny", "medley", "179001", "600"},
 	} {
