@@ -10,7 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/test/known"
 )
 
-var lateReads = flag.Bool("late-reads", false, "repeat the three runs that have had late or refused reads on busy cores")
+var lateReads = flag.Bool("late-reads", false, "repeat the two runs that have had late reads on busy cores")
 
 // Any breach skips it, so read the report.
 //
