@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"math"
 	"slices"
 
@@ -35,7 +34,7 @@ func (s *server) offerExemplars() {
 			if err != nil {
 				return nil, err
 			}
-			return json.Marshal(found)
+			return s.Pool.ReplyJSON(ctx, found)
 		})
 		s.Server.InTurn(method)
 	}

@@ -14,12 +14,12 @@ import (
 
 // offer lets other query nodes gather what this one has for some tenants.
 func offer[T any](s *server, method string, own func(tenant.Scope) T) {
-	s.Server.Handle(method, func(_ context.Context, request []byte) ([]byte, error) {
+	s.Server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
 		tenants, err := tenant.FromKey(string(request))
 		if err != nil {
 			return nil, wire.ErrMalformed
 		}
-		return json.Marshal(own(tenants))
+		return s.Pool.ReplyJSON(ctx, own(tenants))
 	})
 	s.Server.InTurn(method)
 }

@@ -30,6 +30,7 @@ const copyFormat = 1
 // copies are those that this node holds, as an owner or as a deputy. Each has a file, whose time says when it was last given.
 // They matter only while the stores cannot be read, so a disk that fails or hangs costs no more than the files.
 type copies struct {
+	pool    *budget.Pool
 	account *budget.Account
 	dir     string
 	logger  *slog.Logger
@@ -64,7 +65,7 @@ var ownName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}(\.draft)?$`)
 // openCopies reads the files that the node's last run left, and deletes those that are of no use.
 func openCopies(config *Config) *copies {
 	c := &copies{
-		account: config.Pool.Lasting().WithQuota(config.Pool.Size() / copyShare), dir: config.Dir, logger: config.Logger, wake: make(chan struct{}, 1),
+		pool: config.Pool, account: config.Pool.Lasting().WithQuota(config.Pool.Size() / copyShare), dir: config.Dir, logger: config.Logger, wake: make(chan struct{}, 1),
 		byGroup: map[uint64]map[string]heldCopy{}, unsaved: map[copyKey]bool{}, saved: make(chan struct{}),
 	}
 	files, _ := os.ReadDir(c.dir) // The first copy makes the folder.
@@ -201,7 +202,7 @@ func (c *copies) saveOne(key copyKey, changed bool) error {
 	if !changed && os.Chtimes(path, held.since, held.since) == nil {
 		return nil
 	}
-	body, _ := json.Marshal(held.alertsCopy) // It was JSON before.
+	body, _ := (*budget.Account)(nil).JSON(held.alertsCopy) // It was JSON before, and one is saved at a time.
 	draft := path + ".draft"
 	err := errors.Join(os.MkdirAll(c.dir, 0o755), os.WriteFile(draft, slices.Concat(header(body), []byte("\n"), body), 0o644), os.Chtimes(draft, held.since, held.since))
 	if err != nil {
@@ -224,12 +225,12 @@ func (c *copies) serveKeep(_ context.Context, request []byte) ([]byte, error) {
 	return nil, c.keep(given)
 }
 
-func (c *copies) serve(_ context.Context, request []byte) ([]byte, error) {
+func (c *copies) serve(ctx context.Context, request []byte) ([]byte, error) {
 	var wanted alertsCopy
 	if err := decodeRequest(request, &wanted); err != nil {
 		return nil, err
 	}
-	return json.Marshal(c.of(wanted.Group))
+	return c.pool.ReplyJSON(ctx, c.of(wanted.Group))
 }
 
 func (c *copies) of(group uint64) (found []alertsCopy) {

@@ -66,7 +66,7 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	if len(r.alerts()) == 0 && last.firing == 0 || now.deputy == last.deputy && now.firing == last.firing && time.Since(last.at) < resendDelay {
 		return
 	}
-	const copies = 6 // as a list, as JSON twice, and on the link
+	const copies = 2 // as the list grows
 	account := g.ruler.config.Pool.Open()
 	defer account.Close()
 	if size > g.ruler.config.Pool.Size()/copyShare || account.Reserve(copies*size) != nil {
@@ -78,7 +78,10 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 			firing = append(firing, copiedAlert{a.Labels, a.Annotations, a.ActiveAt.UnixMilli(), a.FiredAt.UnixMilli()})
 		}
 	}
-	list, _ := json.Marshal(firing) // Strings and integers always marshal.
+	list, err := account.JSON(firing)
+	if err != nil {
+		return
+	}
 	own := alertsCopy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
 	if g.version >= version.V3 {
 		own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.Trace.File, g.spec.Stored}
@@ -86,12 +89,13 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.
-	var err error
 	if now.deputy != "" {
 		ctx, cancel := context.WithTimeout(ctx, copyTime)
 		defer cancel()
-		request, _ := json.Marshal(own)
-		_, err = g.ruler.cluster.call(ctx, now.deputy, methodKeepCopy, request)
+		var request []byte
+		if request, err = account.JSON(own); err == nil {
+			_, err = g.ruler.cluster.call(ctx, now.deputy, methodKeepCopy, request)
+		}
 	}
 	if err == nil || failure.KindOf(err) == failure.Execution {
 		r.leftCopy = now

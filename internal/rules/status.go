@@ -191,7 +191,7 @@ func (r *Ruler) askForReport(ctx context.Context, node string, f Filter, account
 	return reply, json.Unmarshal(b, &reply)
 }
 
-func (r *Ruler) serveStatus(_ context.Context, request []byte) ([]byte, error) {
+func (r *Ruler) serveStatus(ctx context.Context, request []byte) ([]byte, error) {
 	var f Filter
 	if err := decodeRequest(request, &f); err != nil {
 		return nil, err
@@ -202,7 +202,7 @@ func (r *Ruler) serveStatus(_ context.Context, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(own)
+	return r.config.Pool.ReplyJSON(ctx, own)
 }
 
 func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error) {
@@ -295,9 +295,9 @@ func (f Filter) statusOf(rule *rule) (RuleStatus, bool) {
 	return s, true
 }
 
-// size is about what the status takes, with its JSON.
+// size is about what the status takes, with the text that it keeps from being freed. Its JSON is reserved as that is written.
 func (s RuleStatus) size() int64 {
-	const fixed, copies = 256, 4
+	const fixed, copies = 256, 2
 	size := fixed + uint64(len(s.Query)+len(s.LastError)) + s.Labels.ByteSize()
 	if s.Alerting != nil {
 		size += s.Annotations.ByteSize()

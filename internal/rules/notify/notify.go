@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,6 +65,21 @@ type sentAlert struct {
 }
 
 func (a *sentAlert) size() int64 { return int64(256 + a.labels.ByteSize() + a.annotations.ByteSize()) }
+
+// sizeInAPost allows for JSON's escapes, and for the link, which a rule's alerts share only in the queue.
+func (a *sentAlert) sizeInAPost() int64 {
+	size := a.size() + int64(len(a.link))
+	escapes := func(l labels.Label) {
+		for _, c := range l.Name + l.Value {
+			if c < ' ' || strings.ContainsRune("\"\\<>&\u2028\u2029\ufffd", c) {
+				size += 5
+			}
+		}
+	}
+	a.labels.Range(escapes)
+	a.annotations.Range(escapes)
+	return size
+}
 
 func (n *notice) MarshalJSON() ([]byte, error) {
 	a := n.alert
@@ -294,7 +310,7 @@ func (l *lane) next() (batch []*notice, wait time.Duration) {
 			break
 		}
 		if n := l.pop(); n.stands(n.alert.resolved) {
-			batch, size = append(batch, n), size+n.alert.size()+int64(len(n.alert.link)) // A rule's alerts share their link only in the queue.
+			batch, size = append(batch, n), size+n.alert.sizeInAPost()
 		}
 	}
 	if l.posting = len(batch) > 0; !l.posting && wait == 0 {

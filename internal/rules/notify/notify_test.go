@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
 	"github.com/stretchr/testify/require"
@@ -210,4 +211,17 @@ func TestATenantWhoseRequestsHangCostsOthersNoTimeOrRoom(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Contains(t, n.Problems()[0], "do not reach")
 	})
+}
+
+func TestAPostIsBoundedAfterEscaping(t *testing.T) {
+	for _, character := range []string{"a", "<", `"`, "\x01", "\xff"} {
+		l := &lane{outbox: &outbox{length: prometheus.NewGauge(prometheus.GaugeOpts{})}, last: map[uint64]*notice{}, sweptAt: time.Now()}
+		for _, a := range named(alertsInAPost, "a", strings.Repeat(character, 4000)) {
+			l.push(&notice{alert: &sentAlert{labels: a.Labels, annotations: a.Annotations}, stands: always, expires: time.Now().Add(time.Hour)})
+		}
+		batch, _ := l.next()
+		body, err := json.Marshal(batch)
+		require.NoError(t, err)
+		require.Less(t, len(body), bytesInAPost*9/8, "%q", character)
+	}
 }
