@@ -35,12 +35,13 @@ func Families(metric string) []string {
 func (t *Table) Erase(owner string, names map[string]bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for e := range t.days {
-		if e.Owner == owner && names[e.Name] {
-			t.drop(e)
+	t.drop(func(e *heldEntry) bool {
+		erased := e.Owner == owner && names[e.Name]
+		if erased {
 			t.turn(e.hash())
 		}
-	}
+		return erased
+	})
 }
 
 func (t *Table) turn(hash uint64) {
@@ -53,12 +54,14 @@ func (t *Table) mergeMarks(marks map[uint64]mark) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for e := range t.days {
-		if hash := e.hash(); marks[hash].erased() && marks[hash].Turns > t.marks[hash].Turns {
-			t.drop(e)
+	t.drop(func(e *heldEntry) bool {
+		hash := e.hash()
+		erased := marks[hash].erased() && marks[hash].Turns > t.marks[hash].Turns
+		if erased {
 			t.marks[hash], t.version = marks[hash], rand.Uint64() // in the entry's room
 		}
-	}
+		return erased
+	})
 	for hash, m := range marks {
 		if own, known := t.marks[hash]; m.Turns > own.Turns && m.Day >= t.today()-keptDays && (known || t.room() >= markBytes) {
 			t.marks[hash], t.version = mark{m.Turns, min(m.Day, t.today())}, rand.Uint64()

@@ -25,11 +25,11 @@ func TestAnErasedEntryComesBackOnlyFromASender(t *testing.T) {
 		here.Erase("a", map[string]bool{"m": true})
 		pull(here, away)
 		require.NotContains(t, pull(away, here)+pull(here, away), "s3cret")
-		require.Len(t, away.days, 1)
+		require.Len(t, away.list, 1)
 
 		away.Report(leaked)
 		pull(away, here)
 		pull(here, away)
-		require.Len(t, here.days, 2)
+		require.Len(t, here.list, 2)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"hash/maphash"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -19,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -40,7 +42,7 @@ const (
 	entryBytes = 160 // beside its strings
 	// Longest is the most bytes that the strings of one entry may have.
 	Longest = 4096
-	// copies is what a table takes while it is encoded or decoded, as a multiple of its size. JSON escapes a byte with up to six.
+	// copies is what a read takes in maps and lists, as a multiple of its entries' size.
 	copies = 12
 )
 
@@ -80,13 +82,25 @@ type Table struct {
 	known   map[string]uint64 // the version that was last merged from each node
 	saved   uint64            // the version in the file
 
+	// A write takes mu for each of its entries, so a reader holds it only to take the list.
 	mu      sync.RWMutex
 	marks   map[uint64]mark
-	days    map[Entry]int64 // on which each was last reported, since the epoch
+	list    []*heldEntry          // only appended to, or replaced
+	held    map[uint64]*heldEntry // the same, by digest
 	bytes   int64
 	byOwner map[string]int64 // bytes
 	version uint64           // drawn anew at each change
 }
+
+type heldEntry struct {
+	Entry
+	day atomic.Int64 // on which it was last reported, since the epoch
+}
+
+var digestSeed = maphash.MakeSeed()
+
+// digest tells an entry from all others in this process.
+func (e Entry) digest() uint64 { return maphash.Comparable(digestSeed, e) }
 
 // A state is a table in its file, or on its way to another node.
 type state struct {
@@ -101,7 +115,7 @@ type datedEntry struct {
 }
 
 func newTable(config Config) *Table {
-	return &Table{config: config, known: map[string]uint64{}, marks: map[uint64]mark{}, days: map[Entry]int64{}, byOwner: map[string]int64{}}
+	return &Table{config: config, known: map[string]uint64{}, marks: map[uint64]mark{}, held: map[uint64]*heldEntry{}, byOwner: map[string]int64{}}
 }
 
 // Open loads the table, and keeps it in step with the other query nodes until Close.
@@ -138,16 +152,16 @@ func (t *Table) Report(e Entry) {
 
 func (t *Table) add(e Entry, day int64, fromSender bool) {
 	t.mu.RLock()
-	last, known := t.days[e]
+	own := t.held[e.digest()]
 	t.mu.RUnlock()
-	if known && last >= day {
+	if own != nil && own.day.Load() >= day {
 		return
 	}
 	valid := func(s string) string { return strings.Clone(strings.ToValidUTF8(s, "?")) } // so that it survives JSON
 	e = Entry{valid(e.Name), valid(e.Type), valid(e.Help), valid(e.Unit), valid(e.Owner)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if last, known = t.days[e]; !known {
+	if own = t.held[e.digest()]; own == nil {
 		erased := len(t.marks) > 0 && t.marks[e.hash()].erased()
 		if erased && !fromSender || !t.hasRoomFor(e) { // until expire has made room
 			return
@@ -155,10 +169,13 @@ func (t *Table) add(e Entry, day int64, fromSender bool) {
 		if erased {
 			t.turn(e.hash())
 		}
+		own = &heldEntry{Entry: e}
+		t.held[e.digest()], t.list = own, append(t.list, own)
 		t.charge(e.Owner, e.size())
 	}
-	if day > last {
-		t.days[e], t.version = day, rand.Uint64()
+	if day > own.day.Load() {
+		own.day.Store(day)
+		t.version = rand.Uint64()
 	}
 }
 
@@ -172,9 +189,18 @@ func (t *Table) room() int64 { return t.config.Bytes - t.size() }
 
 func (t *Table) size() int64 { return t.bytes + markBytes*int64(len(t.marks)) }
 
-func (t *Table) drop(e Entry) {
-	delete(t.days, e)
-	t.charge(e.Owner, -e.size())
+// drop removes the entries that a function picks, which sees each once.
+func (t *Table) drop(picks func(*heldEntry) bool) {
+	var rest []*heldEntry
+	for _, e := range t.list {
+		if picks(e) {
+			delete(t.held, e.digest())
+			t.charge(e.Owner, -e.size())
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	t.list = rest
 }
 
 func (t *Table) charge(owner string, bytes int64) {
@@ -193,30 +219,26 @@ func (t *Table) expire() {
 	if t.size() > t.config.Bytes/8*7 {
 		oldest = t.today() - 1
 	}
-	for e, day := range t.days {
-		if day < oldest {
-			t.drop(e)
-		}
-	}
+	t.drop(func(e *heldEntry) bool { return e.day.Load() < oldest })
 }
 
 // Entries returns those of some tenants, without their owners. They are by name, and those of one name with the latest first.
 func (t *Table) Entries(of tenant.Scope, account *budget.Account) ([]Entry, error) {
 	t.mu.RLock()
-	defer t.mu.RUnlock()
-	owners, bytes := map[string]bool{}, int64(0)
+	list, owners, bytes := t.list, map[string]bool{}, int64(0)
 	for one := range of.Each() {
 		owners[one.Stored()] = true
 		bytes += t.byOwner[one.Stored()]
 	}
+	t.mu.RUnlock()
 	if err := account.Reserve(copies * bytes); err != nil {
 		return nil, err
 	}
 	days := map[Entry]int64{}
-	for e, day := range t.days {
-		if owners[e.Owner] {
+	for _, own := range list {
+		if e := own.Entry; owners[e.Owner] {
 			e.Owner = ""
-			days[e] = max(days[e], day)
+			days[e] = max(days[e], own.day.Load())
 		}
 	}
 	return slices.SortedFunc(maps.Keys(days), func(a, b Entry) int {
@@ -227,18 +249,20 @@ func (t *Table) Entries(of tenant.Scope, account *budget.Account) ([]Entry, erro
 // encodeUnless returns nothing if the table has the given version.
 func (t *Table) encodeUnless(version uint64, account *budget.Account) ([]byte, uint64, error) {
 	t.mu.RLock()
-	defer t.mu.RUnlock()
 	if t.version == version {
+		t.mu.RUnlock()
 		return nil, version, nil
 	}
-	if err := account.Reserve(copies * t.size()); err != nil {
+	s, list, size := state{Version: t.version, Marks: maps.Clone(t.marks)}, t.list, t.size()
+	t.mu.RUnlock()
+	if err := account.Reserve(size); err != nil {
 		return nil, version, err
 	}
-	s := state{Version: t.version, Marks: t.marks}
-	for e, day := range t.days {
-		s.Entries = append(s.Entries, datedEntry{e, day})
+	s.Entries = slices.Grow(s.Entries, len(list))
+	for _, e := range list {
+		s.Entries = append(s.Entries, datedEntry{e.Entry, e.day.Load()})
 	}
-	text, err := json.Marshal(s)
+	text, err := account.JSON(s)
 	return text, s.Version, err
 }
 
