@@ -219,13 +219,15 @@ func (g *group) endLeftovers(ctx context.Context, from time.Time, exists func() 
 		return
 	}
 	var last reading
+	foundAt := map[string]time.Time{} // No more of the marks is kept during the wait.
 	for key, m := range found {
+		foundAt[strings.Clone(key)] = m.at
 		if key != wholeGroup && m.at.After(last.at) {
 			last = reading{m.at, m.offset}
 		}
 	}
 	g.offset = last.offset
-	t := g.retirement(seriesSet{}, slices.Collect(maps.Keys(found))...)
+	t := g.retirement(seriesSet{}, slices.Collect(maps.Keys(foundAt))...)
 	t.late = max(t.at.Sub(latest(last.at, from).Add(-last.offset).Add(g.interval)), 0)
 	if goneFor := time.Since(g.ruler.ruleSet().Since); t.at.Add(-goneFor).After(last.through()) { // A successor may have begun then.
 		t.late = max(t.late, goneFor)
@@ -233,7 +235,7 @@ func (g *group) endLeftovers(ctx context.Context, from time.Time, exists func() 
 	readSeries := func() error {
 		marks, err := find()
 		for key, m := range marks {
-			if err == nil && m.at.Equal(found[key].at) {
+			if err == nil && m.at.Equal(foundAt[key]) {
 				err = g.addSeriesOf(ctx, t.series, key, m)
 			}
 		}

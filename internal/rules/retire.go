@@ -14,6 +14,8 @@ import (
 // A group that was renamed writes the same series under its new name, at other times. So, as in Prometheus, the series are
 // left alone for two intervals, and also until each successor has been evaluated. Those that nothing has
 // written by then are marked as stale. The rules' marks end last, so another node can finish the job; see leftovers.go.
+//
+// While it waits it refers to no loaded group or rule, whose room the loader gives to others as soon as they are removed.
 type retirement struct {
 	ruler    *Ruler
 	tenant   string
@@ -47,6 +49,7 @@ func (g *group) retireAll(ctx context.Context) {
 		all.note(g.stateSeries(wholeGroup, beginningPart), g.assignedAt)
 	}
 	g.rules, g.batches = nil, nil
+	g.spec = &rulefile.Group{ID: g.spec.ID, Tenant: g.spec.Tenant, File: g.spec.File, Name: g.spec.Name}
 	g.show()
 	g.memory.settle(nil, g.due) // A successor needs the room.
 	t := g.retirement(all, keys...)
@@ -69,38 +72,60 @@ func (t retirement) run(ctx context.Context) {
 	if len(t.series) == 0 || !t.wait(ctx, t.patience, nil) {
 		return
 	}
-	var late []rulefile.Placed
-	for _, key := range t.rules {
-		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0), func(c rulefile.Placed) bool { return t.isPassedBy(c.Group) })...)
-	}
-	for _, s := range t.ruler.successors(ctx, late, t.series) {
-		t.wait(ctx, outageTolerance, s.Group)
+	for id := range t.lateSuccessors(ctx) {
+		t.wait(ctx, outageTolerance, &id)
 	}
 	for ctx.Err() == nil && outOfReach(t.mark(ctx)) {
 		t.wait(ctx, helloPeriod, nil)
 	}
 }
 
-// wait lets some time pass, unless a successor, which may be nil, gets past the series' end. It reports whether ctx has lasted.
-func (t retirement) wait(ctx context.Context, d time.Duration, successor *rulefile.Group) bool {
+// lateSuccessors returns the ids of those that have yet to get past the series' end.
+func (t retirement) lateSuccessors(ctx context.Context) map[uint64]bool {
+	var late []rulefile.Placed
+	for _, key := range t.rules {
+		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0), func(c rulefile.Placed) bool { return t.isPassedBy(c.Group.ID) })...)
+	}
+	ids := map[uint64]bool{}
+	for _, s := range t.ruler.successors(ctx, late, t.series) {
+		ids[s.ID] = true
+	}
+	return ids
+}
+
+// bytes is what a retirement takes while it waits, with its goroutine.
+func (t retirement) bytes() int64 {
+	const fixed, perRule = 4 << 10, 160
+	return fixed + perRule*int64(len(t.rules)) + t.series.bytes()
+}
+
+// wait lets some time pass, unless a successor, whose id may be nil, gets past the series' end. It reports whether ctx has lasted.
+// While retirements take more than all groups may keep, they wait only briefly for a successor that is not loaded.
+func (t retirement) wait(ctx context.Context, d time.Duration, successor *uint64) bool {
 	// Its series count toward the node's memory, but not toward the part for groups, where a successor keeps the same.
-	account, size := t.ruler.config.Pool.Lasting().Scope(), t.series.bytes()
+	r := t.ruler
+	account, size := r.config.Pool.Lasting().Scope(), t.bytes()
 	defer account.Close()
-	for d > 0 && (successor == nil || !t.isPassedBy(successor)) && sleep.For(ctx, helloPeriod) {
+	r.retiring.Add(size)
+	defer r.retiring.Add(-size)
+	for left := d; left > 0 && (successor == nil || !t.isPassedBy(*successor)) && sleep.For(ctx, helloPeriod); {
+		if d-left > handover && r.retiring.Load() > r.config.Pool.Size()/keptShare && (successor == nil || r.ruleSet().Groups[*successor] == nil) {
+			break
+		}
 		_ = account.Reserve(size - account.Held()) // If requests hold the memory, the next round asks again.
 		// Time counts only while rules run, since a successor waits for the same things.
 		now, _ := t.ruler.cluster.Clocks()
 		if horizon, _ := t.ruler.horizon(0); !horizon.Before(now) {
-			d -= helloPeriod
+			left -= helloPeriod
 		}
 	}
 	return ctx.Err() == nil
 }
 
 // isPassedBy reports whether a group has recorded for a time after the series' end.
-func (t retirement) isPassedBy(s *rulefile.Group) bool {
-	r := t.ruler
-	return r.standingOf(s.ID).due.Add(-r.intervalOf(s) - r.offsetOf(s)).After(t.at)
+func (t retirement) isPassedBy(id uint64) bool {
+	r, s := t.ruler, t.ruler.ruleSet().Groups[id]
+	return s != nil && r.standingOf(s.ID).due.Add(-r.intervalOf(s)-r.offsetOf(s)).After(t.at)
 }
 
 func (t retirement) mark(ctx context.Context) error {

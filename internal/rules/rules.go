@@ -130,6 +130,7 @@ type Ruler struct {
 	filling             semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	refusals            atomic.Uint64   // how often that had no room
+	retiring            atomic.Int64    // the bytes of the retirements that wait
 	backlog             backlog
 	sightings           sightings
 	copies              *copies

@@ -1,0 +1,80 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+)
+
+func TestARetirementKeepsNoRemovedRules(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var loaded []weak.Pointer[rulefile.Rule]
+		post := func(name, interval string) {
+			w.post(name, fmt.Sprintf(`- {name: %s, interval: %s, rules: [{record: x, expr: vector(1)}]}`, name, interval))
+			time.Sleep(time.Minute)
+			for _, g := range w.ruler("a").ruleSet().Groups {
+				loaded = append(loaded, weak.Make(g.Rules[0]))
+			}
+			w.post(name, "")
+		}
+		w.start("a")
+		post("first", "10s")
+		post("successor", "24h") // The first waits for it.
+		time.Sleep(10 * time.Second)
+		runtime.GC()
+		require.Len(w, loaded, 2)
+		for i, rule := range loaded {
+			require.True(w, rule.Value() == nil, "group %d", i)
+		}
+	})
+}
+
+func TestRetirementsKeepToTheirShare(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.memory = 8 << 20
+		w.start("a")
+		for i := range 50 {
+			name := fmt.Sprint("g", i)
+			w.post(name, fmt.Sprintf(`- {name: %s, query_offset: 30m, rules: [{record: %[1]s, expr: vector(1), labels: {a: %s}}]}`, name, strings.Repeat("a", 40<<10)))
+			time.Sleep(4 * time.Second)
+			w.post(name, "")
+			require.NotEmpty(w, w.points(name, time.Time{}))
+		}
+		time.Sleep(time.Minute)
+		held := w.ruler("a").config.Pool.Lasting().Held()
+		require.LessOrEqual(w, held, w.memory/keptShare)
+		require.Greater(w, held, w.memory/keptShare/2, "the others go on waiting")
+	})
+}
+
+func TestAReportIsReservedUntilItIsSent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.post("g", `- {name: g, rules: [{alert: A, expr: vector(1), annotations: {a: "`+strings.Repeat(`<\x01`, 2000)+`"}}]}`)
+		w.start("a")
+		time.Sleep(30 * time.Second)
+		r := w.ruler("a")
+		var group uint64
+		for group = range r.ruleSet().Groups {
+		}
+		w.kill("a") // so that nothing else reserves
+		for method, request := range map[string]string{methodStatus: "{}", methodCopies: fmt.Sprintf(`{"Group": %d}`, group)} {
+			ctx, sent := context.WithCancel(w.Context())
+			before := r.config.Pool.Used()
+			reply, err := r.handlers()[method](ctx, []byte(request))
+			require.NoError(w, err)
+			require.Greater(w, len(reply), 7*2000)
+			require.EqualValues(w, len(reply), r.config.Pool.Used()-before, method)
+			sent()
+			time.Sleep(time.Second)
+			require.Equal(w, before, r.config.Pool.Used())
+		}
+	})
+}
