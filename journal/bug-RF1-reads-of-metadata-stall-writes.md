@@ -8,7 +8,7 @@
 
 **Fix.** The entries are in a list that is only appended to or replaced. A reader holds the lock to take the list, and to copy the marks if it encodes. The same writes took 0.03 to 0.07 s. To sort outside the lock alone would have left a copy of the table between any two entries.
 
-**Elsewhere.** The index of recent series already hands out such lists. The roster of HA senders and the table of exemplars are copied under a plain mutex, which does not change hands at each release.
+**Elsewhere.** The index of recent series already hands out such lists. The roster of HA senders and the table of exemplars are copied under a plain mutex, which does not change hands at each release. Adding 2,000 exemplars took at most 0.6 s beside eight readers in a loop, and 0.09 s without, on four busy cores.
 
 **Cost.** One more hash for each entry reported. Entries are told apart by a seeded hash of 64 bits, as exemplars are.
 

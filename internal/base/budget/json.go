@@ -29,8 +29,9 @@ func (a *Account) JSON(v any) ([]byte, error) {
 // ReplyJSON is JSON for a reply to another node, which stays reserved until ctx ends. See Hold.
 func (p *Pool) ReplyJSON(ctx context.Context, v any) ([]byte, error) {
 	account := p.Open()
-	defer context.AfterFunc(ctx, account.Close)
-	return account.Until(ctx).JSON(v)
+	text, err := account.Until(ctx).JSON(v)
+	context.AfterFunc(ctx, account.Close)
+	return text, err
 }
 
 type pieces struct {
