@@ -61,7 +61,7 @@ func (r *Ruler) membership() string {
 	for name, m := range r.live() {
 		versions[name] = m.Version
 	}
-	return fmt.Sprint(versions, len(r.ruleSet().Refused))
+	return fmt.Sprint(versions, len(r.ruleSet().Refused), r.ruleSet().Since) // A group may have come and gone since the last look.
 }
 
 // takesNoRules reports whether the node gets groups neither from files nor by the API.

@@ -53,9 +53,24 @@ func (g *group) retireAll(ctx context.Context) {
 	g.show()
 	g.memory.settle(nil, g.due) // A successor needs the room.
 	t := g.retirement(all, keys...)
+	for outOfReach(g.addLaterResults(ctx, all)) && sleep.For(ctx, helloPeriod) {
+	}
 	for outOfReach(g.endDefinitionsOf(ctx, gone)) && sleep.For(ctx, helloPeriod) {
 	}
 	t.run(ctx)
+}
+
+// addLaterResults adds to a set what other nodes have written for the group since this one last looked, as they
+// do while it changes hands. Otherwise that would be taken for a successor's, and would not end.
+func (g *group) addLaterResults(ctx context.Context, set seriesSet) (unreachable error) {
+	_, later := g.ruler.cluster.Clocks()
+	marks, err := g.readMarks(ctx, latest(g.stored, g.oldestState), later.Add(clockTolerance), true)
+	for key, m := range marks {
+		if err == nil && !m.at.IsZero() && m.writer != g.writer && g.ruler.ruleSet().Groups[g.spec.ID] == nil {
+			err = g.addSeriesOf(ctx, set, key, m)
+		}
+	}
+	return ifOutOfReach(err)
 }
 
 // lastMark returns the series of the rule's mark, if it has one.
