@@ -398,3 +398,31 @@ func TestStallsAndRestartsCutNoHoleInOneSendersSeries(t *testing.T) {
 		t.Run(fmt.Sprint(*haFirstWorld+seed), func(t *testing.T) { require.Empty(t, troubledPair(t, *haFirstWorld+seed)) })
 	}
 }
+
+// After the restart, the preferred sender scrapes a second before the standby, but its request comes after that one's.
+func TestAPairThatRestartsTogetherLosesNothingOfOneSendersSeries(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int64{4, 5, 10, 15} {
+		t.Run(fmt.Sprint(interval), func(t *testing.T) {
+			f, sent := newFleet(t), 0
+			for at := int64(0); at < 330; at += interval {
+				switch {
+				case at < 30:
+					f.write("a", at, 1, nodeUp, nodeX)
+					f.write("b", at+1, 2, nodeUp, nodeX)
+				case at == 180:
+					f.write("b", at+1, 2, nodeUp, nodeX)
+					f.wait(second)
+					f.write("a", at, 1, nodeUp, nodeX, nodeOwn)
+					sent++
+				case at < 120 || at > 180:
+					f.write("a", at, 1, nodeUp, nodeX, nodeOwn)
+					f.write("b", at+1, 2, nodeUp, nodeX)
+					sent++
+				}
+			}
+			f.wait(2 * minute)
+			require.Equal(t, sent, len(f.history(nodeOwn).between(0, math.MaxInt64)))
+		})
+	}
+}
