@@ -22,7 +22,7 @@ import (
 )
 
 // The chart's containers run from the image's files, with the arguments and the mounts that the chart gives them.
-// They found a cluster, go through the steps of an upgrade, and refill a disk that was replaced.
+// They found a cluster, go through the steps of an upgrade, refill a disk that was replaced, and refuse a rollback past a change of the topology.
 func TestTheChartsContainersMakeACluster(t *testing.T) {
 	t.Parallel()
 	topology := topologyFile(t, "--kubernetes", helmRelease)
@@ -57,6 +57,23 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 	job := every[*batch.Job](upgraded)["metrics-rollout"].Spec.Template
 	require.Contains(t, k.run(job, job.Spec.Containers[0]), "have a leader and 3 replicas")
 	requireRecorded()
+
+	guard := every[*batch.Job](upgraded)["metrics-guard"]
+	require.Equal(t, "pre-rollback", guard.Annotations["helm.sh/hook"])
+	rollBack := func() (string, error) {
+		return harness.Run(t, k.command(guard.Spec.Template, guard.Spec.Template.Spec.Containers[0])...)
+	}
+	out, err := rollBack()
+	require.NoError(t, err, out)
+	harness.MustRun(t, harness.Program("fanout-quick"), "rebalance", "--topology", topology)
+	require.Empty(t, k.rollOut(render(t, topology, "--set-file", rules, "--set", "image.tag=next")))
+	out, err = rollBack()
+	require.Error(t, err)
+	require.Contains(t, out, "cannot go back to 1")
+	k.running["metrics-query-0"].process.Stop(0)
+	k.running["metrics-query-1"].process.Stop(0)
+	out, err = rollBack()
+	require.NoError(t, err, out)
 }
 
 // podsOf returns the pods of all StatefulSets, in the order of their names.

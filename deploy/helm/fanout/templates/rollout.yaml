@@ -3,18 +3,38 @@ After an upgrade, this Job restarts the outdated pods: the first zone's stores, 
 Each step is an init container, so they run in order, and it waits for a whole cluster before and after each.
 It may be run again after any failure, since it leaves current pods alone.
 */}}
-{{- define "fanout.awaitWhole" -}}
+{{- define "fanout.status" -}}
 image: {{ include "fanout.image" . }}
 {{ include "fanout.containerSecurity" . }}
 resources: {{ toJson .Values.rollout.resources }}
+{{- if .Values.http.clientSecret }}
+volumeMounts: [{name: client, mountPath: /client}]
+{{- end }}
 args:
   - status
   - --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
-  - {{ print "--wait=" (required "set rollout.wait to a duration such as 30m" .Values.rollout.wait) | quote }}
-  - --topology-version={{ (fromYaml .Values.topology).version | int }}
   {{- if .Values.http.clientSecret }}
   - --http.config.file=/client/client.yaml
-volumeMounts: [{name: client, mountPath: /client}]
+  {{- end }}
+{{- end }}
+
+{{- define "fanout.awaitWhole" -}}
+{{ include "fanout.status" . }}
+  - {{ print "--wait=" (required "set rollout.wait to a duration such as 30m" .Values.rollout.wait) | quote }}
+  - --topology-version={{ (fromYaml .Values.topology).version | int }}
+{{- end }}
+
+{{- define "fanout.jobPod" -}}
+metadata:
+  labels: {app.kubernetes.io/name: fanout-rollout, app.kubernetes.io/instance: {{ quote .Release.Name }}}
+spec:
+  restartPolicy: Never
+  enableServiceLinks: false
+  {{- include "fanout.podSecurity" . | nindent 2 }}
+  nodeSelector: {{ toJson .Values.query.nodeSelector }}
+  tolerations: {{ toJson .Values.query.tolerations }}
+  {{- with .Values.http.clientSecret }}
+  volumes: [{name: client, secret: {secretName: {{ quote . }}, defaultMode: 0440}}]
   {{- end }}
 {{- end }}
 
@@ -42,15 +62,8 @@ metadata:
 spec:
   backoffLimit: 0
   template:
-    metadata:
-      labels: {app.kubernetes.io/name: fanout-rollout, app.kubernetes.io/instance: {{ quote .Release.Name }}}
-    spec:
-      restartPolicy: Never
+    {{- include "fanout.jobPod" . | nindent 4 }}
       serviceAccountName: {{ $name }}
-      enableServiceLinks: false
-      {{- include "fanout.podSecurity" . | nindent 6 }}
-      nodeSelector: {{ toJson .Values.query.nodeSelector }}
-      tolerations: {{ toJson .Values.query.tolerations }}
       initContainers:
         {{- range $step, $pods := concat (list (first $zones)) $queries (rest $zones) }}
         - name: await-{{ $step }}
@@ -65,9 +78,24 @@ spec:
       containers:
         - name: await-end
           {{- include "fanout.awaitWhole" . | nindent 10 }}
-      {{- with .Values.http.clientSecret }}
-      volumes: [{name: client, secret: {secretName: {{ quote . }}, defaultMode: 0440}}]
-      {{- end }}
+---
+# An earlier revision has no pods for the stores that were added since.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-guard
+  annotations:
+    helm.sh/hook: pre-rollback
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  backoffLimit: 0
+  template:
+    {{- include "fanout.jobPod" . | nindent 4 }}
+      automountServiceAccountToken: false
+      containers:
+        - name: check
+          {{- include "fanout.status" . | nindent 10 }}
+            - --topology-at-most={{ (fromYaml .Values.topology).version | int }}
 ---
 apiVersion: v1
 kind: ServiceAccount
