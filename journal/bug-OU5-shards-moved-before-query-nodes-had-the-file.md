@@ -10,8 +10,20 @@
 
 **Not chosen.** To fetch the file from a store. It has no signature, so a store's stolen key could then write the topology.
 
-**What stays.** A file that is later than those limits still leaves its node without the new stores.
+**Later than those limits,** requests still failed in two ways.
 
-**Cost.** Growth by copied files begins up to two minutes later.
+| Case | Failed before | Fix | After |
+| --- | --- | --- | --- |
+| Two zones grow, and the file is 80 s late | 6 of 496, all writes | A write to a leader that the topology lacks goes through the followers at once | 0 of 2,588, in two runs |
+| Three zones grow, and it is 150 s late | 8 of 1,540 | The two minutes begin again whenever a query node says that it is behind | 0 of 2,336 |
 
-**Test.** `spread.TestStoresFollowAFileWithNewStoresAfterTheQueryNodes`.
+Stores no longer wait for a query node that the new file drops.
+
+**What failed.** To wait without a limit for every file that adds stores. One query node with an old file then stopped a growth that it would have served through, as in the script of GW2.
+
+**What stays.** A file that also takes a store out may be a repair, and a shard that is short of a replica is worse than failed requests through one node. So that wait still ends after two minutes.
+Nor does a store wait when it starts, or for a node that has never answered. A node that so loses a shard is not ready, and a balancer passes it over.
+
+**Cost.** Growth by copied files begins later. If a shard goes to new stores only, it does not begin until each query node in reach has the file, or it is handed over.
+
+**Test.** `spread.TestStoresFollowAFileWithNewStoresAfterTheQueryNodes`, `TestGrowthTakesNoShardFromAQueryNodeInReach` and `ingest.TestAWriteReachesALeaderThatTheTopologyLacks`. `TestKnownARetirementTakesNoShardFromAQueryNodeInReach` is expected to fail.

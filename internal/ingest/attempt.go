@@ -164,7 +164,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 
 // hedge sends a request to the leader and, once that link is stuck or clogged, by way of each
 // follower too: after a few lost packets TCP waits for seconds. A leader that is
-// only busy still answers pings, and so gets no copies to add to its work.
+// only busy still answers pings, and so gets no copies to add to its work. A leader that is newer than this node's topology can be reached only that way.
 func (l link) hedge(ctx context.Context, leaderName, method string, request []byte) ([]byte, error) {
 	type outcome struct {
 		reply []byte
@@ -187,7 +187,7 @@ func (l link) hedge(ctx context.Context, leaderName, method string, request []by
 	probe := time.NewTicker(probeInterval)
 	defer probe.Stop()
 	for silence, relayed := leader.Overdue(), false; ; {
-		if !relayed && (silence >= patience+4*peers.Delay() || leader.Flow() == transport.Clogged) {
+		if !relayed && (silence >= patience+4*peers.Delay() || leader.Flow() == transport.Clogged || !peers.Lists(leaderName)) {
 			relayed = true
 			for _, name := range l.router.holders(l.shard) {
 				if name != leader.Name() {

@@ -139,3 +139,24 @@ func TestAWriteGivesUpAllDeadLinksAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// The node's copy of the topology is late.
+func TestAWriteReachesALeaderThatTheTopologyLacks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		network := new(transporttest.Network)
+		linked, unlink := context.WithCancel(t.Context())
+		c := writingTo(t, network, func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := network.Dial(ctx, address)
+			if err == nil && address == "leader" {
+				context.AfterFunc(linked, func() { _ = conn.Close() })
+			}
+			return conn, err
+		})
+		c.router.peers.SetTopology(&topology.Topology{Nodes: []topology.Node{{Name: "follower", RPC: "follower"}}})
+		unlink()
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli()+1, 1)))
+		require.Less(t, time.Since(began), patience)
+	})
+}

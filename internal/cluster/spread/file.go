@@ -13,18 +13,19 @@ import (
 // Copies of a file reach the nodes at different times, and a small shard moves in seconds. A query node without the
 // file has no address for a new store. So stores go last.
 const (
-	// copyTime is longer than a kubelet takes to refresh a mounted file.
+	// copyTime is longer than a kubelet takes to refresh a mounted file. Each time that a query node says that it is behind, it
+	// begins again, unless the file takes a store out: that may be a repair.
 	copyTime = 2 * time.Minute
-	// shortCopyTime takes its place if such a node could still read each shard, from some store that it knows.
+	// shortCopyTime takes its place if such a node could still read each shard, from some store that it knows. It never begins again.
 	shortCopyTime = 30 * time.Second
 	// glance is how long a query node has to answer, before it counts as it last did.
 	glance = time.Second
 )
 
-// A putOff is the version of the node's file that it has last considered, and since when.
+// A putOff is the version of the node's file that it has last considered.
 type putOff struct {
 	version int
-	since   time.Time
+	since   time.Time // when the wait began, or else was last renewed
 	behind  map[string]bool // the query nodes whose last answer was an earlier version
 }
 
@@ -48,18 +49,23 @@ func (k *Keeper) PutsOff(ctx context.Context, t *topology.Topology) bool {
 			limit = copyTime
 		}
 	}
+	isDropped := func(n topology.Node) bool { next, ok := t.Node(n.Name); return !ok || next.Retired && !n.Retired }
+	saysBehind := k.askVersions(ctx, slices.DeleteFunc(current.WithRole(topology.Query), isDropped))
+	if saysBehind && limit == copyTime && !slices.ContainsFunc(current.WithRole(topology.Store), isDropped) {
+		k.putOff.since = time.Now()
+	}
 	if time.Since(k.putOff.since) >= limit {
 		return false
 	}
-	k.askVersions(ctx, current.WithRole(topology.Query))
 	behind := slices.Sorted(maps.Keys(k.putOff.behind))
 	if first && len(behind) > 0 {
-		k.config.Logger.Info("waiting for query nodes to get the new topology", "version", t.Version, "nodes", behind, "atMost", limit)
+		k.config.Logger.Info("waiting for query nodes to get the new topology", "version", t.Version, "nodes", behind)
 	}
 	return len(behind) > 0
 }
 
-func (k *Keeper) askVersions(ctx context.Context, nodes []topology.Node) {
+// askVersions reports whether some node has just said that it is behind.
+func (k *Keeper) askVersions(ctx context.Context, nodes []topology.Node) (saysBehind bool) {
 	ctx, cancel := context.WithTimeout(ctx, glance)
 	defer cancel()
 	versions := make([]int64, len(nodes)) // 0 for a silent one
@@ -76,7 +82,8 @@ func (k *Keeper) askVersions(ctx context.Context, nodes []topology.Node) {
 		if versions[i] >= int64(k.putOff.version) {
 			delete(k.putOff.behind, n.Name)
 		} else if versions[i] > 0 {
-			k.putOff.behind[n.Name] = true
+			k.putOff.behind[n.Name], saysBehind = true, true
 		}
 	}
+	return saysBehind
 }

@@ -291,6 +291,30 @@ func TestStoresFollowAFileWithNewStoresAfterTheQueryNodes(t *testing.T) {
 	})
 }
 
+// waitsLongFor reports whether a store still waits for the query nodes after twice the copyTime, once an edited file gives a shard to a new store alone.
+func waitsLongFor(t *testing.T, edit func(*topology.Topology)) (waits bool) {
+	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
+		moved := f.first.WithNodes(append(slices.Clone(f.first.Nodes), topology.Node{Name: "new", Role: topology.Store}))
+		moved.Shards[0] = []string{"new"}
+		edit(moved)
+		for range 5 {
+			waits = f.keepers[0].PutsOff(t.Context(), moved)
+			time.Sleep(copyTime / 2)
+		}
+	})
+	return waits
+}
+
+func TestGrowthTakesNoShardFromAQueryNodeInReach(t *testing.T) {
+	require.True(t, waitsLongFor(t, func(*topology.Topology) {}))
+	require.False(t, waitsLongFor(t, func(next *topology.Topology) { next.Nodes = next.WithRole(topology.Store) }), "they will never get a file that drops them")
+}
+
+func TestKnownARetirementTakesNoShardFromAQueryNodeInReach(t *testing.T) {
+	waits := waitsLongFor(t, func(next *topology.Topology) { next.Nodes[1].Retired = true })
+	known.Bug(t, "OU5", func(t known.T) { require.True(t, waits) })
+}
+
 func TestKnownANodeWithoutAFileGetsAVersionThatWasCopied(t *testing.T) {
 	var having int
 	inFleet(t, 3, true, func(t *testing.T, f *fleet) {

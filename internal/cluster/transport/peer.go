@@ -70,6 +70,12 @@ func (p *Peers) SetTopology(t *topology.Topology) {
 // Networked is false if all nodes have loopback addresses.
 func (p *Peers) Networked() bool { return p.networked.Load() }
 
+// Lists reports whether the topology has a node, and so an address for it.
+func (p *Peers) Lists(name string) bool {
+	_, listed := p.topology.Load().Node(name)
+	return listed
+}
+
 // Version returns the cluster version that this node goes by. A message that is new in some version may be sent only once that is in force.
 func (p *Peers) Version() *version.InForce { return p.id.Version }
 
