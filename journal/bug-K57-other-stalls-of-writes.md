@@ -6,6 +6,16 @@
 
 **Cause.** In the first, about four changes of leader pass before the stores learn that the lead is the burden.
 
-**Tried.** Nothing new. With no rule on slow leaders at all, the first case still stalled for 10 s.
+**What failed.** A leader that has been held up ever since it took the lead can blame the lead at once, and keep it. These are the longest stalls in the first case, over five seeds:
+
+| A sync in the lead | 400 ms | 700 ms |
+| --- | --- | --- |
+| As it is | 3.9 to 5.3 s | 8.1 to 13.1 s |
+| Such a leader does not step down for being held up | 2.8 to 4.8 s | 4.3 to 5.6 s |
+| Nor does it hand over for its slow disk | 1.7 s | 2.9 s |
+
+The last mends this case, but eight other tests failed, among them `TestLeadersThatStutterInTurnEachGiveWay` and `TestALeaderWithASlowDiskGivesWayUntilItIsMended`.
+A store that falls sick as it takes the lead sees the same as one that the lead slows. Only trying another leader tells them apart, and that is the stall. One sick store is the likelier fault, so the rules stay.
+Nothing new was tried for the other two cases, which are under a second over.
 
 **Test.** `replica.TestKnownDisksThatAreVerySlowOnlyInTheLeadStallNoWrite` has the first case, which stalls for 11 s. The other two have none.
