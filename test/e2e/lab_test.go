@@ -43,10 +43,15 @@ type loadReport struct {
 func runLoad(t *testing.T, dir string, flags ...string) (out string, report loadReport) {
 	path := filepath.Join(t.TempDir(), "report")
 	out, _ = harness.Run(t, append(lab("load", "--dir", dir, "--out", path), flags...)...)
+	return out, readLoadReport(t, path, out)
+}
+
+// readLoadReport shows what the load printed, if it has left no report.
+func readLoadReport(t *testing.T, path, out string) (report loadReport) {
 	text, err := os.ReadFile(path + ".json")
 	require.NoError(t, err, out)
 	require.NoError(t, json.Unmarshal(text, &report))
-	return out, report
+	return report
 }
 
 func TestLoadFromColdThroughAFaultAndARestart(t *testing.T) {

@@ -12,7 +12,9 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // small starts the least cluster that there is.
 func small(t *testing.T, flags ...string) *harness.Cluster {
 	t.Helper()
-	return harness.Up(t, append([]string{"--stores", "3", "--queries", "1"}, flags...)...)
+	c := harness.Up(t, append([]string{"--stores", "3", "--queries", "1"}, flags...)...)
+	enterStateOfGrowth(t, c)
+	return c
 }
 
 func fanout(args ...string) []string { return append([]string{harness.Program("fanout")}, args...) }
