@@ -6,9 +6,9 @@
 
 **Cause.** No answer binds the operator who changes a binary afterwards.
 
-**Why no fix was built.** The version must rise at some moment after each node's last answer, and a rollback can always fall between the two. A first phase that marks each folder would only make that node refuse its folder, where it now refuses the entry.
+**Why no fix is possible.** The version must rise at some moment after each node's last answer, and a rollback can always fall between the two. A first phase that marks each folder would only make that node refuse its folder, where it now refuses the entry.
 Either way it serves nothing new until it has the new binary, as after a rollback a moment later. And a first phase that is cut short would leave a cluster that can neither finish nor go back.
 
 **Cost.** That node is out until then. Nothing is lost.
 
-**Test.** `shard.TestAReplicaStopsAtAnUpgradeThatItsBuildLacks` shows that it stops, and changes nothing.
+**Test.** `shard.TestAReplicaStopsAtAnUpgradeThatItsBuildLacks` shows that it stops, and changes nothing. `TestKnownAStoreThatIsRolledBackDuringFinishGoesOn` is expected to fail.

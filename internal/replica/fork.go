@@ -63,10 +63,19 @@ func (g *Group) leaderless() bool {
 // Two of four voters are enough, since they may not know that the fourth has been added. A holder counts
 // as a voter, since it may have got its vote back after an old disk's time.
 func (s survey) quorumWithout(names []string) []string {
-	newest := s.newest
-	candidates := [][]string{with(newest.holders, newest.outgoing), s.wanted}
+	var candidates [][]string
+	add := func(r configuration, voters []string) {
+		if r.isJoint() { // The outgoing voter and its successor are no majority of either side.
+			before, after := r.sides()
+			candidates = append(candidates, before, after)
+		} else {
+			candidates = append(candidates, voters)
+		}
+	}
+	add(s.oldestInForce(), with(s.newest.holders, s.newest.outgoing))
+	candidates = append(candidates, s.wanted)
 	for _, r := range s.proposedOn(names) {
-		candidates = append(candidates, r.voters)
+		add(r, r.voters)
 	}
 	for _, voters := range candidates {
 		rest := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return slices.Contains(names, name) })
@@ -75,6 +84,16 @@ func (s survey) quorumWithout(names []string) []string {
 		}
 	}
 	return nil
+}
+
+// oldestInForce returns the joint configuration that the newest has ended, if this replica's log shows one, or else the newest.
+func (s survey) oldestInForce() configuration {
+	if own := s.log.configuration(); !own.before(s.newest) && own.index > s.log.base.index {
+		if previous := s.log.configurationAt(own.index - 1); previous.isJoint() && previous.fork == own.fork {
+			return previous
+		}
+	}
+	return s.newest
 }
 
 // proposedOn returns the configurations in the named stores' logs that may have followed the newest.
@@ -134,7 +153,11 @@ func (g *Group) obeyFork() {
 	if f.term <= l.configuration().fork.term || !slices.ContainsFunc(g.core.peers, hasEntered) {
 		return
 	}
-	if f.drops(g.ownCommit()) {
+	committed := g.ownCommit()
+	if l.boundFor.fork == f || bandOf(g.appliedTerm) == bandOf(f.term) { // What the machine has beyond the log was fetched from the new history.
+		committed = l.baseAt(l.commit).position
+	}
+	if f.drops(committed) {
 		g.giveWay("`fanout recover` or `fanout restore` has written off entries that this replica has", g.newestConfiguration())
 	} else if (g.phase == repairing || g.phase == joined) && g.rejoinAt.term < f.term {
 		g.pollAgain()

@@ -154,7 +154,7 @@ func (s survey) muster(listing int64) muster {
 		if r.listing != listing {
 			m.differing = append(m.differing, name)
 		}
-		if s.newest.has(name) || slices.Contains(s.wanted, name) {
+		if s.newest.needs(name) || slices.Contains(s.wanted, name) {
 			m.partners, m.best = append(m.partners, name), later(m.best, s.endOf(name))
 		}
 	}

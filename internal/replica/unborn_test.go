@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 type splitStep string
@@ -189,4 +191,17 @@ func TestAStoreThatMissedASplitAndLeftTheParentIsNoLostDisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownAShardSplitsBesideADeadRetiredStore(t *testing.T) {
+	t.Parallel()
+	w, _, _, c := busyWorld(t, 1, "d")
+	c.kill()
+	w.planSplitOfShard0("a", "b", "d")
+	born := func() bool { return w.newestConfiguration(3).index > 0 }
+	w.run(time.Minute)
+	inTime := born()
+	w.listAllBut("c")
+	w.until("the shard splits once that store is removed", 20*time.Second, born)
+	known.Bug(t, "GY3", func(t known.T) { require.True(t, inTime) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestAReplicaNoticesThatItHasAppliedAnEntryDifferently(t *testing.T) {
@@ -43,6 +44,15 @@ func TestAReplicaStopsAtAnUpgradeThatItsBuildLacks(t *testing.T) {
 	require.ErrorContains(t, err, "run the newer release")
 	require.Equal(t, before, l.settings)
 	require.Equal(t, version.Oldest, l.Version())
+}
+
+// The node had answered `--finish` with a newer build, and was given this one before the entry came.
+func TestKnownAStoreThatIsRolledBackDuringFinishGoesOn(t *testing.T) {
+	l := newLeader(t, testLimits)
+	next := l.settings
+	next.Version, next.ClusterVersion = next.Version+1, version.Newest+1
+	_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Data: l.tickOffering(next)})
+	known.Bug(t, "K49", func(t known.T) { require.NoError(t, err) })
 }
 
 func TestAReplicaNoticesThatItHasStoredAnotherSample(t *testing.T) {
