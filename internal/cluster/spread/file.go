@@ -25,7 +25,7 @@ const (
 // A putOff is the version of the node's file that it has last considered.
 type putOff struct {
 	version int
-	since   time.Time // when the wait began, or else was last renewed
+	since   time.Time       // when the wait began, or else was last renewed
 	behind  map[string]bool // the query nodes whose last answer was an earlier version
 }
 
