@@ -311,6 +311,8 @@ Add a line here for each new entry; a test checks that.
 | [451](451-what-no-design-of-ha-pairs-avoids.md) | What no design of HA pairs avoids |
 | [465](465-an-exemplar-knows-which-series-it-came-with.md) | An exemplar knows which series it came with |
 | [480](480-store-that-a-rule-has-left.md) | Store that a rule has left, and keep its alerts out of reach |
+| [535](535-where-the-manual-disagreed-with-itself.md) | Where the manual disagreed with itself |
+| [550](550-read-the-eased-tests-again.md) | Read the eased tests again, and undo ten fixes |
 
 ## What the bugs taught
 
@@ -366,23 +368,34 @@ Where one is mended in part, its entry says what remains.
 | [AL14](bug-AL14-a-move-to-a-slower-group-leaves-a-hole.md) | A rule that moved to a slower group left a hole in its series |
 | [AL15](bug-AL15-series-of-failing-rules-do-not-end.md) | A removed rule's series did not end if some rule was failing |
 | [AL16](bug-AL16-a-state-with-no-room-holds-up-its-group.md) | A state that had no room made its whole group fall behind |
+| [AL17](bug-AL17-a-cut-off-node-runs-a-deleted-group.md) | A node that had been cut off evaluated a deleted group |
+| [AL18](bug-AL18-one-tenants-alertmanager-delays-all.md) | One tenant's hanging requests delayed and dropped the alerts of all |
+| [AL19](bug-AL19-a-deletion-revives-an-old-alert.md) | After a deletion, a takeover revived an alert that had ended long ago |
+| [AL20](bug-AL20-a-removed-namesake-gets-no-stale-marker.md) | A removed rule's series got no stale marker after a restart |
+| [AL21](bug-AL21-a-group-deleted-as-it-changes-hands.md) | The series of a group that was deleted as it changed hands did not end |
+| [AM2](bug-AM2-two-clogged-links.md) | A query node waits for a clogged owner if its link to its own zone's store is clogged too |
 | [DL1](bug-DL1-a-broad-query-of-exemplars-after-a-deletion.md) | A broad query of exemplars got 422 after any deletion |
 | [DX1](bug-DX1-exemplars-of-a-series-that-starts-again.md) | Deleted exemplars stayed if their series started again during the deletion |
 | [DX3](bug-DX3-late-series-pass-a-tenants-limit.md) | Late series passed a tenant's limit fivefold |
 | [DX4](bug-DX4-a-paused-evaluation-brings-series-back.md) | An evaluation that was paused brought deleted series back |
 | [DX5](bug-DX5-a-cut-after-a-key-admits-other-clients.md) | A web config that was cut after `client_allowed_sans:` admitted other clients |
 | [DX6](bug-DX6-a-fenced-write-put-labels-back-in-the-log.md) | A fenced write put deleted labels back into the log |
+| [FR1](bug-FR1-a-stale-step-outlasts-five-seconds.md) | A stale step could lack a sample that was acknowledged over 5 s before |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
 | [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
 | [GW3](bug-GW3-settings-while-shard-0-moves.md) | While shard 0 moved, a change of settings reached only some shards |
 | [GW4](bug-GW4-the-other-half-keeps-a-label.md) | After a split, the other half keeps a deleted label in its manifest |
 | [GW5](bug-GW5-a-purge-never-ends-after-a-split.md) | A split during a purge leaves `clean_tombstones` failing |
 | [GW6](bug-GW6-a-damaged-topology-stopped-a-store.md) | After a split, a damaged saved topology kept a store from starting |
-| [GW7](bug-GW7-resize-removes-a-store-that-is-down.md) | `fanout resize` removed a store that was down, and left its samples |
 | [GX1](bug-GX1-old-rules-come-back-from-disk.md) | A returning node ran rules that had been replaced, or deleted (GX2) |
 | [GX3](bug-GX3-a-pause-ended-the-wait-for-a-late-query-node.md) | A short pause ended the stores' wait for a late query node |
 | [GX4](bug-GX4-a-retried-end-outlives-its-rule.md) | A retried end resolved an alert that fired again in another group |
 | [GX5](bug-GX5-a-saved-promise-blocked-other-growth.md) | A saved promise blocked other growth |
+| [GY1](bug-GY1-a-sound-copy-was-set-aside-after-a-recovery.md) | After a recovery, a store set its sound copy aside and copied again |
+| [GY2](bug-GY2-recover-was-refused-at-the-end-of-a-move.md) | `fanout recover` was refused if the power went at the end of a move |
+| [GY4](bug-GY4-a-kill-undid-the-deletion-of-metadata.md) | A kill just after a deletion left its metadata |
+| [GY5](bug-GY5-a-purge-left-expired-labels.md) | A purge left the labels of an expired series |
+| [GY6](bug-GY6-a-purge-left-refused-labels.md) | A purge left the labels of a refused series in the logs |
 | [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers were both dropped |
 | [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
 | [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
@@ -397,6 +410,7 @@ Where one is mended in part, its entry says what remains.
 | [K10](bug-K10-a-query-node-that-restarted-in-a-move-refused-the-holders.md) | A query node that restarted before a move refused the holders |
 | [K11](bug-K11-a-missed-birth-counted-as-a-lost-disk.md) | A store that had missed a split counted as a lost disk of the child |
 | [K12](bug-K12-the-first-writer-gets-unnamed-series.md) | Under a bare `--single-tenant`, the first writer got the series that had no tenant |
+| [K16](bug-K16-a-refusal-with-room-to-spare.md) | A read got 429 with room to spare |
 | [K19](bug-K19-a-flood-is-refused-while-cores-idle.md) | A tenant's flood was refused while cores idled |
 | [K20](bug-K20-no-room-to-set-aside.md) | Samples were dropped when there was no room or time to set them aside |
 | [K21](bug-K21-an-exporter-that-sets-the-sites-label.md) | A series goes by another site's `up` |
@@ -412,12 +426,17 @@ Where one is mended in part, its entry says what remains.
 | [K41](bug-K41-two-senders-of-one-series-give-wrong-rates.md) | Two senders of one series give wrong rates |
 | [K42](bug-K42-status-tsdb-estimates-large-counts.md) | `status/tsdb` estimates large counts |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
-| [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
+| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [LD3](bug-LD3-timely-samples-were-taken-for-late.md) | After the clocks were set back, the cache took timely samples for late ones |
+| [LF1](bug-LF1-a-group-in-a-renamed-bad-file-is-retired.md) | A group that a restart moved to a file with a typo was retired |
+| [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
+| [LF3](bug-LF3-a-short-removal-ends-kept-alerts.md) | A group that was gone for seconds lost alerts that it would have kept |
+| [MV1](bug-MV1-plain-growth-reports-lost-disks.md) | Plain growth reports two lost disks |
 | [NF1](bug-NF1-a-deletion-crashed-a-node-that-saved-exemplars.md) | A deletion crashed a query node that was saving its exemplars |
 | [NF2](bug-NF2-deleting-a-metric-doubles-the-others.md) | Deleting one metric doubled an HA target's other series |
+| [NF4](bug-NF4-exemplars-from-before-a-restore.md) | After a restore, a node that missed a deletion kept its exemplars |
 | [NF5](bug-NF5-a-takeover-at-a-tenants-limit.md) | At a takeover, a series over its tenant's limit got 202 |
 | [O6b](bug-O6b-attribute-without-a-letter.md) | OTLP refused attribute names that Prometheus takes |
 | [OP1](bug-OP1-import-counts-a-pair-twice.md) | Importing from an HA standby makes a healthy pair count twice |
@@ -437,10 +456,12 @@ Where one is mended in part, its entry says what remains.
 | [OU1](bug-OU1-deleting-a-group-deletes-its-namespace.md) | Deleting the group `/` deleted its whole namespace |
 | [OU2](bug-OU2-remote-read-out-of-order.md) | Remote read came out of order, so a Prometheus counted series twice |
 | [OU4](bug-OU4-remote-read-ignored-hints.md) | Remote read ignored its hints |
-| [OU5](bug-OU5-shards-moved-before-query-nodes-had-the-file.md) | Shards moved before a query node had the file |
 | [OU6](bug-OU6-chart-rules-and-tenants.md) | With `--tenants`, the chart's rule files run for a tenant named `rules` |
 | [OU7](bug-OU7-resent-exemplars.md) | Resent exemplars crowded out the rest |
 | [PA2](bug-PA2-a-lone-server-with-failing-targets.md) | A lone sender's `up` can still get a stale marker |
+| [PA3](bug-PA3-a-deletion-takes-part-of-a-series-that-is-set-aside.md) | A deletion with start and end took a part of a series that was set aside |
+| [PA4](bug-PA4-a-new-standby-takes-a-returning-alert.md) | A new standby took an alert that fired again |
+| [PA5](bug-PA5-a-shorter-late-window-seals-what-is-set-aside.md) | A shorter late window sealed HA samples that were set aside |
 | [PG1](bug-PG1-the-page-misleads.md) | The page misled in five small ways |
 | [PS1](bug-PS1-many-sites-stalled-a-shard.md) | HA pairs of many sites stalled a shard |
 | [PS2](bug-PS2-scrapes-of-many-tenants-pass-the-memory-limit.md) | Scrapes of many tenants' metrics took a query node past its memory limit |
@@ -459,17 +480,19 @@ Where one is mended in part, its entry says what remains.
 | [RE5](bug-RE5-a-new-query-node-gives-a-sender-its-old-name.md) | A query node on an empty folder made a sender its own standby |
 | [RE5](bug-RE5-a-guessed-cluster-version.md) | A query node with an empty folder took writes under a guessed cluster version |
 | [RE6](bug-RE6-version-file-had-no-checksum.md) | One flipped bit in `version.json` kept a query node down |
+| [RF1](bug-RF1-reads-of-metadata-stall-writes.md) | Reads of metadata stalled writes |
+| [RF2](bug-RF2-a-pair-that-restarts-together-loses-samples.md) | A pair that restarted together lost samples of one sender's series |
+| [RF3](bug-RF3-removed-groups-stay-in-memory.md) | Removed rule groups took a node past its memory limit |
+| [RF4](bug-RF4-escaped-annotations-pass-the-memory-limit.md) | Listing alerts took their node past its memory limit |
 | [RQ1](bug-RQ1-a-move-in-two-quick-steps-leaves-a-marker.md) | A rule that was moved by two quick calls got a stale marker |
 | [RQ2](bug-RQ2-a-move-by-a-restart-ends-an-absent-series.md) | A rule that was moved by a restart got a stale marker on a series that was briefly absent |
 | [RQ3](bug-RQ3-undoing-a-move-pages-again.md) | Undoing a move by a restart paged for an alert that had been resolved |
 | [RQ4](bug-RQ4-a-takeover-forgets-an-absence.md) | A takeover forgot that a group had been gone |
 | [RQ6](bug-RQ6-undoing-a-rename-pages-twice.md) | Undoing a rename paged twice for one incident |
-| [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
 | [RQ8](bug-RQ8-a-failing-rule-repeats-a-deleted-alert.md) | A deleted alert fired without end if its group returned with a rule that failed |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
 | [RU3](bug-RU3-a-move-by-a-restart-runs-nowhere.md) | A moved rule ran nowhere if its file came by a restart |
-| [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RU5](bug-RU5-a-group-removed-by-a-restart-pages.md) | A group that was removed by a restart paged for its absence when it returned |
 | [RU7](bug-RU7-offset-and-labels-read-twice.md) | An edit of both offset and labels read times twice |
 | [RU8](bug-RU8-alerts-missing-without-a-warning.md) | `/api/v1/alerts` left out firing alerts without a warning |
@@ -478,6 +501,7 @@ Where one is mended in part, its entry says what remains.
 | [RU11](bug-RU11-an-edit-beside-a-new-namesake.md) | An edit counted series twice if a namesake was added with it |
 | [RU12](bug-RU12-an-alert-adopts-its-old-self.md) | An alert that lost a label by a restart adopted its old self |
 | [RU13](bug-RU13-a-quick-return-fires-again.md) | A deleted alert was sent as firing if its group returned within the retirement |
+| [RU14](bug-RU14-a-shorter-interval-pages-for-the-past.md) | Shortening an interval evaluated the past |
 | [SG1](bug-SG1-bytes-depend-on-fma.md) | `exp` and `^` gave other bytes on amd64 without FMA |
 | [SG2](bug-SG2-resent-backfill.md) | A large backfill cannot be finished by a resend |
 | [SG3](bug-SG3-a-purge-stops-after-a-full-disk.md) | A purge that met a full disk does not go on |
@@ -512,6 +536,7 @@ Where one is mended in part, its entry says what remains.
 | [TN14](bug-TN14-pages-of-rules-never-end.md) | Pages of `/api/v1/rules` for several tenants never ended |
 | [TN15](bug-TN15-exemplars-of-a-kept-series.md) | A deletion dropped the exemplars of a series that it left alone |
 | [U3](bug-U3-an-otlp-request-passed-the-memory-limit.md) | An OTLP request took a node past its memory limit (not seen again) |
+| [UP1](bug-UP1-restore-ends-the-day-of-grace.md) | A restored shard 0 deleted history by the backup's retention |
 | [UP2](bug-UP2-backfill-after-a-parents-restore.md) | Backfills failed after a parent was restored beside its child |
 | [UP3](bug-UP3-restore-lowers-the-cluster-version.md) | A restore left part of a cluster at an earlier cluster version |
 | [UP4](bug-UP4-two-releases-restore-one-backup.md) | Stores that two releases had restored never agreed across a split |
@@ -531,14 +556,14 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [A5](bug-A5-a-power-cut-and-a-store-that-stays-away.md) | All stores lose power, and one does not return |
 | [A6](bug-A6-two-voters-need-both.md) | A store dies just before one that was long away returns |
 | [A7](bug-A7-a-lone-replica-answers-for-30-s.md) | After 30 s a lone replica answers only for what it has sealed |
-| [AM2](bug-AM2-two-clogged-links.md) | A query node waits for a clogged owner if its link to its own zone's store is clogged too |
 | [AV4](bug-AV4-an-owner-refuses-for-its-own-links.md) | An owner with slow links refuses another node's panels (mended in part) |
 | [AX2](bug-AX2-timeouts-near-the-top-rate.md) | Near 10,000 queries a second, requests timed out |
 | [B15](bug-B15-abandoned-panels-keep-their-turns.md) | Panels that were abandoned on the stores keep their turns (mended in part) |
+| [B16](bug-B16-late-refusals-on-slow-stores.md) | A few refusals of a surge come after 25 s |
 | [B18](bug-B18-an-incident-costs-other-users-panels.md) | An incident costs other users their panels |
 | [B19](bug-B19-a-cold-cache-fails-requests.md) | Requests fail while a cold cache fills |
 | [B20](bug-B20-a-mild-surge-is-answered-late.md) | A mild surge of very heavy queries is answered late |
-| [BS3](bug-BS3-a-large-rule-file-waits-for-reads.md) | A large rule file that is edited waits for clients' reads |
+| [BS3](bug-BS3-a-large-rule-file-waits-for-reads.md) | A large rule file that is edited waits for clients' reads (mended in part) |
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
@@ -546,6 +571,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
 | [GU6](bug-GU6-a-full-store-that-was-long-away.md) | A nearly full store that was long away needs an operator |
+| [GW7](bug-GW7-resize-removes-a-store-that-is-down.md) | `fanout resize` removed a store that was down, and left its samples |
+| [GY3](bug-GY3-a-dead-retired-store-holds-up-splits.md) | A dead, retired store holds up splits (mended in part) |
 | [H3](bug-H3-init-asks-every-store.md) | A new shard waits for every store, and query nodes remember its root |
 | [H9](bug-H9-let-query-nodes-bear-witness-to-the-time.md) | Two wrong clocks sealed the future |
 | [H12](bug-H12-one-bound-of-retention.md) | A change of retention gave sums of only some shards |
@@ -564,7 +591,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K8](bug-K8-a-new-standby-that-shares-nothing.md) | A new standby that long shares nothing counts beside its twin |
 | [K14](bug-K14-an-upgrade-fails-queries.md) | A rolling upgrade fails queries |
 | [K15](bug-K15-an-incident-without-a-zone.md) | At 150 million series, an incident without a zone misses its limits |
-| [K16](bug-K16-a-refusal-with-room-to-spare.md) | A read got 429 with room to spare |
 | [K17](bug-K17-late-answers-beside-pausing-stores.md) | Answers were late beside pausing stores |
 | [K18](bug-K18-a-late-503-for-a-lost-shard.md) | The 503 for a lost shard came after over 2 s |
 | [K24](bug-K24-exemplars-are-lost-at-a-restart.md) | A query node's restart lost its exemplars |
@@ -576,23 +602,21 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K38](bug-K38-a-firing-that-is-held-up.md) | A firing that is held up on its way can undo an end |
 | [K43](bug-K43-two-releases-answer-a-sealed-window-differently.md) | Query nodes of two releases can answer a sealed window differently |
 | [K45](bug-K45-a-cut-hand-over-blocked-other-splits.md) | A hand-over that was cut short blocked other splits (mended in part) |
+| [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
 | [K52](bug-K52-what-a-running-node-kept-of-a-deleted-series.md) | Running nodes kept deleted labels after the purge |
 | [K55](bug-K55-a-cut-web-config-passes-for-whole.md) | A web config that was cut short before a start passed for a whole one |
 | [K57](bug-K57-other-stalls-of-writes.md) | Three rare faults stall writes for over 5 s |
 | [K58](bug-K58-the-wrong-status-at-the-edge-of-an-overload.md) | The wrong status at the edge of an overload (mended in part) |
-| [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 |
-| [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders |
-| [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late |
-| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart can lose rules, and a failed notification was not tried again |
-| [LF1](bug-LF1-a-group-in-a-renamed-bad-file-is-retired.md) | A group that a restart moves to a file with a typo is retired |
-| [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group can still record among its old results |
-| [LF3](bug-LF3-a-short-removal-ends-kept-alerts.md) | A group that is gone for seconds loses alerts that it would have kept |
+| [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 (mended in part) |
+| [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended in part) |
+| [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late (mended in part) |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
+| [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves |
 | [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md) | The sweep of a sender that was only cut off left holes |
-| [NF4](bug-NF4-exemplars-from-before-a-restore.md) | After a restore, a node that misses a deletion keeps its exemplars |
 | [NF6](bug-NF6-last-samples-after-a-handover.md) | A handover loses the last samples of one sender's series |
 | [OH1](bug-OH1-spans-without-buckets.md) | A histogram whose spans have no bucket fails some queries |
 | [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
+| [OU5](bug-OU5-shards-moved-before-query-nodes-had-the-file.md) | Shards moved before a query node had the file |
 | [PA1](bug-PA1-a-pair-without-up.md) | A series that lives only within a takeover is never stored |
 | [PX3](bug-PX3-the-fixes-overload-one-machine.md) | The fixes overload the one-machine set-up (mended in part) |
 | [Q9](bug-Q9-parts-of-one-age.md) | A read catches up with the stores, and a step is stale only on a busy node |
@@ -605,10 +629,10 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
 | [RQ5](bug-RQ5-a-group-removed-beside-a-bad-file-stays.md) | A group that was removed beside a bad file, or with `--rule-files`, was never retired |
-| [RU14](bug-RU14-a-shorter-interval-pages-for-the-past.md) | Shortening an interval evaluated the past |
+| [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
+| [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
 | [S20](bug-S20-a-store-that-lies.md) | A store that lies is believed |
 | [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |
-| [UP1](bug-UP1-restore-ends-the-day-of-grace.md) | A restored shard 0 deleted history by the backup's retention |

@@ -13,7 +13,7 @@ import (
 
 const (
 	root = "../.."
-	id   = `[A-Z]{1,2}\d+`
+	id   = `[A-Z]{1,2}[1-9]\d*`
 )
 
 // idsInTests returns the ids that are quoted in tests which use this package.
