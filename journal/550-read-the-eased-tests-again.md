@@ -20,7 +20,7 @@ Each fault ran once, with seed 630001 and CI's load, and without the race detect
 | T8 | `TestHAGroupsAreListed` | With fresh samples it passes, in 42 s | Hides nothing. The old samples stay, to spare CI the hold that the manual states. `TestDashboardAndAlerts` was not run so |
 | T9 | `checkKept` | Read | Justified: one of the two copies must have every committed entry |
 | T9 | `TestRecoverWaitsForAStoreThatSeemsToHaveNoPart` | Read | Strict again, since the fix of K5 |
-| T10 | `TestAFullMachineShedsWhatTheOthersHaveRoomFor` | Of 20 seeds from 6300, 3 miss the p99 of 1 s (up to 2.2 s), 5 the p50 of 120 ms, and 6 the 6% of extra calls. Seed 6 has a p99 of 1.2 s | **Passes by its seeds,** and no bug has an id for it. The means hold. The cause was not traced. It is not flaky: its own seeds gave the same figures six times |
+| T10 | `TestAFullMachineShedsWhatTheOthersHaveRoomFor` | Of 20 seeds from 6300, 3 miss the p99 of 1 s (up to 2.2 s), 5 the p50 of 120 ms, and 6 the 6% of extra calls. Seed 6 has a p99 of 1.2 s | **Passes by its seeds:** [T10](bug-T10-reads-beside-a-full-machine-are-slow.md) is open. The means hold. The cause was not traced. It is not flaky: its own seeds gave the same figures six times |
 | T11 | Fault `growth` | Read, and not run | Justified: the pairs are watched for longer, and no limit changed. It still has no race detector |
 | T12 | Fault `hogged-connections` | Holds on three shared cores, and is whole within 2.2 s | The race detector seems to be what needs 8. Two cores were not checked |
 | T13 | Fault `series-burst` | Not checked | It still gets 14 cores |

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // onMachines times the jobs of a query node in each zone. Seven stores of a zone share a machine, which has one queue.
@@ -91,16 +92,25 @@ func TestAFullMachineShedsWhatTheOthersHaveRoomFor(t *testing.T) {
 	const seeds = 3
 	var mean tail
 	for seed := range uint64(seeds) {
-		got := onMachines(t, seed, 9, 4500, func(machine int) float64 {
-			if machine%7 == 0 {
-				return 1.1
-			}
-			return 0.6
-		})
+		got := besideAFullMachine(t, seed)
 		t.Logf("p50 %v, p99 %v, %.1f%% more calls", got.p50, got.p99, 100*got.extra)
 		require.Less(t, got.p99, time.Second)
 		mean = tail{p50: mean.p50 + got.p50/seeds, extra: mean.extra + got.extra/seeds}
 	}
 	require.Less(t, mean.p50, 120*time.Millisecond)
 	require.Less(t, mean.extra, 0.06)
+}
+
+func TestKnownAFullMachineShedsOnEverySeed(t *testing.T) {
+	got := besideAFullMachine(t, 6303)
+	known.Bug(t, "T10", func(t known.T) { require.Less(t, got.p99, time.Second) })
+}
+
+func besideAFullMachine(t *testing.T, seed uint64) tail {
+	return onMachines(t, seed, 9, 4500, func(machine int) float64 {
+		if machine%7 == 0 {
+			return 1.1
+		}
+		return 0.6
+	})
 }
