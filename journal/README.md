@@ -635,4 +635,5 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
 | [S20](bug-S20-a-store-that-lies.md) | A store that lies is believed |
 | [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
+| [T10](bug-T10-reads-beside-a-full-machine-are-slow.md) | Reads beside a full machine are slow on some seeds |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |
