@@ -63,6 +63,7 @@ func (b *Book) reachV3() {
 	for _, f := range b.state.Families {
 		for _, tg := range f.Targets {
 			tg.Doubted, tg.Parcels, tg.ParcelsDue = append(tg.Doubted, tg.Parcels...), nil, 0
+			b.sweepFormerAlerts(f, tg)
 			for _, m := range tg.Members {
 				if old[m.Sender] == nil {
 					continue

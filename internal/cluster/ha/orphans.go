@@ -1,13 +1,6 @@
 package ha
 
-import (
-	"slices"
-	"strings"
-
-	"github.com/prometheus/common/model"
-
-	"github.com/fanoutdb/fanout/internal/storage/samples"
-)
+import "slices"
 
 // What only one sender of a pair has never changes hands, so no handover sweeps it when that sender dies.
 // This file ends such alerts, and such series of a common target. A whole target shows for the lookback, as it does in Prometheus.
@@ -39,7 +32,7 @@ func (b *Book) sweepOrphans() {
 		if !bereft[f.Group] {
 			continue
 		}
-		isAlert := strings.HasPrefix(samples.KeyValue(f.Key, model.MetricNameLabel), AlertsPrefix)
+		isAlert := f.hasAlerts()
 		if !isAlert && len(f.Singles) == 0 {
 			continue
 		}

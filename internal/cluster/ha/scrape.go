@@ -76,6 +76,7 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 		h.keep(s)
 		h.sweepAfterRestart(s, step)
 		h.sweepStrays(s)
+		h.sweepFormerHolder(f, s)
 		if c.Up || !h.awaitsUp(f, s) {
 			h.sweepAfterUpgrade(s)
 		}

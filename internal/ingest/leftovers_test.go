@@ -1,0 +1,119 @@
+package ingest
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
+)
+
+// This file is about series that end while their pair is upgraded, restarted or cut off.
+
+// evaluator returns a function that writes a sender's results, with stale markers for those of its last call that they lack.
+func (f fleet) evaluator() func(sender string, at int64, results ...string) {
+	last := map[string][]string{}
+	return func(sender string, at int64, results ...string) {
+		f.write(sender, at, 1, results...)
+		for _, series := range last[sender] {
+			if !slices.Contains(results, series) {
+				f.write(sender, at, math.Float64frombits(value.StaleNaN), series)
+			}
+		}
+		last[sender] = results
+	}
+}
+
+const (
+	watchdogAlert, endingAlert = "ALERTS alertname=Watchdog alertstate=firing", "ALERTS alertname=Ends alertstate=firing"
+	pendingAlert, firingAlert  = "ALERTS alertname=Starts alertstate=pending", "ALERTS alertname=Starts alertstate=firing"
+)
+
+func newFleetOfV2(t *testing.T) fleet {
+	f := newFleet(t)
+	f.version = version.V2
+	f.book.Load(nil)
+	f.follower.Load(nil)
+	return f
+}
+
+// The elected sender dies at 100 s. One alert then ends, and another, which has only just begun, fires.
+func TestAlertsEndThoughTheirHolderDiesAtTheUpgrade(t *testing.T) {
+	for finish := int64(95); finish <= 130; finish += 5 {
+		t.Run(fmt.Sprint(finish), func(t *testing.T) {
+			f := newFleetOfV2(t)
+			evaluate := f.evaluator()
+			for at := int64(0); at < 220; at += 5 {
+				if at == finish {
+					f.version = version.V3
+				}
+				for i, sender := range []string{"a", "b"} {
+					if sender == "a" && at >= 100 {
+						continue
+					}
+					f.write(sender, at+2*int64(i), 1, nodeUp)
+					switch at := at + 2*int64(i); {
+					case at < 90:
+						evaluate(sender, at, watchdogAlert, endingAlert)
+					case at < 100:
+						evaluate(sender, at, watchdogAlert, endingAlert, pendingAlert)
+					default:
+						evaluate(sender, at, watchdogAlert, firingAlert)
+					}
+				}
+			}
+			require.Zero(t, f.reads(endingAlert, 140))
+			require.Equal(t, 1.0, f.reads(firingAlert, 140))
+			for at := int64(90); at < 220; at++ {
+				require.Equal(t, 1.0, f.reads(watchdogAlert, at), "at %d", at)
+				require.LessOrEqual(t, f.reads(pendingAlert, at)+f.reads(firingAlert, at), 1.0, "at %d", at)
+			}
+		})
+	}
+}
+
+// The preferred sender is back just before the upgrade, with an alert that is still pending in the standby.
+func TestAnAlertThatReturnsToThePreferredSenderAtTheUpgradeCountsOnce(t *testing.T) {
+	f := newFleetOfV2(t)
+	evaluate := f.evaluator()
+	for at := int64(0); at < 300; at += 5 {
+		if at == 150 {
+			f.version = version.V3
+		}
+		for i, sender := range []string{"a", "b"} {
+			if sender == "a" && 60 <= at && at < 145 {
+				continue
+			}
+			state := pendingAlert
+			if at >= 145+10*int64(i) {
+				state = firingAlert
+			}
+			f.write(sender, at+2*int64(i), 1, nodeUp)
+			evaluate(sender, at+2*int64(i), watchdogAlert, state)
+		}
+	}
+	for at := range int64(300) {
+		require.Equal(t, 1.0, f.reads(pendingAlert, at)+f.reads(firingAlert, at), "at %d", at)
+	}
+}
+
+func TestTheUpgradeEndsNoAlertOfAHealthyPair(t *testing.T) {
+	f, every := newFleetOfV2(t), map[string]int64{watchdogAlert: 5, endingAlert: 60, firingAlert: 240}
+	for at := int64(0); at < 1200; at += 5 {
+		if at == 730 {
+			f.version = version.V3
+		}
+		due := slices.DeleteFunc([]string{watchdogAlert, endingAlert, firingAlert}, func(alert string) bool { return at%every[alert] != 0 })
+		for i, sender := range []string{"a", "b"} {
+			f.write(sender, at+2*int64(i), 1, nodeUp)
+			f.write(sender, at+2*int64(i), float64(1+i), due...)
+		}
+	}
+	for alert, interval := range every {
+		require.Len(t, f.history(alert), int(1200/interval), alert)
+	}
+}
