@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This file is about series that end while their pair is upgraded, restarted or cut off.
@@ -116,4 +117,83 @@ func TestTheUpgradeEndsNoAlertOfAHealthyPair(t *testing.T) {
 	for alert, interval := range every {
 		require.Len(t, f.history(alert), int(1200/interval), alert)
 	}
+}
+
+const pendingPods, runningPods, stuckAlert = "phase:pods phase=Pending", "phase:pods phase=Running", "ALERTS alertname=Stuck alertstate="
+
+// A pod changes its phase at 100 s, and the standby's rules go on seeing the old one as well, until some time.
+// The standby is down for 10 s from restart, if that is not 0.
+func repeatOldPhase(t *testing.T, restart, until int64) fleet {
+	f := newFleet(t)
+	evaluate := f.evaluator()
+	for at := int64(0); at < 600; at += 5 {
+		f.write("a", at, 1, nodeUp)
+		results := []string{runningPods}
+		if at < 100 {
+			results = []string{pendingPods, stuckAlert + "pending"}
+		}
+		evaluate("a", at+1, results...)
+		switch {
+		case restart != 0 && restart <= at && at < restart+10:
+			continue
+		case 100 <= at && at < 200:
+			results = append(results, pendingPods, stuckAlert+"pending")
+		case 200 <= at && at < until:
+			results = append(results, pendingPods, stuckAlert+"firing")
+		}
+		f.write("b", at+2, 1, nodeUp)
+		evaluate("b", at+3, results...)
+	}
+	f.wait(10 * minute)
+	return f
+}
+
+func TestARestartOfTheStandbyDoublesNoResultOfARule(t *testing.T) {
+	f := repeatOldPhase(t, 100, 395)
+	for at := int64(1); at < 600; at++ {
+		require.Equal(t, 1.0, f.reads(pendingPods, at)+f.reads(runningPods, at), "at %d", at)
+	}
+}
+
+func TestAStandbysResultIsStoredUnlessARestartExplainsIt(t *testing.T) {
+	for restart, from := range map[int64]int64{0: 125, 50: 125, 150: 125, 100: 420} {
+		t.Run(fmt.Sprint(restart), func(t *testing.T) {
+			f := repeatOldPhase(t, restart, 600)
+			for at := from; at < 600; at++ {
+				require.Equal(t, 1.0, f.reads(pendingPods, at), "at %d", at)
+			}
+		})
+	}
+}
+
+func TestKnownARestartOfTheStandbyFiresNoAlert(t *testing.T) {
+	f := repeatOldPhase(t, 100, 395)
+	known.Bug(t, "HZ5", func(t known.T) { require.Empty(t, f.history(stuckAlert+"firing")) })
+}
+
+// The elected sender is cut off from 100 s to 220 s, and a pod ends in both senders at 130 s.
+func TestKnownAPodThatEndsDuringACutHasNoHole(t *testing.T) {
+	const podUp, podX = "up job=pods instance=1", "x job=pods instance=1"
+	f := newFleet(t)
+	scrape := f.evaluator()
+	var backlog []func()
+	for at := int64(0); at < 300; at += 15 {
+		series := []string{nodeUp}
+		if at < 130 {
+			series = append(series, podUp, podX)
+		}
+		if backlog = append(backlog, func() { scrape("a", at, series...) }); at < 100 || at >= 220 {
+			for _, deliver := range backlog {
+				deliver()
+			}
+			backlog = nil
+		}
+		scrape("b", at+2, series...)
+	}
+	require.Len(t, f.history(podX).between(0, math.MaxInt64), 9)
+	known.Bug(t, "HZ4", func(t known.T) {
+		for at := range int64(130) {
+			require.Equal(t, 1.0, f.reads(podX, at), "at %d", at)
+		}
+	})
 }
