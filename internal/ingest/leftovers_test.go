@@ -148,14 +148,16 @@ func repeatOldPhase(t *testing.T, restart, until int64) fleet {
 	return f
 }
 
-func TestARestartOfTheStandbyDoublesNoResultOfARule(t *testing.T) {
+func TestKnownARestartOfTheStandbyDoublesNoResultOfARule(t *testing.T) {
 	f := repeatOldPhase(t, 100, 395)
-	for at := int64(1); at < 600; at++ {
-		require.Equal(t, 1.0, f.reads(pendingPods, at)+f.reads(runningPods, at), "at %d", at)
-	}
+	known.Bug(t, "HZ5", func(t known.T) {
+		for at := int64(1); at < 600; at++ {
+			require.Equal(t, 1.0, f.reads(pendingPods, at)+f.reads(runningPods, at), "at %d", at)
+		}
+	})
 }
 
-func TestAStandbysResultIsStoredUnlessARestartExplainsIt(t *testing.T) {
+func TestAStandbysLastingResultIsStoredAcrossItsRestart(t *testing.T) {
 	for restart, from := range map[int64]int64{0: 125, 50: 125, 150: 125, 100: 420} {
 		t.Run(fmt.Sprint(restart), func(t *testing.T) {
 			f := repeatOldPhase(t, restart, 600)

@@ -201,7 +201,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 	p, now := a.plea, a.now.Stamp
 	stints := make([]*Stint, len(p.Times))
 	for i, t := range p.Times {
-		if a.isTimely(t) && !a.isOthers(p.OtherStates[uint32(i)]) && !a.isEcho(p.Series[i], t) {
+		if a.isTimely(t) && !a.isOthers(p.OtherStates[uint32(i)]) {
 			stints[i] = a.family.note(p, i, a.cadence, now)
 		}
 	}

@@ -50,11 +50,6 @@ func (c cadence) near() int64 { return c.reach() + gap }
 // takeover is the longest that one may last.
 func (c cadence) takeover() int64 { return 2*c.interval + 30*second }
 
-// skips reports whether a step leaves out a scrape, and ends while the one before it may still show.
-func (c cadence) skips(step int64) bool {
-	return c.confirmed && step > c.interval*3/2 && step < Lookback+c.interval
-}
-
 // cadence infers the interval around t. The senders that are scraping at about that time speak first, since the interval may have changed.
 func (tg *Target) cadence(t int64) cadence {
 	steps := make([]int64, 0, 4*mostSteps)

@@ -52,7 +52,6 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 		h.relate(s)
 	}
 	if c.Up {
-		h.noteSkip(s, step)
 		s.followUp()
 		h.sender.LastUp = max(h.sender.LastUp, min(s.t, h.now.Stamp))
 	}

@@ -206,7 +206,6 @@ type Sender struct {
 	Rank          uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`        // the sender that was heard first has the lowest, and is preferred
 	Presence      []*Span                `protobuf:"bytes,3,rep,name=presence,proto3" json:"presence,omitempty"` // the times at which it was scraping
 	Twins         []*Twin                `protobuf:"bytes,4,rep,name=twins,proto3" json:"twins,omitempty"`
-	Skipped       *Span                  `protobuf:"bytes,19,opt,name=skipped,proto3" json:"skipped,omitempty"`                                // when it last left out a scrape, up to the time by which a twin has had one; from cluster version 3 on
 	Newest        int64                  `protobuf:"varint,5,opt,name=newest,proto3" json:"newest,omitempty"`                                  // its newest timestamp
 	Advanced      int64                  `protobuf:"varint,6,opt,name=advanced,proto3" json:"advanced,omitempty"`                              // the stamp at which that last rose
 	Returned      int64                  `protobuf:"varint,7,opt,name=returned,proto3" json:"returned,omitempty"`                              // the stamp at which it last came back with a backlog
@@ -278,13 +277,6 @@ func (x *Sender) GetPresence() []*Span {
 func (x *Sender) GetTwins() []*Twin {
 	if x != nil {
 		return x.Twins
-	}
-	return nil
-}
-
-func (x *Sender) GetSkipped() *Span {
-	if x != nil {
-		return x.Skipped
 	}
 	return nil
 }
@@ -1553,13 +1545,12 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\asenders\x18\x02 \x03(\v2\x1d.fanout.ha.Group.SendersEntryR\asenders\x1aM\n" +
 	"\fSendersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xa5\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.fanout.ha.SenderR\x05value:\x028\x01\"\xfa\x03\n" +
 	"\x06Sender\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12+\n" +
 	"\bpresence\x18\x03 \x03(\v2\x0f.fanout.ha.SpanR\bpresence\x12%\n" +
-	"\x05twins\x18\x04 \x03(\v2\x0f.fanout.ha.TwinR\x05twins\x12)\n" +
-	"\askipped\x18\x13 \x01(\v2\x0f.fanout.ha.SpanR\askipped\x12\x16\n" +
+	"\x05twins\x18\x04 \x03(\v2\x0f.fanout.ha.TwinR\x05twins\x12\x16\n" +
 	"\x06newest\x18\x05 \x01(\x03R\x06newest\x12\x1a\n" +
 	"\badvanced\x18\x06 \x01(\x03R\badvanced\x12\x1a\n" +
 	"\breturned\x18\a \x01(\x03R\breturned\x12\x1c\n" +
@@ -1747,41 +1738,40 @@ var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	18, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
 	22, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
 	3,  // 5: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
-	22, // 6: fanout.ha.Sender.skipped:type_name -> fanout.ha.Span
-	7,  // 7: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	23, // 8: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
-	19, // 9: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
-	6,  // 10: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
-	24, // 11: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
-	8,  // 12: fanout.ha.Target.common:type_name -> fanout.ha.Common
-	10, // 13: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	9,  // 14: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	24, // 15: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	24, // 16: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	25, // 17: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	23, // 18: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	23, // 19: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
-	20, // 20: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
-	12, // 21: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	12, // 22: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	14, // 23: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	22, // 24: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	11, // 25: fanout.ha.Member.past:type_name -> fanout.ha.Past
-	13, // 26: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	22, // 27: fanout.ha.Member.merged:type_name -> fanout.ha.Span
-	9,  // 28: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	22, // 29: fanout.ha.Past.absences:type_name -> fanout.ha.Span
-	21, // 30: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
-	2,  // 31: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 32: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 33: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 34: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	5,  // 35: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 6: fanout.ha.Family.targets:type_name -> fanout.ha.Target
+	23, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	19, // 8: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
+	6,  // 9: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
+	24, // 10: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
+	8,  // 11: fanout.ha.Target.common:type_name -> fanout.ha.Common
+	10, // 12: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	9,  // 13: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	24, // 14: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	24, // 15: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	25, // 16: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	23, // 17: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	23, // 18: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	20, // 19: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
+	12, // 20: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	12, // 21: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	14, // 22: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	22, // 23: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	11, // 24: fanout.ha.Member.past:type_name -> fanout.ha.Past
+	13, // 25: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	22, // 26: fanout.ha.Member.merged:type_name -> fanout.ha.Span
+	9,  // 27: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	22, // 28: fanout.ha.Past.absences:type_name -> fanout.ha.Span
+	21, // 29: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
+	2,  // 30: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 31: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 32: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 33: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 34: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

@@ -60,7 +60,7 @@ func (tg *Target) successorAt(sender uint64, t int64) int {
 // sweepAfterRestart sweeps if a holder has made a step that skips a scrape. A sender that has
 // restarted sends no markers for the series that ended meanwhile, and its standby's were dropped.
 func (h *hearing) sweepAfterRestart(s scrape, step int64) {
-	if s.skips(step) && len(s.target.Members) > 1 {
+	if s.confirmed && step > s.interval*3/2 && step < Lookback+s.interval && len(s.target.Members) > 1 {
 		h.arm(s.target, s.sweepBefore(s.t, s.t-step))
 	}
 }
