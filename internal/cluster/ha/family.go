@@ -18,8 +18,8 @@ import (
 // A target is also only for senders that are known to scrape the same thing. See rivals.go for the others.
 
 const (
-	// mostTargets bounds a family, since a sweep, and a claim that fits no up, are compared with each of its targets.
-	mostTargets = 1024
+	// mostTargetsV2 bounds a family in cluster version 2.
+	mostTargetsV2 = 1024
 	// AlertsPrefix begins the names of the series of alerting rules.
 	AlertsPrefix = "ALERTS"
 )
@@ -100,6 +100,11 @@ func (h *hearing) isOwn(tg *Target, c *Claim) bool {
 	return kinship == sharesUp || kinship == unproven && m != nil && !m.Guest
 }
 
+// mayGrow reports whether a family may have another target. Only memory bounds it, since a standby gets 503 for samples that have no target to wait in.
+func (b *Book) mayGrow(f *Family) bool {
+	return b.roomy() && (!b.asV2() || len(f.Targets) < mostTargetsV2)
+}
+
 // identify is find for a claim that is not settled. It returns nil if the claim needs a new target, and there is no room.
 func (h *hearing) identify(f *Family, c *Claim) *Target {
 	if h.roomy() {
@@ -109,7 +114,7 @@ func (h *hearing) identify(f *Family, c *Claim) *Target {
 	switch same := h.homes(f, c); {
 	case len(same) > 0:
 		tg = h.merge(f, same)
-	case h.roomy() && len(f.Targets) < mostTargets:
+	case h.mayGrow(f):
 		h.compareSoon()
 		tg = &Target{Owner: h.report.Sender, Labels: f.outer(c.Labels)}
 		if !h.asV2() {

@@ -142,7 +142,7 @@ func (g group) divide(f *Family, tg *Target) {
 	if tg.isDivided() && len(strangers) > 0 && !(hasIt(holder) && slices.ContainsFunc(strangers, hasIt)) {
 		return
 	}
-	if !tg.isDivided() && (!g.roomy() || len(f.Targets) >= mostTargets) {
+	if !tg.isDivided() && !g.mayGrow(f) {
 		return
 	}
 	for _, m := range strangers {
