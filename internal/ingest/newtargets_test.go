@@ -36,3 +36,31 @@ func TestAStandbyTakesOverAmongManyTargetsOfOneInstance(t *testing.T) {
 	require.Len(t, s.turns("x@"+host), 2)
 	require.Equal(t, []string{"a:90-120", s.turns("x@" + host)[1]}, s.turns("x@"+siteOf(sites-1)))
 }
+
+func TestAStandbyWaitsAtARuleWithAQueryOffset(t *testing.T) {
+	for _, offset := range []int64{0, 60, 300} {
+		for senders, want := range map[string]string{"ab": "a:405-595", "b": "b:402-592"} {
+			t.Run(fmt.Sprint(senders, offset), func(t *testing.T) {
+				s := newScene(t)
+				evaluate := func(sender string, at int64) {
+					switch {
+					case sender == "a" && senders == "b":
+					case at >= 400 && at < 450, at >= 520 && at < 600:
+						s.scrape(sender, rule+"/0", at, "x")
+					case at/10 == 45, at/10 == 60:
+						s.scrape(sender, rule+"/0", at, "-x")
+					}
+				}
+				for at := int64(0); at < 800+offset; at += 10 {
+					s.scrape("a", host, at, "up")
+					s.scrape("b", host, at+2, "up")
+					evaluate("b", at+2-offset)
+					s.scrape("a", exporter+"/other", at+5, "up")
+					evaluate("a", at+5-offset)
+				}
+				require.Equal(t, []string{want}, s.turns("x@rule/0"))
+				require.Len(t, s.samples["x@rule/0"], 5+1+8+1)
+			})
+		}
+	}
+}

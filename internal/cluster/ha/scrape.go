@@ -101,7 +101,7 @@ func (h *hearing) decide(s scrape) Verdict {
 	before, after := around(turns, s.t)
 	// A sender that has just had the target goes on with it. Any other starts a turn.
 	continues := before.GetSender() == sender && s.t <= before.Last+s.patience()
-	senior := !continues && h.expectsSenior(h.sender, s.t, s.t+s.patience())
+	senior := !continues && h.expectsSenior(h.sender, s.t, h.dueBy(s))
 	deposes := before.rivals(sender) && after == nil && before.Heir != sender
 	young := run.isYoung(s.t, s.cadence)
 	// A standby that finds a target first waits for the preferred sender, unless the target's holder has simply stopped.
@@ -128,13 +128,22 @@ func (h *hearing) decide(s scrape) Verdict {
 	return Verdict_KEEP
 }
 
+// dueBy returns the timestamp that a twin cannot pass without having delivered a scrape like this one. A target without an up
+// may trail its sender's others, as a rule with a query_offset does, and then trails the twin's as far.
+func (h *hearing) dueBy(s scrape) int64 {
+	if h.asV2() || s.target.HasUp {
+		return s.t + s.patience()
+	}
+	return max(s.t, h.sender.Newest) + s.patience()
+}
+
 // expectsBack reports whether a target that has ended was a preferred sender's, which is still scraping. A new sender may be its twin, and have yet to prove so.
 func (h *hearing) expectsBack(ended *Turn, s scrape) bool {
 	other := h.senders[ended.GetSender()]
 	if h.asV2() || other == nil || other.Rank >= h.sender.Rank || ended.Ended <= ended.Last || !h.mayBeTwin(ended.Sender, s.t) {
 		return false
 	}
-	return other.Newest <= s.t+s.patience() && covers(other.Presence, s.t, gap)
+	return other.Newest <= h.dueBy(s) && covers(other.Presence, s.t, gap)
 }
 
 // nearUpgrade reports whether a standby's scrape lies where the preferred sender must join its own scrapes to those that cluster version 1 stored.
