@@ -20,6 +20,8 @@ import (
 const (
 	// mostTargetsV2 bounds a family in cluster version 2.
 	mostTargetsV2 = 1024
+	// mostCompared is among how many of the newest ups the nearest is sought, for a claim that agrees with none in full.
+	mostCompared = 1024
 	// AlertsPrefix begins the names of the series of alerting rules.
 	AlertsPrefix = "ALERTS"
 )
@@ -220,8 +222,11 @@ func (h *hearing) nearestUp(f *Family, c *Claim, eligible func(*Target) bool) (b
 	if tg := firstOf(h.withMark(f, mark), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
 		return tg
 	}
-	least := 0
-	for _, tg := range h.ofKind(f, true) {
+	least, ups := 0, h.ofKind(f, true)
+	for i, tg := range slices.Backward(ups) {
+		if best != nil && i < len(ups)-mostCompared && !h.asV2() {
+			break
+		}
 		if !tg.HasUp || !eligible(tg) {
 			continue
 		}
@@ -229,7 +234,7 @@ func (h *hearing) nearestUp(f *Family, c *Claim, eligible func(*Target) bool) (b
 		if !h.asV2() && tg.scrapesAt(h.report.Sender, c.Times[0]) {
 			n--
 		}
-		if best == nil || n <= least {
+		if best == nil || n < least {
 			best, least = tg, n // Of equals the newest wins, since it may have replaced the others.
 		}
 	}
