@@ -399,6 +399,9 @@ Where one is mended in part, its entry says what remains.
 | [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers were both dropped |
 | [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
 | [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
+| [HZ1](bug-HZ1-many-targets-of-one-instance-stop-a-failover.md) | Over 1,024 targets of one job and instance stopped a pair's failover |
+| [HZ2](bug-HZ2-the-upgrade-forgets-who-holds-an-alert.md) | `upgrade --finish` forgot who held a pair's alerts |
+| [HZ3](bug-HZ3-a-query-offset-mixes-a-healthy-pair.md) | A `query_offset` mixed the senders of a healthy pair |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
 | [JS2](bug-JS2-a-whole-float-refused-as-a-count.md) | `2500000.0` was refused as a setting |
 | [JS3](bug-JS3-an-empty-rollout-wait.md) | An empty `rollout.wait` became `--wait=<nil>` |
@@ -568,6 +571,10 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
+| [FA1](bug-FA1-a-namesake-silences-an-unloaded-alert.md) | A namesake silences the alert of a group that cannot load |
+| [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
+| [FB2](bug-FB2-a-paused-node-keeps-exemplars-without-a-series.md) | A paused node keeps deleted exemplars whose series has no sample |
+| [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
 | [GU6](bug-GU6-a-full-store-that-was-long-away.md) | A nearly full store that was long away needs an operator |
@@ -583,6 +590,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
 | [HY6](bug-HY6-first-samples-at-a-takeover.md) | A lasting series of the standby loses its first samples at a takeover (partly open) |
+| [HZ4](bug-HZ4-a-sweep-cuts-holes-in-pods-that-ended.md) | A sweep cuts holes in the backlog of pods that ended during a cut |
+| [HZ5](bug-HZ5-a-restarted-standby-doubles-a-result.md) | A restart of the standby doubles a rule's result |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
 | [K2](bug-K2-a-sender-behind-an-isolated-query-node.md) | The seal passes a sender whose only query node is cut off |

@@ -194,3 +194,20 @@ func TestKnownAnUnevenRolloutRecordsUnderOneNameAtATime(t *testing.T) {
 	})
 	known.Bug(t, "RQ7", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
 }
+
+func TestKnownAlertsOutlastARestartBesideARenamedBadFile(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", "groups: %s", firesAlways)
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.requireFiring("A")
+		w.killAll()
+		w.save("rules", "groups: []")
+		w.save("renamed", "groups: [")
+		w.start("a")
+		time.Sleep(10 * time.Minute)
+		fires = w.firing("A")
+	})
+	known.Bug(t, "FA1", func(t known.T) { require.True(t, fires) })
+}
