@@ -15,3 +15,9 @@ It failed in CI when a store took 10.5 s to be ready, where 10 s are allowed. Th
 | With the race detector | 1.3 to 2.2 s | 1.2 to 2.1 s |
 
 In the failing run, each restart took about five times as long as that, beside other clusters. The fault now runs on the cores that are set apart. It keeps its limit, its load and the race detector.
+
+## Beside other work
+
+A run of `bcf92a27` shared its machine with four other users, at a load of 55 to 80. Four faults missed their times.
+In `rules` and `rules-behind`, groups of 1 s fell behind, and skipped or had not caught up by the audit. Both then passed on the idle machine.
+In `kill-all` the first backfill took over 10 s, and in `two-down` two queries did, while many others took 5 s. The load is the likely cause; that was not shown, and nothing was changed.
