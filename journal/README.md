@@ -313,6 +313,7 @@ Add a line here for each new entry; a test checks that.
 | [480](480-store-that-a-rule-has-left.md) | Store that a rule has left, and keep its alerts out of reach |
 | [535](535-where-the-manual-disagreed-with-itself.md) | Where the manual disagreed with itself |
 | [550](550-read-the-eased-tests-again.md) | Read the eased tests again, and undo ten fixes |
+| [555](555-promises-that-had-been-narrowed.md) | Promises that had been narrowed |
 
 ## What the bugs taught
 
@@ -399,7 +400,6 @@ Where one is mended in part, its entry says what remains.
 | [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers were both dropped |
 | [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
 | [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
-| [HZ1](bug-HZ1-many-targets-of-one-instance-stop-a-failover.md) | Over 1,024 targets of one job and instance stopped a pair's failover |
 | [HZ2](bug-HZ2-the-upgrade-forgets-who-holds-an-alert.md) | `upgrade --finish` forgot who held a pair's alerts |
 | [HZ3](bug-HZ3-a-query-offset-mixes-a-healthy-pair.md) | A `query_offset` mixed the senders of a healthy pair |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
@@ -407,7 +407,6 @@ Where one is mended in part, its entry says what remains.
 | [JS3](bug-JS3-an-empty-rollout-wait.md) | An empty `rollout.wait` became `--wait=<nil>` |
 | [K1](bug-K1-shards-that-divide-one-target.md) | Shards that divide one target lose series |
 | [K3](bug-K3-strangers-with-many-ups.md) | Unrelated senders that share over 256 `up` series lost their first scrapes |
-| [K4](bug-K4-a-stuck-queue-and-a-death.md) | A stuck queue left a hole if its sender died |
 | [K5](bug-K5-stores-that-a-shard-had-left-began-a-second-history.md) | Stores that a shard had left began a second history |
 | [K9](bug-K9-a-restart-ended-a-promise-of-splits.md) | A restart ended a promise of splits |
 | [K10](bug-K10-a-query-node-that-restarted-in-a-move-refused-the-holders.md) | A query node that restarted before a move refused the holders |
@@ -418,7 +417,6 @@ Where one is mended in part, its entry says what remains.
 | [K20](bug-K20-no-room-to-set-aside.md) | Samples were dropped when there was no room or time to set them aside |
 | [K21](bug-K21-an-exporter-that-sets-the-sites-label.md) | A series goes by another site's `up` |
 | [K22](bug-K22-equal-outages.md) | Two equal outages made the next gap longer |
-| [K25](bug-K25-a-machine-restored-with-its-memory.md) | A store that is restored with its memory takes its old disk for current |
 | [K26](bug-K26-safety-rested-on-three-unlisted-assumptions.md) | Safety rested on three assumptions that the fault model did not list |
 | [K27](bug-K27-a-last-batch-was-dropped-with-no-copy.md) | A log's last batch that failed its checksum was dropped with no copy |
 | [K30](bug-K30-takeover-counts-twice.md) | A takeover showed a replaced series beside its successor |
@@ -429,7 +427,6 @@ Where one is mended in part, its entry says what remains.
 | [K41](bug-K41-two-senders-of-one-series-give-wrong-rates.md) | Two senders of one series give wrong rates |
 | [K42](bug-K42-status-tsdb-estimates-large-counts.md) | `status/tsdb` estimates large counts |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
-| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [LD3](bug-LD3-timely-samples-were-taken-for-late.md) | After the clocks were set back, the cache took timely samples for late ones |
@@ -480,8 +477,8 @@ Where one is mended in part, its entry says what remains.
 | [RE2](bug-RE2-idle-series-over-a-limit-fill-the-book.md) | Idle series over a limit kept an HA standby on 503 |
 | [RE3](bug-RE3-parcels-wait-for-a-write.md) | Samples that were set aside waited for an HA sender's next write |
 | [RE4](bug-RE4-a-plea-undoes-a-deletion.md) | A standby's held-up write brought deleted series back |
-| [RE5](bug-RE5-a-new-query-node-gives-a-sender-its-old-name.md) | A query node on an empty folder made a sender its own standby |
 | [RE5](bug-RE5-a-guessed-cluster-version.md) | A query node with an empty folder took writes under a guessed cluster version |
+| [RE5](bug-RE5-a-new-query-node-gives-a-sender-its-old-name.md) | A query node on an empty folder made a sender its own standby |
 | [RE6](bug-RE6-version-file-had-no-checksum.md) | One flipped bit in `version.json` kept a query node down |
 | [RF1](bug-RF1-reads-of-metadata-stall-writes.md) | Reads of metadata stalled writes |
 | [RF2](bug-RF2-a-pair-that-restarts-together-loses-samples.md) | A pair that restarted together lost samples of one sender's series |
@@ -590,11 +587,13 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
 | [HY6](bug-HY6-first-samples-at-a-takeover.md) | A lasting series of the standby loses its first samples at a takeover (partly open) |
+| [HZ1](bug-HZ1-many-targets-of-one-instance-stop-a-failover.md) | Over 1,024 targets of one job and instance stopped a pair's failover |
 | [HZ4](bug-HZ4-a-sweep-cuts-holes-in-pods-that-ended.md) | A sweep cuts holes in the backlog of pods that ended during a cut |
 | [HZ5](bug-HZ5-a-restarted-standby-doubles-a-result.md) | A restart of the standby doubles a rule's result |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
 | [K2](bug-K2-a-sender-behind-an-isolated-query-node.md) | The seal passes a sender whose only query node is cut off |
+| [K4](bug-K4-a-stuck-queue-and-a-death.md) | A stuck queue left a hole if its sender died |
 | [K6](bug-K6-fence-writes-from-before-a-deletion.md) | A paused query node brought deleted series back |
 | [K7](bug-K7-a-small-pair-counts-as-unrelated.md) | A small pair with targets of its own can count a result twice |
 | [K8](bug-K8-a-new-standby-that-shares-nothing.md) | A new standby that long shares nothing counts beside its twin |
@@ -603,6 +602,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K17](bug-K17-late-answers-beside-pausing-stores.md) | Answers were late beside pausing stores |
 | [K18](bug-K18-a-late-503-for-a-lost-shard.md) | The 503 for a lost shard came after over 2 s |
 | [K24](bug-K24-exemplars-are-lost-at-a-restart.md) | A query node's restart lost its exemplars |
+| [K25](bug-K25-a-machine-restored-with-its-memory.md) | A store that is restored with its memory takes its old disk for current |
 | [K28](bug-K28-refusals-that-hold-no-seal.md) | The seal passes a sender that is refused for its own fault |
 | [K29](bug-K29-a-write-at-the-edge-of-the-late-window.md) | The seal can pass a write that waits at the edge of the late window |
 | [K31](bug-K31-a-new-pair-with-a-long-interval.md) | A new pair with a long interval reads as both senders at first |
@@ -619,6 +619,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 (mended in part) |
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended in part) |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late (mended in part) |
+| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves |
 | [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md) | The sweep of a sender that was only cut off left holes |
