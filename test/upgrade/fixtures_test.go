@@ -65,6 +65,10 @@ func (u unpacked) takeFreeAddresses() {
 	require.NoError(u.t, layout.Save(filepath.Join(u.dir, launch.TopologyFile)))
 }
 
+func (u unpacked) up(flags ...string) *harness.Cluster {
+	return harness.UpWith(u.t, "fanout-shifted", u.dir, append(flags, "--enable-rules-api")...)
+}
+
 func (u unpacked) startStore(name string) *launch.Process {
 	return harness.Start(u.t, harness.Program("fanout-shifted"), "store", "--name", name,
 		"--topology", filepath.Join(u.dir, launch.TopologyFile), "--data", filepath.Join(u.dir, name), "--memory-limit", "1GiB")
@@ -96,7 +100,7 @@ func (u unpacked) checkAnswers(c *harness.Cluster, uncached bool) {
 	}
 }
 
-// checkWhole checks the answers of each replica by itself, the settings, and that the upgrade is over.
+// checkWhole checks the answers of each replica by itself, the settings and other replies, and that the upgrade is over.
 func (u unpacked) checkWhole(c *harness.Cluster) {
 	t, api := u.t, client.New(c.URL)
 	defer api.Close()
@@ -104,6 +108,15 @@ func (u unpacked) checkWhole(c *harness.Cluster) {
 	settings, err := fixture.Settings(t.Context(), api)
 	require.NoError(t, err)
 	require.Subset(t, settings, u.Settings)
+	for path, want := range u.Replies {
+		harness.Eventually(t, func() error {
+			got, err := fixture.Get(t.Context(), api, path)
+			if err == nil && got != want {
+				return fmt.Errorf("%s gives %s, and gave %s", path, got, want)
+			}
+			return err
+		})
+	}
 	require.Contains(t, harness.MustRun(t, harness.Program("fanout-shifted"), "upgrade", "--url", c.URL),
 		fmt.Sprintf("at version %d. There is no upgrade left", version.Newest))
 
@@ -125,10 +138,10 @@ func TestAStoppedFolderOpensYearsLater(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Stopped)
 		u.setClocks(10 * 365 * 24 * time.Hour)
-		c := harness.UpWith(t, "fanout-shifted", u.dir)
+		c := u.up()
 		u.checkWhole(c)
 		c.Stop()
-		u.checkAnswers(harness.UpWith(t, "fanout-shifted", u.dir), true)
+		u.checkAnswers(u.up(), true)
 	})
 }
 
@@ -139,7 +152,7 @@ func TestABackupIsRestored(t *testing.T) {
 		harness.MustRun(t, harness.Program("fanout-shifted"), "restore", "--from", u.dir, "--dir", restored)
 		u.dir = restored
 		u.setClocks(40 * 24 * time.Hour)
-		u.checkWhole(harness.UpWith(t, "fanout-shifted", u.dir))
+		u.checkWhole(u.up())
 	})
 }
 
@@ -152,7 +165,7 @@ func TestAKilledClusterGoesOn(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Killed)
 		shift := u.setClocks(time.Second)
-		c := harness.UpWith(t, "fanout-shifted", u.dir, "--rule-files", fixture.RulesPath)
+		c := u.up("--rule-files", fixture.RulesPath)
 		api := client.New(c.URL)
 		defer api.Close()
 
@@ -200,7 +213,7 @@ func TestALaggingStoreCatchesUpBySnapshot(t *testing.T) {
 			require.NoError(t, os.RemoveAll(path))
 		}
 		u.setClocks(time.Hour)
-		c := harness.UpWith(t, "fanout-shifted", u.dir)
+		c := u.up()
 		u.checkWhole(c)
 		require.True(t, tookSnapshot(t, c, fixture.BehindTheArchive))
 	})
@@ -230,7 +243,7 @@ func TestKillsDuringTheMigrationLoseNothing(t *testing.T) {
 				stores[i].Stop(0)
 			}
 		}
-		u.checkWhole(harness.UpWith(t, "fanout-shifted", u.dir))
+		u.checkWhole(u.up())
 	})
 }
 

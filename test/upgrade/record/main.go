@@ -54,16 +54,17 @@ func (r *recorder) recordCleanStop() {
 	r.up("--retention", "100y", "--late-window", "45m", "--max-series", "123456", "--max-series-per-job", "23456", "--series-idle-after", "7m")
 	check(must(r.client.Backfill(ctx, fleet("old", time.Now().Add(-history), 20*time.Minute, 60))).Err())
 	r.write(fleet("first", time.Now().Add(-3*time.Minute), 15*time.Second, 12))
+	r.storeBesideSamples("first")
 	r.scrapeFor(12, "steady", "moved", "moving")
 
-	backup := r.describe()
+	backup := r.describe(fixture.Backup)
 	if output, err := exec.Command(r.program, "backup", "--url", r.cluster.Role(topology.Query)[0].URL(), "--to", r.path("backup")).CombinedOutput(); err != nil {
 		log.Fatalf("%v: %s", err, output)
 	}
 	r.save(fixture.Backup, backup, r.path("backup"))
 
 	r.write(fleet("second", time.Now().Add(-time.Minute), 15*time.Second, 4))
-	stopped := r.describe()
+	stopped := r.describe(fixture.Stopped)
 	r.launcher.Stop(time.Minute)
 	r.save(fixture.Stopped, stopped, r.path("cluster"))
 }
@@ -87,7 +88,7 @@ func (r *recorder) recordKill() {
 	r.scrapeFor(5, "steady", "moved", "moving")
 	r.scrapeFor(35, "steady", "moving") // the standby takes one target over,
 	r.scrapeFor(5, "steady")            // and is waiting to take over another
-	killed := r.describe()
+	killed := r.describe(fixture.Killed)
 
 	// One store is left alone with entries that nobody can commit.
 	for _, n := range r.cluster.Nodes {
@@ -104,7 +105,8 @@ func (r *recorder) recordKill() {
 func (r *recorder) path(name string) string { return filepath.Join(r.scratch, name) }
 
 func (r *recorder) up(flags ...string) {
-	argv := []string{r.program, "up", "--dir", r.path("cluster"), "--stores", fmt.Sprint(stores), "--listen", "127.0.0.1:0", "--rule-files", fixture.RulesPath}
+	argv := []string{r.program, "up", "--dir", r.path("cluster"), "--stores", fmt.Sprint(stores), "--listen", "127.0.0.1:0", "--rule-files", fixture.RulesPath,
+		"--enable-rules-api", "--web.enable-admin-api"}
 	r.launcher = must(launch.Start(r.path("up.log"), append(argv, flags...)...))
 	for r.cluster = nil; r.cluster == nil; r.cluster, _ = launch.ReadCluster(r.path("cluster")) {
 		select {
@@ -148,8 +150,8 @@ func (r *recorder) archived(shard int) bool {
 	})
 }
 
-func (r *recorder) describe() fixture.Fixture {
-	f := fixture.Fixture{Settings: must(fixture.Settings(ctx, r.client)), ActiveAt: must(fixture.ActiveAt(ctx, r.client)), Standby: r.standby}
+func (r *recorder) describe(name string) fixture.Fixture {
+	f := fixture.Fixture{Settings: must(fixture.Settings(ctx, r.client)), ActiveAt: must(fixture.ActiveAt(ctx, r.client)), Standby: r.standby, Replies: r.replies(name)}
 	for _, q := range questions(time.Now()) {
 		strong := q
 		strong.Strong = true
