@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // twoShards returns the deciding shard and another, with the same samples.
@@ -137,4 +138,32 @@ func TestARestoredShardOfVersion2BeginsItsDayOfGraceAgain(t *testing.T) {
 		require.Equal(t, version.V2, l.Version())
 		require.Equal(t, kept, slices.Equal(history, contents(t, l.Machine)), "raised after %d hours", hours)
 	}
+}
+
+// restoredBehindAFloor returns a deciding shard from before retention had deleted some hours, beside a shard that has run on.
+func restoredBehindAFloor(t *testing.T) (restored, other *leader) {
+	lost, other := twoShards(t)
+	lost.retain(30 * time.Hour)
+	lost.idle(26)
+	lost.retain(1000 * time.Hour)
+	other.follow(lost)
+	restored, _ = twoShards(t)
+	restored.commit(restored.tickOffering(restored.settings.Succeeding(other.settings)))
+	other.follow(restored)
+	return restored, other
+}
+
+func TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted(t *testing.T) {
+	restored, other := restoredBehindAFloor(t)
+	own, others := contents(t, restored.Machine), contents(t, other.Machine)
+	known.Bug(t, "PU3", func(t known.T) { require.Equal(t, others, own) })
+}
+
+func TestRestoringShardAfterShardUndoesATooShortRetention(t *testing.T) {
+	first, _ := restoredBehindAFloor(t)
+	_, second := twoShards(t)
+	history := contents(t, second.Machine)
+	second.follow(first)
+	require.Equal(t, history, contents(t, second.Machine))
+	require.Equal(t, history, contents(t, first.Machine))
 }

@@ -1,0 +1,11 @@
+# PU3: a restored shard 0 shows hours that the others have deleted (open)
+
+**Found by** a model that followed a lead about retention. It was shown on two shards' state machines, and not on real processes.
+
+**How it shows.** Retention deletes some hours. Shard 0 alone is restored from a backup that has them. If retention has been raised over those hours, or is raised within a day of the restore, queries of them see only shard 0's series.
+
+**Cause.** Shard 0 decides the floors, so it follows none, and a restore takes its own back.
+
+**What failed.** `Settings.Succeeding` took the other shard's floors, and shard 0 followed them. That passed the test below, and failed `shard.TestRestoringShardAfterShardUndoesATooShortRetention`: an operator who restores one shard after another, to get those hours back, loses them again on all. After the first shard, the cluster cannot tell which of the two is meant.
+
+**Test.** `shard.TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted`.
