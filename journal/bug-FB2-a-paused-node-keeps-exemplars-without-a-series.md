@@ -1,4 +1,4 @@
-# FB2: a paused node keeps deleted exemplars whose series has no sample (open)
+# FB2: a paused node keeps deleted exemplars whose series has no sample (partly open)
 
 **Found by** a model that tested the fixes of purges.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The node misses the call that drops exemplars. A deletion that finds no stored series moves no stamp, so the node sees no reason to sweep.
 
-**Why it is open.** No fix was tried yet. A purge could force a sweep.
+**Fix.** A purge gives each node the stamp of its own time, and not that of the last deletion. A node sweeps once for each new stamp.
 
-**Test.** `e2e.TestKnownAPausedNodeDropsDeletedExemplarsWithoutASeries`.
+**Still open.** From its return until the purge, the node shows that exemplar. Only a stamp could tell it sooner, and then a deletion that finds nothing would have to change every shard's state and fence its writes. That was not tried.
+
+**Cost.** Each purge has every query node check and rewrite its exemplars. As after a deletion, that drops any exemplar whose series no store has, of any tenant. Prometheus refuses those.
+
+**Tests.** `e2e.TestAPausedNodeDropsDeletedExemplarsWithoutASeries`, `TestAPurgeDropsJustTheExemplarsWithoutASeries`, and for what is open `TestKnownAPausedNodeHidesDeletedExemplarsWithoutASeriesBeforeThePurge`.

@@ -1,4 +1,4 @@
-# MV2: backfills and deletions fail while a shard moves (open)
+# MV2: backfills and deletions fail while a shard moves (partly open)
 
 **Found by** a model that compared the promises with the reference. A developer then saw it in three resizes of three.
 
@@ -6,6 +6,11 @@
 
 **Cause.** Both change sealed history, for which one replica may answer. So every store that has the shard, or should have it, must confirm. A store that is still copying cannot.
 
-**Why it is open.** No fix was tried. A wait would cover only small shards. To leave the newcomer out, it must not answer before it has applied the entry that makes it a holder, and stores must confirm during a move, which 0.2.0's query nodes count on their not doing.
+**Fix.** The two steps that need every replica, the roll call and the last confirmation, are tried again, each time with the holders that the node then knows. Neither changes anything, and each try is a whole proof. A restore or recovery meanwhile ends the wait, since an index may then stand for another entry.
+A deletion waits as in [MV3](bug-MV3-deletions-fail-while-a-zone-restarts.md). A backfill waits for 20 s, since Prometheus gives up after 30. It does not wait for a store that is simply down, nor while other backfills hold an eighth of the memory.
 
-**Test.** `e2e.TestKnownNoBackfillFailsWhileStoresAreAdded`.
+**Still open.** A shard whose copy takes longer than the wait. To leave the newcomer out, it must not answer before it has applied the entry that makes it a holder, and stores must confirm during a move, which 0.2.0's query nodes count on their not doing. That was not tried.
+
+**Cost.** Beside a dead, retired store, a backfill gets its 503 only after 20 s.
+
+**Tests.** `e2e.TestNoBackfillOrDeletionFailsWhileStoresAreAdded`, and for what is open `TestKnownADeletionOutlastsAnyMoveOrRestart`.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -35,14 +35,19 @@ func (s *server) deleteSeries(c *call) error {
 	lookup := c.encodeLookup(l)
 	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
 	defer cancel()
-	metrics, _ := s.metricsOf(ctx, c, l.Matchers) // or else only the selectors name them
-	series, err := s.Ingest.DeleteSeries(ctx, lookup)
+	metadata := &erasure{selectors: l.Matchers}
+	series, err := s.Ingest.DeleteSeries(ctx, lookup, func() error { return s.doubtMetadata(ctx, c, metadata) })
 	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
 		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
 	}
+	if err != nil {
+		metadata.settle = nil // More series may yet go.
+	}
 	if series > 0 || err == nil {
 		_, _, _ = s.allExemplars(c, methodDropExemplars, lookup) // or else see withoutDeleted
-		err = cmp.Or(err, s.eraseMetadata(ctx, c, l.Matchers, metrics))
+		if left := s.eraseMetadata(ctx, c, metadata); left != nil && err == nil {
+			err = failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", left)
+		}
 	}
 	c.body.status = http.StatusNoContent
 	return err

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -58,34 +59,83 @@ func (s *server) metricsOf(ctx context.Context, c *call, selectors [][]*labels.M
 	return names, err
 }
 
-// eraseMetadata forgets the families of which a deletion has left no series. metrics are those that its selectors had matched.
-func (s *server) eraseMetadata(ctx context.Context, c *call, selectors [][]*labels.Matcher, metrics []string) error {
-	for _, m := range slices.Concat(selectors...) {
-		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual { // An earlier try may have deleted its series.
-			metrics = append(metrics, m.Value)
+func familiesOf(metrics []string) map[string]bool {
+	families := map[string]bool{}
+	for _, metric := range metrics {
+		for _, family := range metadata.Families(metric) {
+			families[family] = true
 		}
+	}
+	return families
+}
+
+// An erasure is the part of a deletion that concerns metadata.
+type erasure struct {
+	selectors [][]*labels.Matcher
+	matched   map[string]bool // the families of their series
+	settle    func()          // see metadata.Table.Doubt
+}
+
+// doubtMetadata comes before any series goes, so that another request can finish the erasure.
+func (s *server) doubtMetadata(ctx context.Context, c *call, e *erasure) error {
+	metrics, err := s.metricsOf(ctx, c, e.selectors)
+	if failure.KindOf(err) == failure.Execution { // Series must be deletable even so. Then only the selectors name the families.
+		return nil
+	} else if err != nil {
+		return err
 	}
 	s.Metadata.Sync(ctx)
-	entries, err := s.Metadata.Entries(c.tenants, c.account)
-	gone := map[string]bool{}
-	mark := func(metrics []string, as bool) {
-		for _, metric := range metrics {
-			for _, family := range metadata.Families(metric) {
-				gone[family] = as
-			}
-		}
-	}
-	if mark(metrics, true); slices.ContainsFunc(entries, func(e metadata.Entry) bool { return gone[e.Name] }) {
-		if metrics, err = s.metricsOf(ctx, c, nil); err == nil {
-			mark(metrics, false)
-			s.Metadata.Erase(c.tenants.Stored(), gone)
-			err = s.spreadMetadata(c)
-		}
-	}
-	if err != nil {
-		return failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", err)
+	e.matched = familiesOf(metrics)
+	if e.settle = s.Metadata.Doubt(c.tenants.Stored(), e.matched); e.settle != nil {
+		_ = s.spreadMetadata(c) // Nor may a full disk keep them.
 	}
 	return nil
+}
+
+// names reports whether a selector spells out a metric of a family, or selects that by its name alone.
+func (e *erasure) names(family string) bool {
+	return slices.ContainsFunc(e.selectors, func(selector []*labels.Matcher) bool {
+		whole := true
+		for _, m := range selector {
+			ofName := m.Name == model.MetricNameLabel
+			if ofName && m.Type == labels.MatchEqual && strings.HasPrefix(m.Value, family) && slices.Contains(metadata.Families(m.Value), family) {
+				return true
+			}
+			whole = whole && ofName && m.Matches(family)
+		}
+		return whole
+	})
+}
+
+// eraseMetadata forgets the families that have no series left, among those of this deletion and of any that was cut short.
+func (s *server) eraseMetadata(ctx context.Context, c *call, e *erasure) error {
+	s.Metadata.Sync(ctx)
+	entries, err := s.Metadata.Entries(c.tenants, c.account)
+	if err != nil {
+		return err
+	}
+	gone, hasOwn := s.Metadata.Doubted(c.tenants.Stored()), false
+	for _, entry := range entries {
+		if e.matched[entry.Name] || e.names(entry.Name) {
+			gone[entry.Name], hasOwn = true, true
+		}
+	}
+	if len(gone) == 0 {
+		return nil
+	}
+	left, err := s.metricsOf(ctx, c, nil)
+	if failure.KindOf(err) == failure.Execution && !hasOwn { // or else one doubt would fail all later requests
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for family := range familiesOf(left) {
+		delete(gone, family)
+	}
+	if s.Metadata.Erase(c.tenants.Stored(), gone); e.settle != nil {
+		e.settle()
+	}
+	return s.spreadMetadata(c)
 }
 
 const methodSyncMetadata = "metadata.sync"

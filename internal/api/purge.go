@@ -32,8 +32,12 @@ func (s *server) awaitPurge(c *call) error {
 	if err := s.Ingest.AwaitPurge(ctx); err != nil {
 		return err
 	}
+	if err := s.eraseMetadata(ctx, c, &erasure{}); err != nil {
+		return failure.New(failure.Unavailable, "an unfinished deletion may have left metadata, so send the request again: %v", err)
+	}
 	s.Query.CatchUp(ctx)
-	deletedAt := s.Query.View().DeletedAt
+	view := s.Query.View()
+	deletedAt := max(view.DeletedAt, view.Latest) // A deletion that finds no stored series leaves no stamp.
 	var nodes errgroup.Group
 	for _, node := range s.Topology().Nodes {
 		if node.Name == s.Name || s.Peers.Version().Get() >= version.V3 {
@@ -78,7 +82,8 @@ func (s *server) leftoversOf(ctx context.Context, node string, of tenant.Scope, 
 // leftovers is this node's answer to deletion.Leftovers.
 func (s *server) leftovers(ctx context.Context, of tenant.Scope, deletedAt int64) (string, error) {
 	s.costs.forgetQueries(of) // This node may have been out of reach during the deletion.
-	if s.Query.CatchUp(ctx); !s.Query.CacheIsPurged(deletedAt) {
+	s.Ingest.DoubtExemplars(deletedAt)
+	if s.Query.CatchUp(ctx); !s.Query.PurgeCache(deletedAt) {
 		return "its cache", nil
 	}
 	if s.Ingest.SweepExemplars(ctx) != nil || s.Exemplars.Purging() {

@@ -74,8 +74,19 @@ func lastEntriesOf(rounds ...*round) map[int]uint64 {
 
 // DeleteSeries deletes the series of an encoded look-up, unless its range covers only a part of any, and says how many
 // it has found. Like a backfill, it starts only if all replicas are in reach, and ends only when none shows those series.
-func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64, err error) {
-	surveyed, err := r.survey(ctx, lookup)
+// It waits for them for most of ctx's time. The steps of first are taken before anything goes, and may be repeated.
+func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func() error) (series int64, err error) {
+	start := insistence{ctx: ctx} // It leaves a quarter of the time for the work.
+	end, limited := ctx.Deadline()
+	if limited {
+		start.until = end.Add(-time.Until(end) / 4)
+	}
+	surveyed, err := r.survey(ctx, start, lookup)
+	for _, step := range first {
+		if err == nil && surveyed.straddler == nil {
+			err = r.insist(start, step)
+		}
+	}
 	if failure.KindOf(err) == failure.Execution {
 		return 0, failure.New(failure.Execution, "nothing was deleted: %v", err)
 	} else if err != nil {
@@ -88,7 +99,7 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64,
 	if s, straddles := errors.AsType[setAsideStraddler](err); straddles {
 		return 0, onlyAPartOf(s.Error())
 	} else if err == nil {
-		surveyed, err = r.survey(ctx, lookup) // Samples that were set aside may have been stored since the first.
+		surveyed, err = r.survey(ctx, start, lookup) // Samples that were set aside may have been stored since the first.
 	}
 	if err != nil {
 		return 0, failure.New(failure.Unavailable, "no stored series was deleted, so send the request again: %v", err)
@@ -103,7 +114,7 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64,
 		return nil, nil
 	})
 	if err == nil {
-		err = r.awaitShown("a deletion", lastEntriesOf(surveyed, deleted))
+		err = r.insist(insistence{ctx: ctx, until: end}, func() error { return r.awaitShown("a deletion", lastEntriesOf(surveyed, deleted)) })
 	}
 	if err != nil {
 		return deleted.series, failure.New(failure.Unavailable, "some series may have been deleted, and sending the request again will finish the job: %v", err)
@@ -114,8 +125,8 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte) (series int64,
 	return deleted.series, nil
 }
 
-func (r *Router) survey(ctx context.Context, lookup []byte) (*round, error) {
-	if err := r.rollCall("a deletion", slices.Collect(r.splits.Layout().All())); err != nil {
+func (r *Router) survey(ctx context.Context, p insistence, lookup []byte) (*round, error) {
+	if err := r.insist(p, func() error { return r.rollCall("a deletion", slices.Collect(r.splits.Layout().All())) }); err != nil {
 		return nil, err
 	}
 	return r.ask(ctx, deletion.MethodSurvey, func(owner) (*deletion.Request, error) { return &deletion.Request{Lookup: lookup}, nil })
@@ -139,7 +150,7 @@ func (r *Router) AwaitPurge(ctx context.Context) error {
 			err = r.beginPurge(ctx)
 		}
 		if begun = err == nil; begun {
-			err = r.everyReplica("a purge", slices.Collect(r.splits.Layout().All()), backfillTimeout, deletion.Purged)
+			err = r.purged()
 		}
 		if err == nil {
 			return nil
@@ -150,10 +161,22 @@ func (r *Router) AwaitPurge(ctx context.Context) error {
 	}
 }
 
+func (r *Router) purged() error {
+	return r.everyReplica("a purge", slices.Collect(r.splits.Layout().All()), backfillTimeout, deletion.Purged)
+}
+
+// purgeLull is the time between two purges, in which all who wait for the first see its end.
+const purgeLull = probeInterval + 200*time.Millisecond
+
+// beginPurge fails while one is running, since each prolongs the last.
 func (r *Router) beginPurge(ctx context.Context) error {
-	if err := r.rollCall("a purge", slices.Collect(r.splits.Layout().All())); err != nil { // or each try would purge the other shards again
+	if err := r.rollCall("a purge", slices.Collect(r.splits.Layout().All())); err != nil {
 		return err
 	}
+	if err := r.purged(); err != nil {
+		return err
+	}
+	sleep(ctx, purgeLull)
 	begun, err := r.ask(ctx, deletion.MethodPurge, func(owner) (*deletion.Request, error) { return &deletion.Request{}, nil })
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -49,7 +50,7 @@ func (d *decoder) metadata1(message []byte) error {
 		}
 	}
 	if !f.broken {
-		return d.describe(e)
+		return d.describe(e, false)
 	}
 	return f.err()
 }
@@ -69,7 +70,7 @@ func (d *decoder) metadata2(message []byte) error {
 	}
 	if !f.broken && d.series.flaw == "" && e != (metadata.Entry{Type: typeNumbered(0)}) {
 		e.Name = familyOf(d.series.metric, model.MetricType(e.Type))
-		return d.describe(e)
+		return d.describe(e, true)
 	}
 	return f.err()
 }
@@ -86,13 +87,79 @@ func familyOf(metric string, kind model.MetricType) string {
 	return metric
 }
 
-// describe reports an entry. Neighbouring series mostly have the same.
-func (d *decoder) describe(e metadata.Entry) error {
+// describe reports an entry, or holds it back if it is new and belongs to the last series. Neighbouring series mostly have the same.
+func (d *decoder) describe(e metadata.Entry, ofSeries bool) error {
 	e.Owner = d.series.owner
-	size := len(e.Name) + len(e.Help) + len(e.Unit)
-	if size <= metadata.Longest && e != d.described {
-		d.described = e
-		d.metadata.Report(e)
+	r, size := d.out, len(e.Name)+len(e.Help)+len(e.Unit)
+	if size <= metadata.Longest && e != d.described && r.phase != counting {
+		if !ofSeries || !d.metadata.WouldAdd(e) || !r.holdBack(e, size) {
+			d.described = e
+			d.metadata.Report(e)
+		}
 	}
-	return d.out.spell(min(size, metadata.Longest))
+	return r.spell(min(size, metadata.Longest))
+}
+
+// heldMetadata is a request's new entries. They wait for their series to be stored, since no deletion finds a refused one.
+type heldMetadata struct {
+	series  map[metadata.Entry]*[]int32 // in request.series
+	bytes   int64
+	refused []int32 // how many samples of each series
+}
+
+// holdBack reports whether the request has room to keep an entry of its last series.
+func (r *request) holdBack(e metadata.Entry, size int) bool {
+	const entryBytes, memberBytes = 256, 16
+	held, need := &r.metadata, int64(memberBytes)
+	members := held.series[e]
+	if members == nil {
+		need += int64(entryBytes + size)
+	}
+	if held.bytes+need > r.limit/16 || r.account.Reserve(need) != nil {
+		return false
+	}
+	if held.series == nil {
+		held.series = map[metadata.Entry]*[]int32{}
+	}
+	if members == nil {
+		e.Name, e.Help, e.Unit = strings.Clone(e.Name), strings.Clone(e.Help), strings.Clone(e.Unit)
+		members = new([]int32)
+		held.series[e] = members
+	}
+	*members, held.bytes = append(*members, int32(len(r.series)-1)), held.bytes+need
+	return true
+}
+
+func (r *request) dropMetadata() {
+	r.account.Release(r.metadata.bytes)
+	r.metadata = heldMetadata{}
+}
+
+func (r *request) noteRefused(s *sample) {
+	if held := &r.metadata; held.series != nil {
+		if held.refused == nil {
+			held.refused = make([]int32, len(r.series))
+		}
+		held.refused[s.series]++
+	}
+}
+
+// keepMetadata reports what a finished request has held back, but for the entries of which every series had all its samples refused.
+func (r *Router) keepMetadata(samples *request) {
+	held := &samples.metadata
+	kept := func(int32) bool { return true }
+	if held.series != nil && samples.refusals.err() != nil {
+		sent, refused := make([]int32, len(samples.series)), make([]int32, len(samples.series))
+		copy(refused, held.refused)
+		for i := range samples.samples {
+			sent[samples.samples[i].series]++
+		}
+		// Invalid samples are not listed, so a series with none may have had only such.
+		kept = func(i int32) bool { return refused[i] < sent[i] || sent[i] == 0 && samples.counts[invalid] == 0 }
+	}
+	for e, members := range held.series {
+		if slices.ContainsFunc(*members, kept) {
+			r.metadata.Report(e)
+		}
+	}
 }

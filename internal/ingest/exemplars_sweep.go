@@ -31,6 +31,7 @@ type exemplarSweeps struct {
 	generation uint64        // of the shards' logs
 	latest     atomic.Int64  // the last deletion for which a sweep has begun
 	missed     atomic.Bool   // exemplars from before that have been added since
+	doubted    atomic.Int64  // see DoubtExemplars
 }
 
 func (r *Router) startSweepingExemplars() {
@@ -42,6 +43,14 @@ func (r *Router) startSweepingExemplars() {
 			_ = r.SweepExemplars(r.ctx) // A read or a purge reports it.
 		}
 	}()
+}
+
+// DoubtExemplars makes a sweep due, once for each stamp of a purge. The node may have missed a deletion that found no stored series.
+func (r *Router) DoubtExemplars(stamp int64) {
+	if s := &r.exemplarSweeps; stamp > s.doubted.Load() {
+		s.missed.Store(true)
+		s.doubted.Store(stamp)
+	}
 }
 
 // SweepExemplars drops the exemplars of the series that were deleted or lost, as far as this node has heard of deletions and restores.
@@ -95,6 +104,9 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 	}
 	if err := calls.Wait(); err != nil {
 		return err
+	}
+	if generation != s.generation {
+		s.doubted.Store(0) // Stamps may have gone back.
 	}
 	s.through, s.generation = due, generation
 	r.exemplars.Purge() // The files may have series that the table has evicted.

@@ -237,6 +237,7 @@ func (r *Router) report(header http.Header, samples *request) {
 	if !samples.backfill {
 		r.roster.note(samples.tenant.String(), samples.senders)
 	}
+	r.keepMetadata(samples)
 	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats))
 	header.Set(histogramsWrittenHeader, strconv.Itoa(histograms+samples.standby.histograms))
 	header.Set(exemplarsWrittenHeader, strconv.Itoa(r.keepExemplars(samples)))

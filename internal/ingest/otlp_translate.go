@@ -112,7 +112,7 @@ func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, start, at int
 	err := t.samples(series.bytes(), v1Histogram)
 	if err == nil {
 		t.addTranslated(o.Exemplars, at)
-		err = t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit})
+		err = t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit}, true)
 	}
 	if err != nil {
 		t.stop(err)

@@ -99,6 +99,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 	case reason == write.Conflict && r.ruler:
 		r.conflict = true
 	case reason != write.Standby || r.backfill: // A backfill's success means that all of it is stored.
+		r.noteRefused(s)
 		r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
 	case s.histogram == span{}:
 		r.standby.floats++

@@ -62,6 +62,7 @@ type request struct {
 	bytes   []byte // keys and histograms
 
 	exemplars sentExemplars
+	metadata  heldMetadata
 
 	onBehalf      write.Sender                     // of the series that name no sender
 	senders       []sender                         // of HA groups
@@ -163,6 +164,7 @@ func (r *request) fill(decode func() error) error {
 		return err
 	}
 	r.dropExemplars()
+	r.dropMetadata()
 	if err := r.reserve(0); err != nil {
 		return err
 	}

@@ -117,6 +117,7 @@ type Router struct {
 	turnaway  *turnaway.Log
 	ha        HALabels
 	metadata  *metadata.Table
+	parked    atomic.Int64 // bytes of the backfills in outwaitMoves
 	exemplars *exemplars.Table
 	roster    roster
 	deciders  perShard[decider]
@@ -279,13 +280,14 @@ func (r *Router) backfill(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
-	if err := r.rollCall("backfill", slices.Sorted(maps.Keys(samples.lastEntries(r.splits)))); err != nil {
+	until, shards := time.Now().Add(movePatience), slices.Sorted(maps.Keys(samples.lastEntries(r.splits)))
+	if err := r.outwaitMoves(samples, until, func() error { return r.rollCall("backfill", shards) }); err != nil {
 		return err
 	}
 	if err := r.commit(samples, backfillTimeout); err != nil {
 		return err
 	}
-	return r.awaitShown("backfill", samples.lastEntries(r.splits))
+	return r.outwaitMoves(samples, until, func() error { return r.awaitShown("backfill", samples.lastEntries(r.splits)) })
 }
 
 // lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name. It also has the splits

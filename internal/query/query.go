@@ -419,8 +419,8 @@ func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Lo
 	n.cache.Persist(ctx, dir, n.config.Topology.Cluster+" "+build, n.View, log)
 }
 
-// CacheIsPurged is cache.Cache.IsPurged.
-func (n *Node) CacheIsPurged(deletedAt int64) bool { return n.cache.IsPurged(deletedAt) }
+// PurgeCache is cache.Cache.Purge.
+func (n *Node) PurgeCache(deletedAt int64) bool { return n.cache.Purge(deletedAt) }
 
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a
 // look-up of series or labels, or a remote read.

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,15 +14,26 @@ import (
 	"github.com/fanoutdb/fanout/test/known"
 )
 
-func TestKnownNoBackfillFailsWhileStoresAreAdded(t *testing.T) {
+func TestNoBackfillOrDeletionFailsWhileStoresAreAdded(t *testing.T) {
 	t.Parallel()
-	c, at := harness.Up(t, "--stores", "3"), time.Now().Add(-3*time.Hour)
+	c, at := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now().Add(-3*time.Hour)
 	var resized atomic.Bool
 	go func() {
 		defer resized.Store(true)
 		output, err := harness.Run(t, fanout("resize", "--dir", c.Dir, "--stores", "6")...)
 		assert.NoError(t, err, output)
 	}()
+	var deleting sync.WaitGroup
+	defer deleting.Wait()
+	deleting.Go(func() {
+		for !resized.Load() {
+			now := time.Now()
+			_ = c.Write(flood(now, 20, "gone", "m")...)
+			assert.NoError(t, c.Post(deletePath, "match[]", `{job="gone"}`).Err())
+			assert.NotContains(t, c.Query(`{job="gone"}`, now).Body, `"job":"gone"`)
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
 	var failed error
 	for !resized.Load() {
 		if err := c.Backfill(flood(at, 200, "old", "m")...).Err(); err != nil {
@@ -29,5 +42,38 @@ func TestKnownNoBackfillFailsWhileStoresAreAdded(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-	known.Race(t, "MV2", func(t known.T) { require.NoError(t, failed) })
+	require.NoError(t, failed)
+}
+
+func TestADeletionWaitsForAZoneThatRestarts(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now()
+	c.Write(harness.Sample(now, 1, "m", "job", "gone"), harness.Sample(now, 2, "m")).OK()
+	kill(t, c, "store-1")
+	answer := make(chan error, 1)
+	go func() { answer <- c.Post(deletePath, "match[]", `{job="gone"}`).Err() }()
+	time.Sleep(5 * time.Second)
+	c.Restart("store-1")
+	require.NoError(t, <-answer)
+	require.EqualValues(t, 2, c.Strong().Query("sum(m)", now).Vector()[0].Value)
+}
+
+// A short --query-timeout stands for a move or a restart that takes minutes.
+func TestKnownADeletionOutlastsAnyMoveOrRestart(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3", "--web.enable-admin-api", "--query-timeout", "1s")
+	var resized atomic.Bool
+	go func() {
+		defer resized.Store(true)
+		output, err := harness.Run(t, fanout("resize", "--dir", c.Dir, "--stores", "6")...)
+		assert.NoError(t, err, output)
+	}()
+	var failed error
+	for ; !resized.Load(); time.Sleep(50 * time.Millisecond) {
+		failed = cmp.Or(failed, c.Post(deletePath, "match[]", "m").Err())
+	}
+	t.Run("move", func(t *testing.T) { known.Race(t, "MV2", func(t known.T) { require.NoError(t, failed) }) })
+	kill(t, c, "store-1")
+	failed = c.Post(deletePath, "match[]", "m").Err()
+	t.Run("restart", func(t *testing.T) { known.Bug(t, "MV3", func(t known.T) { require.NoError(t, failed) }) })
 }

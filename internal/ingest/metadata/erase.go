@@ -35,13 +35,16 @@ func Families(metric string) []string {
 func (t *Table) Erase(owner string, names map[string]bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	families := map[uint64]bool{}
 	t.drop(func(e *heldEntry) bool {
 		erased := e.Owner == owner && names[e.Name]
 		if erased {
 			t.turn(e.hash())
+			families[familyKey(owner, e.Name)] = true
 		}
 		return erased
 	})
+	t.endDoubts(families)
 }
 
 func (t *Table) turn(hash uint64) {

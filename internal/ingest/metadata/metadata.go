@@ -150,6 +150,16 @@ func (t *Table) Report(e Entry) {
 	}
 }
 
+// WouldAdd reports whether an entry is new, and there is room for it.
+func (t *Table) WouldAdd(e Entry) bool {
+	if t == nil {
+		return false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.held[e.digest()] == nil && t.hasRoomFor(e)
+}
+
 func (t *Table) add(e Entry, day int64, fromSender bool) {
 	t.mu.RLock()
 	own := t.held[e.digest()]

@@ -112,6 +112,7 @@ type Cache struct {
 	warmth    atomic.Int64                    // see warm
 	loading   atomic.Pointer[context.Context] // ends once the entries on disk are loaded, or no longer worth a wait
 	purged    atomic.Int64                    // no file is from before the deletion with this stamp
+	toPurge   atomic.Int64                    // see Purge
 	asked     *lru.Cache[string, sighting]    // the latest look-ups
 
 	mu         sync.Mutex

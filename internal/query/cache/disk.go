@@ -166,7 +166,7 @@ func (f *folder) save(ctx context.Context) (err error) {
 	for _, key := range evicted {
 		f.forget(key)
 	}
-	f.purge(f.view().DeletedAt)
+	f.purge(f.lastDeletion(f.view()))
 	budget := int64(saveBytes)
 	for _, key := range due {
 		if t := f.take(key, budget > 0 && err == nil && ctx.Err() == nil); t != nil {
@@ -189,8 +189,22 @@ func (f *folder) purge(deletedAt int64) {
 	f.purged.Store(deletedAt)
 }
 
-// IsPurged reports whether all files from before the deletion with some stamp are gone.
-func (c *Cache) IsPurged(deletedAt int64) bool { return c.purged.Load() >= deletedAt }
+// Purge has the files from before a stamp deleted, as if series had been deleted then, and reports whether they are gone.
+func (c *Cache) Purge(stamp int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.toPurge.Store(max(c.toPurge.Load(), stamp))
+	return c.purged.Load() >= stamp
+}
+
+// lastDeletion returns the stamp that no file may predate.
+func (c *Cache) lastDeletion(v *feed.View) int64 {
+	asked := c.toPurge.Load()
+	if asked > v.Latest { // The clocks may have gone back with a restore. If this node only lags, it is asked again.
+		c.toPurge.CompareAndSwap(asked, v.Latest)
+	}
+	return max(v.DeletedAt, min(asked, v.Latest))
+}
 
 // survey sorts out the entries that have changed since it last ran.
 func (f *folder) survey(generation uint64) (due, evicted []entryKey) {
@@ -241,7 +255,7 @@ func (f *folder) forget(key entryKey) {
 
 func (f *folder) write(key entryKey, t *entry) error {
 	v := f.view()
-	if v.Generation != t.basis.generation || fileOf("", t).predates(v.DeletedAt) {
+	if v.Generation != t.basis.generation || fileOf("", t).predates(f.lastDeletion(v)) {
 		return nil
 	}
 	e := wire.Encoder{B: make([]byte, 0, t.size)}
