@@ -54,7 +54,7 @@ type heldCopy struct {
 }
 
 func (c alertsCopy) size() int64 {
-	return int64(256 + len(c.Rule) + len(c.Alerts) + len(c.Source.Tenant) + len(c.Source.Expr))
+	return int64(256 + len(c.Rule) + len(c.Alerts) + len(c.Source.Tenant) + len(c.Source.Expr) + len(c.Source.Refused))
 }
 
 func (c heldCopy) expired() bool { return time.Since(c.since) > c.ValidFor }

@@ -84,7 +84,7 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	}
 	own := alertsCopy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
 	if g.version >= version.V3 {
-		own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.Trace.File, g.spec.Stored}
+		own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.Trace.File, g.spec.Stored, g.ruler.ruleSet().FootingOf(g.spec, r.text)}
 	}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()

@@ -195,19 +195,20 @@ func TestKnownAnUnevenRolloutRecordsUnderOneNameAtATime(t *testing.T) {
 	known.Bug(t, "RQ7", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
 }
 
-func TestKnownAlertsOutlastARestartBesideARenamedBadFile(t *testing.T) {
+// The last good rules are only in memory. Those on a disk might have been replaced since.
+func TestKnownAnAlertEndsAfterARestartBesideItsBadFile(t *testing.T) {
 	var fires bool
 	inWorld(t, func(w *world) {
 		w.save("rules", "groups: %s", firesAlways)
 		w.start("a")
-		time.Sleep(5 * time.Minute)
+		time.Sleep(time.Minute)
 		w.requireFiring("A")
 		w.killAll()
-		w.save("rules", "groups: []")
-		w.save("renamed", "groups: [")
+		w.save("rules", "groups: [")
 		w.start("a")
+		w.send(sender{name: "mended"})
 		time.Sleep(10 * time.Minute)
 		fires = w.firing("A")
 	})
-	known.Bug(t, "FA1", func(t known.T) { require.True(t, fires) })
+	known.Bug(t, "K63", func(t known.T) { require.False(t, fires) })
 }

@@ -10,6 +10,7 @@ import (
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
 // A node that starts cannot load a group whose file is bad or, without a quorum, one that was loaded by the API.
@@ -20,6 +21,7 @@ type copySource struct {
 	Tenant, Expr string
 	File         uint32 // see rulefile.Trace
 	Stored       bool
+	rulefile.Footing
 }
 
 func (r *Ruler) followUnloaded(ctx context.Context) {
@@ -46,7 +48,11 @@ func (r *Ruler) cannotLoad(c alertsCopy) bool {
 	settings := r.cluster.Settings()
 	awaited := c.Source.Stored && r.stored.loaded.Load() == nil && (settings.StoresRules || settings.Version == 0)
 	set := r.ruleSet()
-	return (awaited || set.Lacks(c.Source.Tenant, c.Source.File)) && len(set.Candidates(identityOf(c.Rule), 0)) == 0
+	if c.Source == (copySource{}) || set.Groups[c.Group] != nil {
+		return false
+	}
+	refused := set.Lacks(c.Source.Tenant, c.Source.File) || !c.Source.Stored && set.MayHide(c.Source.Tenant, c.Source.Footing)
+	return (awaited || refused) && !set.HasSuccessor(identityOf(c.Rule), c.Source.Footing)
 }
 
 // standsInFor reports whether a copy is all that keeps its alerts firing.

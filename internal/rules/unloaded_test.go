@@ -26,6 +26,69 @@ func TestAlertsOutlastARestartBesideABadFile(t *testing.T) {
 	})
 }
 
+func TestAlertsOutlastARestartBesideARenamedBadFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", "groups: %s", firesAlways)
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.requireFiring("A")
+		w.killAll()
+		w.save("rules", "groups: []")
+		w.save("renamed", "groups: [")
+		w.start("a")
+		time.Sleep(10 * time.Minute)
+		w.requireFiring("A")
+	})
+}
+
+func TestAnAlertOutlastsARestartOnlyIfABadFileMayHaveItsRule(t *testing.T) {
+	const (
+		own      = `[{name: g, interval: 15s, rules: [{alert: A, expr: 'label_replace(vector(1), "of", "0", "", "")'}]}]`
+		namesake = `[{name: h, interval: 15s, rules: [{alert: A, expr: 'label_replace(vector(1), "of", "1", "", "")'}]}]`
+		other    = `[{name: g, rules: [{alert: B, expr: none}]}]`
+		typo     = "]"
+	)
+	type files map[string]string
+	for name, c := range map[string]struct {
+		before, after files
+		fires         bool
+	}{
+		"renamed":                           {nil, files{"rules": "[]", "new": own + typo}, true},
+		"beside a namesake":                 {files{"more": namesake}, files{"rules": own + typo}, true},
+		"renamed beside a namesake":         {files{"more": namesake}, files{"rules": "[]", "new": own + typo}, true},
+		"renamed beside an old bad file":    {files{"old": "["}, files{"rules": "[]", "new": own + typo}, true},
+		"moved to a good file and edited":   {nil, files{"rules": "[", "new": namesake}, false},
+		"the same beside a namesake":        {files{"more": namesake}, files{"rules": "[", "new": namesake}, false},
+		"removed beside other bad rules":    {nil, files{"rules": "[]", "new": other + typo}, false},
+		"removed beside an old bad file":    {files{"old": "["}, files{"rules": "[]"}, false},
+		"removed beside an old bad version": {files{"old": own + typo}, files{"rules": "[]"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				restart := func(changed files) {
+					w.killAll()
+					for file, text := range changed {
+						w.save(file, "groups: %s", text)
+					}
+					w.start("a", "b")
+					time.Sleep(5 * time.Minute)
+				}
+				w.save("rules", "groups: %s", own)
+				restart(c.before)
+				for range 2 {
+					restart(c.after)
+					require.Equal(w, c.fires, w.firing("A0"))
+				}
+				require.Equal(w, 1, w.pagesOf("A0"))
+				w.save("rules", "groups: []")
+				w.save("new", "groups: []")
+				time.Sleep(5 * time.Minute)
+				require.False(w, w.firing("A0"))
+			})
+		})
+	}
+}
+
 func TestAlertsOfLoadedGroupsOutlastARestartWithoutAQuorum(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.post("g", " "+firesAlways)

@@ -2,6 +2,7 @@ package rulefile
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -37,6 +38,9 @@ func nameHash(name string) uint32 {
 func wordsOf(text []byte) []uint32 {
 	words := map[uint32]bool{}
 	for word := range bytes.FieldsFuncSeq(text, endsWord) {
+		if key, value, isPair := bytes.Cut(word, []byte(":")); isPair { // JSON needs no space between them.
+			words[wordHash(key)], words[wordHash(value)] = true, true
+		}
 		if words[wordHash(word)] = true; len(words) > mostWords {
 			return nil
 		}
@@ -44,16 +48,64 @@ func wordsOf(text []byte) []uint32 {
 	return slices.Sorted(maps.Keys(words))
 }
 
+func (f file) hasWord(hash uint32) bool {
+	_, has := slices.BinarySearch(f.words, hash)
+	return has
+}
+
 // MayLack reports whether a group of a tenant may be in a file of which nothing is loaded. Its trace is zero if that is not known.
 func (set *Set) MayLack(tenant string, group Trace) bool {
 	return slices.ContainsFunc(set.lacking[tenant], func(f file) bool {
-		_, named := slices.BinarySearch(f.words, group.Name)
 		renamed := f.words == nil && !set.files[group.File]
-		return group == Trace{} || slices.Contains(f.hashes, group.File) || named || renamed
+		return group == Trace{} || slices.Contains(f.hashes, group.File) || f.hasWord(group.Name) || renamed
 	})
 }
 
 // Lacks reports whether a Trace.File is that of such a file.
 func (set *Set) Lacks(tenant string, hash uint32) bool {
 	return slices.ContainsFunc(set.lacking[tenant], func(f file) bool { return slices.Contains(f.hashes, hash) })
+}
+
+// A Footing is how an alerting rule stood among the files while it was loaded. Once its text is gone, that shows where it may be.
+type Footing struct {
+	Definition uint64
+	Name       uint32 // a hash of the longest word in the alert's name
+	Namesakes  int    // the rules of its identity in other files
+	Refused    string // the digests of its tenant's files of which nothing was loaded, up to mostRefused
+}
+
+const mostRefused = 32
+
+func (f file) digest() string { return fmt.Sprintf("%08x ", uint32(xxhash.Sum64String(f.content))) }
+
+// FootingOf returns that of a rule in a group.
+func (set *Set) FootingOf(g *Group, r *Rule) Footing {
+	now := Footing{Definition: r.Definition, Name: nameHash(r.Alert)}
+	for id, h := range set.homes[r.Key()] {
+		if set.Groups[id].Trace.File != g.Trace.File {
+			now.Namesakes += len(h.rules)
+		}
+	}
+	lacking := set.lacking[g.Tenant]
+	for _, f := range lacking[:min(len(lacking), mostRefused)] {
+		now.Refused += f.digest()
+	}
+	return now
+}
+
+// HasSuccessor reports whether a loaded rule may have taken the place of one with some key. A namesake that ran beside it has not.
+func (set *Set) HasSuccessor(key uint64, was Footing) bool {
+	var namesakes int
+	for _, h := range set.homes[key] {
+		namesakes += len(h.rules)
+	}
+	return namesakes > was.Namesakes || set.Has(key, was.Definition)
+}
+
+// MayHide reports whether a tenant's rule may have moved to a file of which nothing is loaded. Such
+// a file has changed since, and has the alert's name or shows no rule at all.
+func (set *Set) MayHide(tenant string, was Footing) bool {
+	return slices.ContainsFunc(set.lacking[tenant], func(f file) bool {
+		return (f.hasWord(was.Name) || !f.hasWord(nameHash("expr"))) && !strings.Contains(was.Refused, f.digest())
+	})
 }
