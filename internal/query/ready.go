@@ -36,6 +36,8 @@ const (
 
 var errNotHeard = errors.New("some shards have not been heard from yet; `fanout status` shows which")
 
+var errRemoved = errors.New("this node has been removed from the topology, and another has taken over: stop it")
+
 // Readiness returns nil if this node should be sent requests, or else says why not.
 func (n *Node) Readiness() error { return *n.readiness.Load() }
 
@@ -69,12 +71,30 @@ func (n *Node) watchReadiness(ctx context.Context) {
 		if n.Ready() {
 			fault, pause = n.ownFault(ctx), checkPeriod
 		}
+		if n.isReplaced(ctx) {
+			fault, pause = errRemoved, checkPeriod
+		}
 		if fault == nil || previous != nil || n.Readiness() != nil {
 			n.readiness.Store(&fault)
 		}
 		previous = fault
 		sleep.For(ctx, pause)
 	}
+}
+
+// isReplaced reports whether the topology lacks this node, and has one that has been seen to answer reads since.
+// The others no longer hear this one, so it must give up its clients and its rule groups for good.
+func (n *Node) isReplaced(ctx context.Context) bool {
+	if _, listed := n.topology.Load().Node(n.config.Name); listed {
+		return false
+	}
+	if n.Readiness() == errRemoved {
+		return true
+	}
+	var s survey
+	n.askOthers(ctx, &s)
+	maps.DeleteFunc(s.horizons, func(_ string, horizon int64) bool { return horizon == noHorizon })
+	return len(s.horizons) > 0
 }
 
 func (n *Node) ownFault(ctx context.Context) error {

@@ -128,3 +128,35 @@ func TestAQueryNodeDoesNotDeferToOneThatHasBeenRemoved(t *testing.T) {
 		require.NoError(t, last.Readiness())
 	})
 }
+
+func TestARemovedNodeIsReadyOnlyUntilAnotherServes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.Start(t)
+		stores := c.Layout.WithRole(topology.Store)
+		listOnly := func(name string, told ...*Node) {
+			next := *c.Layout
+			next.Version++
+			next.Nodes = append(slices.Clone(stores), topology.Node{Name: name, Role: topology.Query, RPC: name})
+			c.SetTopology(t, &next)
+			for _, n := range told {
+				n.config.Peers.SetTopology(&next)
+				n.SetTopology(&next)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		listOnly("query-0")
+		removed, _ := startApart(t, c, "query-0")
+		listOnly("query-1", removed)
+		require.NoError(t, removed.Readiness())
+
+		other, _ := startApart(t, c, "query-1")
+		go other.config.Server.Serve(c.Network.Listen("query-1"))
+		time.Sleep(5 * time.Second)
+		other.config.Server.Close()
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, removed.Readiness(), "removed from the topology")
+
+		listOnly("query-0", removed)
+		require.NoError(t, removed.Readiness())
+	})
+}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 	"weak"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -52,6 +54,45 @@ func TestRetirementsKeepToTheirShare(t *testing.T) {
 		held := w.ruler("a").config.Pool.Lasting().Held()
 		require.LessOrEqual(w, held, w.memory/keptShare)
 		require.Greater(w, held, w.memory/keptShare/2, "the others go on waiting")
+	})
+}
+
+func TestARenamedFileTriesFewNamesakesAtOnce(t *testing.T) {
+	const groups, rules = 30, 4 // Only 32 namesakes are tried.
+	inWorld(t, func(w *world) {
+		save := func(file, interval string) {
+			text := "groups:"
+			for g := range groups {
+				text += fmt.Sprintf("\n- {name: g%d, interval: %s, rules: [", g, interval)
+				for r := range rules {
+					text += fmt.Sprintf(`{record: x%d, expr: 'label_replace(vector(1), "of", "%d", "", "")'},`, r, g)
+				}
+				text += "]}"
+			}
+			w.save(file, "%s", text)
+		}
+		var mu sync.Mutex
+		var most int
+		w.takes = func(context.Context, query.Request) time.Duration {
+			mu.Lock()
+			defer mu.Unlock()
+			if r := w.ruler("a"); r != nil {
+				most = max(most, len(r.queries))
+			}
+			return 0
+		}
+		save("old", "10s")
+		w.start("a")
+		time.Sleep(30 * time.Second)
+		w.save("old", "groups: []")
+		save("new", "3m")
+		time.Sleep(5 * time.Minute)
+		w.killAll()
+		require.LessOrEqual(w, most, maxTrials+groups*rules)
+		for g := range groups {
+			points := w.points(fmt.Sprintf(`x0{of="%d"}`, g), time.Time{})
+			require.Len(w, withoutStale(points), len(points))
+		}
 	})
 }
 

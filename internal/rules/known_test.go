@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -211,4 +213,32 @@ func TestKnownAnAlertEndsAfterARestartBesideItsBadFile(t *testing.T) {
 		fires = w.firing("A")
 	})
 	known.Bug(t, "K63", func(t known.T) { require.False(t, fires) })
+}
+
+// The series that wait for their end take more than their share of the memory.
+func TestKnownManyRemovedGroupsEndOnTime(t *testing.T) {
+	const groups = 50
+	var early, inTheEnd int
+	inWorld(t, func(w *world) {
+		w.memory = 8 << 20
+		w.start("a")
+		for i := range groups {
+			name := fmt.Sprint("g", i)
+			w.post(name, fmt.Sprintf(`- {name: %s, query_offset: 10m, rules: [{record: %[1]s, expr: vector(1), labels: {a: %s}}]}`, name, strings.Repeat("a", 40<<10)))
+			time.Sleep(4 * time.Second)
+			w.post(name, "")
+		}
+		staleAfter := func(d time.Duration) (stale int) {
+			time.Sleep(d)
+			for i := range groups {
+				if w.isStale(fmt.Sprint("g", i)) {
+					stale++
+				}
+			}
+			return stale
+		}
+		early, inTheEnd = staleAfter(time.Minute), staleAfter(10*time.Minute)
+	})
+	require.Equal(t, groups, inTheEnd)
+	known.Bug(t, "RL2", func(t known.T) { require.Zero(t, early) })
 }

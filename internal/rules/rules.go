@@ -127,7 +127,7 @@ type Ruler struct {
 	notifier            notify.Notifier
 	metrics             metrics
 	queries, catchingUp semaphore
-	filling             semaphore
+	filling, trials     semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	refusals            atomic.Uint64   // how often that had no room
 	retiring            atomic.Int64    // the bytes of the retirements that wait
@@ -215,7 +215,7 @@ func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, err
 func start(config Config, c cluster) *Ruler {
 	r := &Ruler{
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
-		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling),
+		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies: openCopies(&config), stored: storedGroups{updating: make(semaphore, 1), editing: make(semaphore, 1)}, startedAt: time.Now(),
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),

@@ -17,6 +17,9 @@ import (
 // trialTime bounds that. A rule that takes longer, or fails, may give any series.
 const trialTime = 2 * deadAfter
 
+// maxTrials bounds those that a node runs at once. One that gets no turn in time has failed.
+const maxTrials = 128
+
 // A successor is a group that goes on with some series.
 type successor struct {
 	*rulefile.Group
@@ -25,12 +28,22 @@ type successor struct {
 
 // successors returns the groups of those candidates that give any of some series.
 func (r *Ruler) successors(ctx context.Context, candidates []rulefile.Placed, set seriesSet) (found []successor) {
+	if len(set) == len(set.state()) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
 	given := make([]seriesSet, len(candidates))
 	var trials sync.WaitGroup
 	for i, c := range candidates {
+		select { // The turn comes before the goroutine, since each rule of a renamed file may have dozens of candidates.
+		case r.trials <- struct{}{}:
+		case <-ctx.Done():
+			given[i] = set
+			continue
+		}
 		trials.Go(func() {
+			defer func() { <-r.trials }()
 			g := r.remnant(c.Group)
 			if g.safely(func() (err error) { given[i], err = g.try(ctx, r.compileRule(c.Rule), set); return err }) != nil {
 				given[i] = set
