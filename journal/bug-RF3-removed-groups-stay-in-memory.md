@@ -11,6 +11,6 @@ And though the waiting series were charged, only the pool bounded them: in a tes
 **Fix.** A retirement keeps names and ids only, waits once for each successor, and is charged for its goroutine and its rules' keys too. The same load peaked at 110 MiB after 100 groups.
 While retirements take over a third of the pool, which is what all groups may keep, they wait only as long as a handover for a successor that is not loaded. They still wait for one that is. To refuse instead is not possible, since a removal from a file cannot be refused.
 
-**Cost.** Beyond that third, stale markers are written sooner than D29's two intervals, with the same timestamps. A group that is then deleted, and posted under another name later than a handover, has a gap between the two.
+**Cost.** Beyond that third, stale markers are written sooner than D29's two intervals, with the same timestamps. A group that is then deleted, and posted under another name later than a handover, has a gap between the two. That is [RL2](bug-RL2-many-removed-groups-end-early.md).
 
 **Tests.** `rules.TestARetirementKeepsNoRemovedRules` and `TestRetirementsKeepToTheirShare`.
