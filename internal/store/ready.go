@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
@@ -32,7 +34,18 @@ func (n *Node) Ready() error {
 			all = append(all, fmt.Errorf("shard %d on %s: %s", r.ID, n.config.Name, problem))
 		}
 	}
+	t := n.topology.Load()
+	for _, id := range t.ShardsOn(n.config.Name) {
+		if split := t.SplitOf(id); split != nil && !n.hasHash(split.From) && n.Shard(id) == nil {
+			all = append(all, fmt.Errorf("shard %d on %s: its replica has yet to be opened", id, n.config.Name))
+		}
+	}
 	return errors.Join(all...)
+}
+
+// hasHash reports whether a hash is in the range of some replica. Until a shard has split off, its hashes are in its parent's.
+func (n *Node) hasHash(h topology.Hash) bool {
+	return slices.ContainsFunc(n.Shards(), func(r *shard.Replica) bool { return r.Range().Has(h) })
 }
 
 // problem says why a replica could not take over the work of one of its peers, or is empty. Both

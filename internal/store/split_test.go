@@ -263,3 +263,32 @@ func TestAQueryNodeRefusesOldDisksFromBeforeSplits(t *testing.T) {
 		}
 	})
 }
+
+// An empty store opens a child only once it has learnt that the parent has split.
+func TestAnEmptyStoreIsReadyOnlyWithTheShardsThatHaveSplitOff(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startScraped(t, 3)
+		c.planSplits(12)
+		c.AwaitSplits(t)
+		for round := range 12 {
+			i := round % len(c.Stores)
+			c.Restart(t, i, t.TempDir())
+			require.Eventually(t, func() bool { return c.Stores[i].Ready() == nil }, time.Minute, time.Millisecond)
+			require.Equal(t, 12, len(c.Stores[i].Shards()))
+		}
+	})
+}
+
+func TestAStoreIsReadyWhileItsSplitsWait(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startScraped(t, 3)
+		c.Stores[2].Stop()
+		c.scrapeFor(5 * time.Second)
+		next, err := c.Layout.SplitTo(12)
+		require.NoError(t, err)
+		require.NoError(t, c.Stores[0].SetTopology(next))
+		c.scrapeFor(time.Second)
+		require.Len(t, c.Stores[0].Shards(), 3)
+		require.NoError(t, c.Stores[0].Ready())
+	})
+}
