@@ -66,6 +66,9 @@ func Unsafe(merged *partial.Partial) bool {
 	return false
 }
 
+// mostPending is how many losses a Collector gathers before it adds them to its partial.
+const mostPending = 1024
+
 // A Collector adds evidence to a partial on a store. A nil Collector, which is what the root
 // has, collects nothing.
 type Collector struct {
@@ -88,7 +91,7 @@ func (c *Collector) Record(operator int, series labels.Labels, loses func(name s
 	if last := len(c.pending) - 1; last < 0 || c.pending[last] != l {
 		c.pending = append(c.pending, l)
 	}
-	if len(c.pending) < 1024 {
+	if len(c.pending) < mostPending {
 		return nil
 	}
 	return c.Flush()
