@@ -10,4 +10,6 @@
 
 **Still open.** They are not replicated, so they are missing while their node is down, and backups lack them. They are promised as best effort, and no read passes for whole meanwhile: each asks every query node of the topology, and has a warning for each that fails to answer. More needs them in the shards' logs, which is a new kind of stored data and was not tried. Malformed and excess ones are still dropped without an error, which would have the sender drop or repeat its samples.
 
+**No warning** is given for exemplars that are gone for good: with a node's folder, with a node that has left the topology, or by a power cut. A node on an empty folder has the same disk and messages as one that never took any. To tell them apart, the other nodes would have to record who has taken exemplars, and when. That was not tried.
+
 **Tests.** `e2e.TestExemplarsOutliveARestart`, `exemplars.TestAFolderHasWhatWasSavedAndNothingThatWasPurged`, `TestADamagedFileOrAFailingDiskCostsOnlyTheCopy`, and for what is open `e2e.TestKnownExemplarsOutliveTheirNode`.
