@@ -28,6 +28,7 @@ import (
 )
 
 func TestAUserDoesOnlyWhatItMay(t *testing.T) {
+	skipAmid(t, "retired", newQueryNodeWaits)
 	t.Parallel()
 	c := small(t)
 	hash, err := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)

@@ -3,13 +3,16 @@ package e2e
 import (
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cli/launch"
@@ -21,26 +24,65 @@ var amid = flag.String("amid", "", "bring each small cluster into this state of 
 // statesOfGrowth can last for any time, and no answer may depend on them.
 var statesOfGrowth = map[string]func(*testing.T, *harness.Cluster){"retired": retireAllHolders, "behind": splitBehindTheQueryNode}
 
-// enterStateOfGrowth brings a cluster into the state that a parent test, or else -amid, names.
-func enterStateOfGrowth(t *testing.T, c *harness.Cluster) {
-	for _, name := range append(strings.Split(t.Name(), "/"), "amid-"+*amid) {
-		if state, named := strings.CutPrefix(name, "amid-"); named && state != "" {
-			require.Contains(t, statesOfGrowth, state)
-			statesOfGrowth[state](t, c)
-			return
+// stateOfGrowth returns the one that a parent test, or else -amid, names.
+func stateOfGrowth(t *testing.T) string {
+	for name := range strings.SplitSeq(t.Name(), "/") {
+		if state, named := strings.CutPrefix(name, "amid-"); named {
+			return state
 		}
+	}
+	return *amid
+}
+
+func enterStateOfGrowth(t *testing.T, c *harness.Cluster) {
+	if state := stateOfGrowth(t); state != "" {
+		require.Contains(t, statesOfGrowth, state)
+		statesOfGrowth[state](t, c)
 	}
 }
 
-// retireAllHolders gives every shard to stores that never start.
+// The fault model has this case.
+const newQueryNodeWaits = "a query node on an empty folder waits for one of the new stores"
+
+// skipAmid skips a test whose premise cannot hold in a state of growth.
+func skipAmid(t *testing.T, state, reason string) {
+	t.Helper()
+	if stateOfGrowth(t) == state {
+		t.Skipf("not amid %s: %s", state, reason)
+	}
+}
+
+// retireAllHolders gives every shard to stores that never start. Backfills and deletions get 503
+// during a move, so c's client calls the move off for each of them, and then begins it again.
 func retireAllHolders(t *testing.T, c *harness.Cluster) {
-	rebalance := fanout("rebalance", "--topology", filepath.Join(c.Dir, launch.TopologyFile))
+	path := filepath.Join(c.Dir, launch.TopologyFile)
+	settled, rebalance := loadTopology(t, path), fanout("rebalance", "--topology", path)
 	for i, zone := range "abc" {
 		rebalance = append(rebalance, "--retire", fmt.Sprint("store-", i), "--add", fmt.Sprintf("new-%d,%c,%s,%s", i, zone, harness.FreeAddress(t), harness.FreeAddress(t)))
 	}
-	harness.MustRun(t, rebalance...)
+	retire := func() {
+		harness.MustRun(t, rebalance...)
+		awaitTopology(t, c, settled.Version+1)
+	}
+	retire()
+	var turn sync.Mutex
+	c.HTTP.Transport = promhttp.RoundTripperFunc(func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path != "/api/v1/backfill" && !strings.HasPrefix(r.URL.Path, "/api/v1/admin/tsdb/") {
+			return http.DefaultTransport.RoundTrip(r)
+		}
+		turn.Lock()
+		defer turn.Unlock()
+		settled.Version += 2
+		require.NoError(t, settled.Save(path))
+		awaitTopology(t, c, settled.Version)
+		defer retire()
+		return http.DefaultTransport.RoundTrip(r)
+	})
+}
+
+func awaitTopology(t *testing.T, c *harness.Cluster, version int) {
 	for _, n := range c.Nodes {
-		awaitLogged(t, c, n.Name, "following a new topology")
+		awaitLogged(t, c, n.Name, fmt.Sprintf("\"following a new topology\" node=%s version=%d\n", n.Name, version))
 	}
 }
 

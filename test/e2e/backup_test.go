@@ -187,6 +187,7 @@ func TestStoresAreRestoredInPlace(t *testing.T) {
 }
 
 func TestABadBackupIsRefused(t *testing.T) {
+	skipAmid(t, "behind", "a query node that is a split behind takes no backup")
 	t.Parallel()
 	a, to := newArchived(t), t.TempDir()
 	want := a.history(a.Client)

@@ -250,7 +250,7 @@ func TestImportLoadsPromtoolsBlocks(t *testing.T) {
 	blocks := t.TempDir()
 	harness.MustRun(t, promtool, "tsdb", "create-blocks-from", "openmetrics", file(t, "%s# EOF\n", text.String()), blocks)
 
-	command := fanout("import", "--url", c.URL, "--state", filepath.Join(t.TempDir(), "state"), "--label", "site=eu", blocks)
+	command := importInto(t, c, "--label", "site=eu", blocks)
 	out := harness.MustRun(t, command...)
 	require.Contains(t, out, "100%")
 	require.Contains(t, out, "sent 6,000 samples")

@@ -97,7 +97,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 	for i, alert := range []string{"FanoutShardShort", "FanoutShardLeaderless", "FanoutShardLost"} {
 		awaitValue(t, monitor, "absent("+alerts[alert]+")", 1)
 		c.Signal(syscall.SIGKILL, fmt.Sprint("store-", i))
-		awaitValue(t, monitor, alerts[alert], 3)
+		awaitValue(t, monitor, alerts[alert], float64(len(c.Shards)))
 	}
 	awaitValue(t, monitor, "count("+alerts["FanoutNodeDown"]+")", 3)
 }

@@ -28,7 +28,11 @@ func TestFullDisksRefuseWritesAndLoseNothing(t *testing.T) {
 	limit(0)
 	refused := c.Write(harness.Sample(now, 2, "during"))
 	require.Equal(t, 503, refused.Code)
-	require.Contains(t, refused.Body, "cannot write the log")
+	if stateOfGrowth(t) == "retired" { // The refusal has the latest problem of any store.
+		require.Regexp(t, "cannot write the log|cannot reach new-", refused.Body)
+	} else {
+		require.Contains(t, refused.Body, "cannot write the log")
+	}
 	c.Query("before", now).OK()
 
 	limit(unix.RLIM_INFINITY)

@@ -46,7 +46,7 @@ func TestBytesBetweenNodesFollowGroupsAndStepsNotSeries(t *testing.T) {
 		return s
 	}
 	base, moreSeries := cost("few", "four", 4*time.Minute), cost("many", "four", 4*time.Minute)
-	require.Equal(t, 3, base.Shards)
+	require.Equal(t, len(c.Shards), base.Shards)
 	require.Equal(t, 10*base.Series, moreSeries.Series)
 	require.InEpsilon(t, base.NetworkBytes, moreSeries.NetworkBytes, 0.1, "ten times the series")
 	require.InEpsilon(t, 5*base.NetworkBytes, cost("few", "twenty", 4*time.Minute).NetworkBytes, 0.2, "five times the groups")

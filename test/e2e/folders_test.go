@@ -11,6 +11,7 @@ import (
 )
 
 func TestCommandsSyncEveryFolderThatTheyAddTo(t *testing.T) {
+	skipAmid(t, "behind", "a query node that is a split behind takes no backup")
 	t.Parallel()
 	strace, c := harness.Need(t, "strace"), small(t)
 	_, layout := machines(t)

@@ -66,6 +66,7 @@ func touch(t *testing.T, path string) {
 
 // importInto returns a command with a state of its own.
 func importInto(t *testing.T, c *harness.Cluster, args ...string) []string {
+	skipAmid(t, "retired", "an import waits until the shards have moved")
 	return append(fanout("import", "--url", c.URL, "--state", filepath.Join(t.TempDir(), "state")), args...)
 }
 

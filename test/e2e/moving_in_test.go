@@ -52,6 +52,7 @@ func startSources(t *testing.T) map[string]string {
 
 // Each command runs as it is written, but for its addresses, and must add just its source's series.
 func TestEveryImportOfMovingInRuns(t *testing.T) {
+	skipAmid(t, "retired", "an import waits until the shards have moved")
 	t.Parallel()
 	want := map[string]map[string]float64{
 		"--from http://prometheus:9090":           {`{cluster="eu0", from="prometheus"}`: 1},

@@ -57,7 +57,11 @@ func TestPage(t *testing.T) {
 	c.Backfill(batch...).OK()
 	b := newBrowser(t, c.URL)
 	b.do(chromedp.Navigate(c.URL))
-	b.sees("#health", "3 stores, 3 shards")
+	if stateOfGrowth(t) == "retired" {
+		b.sees("#health", "3 of 6 stores down or behind; every shard answers")
+	} else {
+		b.sees("#health", fmt.Sprintf("3 stores, %d shards", len(c.Shards)))
+	}
 
 	b.write("reque")
 	b.sees(".cm-tooltip-autocomplete", "requests_total")

@@ -52,6 +52,7 @@ func awaitUnsafe(t *testing.T, via harness.Client, reason string) {
 // awaitWhole waits until every node is ready, and `fanout status` succeeds.
 func awaitWhole(t *testing.T, c *harness.Cluster) {
 	t.Helper()
+	skipAmid(t, "retired", "`fanout status` fails throughout a move")
 	harness.Eventually(t, func() error {
 		for _, n := range c.Nodes {
 			if err := c.Via(n.Name).Get("/-/ready").Err(); err != nil {

@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -92,7 +92,7 @@ func TestAShorterLateWindowSealsNothingBehindAReplicasBack(t *testing.T) {
 	time.Sleep(time.Second) // for every replica to apply it
 	// A paused follower would not be away: what its leader sends waits in its socket.
 	harness.Eventually(t, func() error {
-		if out, _ := harness.Run(t, fanout("status", "--url", c.URL)...); !strings.Contains(out, "0* 1* 2*\nstore-1") {
+		if out, _ := harness.Run(t, fanout("status", "--url", c.URL)...); !regexp.MustCompile(fmt.Sprintf(`( \d\*){%d}\nstore-1`, len(c.Shards))).MatchString(out) {
 			return fmt.Errorf("store-0 does not lead all shards:\n%s", out)
 		}
 		return nil

@@ -234,6 +234,7 @@ func TestOffLoopbackANodeNeedsCredentials(t *testing.T) {
 }
 
 func TestNodesOfOtherClustersAreRefused(t *testing.T) {
+	skipAmid(t, "retired", newQueryNodeWaits)
 	t.Parallel()
 	c := small(t)
 	layout, err := topology.Load(filepath.Join(c.Dir, "topology.yaml"))

@@ -44,7 +44,7 @@ func TestAFloodOfSeriesIsRefused(t *testing.T) {
 	}
 	c.Write(harness.Sample(now, 2, "kept", "job", "good")).OK()
 	require.EqualValues(t, 3, c.Strong().Query("sum_over_time(kept[1m])", now.Add(time.Second)).Vector()[0].Value)
-	require.EqualValues(t, 3*50, c.Strong().Query(`count(flood{job=""})`, now.Add(time.Second)).Vector()[0].Value)
+	require.EqualValues(t, len(c.Shards)*50, c.Strong().Query(`count(flood{job=""})`, now.Add(time.Second)).Vector()[0].Value)
 
 	harness.MustRun(t, fanout("settings", "--url", c.URL, "--max-series", "10000", "--max-series-per-job", "200")...)
 	harness.Eventually(t, func() error { return c.Write(flood(now, 400, "", "flood")...).Err() })

@@ -108,6 +108,7 @@ func restartWith(c *harness.Cluster, names []string, flags ...string) {
 }
 
 func TestStoresFlagsChangeNothing(t *testing.T) {
+	skipAmid(t, "retired", "after all holders have stopped and one has lost its disk, they wait for the new stores, which may have the shard")
 	t.Parallel()
 	c := small(t, "--retention", "10d")
 	h, before := backfillHistory(t, c), settingsOf(c.Client)

@@ -256,6 +256,8 @@ func TestATenantSeesAndCancelsOnlyItsOwnQueries(t *testing.T) {
 }
 
 func TestAPasswordIsBoundToItsTenants(t *testing.T) {
+	skipAmid(t, "behind", "a query node that is a split behind takes no backup")
+	skipAmid(t, "retired", newQueryNodeWaits)
 	t.Parallel()
 	c := small(t, "--tenants")
 	hash, err := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)

@@ -65,6 +65,7 @@ func TestUpDescribesItsNodesAndStopsThemAll(t *testing.T) {
 }
 
 func TestArgvStartsANodeOnAnEmptyDisk(t *testing.T) {
+	skipAmid(t, "retired", newQueryNodeWaits)
 	t.Parallel()
 	c := small(t)
 	now := time.Now()
@@ -156,6 +157,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 }
 
 func TestFoldersOfOtherClustersAreRefused(t *testing.T) {
+	skipAmid(t, "retired", "the topology has the six stores that it expects to be refused")
 	t.Parallel()
 	ours, theirs := small(t), small(t)
 	ours.Stop()
@@ -191,6 +193,7 @@ func TestAQueryNodeDoesNotStartWhileItCannotReadItsHistories(t *testing.T) {
 }
 
 func TestInitIsRefusedBesideAClusterThatRunsOnOtherStores(t *testing.T) {
+	skipAmid(t, "behind", "no founder may be late after a split")
 	t.Parallel()
 	c := small(t)
 	layout, err := topology.Load(filepath.Join(c.Dir, "topology.yaml"))

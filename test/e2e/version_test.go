@@ -15,6 +15,7 @@ import (
 
 // Version 2 has another name for a sender with both pairs of HA labels, under which it would be its own standby.
 func TestANodeWithAnEmptyFolderNamesASenderAsTheOthersDo(t *testing.T) {
+	skipAmid(t, "retired", newQueryNodeWaits)
 	t.Parallel()
 	c, stores := small(t), []string{"store-0", "store-1", "store-2"}
 	last := time.Now()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +23,9 @@ type Cluster struct {
 	Dir string
 	// Launcher is the `fanout up` process.
 	Launcher *launch.Process
+
+	mu      sync.Mutex
+	started []*launch.Process // by Start, and so not by Launcher
 }
 
 // Up starts a new cluster, with flags for `fanout up`.
@@ -95,7 +99,14 @@ func publishedAt(dir string) time.Time {
 }
 
 // Stop ends the cluster as SIGTERM does.
-func (c *Cluster) Stop() { c.Launcher.Stop(time.Minute) }
+func (c *Cluster) Stop() {
+	c.Launcher.Stop(time.Minute)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.started {
+		p.Stop(time.Minute)
+	}
+}
 
 // Via returns a client of the named node.
 func (c *Cluster) Via(name string) Client { return NewClient(c.t, c.Node(name).URL()) }
@@ -138,6 +149,9 @@ func (c *Cluster) Start(names ...string) {
 		p, err := n.Start()
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() { p.Stop(0) })
+		c.mu.Lock()
+		c.started = append(c.started, p)
+		c.mu.Unlock()
 	}
 }
 
