@@ -6,4 +6,6 @@
 
 **Why it stays.** Whenever the new answer takes effect, it differs from the bytes that were given before. So a release that mends a function cannot keep P17 for it. To give the old answer until `upgrade --finish` would only make that one moment, and a binary that links one Prometheus often cannot ([131](131-an-answer-is-the-query-nodes-own.md)). To refuse such queries meanwhile would fail requests during an upgrade. Neither was tried.
 
+**The upgrade from 0.2.0 changes no function.** Both releases have evaluator 7 and the same Prometheus. In `upgrade.TestAnUpgradeFromTheLastReleaseChangesNoSealedAnswer`, 161 queries that call every stable function give the same bytes through both query nodes at each step. The exception is amd64 without FMA, where [SG1](bug-SG1-bytes-depend-on-fma.md) changes the last bits of `exp` and `^`.
+
 **Test.** `upgrade.TestKnownQueryNodesOfTwoReleasesAgreeOnASealedWindow`, with a made-up next release.

@@ -1,0 +1,68 @@
+package upgrade
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/tsdb/tsdbutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+// callsOf returns a call of each stable function, and some aggregations, of a metric.
+func callsOf(metric string) (queries []string) {
+	examples := map[parser.ValueType]string{parser.ValueTypeVector: metric, parser.ValueTypeMatrix: metric + "[5m]", parser.ValueTypeScalar: "0.7", parser.ValueTypeString: `"i"`}
+	for name, f := range parser.Functions {
+		var args []string
+		for _, kind := range f.ArgTypes {
+			args = append(args, examples[kind])
+		}
+		if !f.Experimental {
+			queries = append(queries, fmt.Sprintf("%s(%s)", name, strings.Join(args, ", ")))
+		}
+	}
+	for _, opening := range []string{"sum(", "avg(", "min(", "max(", "count(", "stddev(", "topk(3, ", "quantile(0.7, ", "(1.1 ^ "} {
+		queries = append(queries, fmt.Sprintf("%srate(%s[5m]))", opening, metric))
+	}
+	return queries
+}
+
+// A release that changes a function on purpose leaves it out here, and names it in the changelog.
+func TestAnUpgradeFromTheLastReleaseChangesNoSealedAnswer(t *testing.T) {
+	t.Parallel()
+	const scrapes = 40
+	c, start := harness.UpInstalled(t, harness.LastRelease(t), t.TempDir(), "--stores=3"), time.Now().Add(-24*time.Hour).Truncate(time.Hour)
+	var batch []prompb.TimeSeries
+	for i := range 12 {
+		floats := harness.Series(start, time.Minute, scrapes, func(j int) float64 { return float64((i+1)*(j%17)) / 97 }, "floats", "i", fmt.Sprint(i/4), "le", []string{"1", "2", "4", "+Inf"}[i%4])
+		native := harness.Series(start, 0, 0, nil, "native", "i", fmt.Sprint(i))
+		for j, s := range floats.Samples {
+			native.Histograms = append(native.Histograms, prompb.FromIntHistogram(s.Timestamp, tsdbutil.GenerateTestHistogram(int64((i+1)*j))))
+		}
+		batch = append(batch, floats, native)
+	}
+	c.Backfill(batch...).OK()
+	answers := func(node string) map[string]string {
+		all := map[string]string{}
+		for _, query := range append(callsOf("floats"), callsOf("native")...) {
+			harness.Eventually(t, func() error {
+				r := c.Via(node).Uncached().Post("/api/v1/query_range", "query", query, "start", harness.Seconds(start), "end", harness.Seconds(start.Add(scrapes*time.Minute)), "step", "70")
+				all[query] = r.Body
+				return r.Err()
+			})
+		}
+		return all
+	}
+	before := answers("query-0")
+	t.Log(len(before), "queries")
+	for _, node := range []string{"store-0", "query-1", "store-1", "store-2"} {
+		replace(c, harness.Program("fanout-quick"), node)
+		require.Equal(t, before, answers("query-0"), "after %s", node)
+		require.Equal(t, before, answers("query-1"), "after %s", node)
+	}
+}
