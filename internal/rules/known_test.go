@@ -242,3 +242,55 @@ func TestKnownManyRemovedGroupsEndOnTime(t *testing.T) {
 	require.Equal(t, groups, inTheEnd)
 	known.Bug(t, "RL2", func(t known.T) { require.Zero(t, early) })
 }
+
+func TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: web, rules: [{record: x, expr: vector(1), labels: {of: web}}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.save("rules", "groups: []")
+		time.Sleep(70 * time.Second)
+		w.save("more", `groups: [{name: cloud, query_offset: 10m, rules: [{record: x, expr: vector(1), labels: {of: cloud}}, {alert: A, expr: vector(1)}]}]`)
+		time.Sleep(time.Minute)
+		fires = w.firing("A")
+	})
+	known.Bug(t, "RS1", func(t known.T) { require.True(t, fires) })
+}
+
+func TestKnownUnloadedAlertsOutlastTheLastNodeThatRanThem(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", "groups: %s", firesAlways)
+		w.start("a", "b", "c")
+		time.Sleep(time.Minute)
+		w.save("rules", "groups: [")
+		for _, name := range []string{"a", "b", "c"} {
+			w.kill(name)
+			w.start(name)
+			time.Sleep(time.Minute)
+		}
+		w.requireFiring("A")
+		w.kill("c")
+		time.Sleep(5 * time.Minute)
+		fires = w.firing("A")
+	})
+	known.Bug(t, "RS3", func(t known.T) { require.True(t, fires) })
+}
+
+func TestKnownAnAlertOutlastsARestartBesideItsSourcesBadFile(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: g, interval: 15s, rules: [{record: x, expr: vector(1)}]}]`)
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x}]}]`)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.requireFiring("A")
+		w.killAll()
+		w.save("rules", "groups: [")
+		w.start("a")
+		time.Sleep(10 * time.Minute)
+		fires = w.firing("A")
+	})
+	known.Bug(t, "RS4", func(t known.T) { require.True(t, fires) })
+}

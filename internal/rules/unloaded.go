@@ -24,10 +24,24 @@ type copySource struct {
 	rulefile.Footing
 }
 
+// leases say until when the queued alerts of each copy may be sent. Any node may load its group at any time, so they are short.
+type leases map[copyKey]*atomic.Pointer[time.Time]
+
+func (l leases) renew(c alertsCopy, now time.Time) *atomic.Pointer[time.Time] {
+	key := copyKey{c.Group, c.Rule}
+	if l[key] == nil {
+		l[key] = new(atomic.Pointer[time.Time])
+	}
+	l[key].Store(new(now.Add(flushTime)))
+	return l[key]
+}
+
 func (r *Ruler) followUnloaded(ctx context.Context) {
-	toldAt := map[uint64]time.Time{}
+	toldAt, speaks := map[uint64]time.Time{}, leases{}
 	for began := time.Now(); sleep.For(ctx, helloPeriod); {
 		maps.DeleteFunc(toldAt, func(_ uint64, at time.Time) bool { return time.Since(at) >= resendDelay })
+		now, _ := r.cluster.Clocks()
+		maps.DeleteFunc(speaks, func(_ copyKey, until *atomic.Pointer[time.Time]) bool { return now.After(*until.Load()) })
 		for _, c := range r.copies.all() {
 			switch {
 			case c.Source == copySource{}, c.Left:
@@ -35,9 +49,11 @@ func (r *Ruler) followUnloaded(ctx context.Context) {
 				if _, has := r.ruleSet().Joined(identityOf(c.Rule), c.Group); !has {
 					r.copies.edit(c, func(held *heldCopy) { held.Left = true })
 				}
-			case time.Since(began) > deadAfter && toldAt[c.Group].IsZero() && r.standsInFor(c): // By then it has heard the other nodes.
-				toldAt[c.Group] = time.Now()
-				r.repeatCopies(ctx, c.Group)
+			case time.Since(began) > deadAfter && r.standsInFor(c): // By then it has heard the other nodes.
+				if speaks.renew(c, now); toldAt[c.Group].IsZero() {
+					toldAt[c.Group] = time.Now()
+					r.repeatCopies(ctx, c.Group, speaks)
+				}
 			}
 		}
 	}
@@ -71,7 +87,7 @@ func (r *Ruler) standsInFor(c alertsCopy) bool {
 }
 
 // repeatCopies tells Alertmanager of the latest that any node has of a group, and keeps those for as long as it does.
-func (r *Ruler) repeatCopies(ctx context.Context, group uint64) {
+func (r *Ruler) repeatCopies(ctx context.Context, group uint64, speaks leases) {
 	for _, c := range r.latestCopies(ctx, group) {
 		_ = r.copies.keep(c) // Without room for it, the alerts expire.
 		var firing []copiedAlert
@@ -84,9 +100,8 @@ func (r *Ruler) repeatCopies(ctx context.Context, group uint64) {
 			batch[i] = new(a.firing())
 			batch[i].ValidUntil = later.Add(c.ValidFor)
 		}
-		var speaksUntil atomic.Pointer[time.Time] // Any node may load the group at any time.
-		if speaksUntil.Store(&now); len(batch) > 0 && r.awake() {
-			r.cluster.of(c.Source.Tenant).notify(c.Source.Expr, batch, c.ValidFor, r.stands(&speaksUntil, time.Now()))
+		if len(batch) > 0 && r.awake() {
+			r.cluster.of(c.Source.Tenant).notify(c.Source.Expr, batch, c.ValidFor, r.stands(speaks.renew(c, now), time.Now()))
 		}
 	}
 }

@@ -89,6 +89,23 @@ func TestAnAlertOutlastsARestartOnlyIfABadFileMayHaveItsRule(t *testing.T) {
 	}
 }
 
+func TestUnloadedAlertsStayQueuedUntilTheirGroupLoads(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, text := range []string{firesAlways, "["} {
+			w.killAll()
+			w.save("rules", "groups: %s", text)
+			w.start("a")
+			time.Sleep(40 * time.Second)
+		}
+		var stands func(bool) bool
+		w.set(func() { stands = w.stands })
+		require.True(w, stands(false))
+		w.save("rules", "groups: %s", firesAlways)
+		time.Sleep(helloPeriod + flushTime)
+		require.False(w, stands(false))
+	})
+}
+
 func TestAlertsOfLoadedGroupsOutlastARestartWithoutAQuorum(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.post("g", " "+firesAlways)

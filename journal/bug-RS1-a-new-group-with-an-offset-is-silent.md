@@ -1,0 +1,11 @@
+# RS1: a new group with a large offset is silent after a namesake was removed (open)
+
+**Found by** a model that tested rules.
+
+**Showed.** A group with `query_offset: 10m` ran nothing for 504 s. A group that recorded the same metric for another job had been deleted 70 s before. 0.2.0 does not have it.
+
+**Cause.** By reading, `succeed` takes any departed rule of that metric for a predecessor, whatever its series, since the fix of LF2.
+
+**Why it is open.** It was found too late, and no fix was tried.
+
+**Test.** `rules.TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved`.
