@@ -138,6 +138,7 @@ func TestAStoppedFolderOpensYearsLater(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, release string) {
 		u := unpack(t, release, fixture.Stopped)
 		u.setClocks(10 * 365 * 24 * time.Hour)
+		delete(u.Replies, "/api/v1/metadata") // It is kept for 30 days.
 		c := u.up()
 		u.checkWhole(c)
 		c.Stop()
