@@ -434,6 +434,7 @@ Where one is mended in part, its entry says what remains.
 | [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
 | [LF3](bug-LF3-a-short-removal-ends-kept-alerts.md) | A group that was gone for seconds lost alerts that it would have kept |
 | [MV1](bug-MV1-plain-growth-reports-lost-disks.md) | Plain growth reports two lost disks |
+| [MV3](bug-MV3-deletions-fail-while-a-zone-restarts.md) | Deletions fail while a zone restarts (partly open) |
 | [NF1](bug-NF1-a-deletion-crashed-a-node-that-saved-exemplars.md) | A deletion crashed a query node that was saving its exemplars |
 | [NF2](bug-NF2-deleting-a-metric-doubles-the-others.md) | Deleting one metric doubled an HA target's other series |
 | [NF4](bug-NF4-exemplars-from-before-a-restore.md) | After a restore, a node that missed a deletion kept its exemplars |
@@ -466,6 +467,9 @@ Where one is mended in part, its entry says what remains.
 | [PS1](bug-PS1-many-sites-stalled-a-shard.md) | HA pairs of many sites stalled a shard |
 | [PS2](bug-PS2-scrapes-of-many-tenants-pass-the-memory-limit.md) | Scrapes of many tenants' metrics took a query node past its memory limit |
 | [PS5](bug-PS5-a-scrape-times-out-in-its-queue.md) | A scrape of /metrics ran out of time while it waited for its turn |
+| [PU1](bug-PU1-overlapping-purges-starve-each-other.md) | Overlapping purges starved each other |
+| [PU2](bug-PU2-a-purge-left-cached-labels.md) | A purge left cached labels that no deletion had found |
+| [PU3](bug-PU3-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
 | [RC2](bug-RC2-503-names-no-shard.md) | With tenants, the 503 for a lost shard named none |
 | [RD1](bug-RD1-a-refusal-dropped-other-series-exemplars.md) | One refused sample dropped the exemplars of other series |
 | [RD2](bug-RD2-an-exemplar-from-before-a-deletions-start.md) | An exemplar from before a deletion's `start` came back |
@@ -484,12 +488,20 @@ Where one is mended in part, its entry says what remains.
 | [RF2](bug-RF2-a-pair-that-restarts-together-loses-samples.md) | A pair that restarted together lost samples of one sender's series |
 | [RF3](bug-RF3-removed-groups-stay-in-memory.md) | Removed rule groups took a node past its memory limit |
 | [RF4](bug-RF4-escaped-annotations-pass-the-memory-limit.md) | Listing alerts took their node past its memory limit |
+| [RG1](bug-RG1-trials-of-namesakes-pass-the-memory-limit.md) | Renaming a file of namesakes took a node past its memory limit |
+| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups end early |
+| [RP1](bug-RP1-an-empty-store-was-ready-without-a-shard.md) | An empty store was ready without the shards that had split off |
 | [RQ1](bug-RQ1-a-move-in-two-quick-steps-leaves-a-marker.md) | A rule that was moved by two quick calls got a stale marker |
 | [RQ2](bug-RQ2-a-move-by-a-restart-ends-an-absent-series.md) | A rule that was moved by a restart got a stale marker on a series that was briefly absent |
 | [RQ3](bug-RQ3-undoing-a-move-pages-again.md) | Undoing a move by a restart paged for an alert that had been resolved |
 | [RQ4](bug-RQ4-a-takeover-forgets-an-absence.md) | A takeover forgot that a group had been gone |
 | [RQ6](bug-RQ6-undoing-a-rename-pages-twice.md) | Undoing a rename paged twice for one incident |
 | [RQ8](bug-RQ8-a-failing-rule-repeats-a-deleted-alert.md) | A deleted alert fired without end if its group returned with a rule that failed |
+| [RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md) | A new group with a large offset is silent after a namesake was removed |
+| [RS2](bug-RS2-unloaded-alerts-are-withdrawn.md) | A slow Alertmanager lost the alerts of a bad file |
+| [RS3](bug-RS3-one-node-has-the-only-copy.md) | One node has the only copy of a bad file's alerts |
+| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them |
+| [RS5](bug-RS5-a-removed-query-node-keeps-its-groups.md) | A query node that was removed from the topology kept its rule groups |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
 | [RU3](bug-RU3-a-move-by-a-restart-runs-nowhere.md) | A moved rule ran nowhere if its file came by a restart |
@@ -546,6 +558,7 @@ Where one is mended in part, its entry says what remains.
 | [UQ2](bug-UQ2-a-deletion-failed-other-writes-during-an-upgrade.md) | During an upgrade, a deletion failed writes of other series |
 | [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
 | [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
+| [UW6](bug-UW6-a-runbook-left-out-a-step.md) | The runbook for three lost disks left out a step |
 
 ## Open bugs and limits
 
@@ -568,10 +581,10 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
-| [FA1](bug-FA1-a-namesake-silences-an-unloaded-alert.md) | A namesake silences the alert of a group that cannot load |
+| [FA1](bug-FA1-a-namesake-silences-an-unloaded-alert.md) | A namesake silenced the alert of a group that could not load |
 | [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
-| [FB2](bug-FB2-a-paused-node-keeps-exemplars-without-a-series.md) | A paused node keeps deleted exemplars whose series has no sample |
-| [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion |
+| [FB2](bug-FB2-a-paused-node-keeps-exemplars-without-a-series.md) | A paused node keeps deleted exemplars whose series has no sample (partly open) |
+| [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion (partly open) |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
 | [GU6](bug-GU6-a-full-store-that-was-long-away.md) | A nearly full store that was long away needs an operator |
@@ -621,7 +634,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late (mended in part) |
 | [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
-| [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves |
+| [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves (partly open) |
 | [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md) | The sweep of a sender that was only cut off left holes |
 | [NF6](bug-NF6-last-samples-after-a-handover.md) | A handover loses the last samples of one sender's series |
 | [OH1](bug-OH1-spans-without-buckets.md) | A histogram whose spans have no bucket fails some queries |
