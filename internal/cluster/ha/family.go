@@ -64,13 +64,13 @@ func (h *hearing) homes(f *Family, c *Claim) []*Target {
 	upLabels := c.Labels
 	if c.Up {
 		up = firstOf(h.withLabels(f, c.Labels), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Labels, c.Labels) })
-	} else if up = h.nearestUp(f, c, func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
+	} else if up = h.nearestUp(f, c, h.fitting(f, true, c.Labels), func(tg *Target) bool { return h.isOwn(tg, c) && h.fits(f, tg.Labels, c.Labels, c.Varying) }); up != nil {
 		upLabels = up.Labels
 	} else {
 		return h.withoutStrangers(h.homesWithoutUp(f, c))
 	}
 	// The other series of a first scrape may have come before their up.
-	homes := allOf(h.ofKind(f, false), func(tg *Target) bool { return !tg.HasUp && h.isOwn(tg, c) && h.fits(f, upLabels, tg.Labels, nil) })
+	homes := allOf(h.fitting(f, false, upLabels), func(tg *Target) bool { return !tg.HasUp && h.isOwn(tg, c) && h.fits(f, upLabels, tg.Labels, nil) })
 	if up != nil {
 		homes = union([]*Target{up}, homes)
 	}
@@ -82,7 +82,7 @@ func (h *hearing) homesWithoutUp(f *Family, c *Claim) []*Target {
 	outer := f.outer(c.Labels)
 	homes := allOf(h.withLabels(f, outer), func(tg *Target) bool { return !tg.HasUp && bytes.Equal(tg.Labels, outer) && h.isOwn(tg, c) })
 	if len(homes) == 0 && h.report.Lone {
-		if up := h.nearestUp(f, c, func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
+		if up := h.nearestUp(f, c, h.ofKind(f, true), func(tg *Target) bool { return h.isOwn(tg, c) && h.includes(f, c.Labels, tg.Labels, nil) }); up != nil {
 			return []*Target{up}
 		}
 	}
@@ -211,20 +211,23 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 			best.Parcels, best.ParcelsDue = append(best.Parcels, tg.Parcels...), max(best.ParcelsDue, tg.ParcelsDue)
 		}
 	}
-	f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return tg != best && slices.Contains(same, tg) })
+	if len(same) > 1 {
+		f.Targets = slices.DeleteFunc(f.Targets, func(tg *Target) bool { return tg != best && slices.Contains(same, tg) })
+	}
 	h.indexes[f].add(best)
 	return best
 }
 
 // nearestUp returns the eligible target whose up agrees best with some labels. With honor_labels, a series may agree with none in full.
-func (h *hearing) nearestUp(f *Family, c *Claim, eligible func(*Target) bool) (best *Target) {
+// All that are eligible must be among the candidates.
+func (h *hearing) nearestUp(f *Family, c *Claim, candidates []*Target, eligible func(*Target) bool) (best *Target) {
 	mark := f.mark(c.Labels)
 	if tg := firstOf(h.withMark(f, mark), func(tg *Target) bool { return tg.HasUp && bytes.Equal(tg.Mark, mark) && eligible(tg) }); tg != nil {
 		return tg
 	}
 	least, ups := 0, h.ofKind(f, true)
-	for i, tg := range slices.Backward(ups) {
-		if best != nil && i < len(ups)-mostCompared && !h.asV2() {
+	for _, tg := range slices.Backward(candidates) {
+		if best != nil && tg.Id < ups[max(len(ups)-mostCompared, 0)].Id && !h.asV2() {
 			break
 		}
 		if !tg.HasUp || !eligible(tg) {

@@ -65,11 +65,11 @@ func (h *hearing) rule(c *Claim) *Ruling {
 	h.state.Families[hash] = f
 	defer h.closeTab()
 
-	h.tab.touch(h.beside(f, home)...)
+	h.tab.touch(h.overlapping(f, home)...)
 	p := h.place(f, home, c)
 	if same := p.alike(); same != nil {
 		home = h.merge(f, []*Target{home, same})
-		h.tab.touch(h.beside(f, home)...)
+		h.tab.touch(h.overlapping(f, home)...)
 		p = h.place(f, home, c)
 	}
 	p.dropLapsedCensuses()

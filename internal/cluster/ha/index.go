@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // A family has a target for each site that runs some rule, or scrapes some address. A claim concerns only a few of them, and
@@ -16,8 +18,9 @@ var fewTargets = 8
 
 // An index has a family's targets in several orders. It follows from the state.
 type index struct {
-	ups, bare        sorted // by id alone
-	byLabels, byMark sorted // the second has only the ups
+	ups, bare        sorted               // by id alone
+	byLabels, byMark sorted               // the second has only the ups
+	byLabel          map[uint64][]*Target // by the hash of each of their labels, in the order of their ids
 }
 
 // A sorted is a list of targets in the order of some key, and then of their ids.
@@ -41,32 +44,45 @@ func (s *sorted) with(key []byte) []*Target {
 	return s.targets[from:end:end]
 }
 
-// listsOf returns the lists that a target belongs in. The index may be nil.
-func (x *index) listsOf(tg *Target) []*sorted {
-	switch {
-	case x == nil:
-		return nil
-	case tg.HasUp:
-		return []*sorted{&x.ups, &x.byLabels, &x.byMark}
+func byID(*Target) []byte { return nil }
+
+// change edits each list that a target belongs in. The index may be nil.
+func (x *index) change(tg *Target, edit func(*sorted)) {
+	if x == nil {
+		return
 	}
-	return []*sorted{&x.bare, &x.byLabels}
+	if edit(&x.byLabels); tg.HasUp {
+		edit(&x.ups)
+		edit(&x.byMark)
+	} else {
+		edit(&x.bare)
+	}
+	for name, value := range samples.KeyPairs(tg.Labels) {
+		hash := labelHash(name, value)
+		list := sorted{key: byID, targets: x.byLabel[hash]}
+		if edit(&list); len(list.targets) > 0 {
+			x.byLabel[hash] = list.targets
+		} else {
+			delete(x.byLabel, hash)
+		}
+	}
 }
 
 func (x *index) add(tg *Target) {
-	for _, list := range x.listsOf(tg) {
+	x.change(tg, func(list *sorted) {
 		if at, found := list.place(tg); !found {
 			list.targets = slices.Insert(list.targets, at, tg)
 		}
-	}
+	})
 }
 
 // remove must come before a target's labels, mark or kind change.
 func (x *index) remove(tg *Target) {
-	for _, list := range x.listsOf(tg) {
+	x.change(tg, func(list *sorted) {
 		if at, found := list.place(tg); found {
 			list.targets = slices.Delete(list.targets, at, at+1)
 		}
-	}
+	})
 }
 
 // reindex makes a family's index afresh, if it needs one.
@@ -75,8 +91,8 @@ func (b *Book) reindex(f *Family) {
 	if len(f.Targets) <= fewTargets {
 		return
 	}
-	byID := sorted{key: func(*Target) []byte { return nil }}
-	x := &index{ups: byID, bare: byID, byLabels: sorted{key: (*Target).GetLabels}, byMark: sorted{key: (*Target).GetMark}}
+	x := &index{ups: sorted{key: byID}, bare: sorted{key: byID}, byLabels: sorted{key: (*Target).GetLabels}, byMark: sorted{key: (*Target).GetMark}}
+	x.byLabel = map[uint64][]*Target{}
 	for _, tg := range f.Targets {
 		x.add(tg)
 	}
@@ -135,6 +151,28 @@ func (b *Book) beside(f *Family, tg *Target) []*Target {
 		return f.Targets
 	}
 	return union(b.withLabels(f, tg.Labels), b.ofKind(f, !tg.HasUp))
+}
+
+// fitting searches for the targets of a kind that have each of some labels that could tell sites apart.
+func (h *hearing) fitting(f *Family, hasUp bool, labels []byte) []*Target {
+	x, fewest := h.indexes[f], h.ofKind(f, hasUp)
+	if x == nil {
+		return fewest
+	}
+	for name, value := range samples.KeyPairs(labels) {
+		if have := x.byLabel[labelHash(name, value)]; len(have) < len(fewest) && value != "" && h.tellsSites(f, name) {
+			fewest = have
+		}
+	}
+	return fewest
+}
+
+// overlapping is beside, less the targets of other sites.
+func (h *hearing) overlapping(f *Family, tg *Target) []*Target {
+	if h.indexes[f] == nil {
+		return f.Targets
+	}
+	return union(h.withLabels(f, tg.Labels), h.fitting(f, !tg.HasUp, tg.Labels))
 }
 
 // union returns the targets of two lists, in the order of their ids.

@@ -48,7 +48,17 @@ func TestAnIndexChangesNoRuling(t *testing.T) {
 				c.Labels = samples.AppendLabel(c.Labels, "zone", "a")
 			}
 			c.Samples = []byte("samples")
-			reply, _ := b.Apply(&Request{Reports: requestOf(sender, c).Reports, Swept: b.Orders(math.MaxInt)})
+			reports := requestOf(sender, c).Reports
+			if seed > 20 { // A label tells sites apart until a request has it on only some series.
+				reports[0].Lone = random.IntN(4) == 0
+				if random.IntN(3) == 0 {
+					c.Labels = samples.AppendLabel(c.Labels, "zzz", fmt.Sprint(random.IntN(3)))
+				}
+				if random.IntN(1000) == 0 {
+					reports[0].Partial = [][]byte{[]byte("zzz")}
+				}
+			}
+			reply, _ := b.Apply(&Request{Reports: reports, Swept: b.Orders(math.MaxInt)})
 			all.Rulings = append(all.Rulings, reply.Rulings...)
 			bytes, busy := b.bytes, len(b.busy)
 			b.recount()
@@ -57,7 +67,7 @@ func TestAnIndexChangesNoRuling(t *testing.T) {
 		}
 		return b, all
 	}
-	for seed := range uint64(21) {
+	for seed := range uint64(35) {
 		indexed, got := play(seed, 0)
 		plain, want := play(seed, math.MaxInt)
 		require.True(t, proto.Equal(want, got) && proto.Equal(plain.state, indexed.state), "seed %d", seed)
@@ -88,4 +98,31 @@ func TestARulingTakesNoLongerAmongManySites(t *testing.T) {
 	few, many := quickest(1000, 1), quickest(1, 1000)
 	t.Log(few/50, many/50)
 	require.Less(t, many, 5*few)
+}
+
+// Each site's series come before its up, by one site or by all. It compares the quickest of the last runs.
+func TestANewSiteTakesNoLongerAmongMany(t *testing.T) {
+	quickest := func(sites, ahead int) time.Duration {
+		b, least := newBook(), time.Duration(math.MaxInt64)
+		b.moveTo(epoch)
+		for site := range ahead {
+			b.Apply(requestOf(1, claimOfSite(0, site, epoch)))
+		}
+		for site := range sites {
+			series, up := claimOfSite(0, site+ahead, epoch), claimOfSite(0, site, epoch)
+			up.Up, up.Series = true, nil
+			began := time.Now()
+			b.Apply(requestOf(1, series, up))
+			if site >= sites-40 {
+				least = min(least, time.Since(began))
+			}
+		}
+		return least
+	}
+	few := quickest(50, 0)
+	for _, ahead := range []int{0, 2000} {
+		many := quickest(2000, ahead)
+		t.Log(few, many)
+		require.Less(t, many, 10*few)
+	}
 }

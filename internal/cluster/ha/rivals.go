@@ -38,11 +38,11 @@ func (h *hearing) place(f *Family, home *Target, c *Claim) placement {
 	if len(c.Series) == 0 {
 		return p
 	}
-	p.rivals = allOf(h.beside(f, home), func(tg *Target) bool {
+	p.rivals = allOf(h.overlapping(f, home), func(tg *Target) bool {
 		return tg != home && !tg.isDivided() && p.overlaps(tg) && !h.isOwn(tg, c) && tg.isCurrent(c.Times[0])
 	})
 	if i := slices.IndexFunc(p.rivals, func(tg *Target) bool { return tg.HasUp || tg.Census.GetIncomplete() }); i >= 0 {
-		p.uncounted = cmp.Or(h.nearestUp(f, c, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
+		p.uncounted = cmp.Or(h.nearestUp(f, c, p.rivals, func(tg *Target) bool { return slices.Contains(p.rivals, tg) }), p.rivals[i])
 	}
 	return p
 }

@@ -63,6 +63,11 @@ func (b *Book) isInner(f *Family, name string) bool {
 	return b.state.Groups[f.Group].has(name) || named(f.Inner, name)
 }
 
+// tellsSites reports whether a label may tell sites apart, by all that is known with this request.
+func (h *hearing) tellsSites(f *Family, name string) bool {
+	return !h.isPartial(name) && !named(f.Inner, name)
+}
+
 // fits reports whether series with some labels, and others that vary, agree with an up in all that could tell sites apart.
 func (h *hearing) fits(f *Family, up, labels []byte, varying [][]byte) bool {
 	return bytes.Equal(up, labels) || h.includes(f, labels, up, varying) && h.includes(f, up, labels, nil)
@@ -71,7 +76,7 @@ func (h *hearing) fits(f *Family, up, labels []byte, varying [][]byte) bool {
 // includes reports whether a key has each label of another that could tell sites apart, but for some names.
 func (h *hearing) includes(f *Family, key, other []byte, except [][]byte) bool {
 	for name, value := range samples.KeyPairs(other) {
-		if !h.isPartial(name) && samples.KeyValue(key, name) != value && !named(f.Inner, name) && !named(except, name) {
+		if samples.KeyValue(key, name) != value && h.tellsSites(f, name) && !named(except, name) {
 			return false
 		}
 	}

@@ -26,7 +26,7 @@ func (p placement) watch() {
 	if len(c.Series) == 0 || !p.isTimely(c.last()) || len(p.rivals) == 0 && !p.isWatched(home) {
 		return
 	}
-	for _, tg := range p.beside(p.family, home) {
+	for _, tg := range p.overlapping(p.family, home) {
 		if m := tg.member(p.report.Sender); m != nil && p.isWatched(tg) && p.overlaps(tg) {
 			p.list(m, tg.cadence(c.last()))
 		}
