@@ -300,19 +300,21 @@ func TestAStallCutsNoHoleInASeriesThatOnlyThePreferredSenderHas(t *testing.T) {
 }
 
 // stallBesideOwnSeries has the preferred sender stall from 52 to 83 s, and then deliver everything. Each sender has lasting series of its own.
-// It returns the times at which each of those lacks its sample, or does not show.
-func stallBesideOwnSeries(t *testing.T) (lost, holes map[string][]int64) {
+// It returns the times at which each of those lacks its sample, or does not show. Each scrape also replaces some series that both have.
+func stallBesideOwnSeries(f fleet, replaced int) (lost, holes map[string][]int64) {
 	lives := map[string][2]int64{"a_ends": {0, 80}, "a_lasts": {0, 145}, "b_early": {51, 106}, "b_ends": {71, 116}, "b_lasts": {71, 146}}
 	const target = " job=node instance=1"
-	f := newFleet(t)
+	versions := func(at int64) []string { return numbered("pod%d v="+fmt.Sprint(at/5, target), replaced) }
 	scrape := func(sender string, at int64) {
-		series := []string{nodeUp, nodeX}
+		series := append(versions(at), nodeUp, nodeX)
 		for name, life := range lives {
 			if name[:1] == sender && life[0] <= at && at < life[1] {
 				series = append(series, name+target)
 			}
 		}
-		f.write(sender, at, 1, series...)
+		if f.write(sender, at, 1, series...); replaced > 0 && at >= 5 {
+			f.write(sender, at, math.Float64frombits(value.StaleNaN), versions(at-5)...)
+		}
 		for name, life := range lives {
 			if name[:1] == sender && at == life[1] {
 				f.write(sender, at, math.Float64frombits(value.StaleNaN), name+target)
@@ -345,12 +347,18 @@ func stallBesideOwnSeries(t *testing.T) (lost, holes map[string][]int64) {
 }
 
 func TestOneSendersSeriesKeepTheirLastSamplesAfterAHandover(t *testing.T) {
-	lost, _ := stallBesideOwnSeries(t)
+	lost, _ := stallBesideOwnSeries(newFleet(t), 0)
+	require.Empty(t, lost)
+}
+
+// The target cannot remember so many stale markers.
+func TestOneSendersSeriesKeepTheirLastSamplesWhileManyOthersEnd(t *testing.T) {
+	lost, _ := stallBesideOwnSeries(newFleet(t), 70)
 	require.Empty(t, lost)
 }
 
 func TestKnownOneSendersLastingSeriesShowThroughHandovers(t *testing.T) {
-	_, holes := stallBesideOwnSeries(t)
+	_, holes := stallBesideOwnSeries(newFleet(t), 0)
 	known.Bug(t, "NF6", func(t known.T) { require.Empty(t, holes) })
 }
 

@@ -227,7 +227,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 			single.give(p.Sender, t, max(a.reach(), stint.pace().reach()))
 		case stint.Lasting, stint.RunsOn, due && (alone || p.Standings[i] == Standing_BRIDGING):
 			single.give(p.Sender, t, 0)
-		case goesOn && !a.twinMayHaveEnded(p.Series[i], p.Previous[i]):
+		case goesOn && !a.twinHasEnded(p.Series[i], p.Previous[i]):
 			decided = a.keepTail(single, stint, i, pressed) && decided
 		case !due, open && !pressed:
 			decided = false

@@ -79,10 +79,11 @@ func (p *Past) forgetEnds(through int64) {
 	p.Ends = kept
 }
 
-// twinMayHaveEnded reports whether another sender may have ended a series since the pleading one read it for a sample at previous.
-func (a appeal) twinMayHaveEnded(hash uint64, previous int64) bool {
+// twinHasEnded reports whether another sender is known to have ended a series since the pleading one read it for a sample at previous.
+// A marker that may have been forgotten is no reason to drop a sample.
+func (a appeal) twinHasEnded(hash uint64, previous int64) bool {
 	return slices.ContainsFunc(a.target.Members, func(m *Member) bool {
-		return m.Sender != a.plea.Sender && m.lastEnd(hash) >= previous-gap
+		return m.Sender != a.plea.Sender && m.Past.GetEnds()[hash] >= previous-gap
 	})
 }
 
