@@ -173,8 +173,32 @@ func TestKnownARestartOfTheStandbyFiresNoAlert(t *testing.T) {
 	known.Bug(t, "HZ5", func(t known.T) { require.Empty(t, f.history(stuckAlert+"firing")) })
 }
 
+// The elected sender dies at 100 s, and a pod ends at 110 s. Its series are even, uneven, new and slow.
+func TestAPodThatEndsAsItsHolderDiesIsSweptWhole(t *testing.T) {
+	const pod = " job=pods instance=1"
+	f, skips := newFleet(t), map[string][]int64{"up": nil, "uneven": {75}, "new": {0, 15, 30, 45, 60, 75}, "slow": {15, 30, 60, 75}}
+	for at := int64(0); at < 300; at += 15 {
+		series := []string{nodeUp}
+		for name, skipped := range skips {
+			if at < 110 && !slices.Contains(skipped, at) {
+				series = append(series, name+pod)
+			}
+		}
+		if at < 100 {
+			f.write("a", at, 1, series...)
+		}
+		if f.write("b", at+2, 2, series...); at == 120 {
+			f.write("b", at+2, math.Float64frombits(value.StaleNaN), "up"+pod)
+		}
+	}
+	for name := range skips {
+		require.Equal(t, 1.0, f.reads(name+pod, 104), name)
+		require.Zero(t, f.reads(name+pod, 115), name)
+	}
+}
+
 // The elected sender is cut off from 100 s to 220 s, and a pod ends in both senders at 130 s.
-func TestKnownAPodThatEndsDuringACutHasNoHole(t *testing.T) {
+func TestAPodThatEndsDuringACutHasNoHole(t *testing.T) {
 	const podUp, podX = "up job=pods instance=1", "x job=pods instance=1"
 	f := newFleet(t)
 	scrape := f.evaluator()
@@ -193,9 +217,7 @@ func TestKnownAPodThatEndsDuringACutHasNoHole(t *testing.T) {
 		scrape("b", at+2, series...)
 	}
 	require.Len(t, f.history(podX).between(0, math.MaxInt64), 9)
-	known.Bug(t, "HZ4", func(t known.T) {
-		for at := range int64(130) {
-			require.Equal(t, 1.0, f.reads(podX, at), "at %d", at)
-		}
-	})
+	for at := range int64(130) {
+		require.Equal(t, 1.0, f.reads(podX, at), "at %d", at)
+	}
 }

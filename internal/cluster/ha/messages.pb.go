@@ -1966,6 +1966,7 @@ type Sweep struct {
 	Sender        uint64                 `protobuf:"fixed64,6,opt,name=sender,proto3" json:"sender,omitempty"`  // unless 0, it is only for the series in which this sender has turns of its own
 	Awaited       bool                   `protobuf:"varint,7,opt,name=awaited,proto3" json:"awaited,omitempty"` // the new holder's series wait until it has been carried out once
 	Paced         bool                   `protobuf:"varint,8,opt,name=paced,proto3" json:"paced,omitempty"`     // the series may only be late, so each marker goes by its own series' times; see MarkerTime
+	Gone          bool                   `protobuf:"varint,9,opt,name=gone,proto3" json:"gone,omitempty"`       // the whole target has ended, so a series whose times show no pace gets its marker too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,6 +2053,13 @@ func (x *Sweep) GetAwaited() bool {
 func (x *Sweep) GetPaced() bool {
 	if x != nil {
 		return x.Paced
+	}
+	return false
+}
+
+func (x *Sweep) GetGone() bool {
+	if x != nil {
+		return x.Gone
 	}
 	return false
 }
@@ -2267,7 +2275,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x06parcel\x18\t \x01(\v2\x11.fanout.ha.ParcelR\x06parcel\x12&\n" +
 	"\x05terms\x18\n" +
 	" \x01(\v2\x10.fanout.ha.TermsR\x05terms\x12\x14\n" +
-	"\x05group\x18\v \x01(\x06R\x05group\"\xb3\x01\n" +
+	"\x05group\x18\v \x01(\x06R\x05group\"\xc7\x01\n" +
 	"\x05Sweep\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -2276,7 +2284,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x03due\x18\x05 \x01(\x03R\x03due\x12\x16\n" +
 	"\x06sender\x18\x06 \x01(\x06R\x06sender\x12\x18\n" +
 	"\aawaited\x18\a \x01(\bR\aawaited\x12\x14\n" +
-	"\x05paced\x18\b \x01(\bR\x05paced*,\n" +
+	"\x05paced\x18\b \x01(\bR\x05paced\x12\x12\n" +
+	"\x04gone\x18\t \x01(\bR\x04gone*,\n" +
 	"\x06Health\x12\v\n" +
 	"\aUNCLEAR\x10\x00\x12\n" +
 	"\n" +

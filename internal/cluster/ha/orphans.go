@@ -94,11 +94,19 @@ func (l *Latest) Add(t int64) { *l = Latest{l[1], l[2], t} }
 // MarkerTime returns where a series' stale marker stands, which is not before earliest, or false if it gets none.
 //
 // A silent sender may only be cut off, and a marker cannot be withdrawn: it hides its series until the backlog's next sample.
-// So a paced sweep puts it just before a sample that was due, and leaves a series to the lookback if it cannot tell when that was.
+// So a paced sweep puts it just before a sample that was due. If it cannot tell when that was, it leaves the series to the lookback,
+// unless the target has gone: its series would then count beside those of its successor.
 func (s *Sweep) MarkerTime(l Latest, earliest int64) (int64, bool) {
-	if !s.GetPaced() {
-		return max(s.GetAt(), earliest), true
+	if s.GetPaced() {
+		if at, foreseen := s.beforeDue(l, earliest); !s.Gone || foreseen && at > s.After {
+			return at, foreseen
+		}
 	}
+	return max(s.GetAt(), earliest), true
+}
+
+// beforeDue returns a time just before a series' sample that was due by the time of the sweep, or false if it knows of none from earliest on.
+func (s *Sweep) beforeDue(l Latest, earliest int64) (int64, bool) {
 	step, uneven := min(l[1]-l[0], l[2]-l[1])-jitter, distance(l[1]-l[0], l[2]-l[1])
 	at := l[2] + 2*step - uneven - jitter - 1
 	if at > s.At {

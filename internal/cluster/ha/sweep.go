@@ -28,6 +28,7 @@ func (b *Book) arm(tg *Target, s *Sweep) {
 	for _, old := range tg.Sweeps {
 		if old.At == s.At && old.Sender == s.Sender {
 			old.After, old.Armed, old.Paced = max(old.After, s.After), s.Armed, old.Paced && s.Paced
+			old.Gone = old.Gone || s.Gone
 			return
 		}
 	}
@@ -152,7 +153,7 @@ func (b *Book) settleDoubts() {
 			}
 			if held := lastOf(tg.Live); tg.Doubt != 0 && tg.Doubt <= b.now.Stamp {
 				tg.Doubt, held.Ended = 0, held.Last+1
-				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1})
+				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1, Paced: !b.asV2(), Gone: !b.asV2()})
 			}
 		}
 		b.closeTab()
