@@ -35,7 +35,7 @@ const (
 type sentExemplars struct {
 	list  []sentExemplar
 	bytes int64
-	// leftOut has, by a hash of their keys, the series of which a sample was not stored, and whether that was only for being a standby's.
+	// leftOut has, by sentAs, the series of which a sample was not stored, and whether that was only for being a standby's.
 	leftOut map[uint64]bool
 	// needSerials says that each needs a receipt of its shard: see SweepExemplars.
 	needSerials bool
@@ -123,15 +123,20 @@ func (r *request) dropExemplars() {
 	r.exemplars = sentExemplars{}
 }
 
+// sentAs returns a hash of a series and its HA sender. A relay's request may have one series from both senders of a pair.
+func (r *request) sentAs(series *requestSeries) uint64 {
+	return xxhash.Sum64(r.at(series.key)) + uint64(series.sender)
+}
+
 // noteLeftOut is told of each sample that is not stored.
-func (s *sentExemplars) noteLeftOut(key []byte, reason write.Reason) {
+func (s *sentExemplars) noteLeftOut(sentAs uint64, reason write.Reason) {
 	if len(s.list) == 0 {
 		return
 	}
 	if s.leftOut == nil {
 		s.leftOut = map[uint64]bool{}
 	}
-	s.leftOut[xxhash.Sum64(key)] = reason == write.Standby
+	s.leftOut[sentAs] = reason == write.Standby
 }
 
 // openPartsForExemplars adds an empty part for each shard that gets exemplars and no samples.
@@ -141,7 +146,7 @@ func (r *request) openPartsForExemplars() {
 	}
 	for _, e := range r.exemplars.list {
 		series := &r.series[e.series]
-		if _, leftOut := r.exemplars.leftOut[xxhash.Sum64(r.at(series.key))]; !leftOut && r.lastPartFor(series) == nil {
+		if _, leftOut := r.exemplars.leftOut[r.sentAs(series)]; !leftOut && r.lastPartFor(series) == nil {
 			r.openPart(r.layout.Owner(series.hash))
 		}
 	}
@@ -164,7 +169,7 @@ func (r *request) lastPartFor(series *requestSeries) *part {
 func (r *Router) keepExemplars(samples *request) (written int) {
 	for _, e := range samples.exemplars.list {
 		series := &samples.series[e.series]
-		switch standby, leftOut := samples.exemplars.leftOut[xxhash.Sum64(samples.at(series.key))]; {
+		switch standby, leftOut := samples.exemplars.leftOut[samples.sentAs(series)]; {
 		case standby:
 			written++
 		case !leftOut && r.exemplars != nil && e.T <= time.Now().Add(write.MaxAhead).UnixMilli():

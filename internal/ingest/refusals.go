@@ -92,7 +92,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 			r.senders[n-1].dropped++
 		}
 	}
-	r.exemplars.noteLeftOut(r.at(r.series[s.series].key), reason)
+	r.exemplars.noteLeftOut(r.sentAs(&r.series[s.series]), reason)
 	switch {
 	case reason == write.TakeoverWaits:
 		r.resend = errTakeoverWaits

@@ -157,3 +157,20 @@ func TestANewHoldersSeriesOverItsTenantsLimitAreRefusedAndNotHeldBack(t *testing
 		require.Equal(t, http.StatusBadRequest, s.offer("b", s.now(), nodeX))
 	})
 }
+
+func TestARelayKeepsTheExemplarsOfTheElectedSender(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startTracedCluster(t)
+		scrape := func(sender string) prompb.TimeSeries {
+			named := prompb.FromLabels(fleetLabels(nodeUp, "__replica__", sender), nil)
+			return prompb.TimeSeries{Labels: named, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli(), Value: 1}}}
+		}
+		requireStatus(t, http.StatusNoContent, c.write(scrape("a")))
+		time.Sleep(5 * time.Second)
+		a := scrape("a")
+		time.Sleep(time.Second)
+		b := scrape("b")
+		requireStatus(t, http.StatusAccepted, c.write(a, traceOf(a, "a"), b, traceOf(b, "b")))
+		require.Equal(t, []string{"a"}, c.sweptTraces())
+	})
+}
