@@ -182,6 +182,35 @@ func TestAnAlertThatOnlyADeadSenderHadIsSwept(t *testing.T) {
 	require.Zero(t, f.reads(own, 120))
 }
 
+// The elected sender is silent from 200 s on, and in the end delivers its backlog.
+func TestADeadSendersAlertIsSweptAtAnyQueryOffset(t *testing.T) {
+	for _, offset := range []int64{0, 10, 30, 120} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			f := newFleet(t)
+			evaluate := func(at int64) {
+				f.write("a", at, 1, nodeUp)
+				f.write("a", at+1-offset, 1, watchdogAlert, ownAlert)
+			}
+			for at := int64(0); at < 400; at += 10 {
+				if at < 200 {
+					evaluate(at)
+				}
+				f.write("b", at+2, 2, nodeUp)
+				f.write("b", at+3-offset, 2, watchdogAlert)
+			}
+			require.Equal(t, 1.0, f.reads(ownAlert, 200-offset))
+			require.Zero(t, f.reads(ownAlert, 220-offset))
+			require.Equal(t, f.history(watchdogAlert).between(0, math.MaxInt64), f.history(watchdogAlert))
+			for at := int64(200); at < 400; at += 10 {
+				evaluate(at)
+			}
+			for at := int64(1); at < 400; at++ {
+				require.Equal(t, 1.0, f.reads(ownAlert, at-offset), "at %d", at)
+			}
+		})
+	}
+}
+
 // ownSeries has one sender of a pair send a series of its own, with timestamps of some age.
 type ownSeries struct {
 	sender, series   string

@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This file has a standby's own series meet limits, deletions and restarts.
@@ -158,19 +159,47 @@ func TestANewHoldersSeriesOverItsTenantsLimitAreRefusedAndNotHeldBack(t *testing
 	})
 }
 
+func scrapedNow(sender, series string) prompb.TimeSeries {
+	named := prompb.FromLabels(fleetLabels(series, "__replica__", sender), nil)
+	return prompb.TimeSeries{Labels: named, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli(), Value: 1}}}
+}
+
 func TestARelayKeepsTheExemplarsOfTheElectedSender(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startTracedCluster(t)
-		scrape := func(sender string) prompb.TimeSeries {
-			named := prompb.FromLabels(fleetLabels(nodeUp, "__replica__", sender), nil)
-			return prompb.TimeSeries{Labels: named, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli(), Value: 1}}}
-		}
-		requireStatus(t, http.StatusNoContent, c.write(scrape("a")))
+		requireStatus(t, http.StatusNoContent, c.write(scrapedNow("a", nodeUp)))
 		time.Sleep(5 * time.Second)
-		a := scrape("a")
+		a := scrapedNow("a", nodeUp)
 		time.Sleep(time.Second)
-		b := scrape("b")
+		b := scrapedNow("b", nodeUp)
 		requireStatus(t, http.StatusAccepted, c.write(a, traceOf(a, "a"), b, traceOf(b, "b")))
 		require.Equal(t, []string{"a"}, c.sweptTraces())
 	})
+}
+
+// tracesApart has a pair send each exemplar in the request after its sample's. Only the standby has a second target, whose samples go through another query node.
+func tracesApart(t *testing.T) (ids []string) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startTracedCluster(t)
+		elsewhere := c.withRouter()
+		for round := range 20 {
+			a, b, own := scrapedNow("a", nodeUp), scrapedNow("b", nodeUp), scrapedNow("b", "up job=node instance=2")
+			c.write(a)
+			c.write(b)
+			if reply := elsewhere.write(own); round == 19 {
+				requireStatus(t, http.StatusNoContent, reply)
+				c.write(traceOf(a, "a"))
+				c.write(traceOf(b, "b"), traceOf(own, "own"))
+			}
+			time.Sleep(5 * time.Second)
+		}
+		ids = c.sweptTraces()
+	})
+	return ids
+}
+
+func TestKnownAStandbysExemplarIsDroppedWithoutItsSample(t *testing.T) {
+	ids := tracesApart(t)
+	require.Subset(t, ids, []string{"a", "own"})
+	known.Bug(t, "HW3", func(t known.T) { require.NotContains(t, ids, "b") })
 }

@@ -307,3 +307,12 @@ func TestANewStandbyDoesNotTakeATargetThatReturns(t *testing.T) {
 	worldKinds[kind](w)
 	require.Empty(t, w.audit(w.tell(t, nil)))
 }
+
+// One request of the relay has a rule's results from both sites' senders of one name, so they pass for one target.
+func TestKnownARelayMakesNoOneTargetOfTwoSitesRules(t *testing.T) {
+	const kind = "sites behind a relay"
+	w := newWorld(70034, kind)
+	worldKinds[kind](w)
+	flaws := w.audit(w.tell(t, nil))
+	known.Bug(t, "PA6", func(t known.T) { require.Empty(t, flaws) })
+}

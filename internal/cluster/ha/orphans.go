@@ -56,7 +56,8 @@ func (g group) sweepAlert(tg *Target) {
 	if holder == nil || held.Ended > held.Last || tg.Doubt != 0 {
 		return
 	}
-	overdue := held.Last + tg.cadence(held.Last).patience()
+	// An alert with a query_offset trails its sender's scrapes, so this goes by how far those can have been when it last came.
+	overdue := max(held.Last, min(tg.Written, holder.Newest)) + tg.cadence(held.Last).patience()
 	hasIt := func(m *Member) bool { return m.Alive.Through > held.Last }
 	survives := func(twin *Twin) bool { return g.outlives(twin.Sender, holder, overdue) }
 	if holder.Newest < overdue-gap && !slices.ContainsFunc(tg.Members, hasIt) && slices.ContainsFunc(holder.Twins, survives) {
