@@ -153,7 +153,9 @@ func (b *Book) settleDoubts() {
 			}
 			if held := lastOf(tg.Live); tg.Doubt != 0 && tg.Doubt <= b.now.Stamp {
 				tg.Doubt, held.Ended = 0, held.Last+1
-				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1, Paced: !b.asV2(), Gone: !b.asV2()})
+				// If the target has outlived the turn, so may the holder's backlog.
+				outlived := !b.asV2() && slices.ContainsFunc(tg.Members, func(m *Member) bool { return m.Heard.Through > held.Through })
+				b.arm(tg, &Sweep{After: held.Last, At: held.Through + 1, Until: held.Through + 1, Paced: outlived, Gone: outlived})
 			}
 		}
 		b.closeTab()
