@@ -7,3 +7,5 @@
 - **Not chosen.** A deadline for the 503. The queue would still stop for each such sample, and then the sample would be dropped without proof, or stored without a turn.
 - **Cost.** The walks that [PS1](bug-PS1-many-sites-stalled-a-shard.md) left now grow with the family. With 5,000 targets in one, on busy cores, a round of scrapes took 40 to 80 ms of rulings, the first 0.8 s, and a sweep's order 1 to 2 ms. If they are 5,000 sites, told apart by an external label, and each one's series come before its `up`, the first round took 39 s, or 8 ms for each new site. The deciding shard applies nothing else meanwhile.
 - **Test.** `ingest.TestAStandbyTakesOverAmongManyTargetsOfOneInstance`, which got the 503 without the fix.
+- **Second fix.** The index also lists a family's targets by each label, and a claim is compared only with those that have its rarest label that tells sites apart. In a test of the book alone, 5,000 new sites took 0.13 to 0.16 s, and 18 to 24 s before.
+  No ruling changes: `TestAnIndexChangesNoRuling` passed 400 seeds. `ha.TestANewSiteTakesNoLongerAmongMany` fails without it. A new site's request of a single series still walks all ups. The lists' memory was not measured.

@@ -9,5 +9,5 @@
 - **Failed attempts.** Giving such a series lasting turns delayed its handback, and a target mixed senders. It now gets a turn for each sample only.
   Without the twin's markers, the rule passed the stories with one seed, and 6 of 900 failed with 15 seeds. In five a state counted twice.
 - **Cost.** The probe for samples that have been set aside reads 5 minutes further back. A target keeps each sender's last four absences and up to 64 of its markers, and claims with markers are logged as news.
-- **Left.** If markers have been forgotten, any series may have been among them, so only the first fix applies. That takes 32 or more in one target around the handover, or a book that is half full.
+- **Forgotten markers** no longer drop a sample: see [NF6](bug-NF6-last-samples-after-a-handover.md).
 - **Tests.** `TestAStallCutsNoHoleInASeriesThatOnlyThePreferredSenderHas` and `TestStallsAndRestartsCutNoHoleInOneSendersSeries` in `internal/ingest`. `TestAPairReadsAsOneSenderInRareStories` has three of those stories.
