@@ -120,7 +120,7 @@ func amidGrowth(t *testing.T, state string, tests map[string]func(*testing.T)) {
 	})
 }
 
-// Backfills and deletions get 503 during a move.
+// Backfills and deletions get 503 during a move that lasts.
 func TestAllHoldersMayBeRetired(t *testing.T) {
 	t.Parallel()
 	amidGrowth(t, "retired", map[string]func(*testing.T){

@@ -76,6 +76,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if a.header.proposer != m.timeline.proposer || len(*m.milestones.Load()) == 0 {
 		m.setMilestone(e.Stamp)
 	}
+	m.noteRestore(e)
 	m.adopt(a.offered)
 	a.receipt.Stored = m.limitStored(a.header)
 	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)

@@ -48,6 +48,8 @@ type expiry struct {
 	deleted int64 // samples before this time are deleted. It moves back with retention, which brings none of them back
 	// pending lists the samples that are hidden and not yet deleted, in rising order of both fields.
 	pending []hiddenRange
+	// restored says that the shard has had no news of the deciding one since its restore or recovery.
+	restored bool
 }
 
 // A Gap is the time that a shard leaves out of its samples' age, until an operator confirms it.
@@ -124,8 +126,13 @@ func (x *expiry) age(stamp, wall int64, s settings.Settings) {
 		x.gap = Gap{}
 	}
 
+	x.hide(x.expiredBefore(s))
+}
+
+// expiredBefore is oldest, in whole steps.
+func (x *expiry) expiredBefore(s settings.Settings) int64 {
 	oldest := x.oldest(s)
-	x.hide(oldest - (oldest%expiryStepMillis+expiryStepMillis)%expiryStepMillis)
+	return oldest - (oldest%expiryStepMillis+expiryStepMillis)%expiryStepMillis
 }
 
 // oldest returns the earliest sample time that is inside retention.
@@ -156,7 +163,7 @@ func (x *expiry) hide(before int64) {
 func (x *expiry) proto() *shardpb.Expiry {
 	p := &shardpb.Expiry{
 		LastStamp: x.lastStamp, Uptime: x.uptime, GapMillis: x.gap.Millis, GapEnd: x.gap.End, Deleted: x.deleted,
-		Behind: x.behind, Claimed: x.claimed, Confirmed: x.confirmed,
+		Behind: x.behind, Claimed: x.claimed, Confirmed: x.confirmed, Restored: x.restored,
 	}
 	for _, h := range x.pending {
 		p.Pending = append(p.Pending, &shardpb.HiddenRange{Before: h.before, Since: h.since})
@@ -167,7 +174,7 @@ func (x *expiry) proto() *shardpb.Expiry {
 func expiryOf(p *shardpb.Expiry) expiry {
 	x := expiry{
 		lastStamp: p.GetLastStamp(), uptime: p.GetUptime(), gap: Gap{p.GetGapMillis(), p.GetGapEnd()}, deleted: p.GetDeleted(),
-		behind: p.GetBehind(), claimed: p.GetClaimed(), confirmed: p.GetConfirmed(),
+		behind: p.GetBehind(), claimed: p.GetClaimed(), confirmed: p.GetConfirmed(), restored: p.GetRestored(),
 	}
 	for _, h := range p.GetPending() {
 		x.pending = append(x.pending, hiddenRange{h.Before, h.Since})

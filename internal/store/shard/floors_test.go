@@ -156,7 +156,7 @@ func restoredBehindAFloor(t *testing.T) (restored, other *leader) {
 func TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted(t *testing.T) {
 	restored, other := restoredBehindAFloor(t)
 	own, others := contents(t, restored.Machine), contents(t, other.Machine)
-	known.Bug(t, "PU3", func(t known.T) { require.Equal(t, others, own) })
+	known.Bug(t, "UW4", func(t known.T) { require.Equal(t, others, own) })
 }
 
 func TestRestoringShardAfterShardUndoesATooShortRetention(t *testing.T) {
@@ -166,4 +166,37 @@ func TestRestoringShardAfterShardUndoesATooShortRetention(t *testing.T) {
 	second.follow(first)
 	require.Equal(t, history, contents(t, second.Machine))
 	require.Equal(t, history, contents(t, first.Machine))
+}
+
+func TestARestoredShardObeysNoOldFloorInsideRetention(t *testing.T) {
+	for _, backedUpAt := range []version.Cluster{version.V2, version.V3} {
+		for retention, kept := range map[time.Duration]bool{30: false, 31: false, 1000: true} {
+			deciding, restored := twoShards(t)
+			if backedUpAt == version.V2 {
+				restored, _ = withHistory(t)
+				restored.config.Shard = 1
+			}
+			history := contents(t, restored.Machine)
+			deciding.retain(30 * time.Hour)
+			deciding.idle(26)
+			deciding.retain(retention * time.Hour)
+			apply := func(data []byte) {
+				_, err := restored.Apply(replica.Entry{Index: restored.applied + 1, Stamp: restored.now, Wall: restored.now, Recovery: 7, Data: data})
+				require.NoError(t, err)
+			}
+			apply(restored.Tick())
+			restored.expiry = expiryOf(restored.expiry.proto()) // as in a restart
+			require.Equal(t, backedUpAt == version.V3, restored.shownPolicy.Load().awaitsFloor)
+			apply(restored.tickOffering(deciding.settings))
+			deciding.retain(2000 * time.Hour)
+			apply(restored.tickOffering(deciding.settings))
+			require.Equal(t, kept, slices.Equal(history, contents(t, restored.Machine)), "version %d, %d hours", backedUpAt, retention)
+
+			deciding.retain(30 * time.Hour)
+			deciding.idle(26)
+			deciding.retain(1000 * time.Hour)
+			apply(restored.tickOffering(deciding.settings))
+			require.Equal(t, contents(t, deciding.Machine), contents(t, restored.Machine), "it obeys later floors")
+		}
+	}
 }

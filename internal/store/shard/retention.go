@@ -40,6 +40,12 @@ func (m *Machine) Preface(recovery uint64) (wall int64, wanted bool) {
 	return max(0, p.DeletedBefore+m.shownSettings.Load().Retention.Milliseconds()), wanted
 }
 
+func (m *Machine) noteRestore(e replica.Entry) {
+	if e.Recovery != m.recovery && m.reached >= version.V3 && m.config.Shard != settings.DecidingShard {
+		m.expiry.restored = true
+	}
+}
+
 // followFloors deletes what the floors of an entry's settings say, before those settings can raise retention.
 // It returns the floors that the shard then has.
 func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
@@ -48,10 +54,16 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 	if !isNews || m.config.Shard == settings.DecidingShard {
 		return own.Floors
 	}
+	// A restore may be meant to undo the floors of a retention that has since been raised. Cluster version 2 does not note one.
+	restored := m.expiry.restored || own.Version > 0 && own.ClusterVersion < version.V3
+	m.expiry.restored = false
 	for _, f := range offered.Floors {
 		// The shard's settings came with every floor of an earlier version. Any other is that of a restored deciding
 		// shard, which may have gone by a retention that had long been raised.
 		if f.Follows(own.Floors[0]) && f.Version >= own.Version {
+			if restored && f.Version < offered.Version {
+				f.Before = min(f.Before, m.expiry.expiredBefore(offered))
+			}
 			m.expiry.deleteBefore(f.Before)
 			m.expireSamples()
 		}
@@ -61,6 +73,7 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 }
 
 // AwaitsFloor reports whether the shard has samples that only lack the deciding shard's word to be deleted.
+// A restored one may have, and must hear of that before retention is raised.
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
 
 func (m *Machine) expireSamples() {
@@ -111,7 +124,7 @@ func (m *Machine) showPolicy() {
 	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
 		m.shownSettings.Store(new(m.settings))
 	}
-	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed, m.expiry.isDue()}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

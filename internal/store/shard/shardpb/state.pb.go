@@ -862,6 +862,7 @@ type Expiry struct {
 	Claimed       int64                  `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Confirmed     int64                  `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Pending       []*HiddenRange         `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
+	Restored      bool                   `protobuf:"varint,10,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +958,13 @@ func (x *Expiry) GetPending() []*HiddenRange {
 		return x.Pending
 	}
 	return nil
+}
+
+func (x *Expiry) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type HiddenRange struct {
@@ -1394,7 +1402,7 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x18\n" +
-	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\"\x96\x02\n" +
+	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\"\xb2\x02\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"last_stamp\x18\x01 \x01(\x03R\tlastStamp\x12\x16\n" +
@@ -1406,7 +1414,9 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06behind\x18\x06 \x01(\x03R\x06behind\x12\x18\n" +
 	"\aclaimed\x18\a \x01(\x03R\aclaimed\x12\x1c\n" +
 	"\tconfirmed\x18\b \x01(\x03R\tconfirmed\x123\n" +
-	"\apending\x18\t \x03(\v2\x19.fanout.shard.HiddenRangeR\apending\";\n" +
+	"\apending\x18\t \x03(\v2\x19.fanout.shard.HiddenRangeR\apending\x12\x1a\n" +
+	"\brestored\x18\n" +
+	" \x01(\bR\brestored\";\n" +
 	"\vHiddenRange\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"S\n" +
