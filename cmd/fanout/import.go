@@ -118,11 +118,17 @@ func (f *importFlags) run(ctx context.Context, c *client.Client) (err error) {
 		return errors.New("a shard was restored or recovered during the import, and may lack its samples: run the same command again")
 	case tally.Skipped > 0:
 		fmt.Printf("This run sent %s samples, of which %s were refused and are not stored.\n", humanize.Comma(tally.Sent), humanize.Comma(tally.Skipped))
+	case tally.Uncovered > 0:
+		fmt.Printf("This run sent %s samples.\n", humanize.Comma(tally.Sent))
 	default:
 		fmt.Printf("The import is finished; this run sent %s samples.\n", humanize.Comma(tally.Sent))
 	}
 	if tally.Duplicates > 0 {
 		fmt.Printf("%s samples were not needed, since the cluster or another HA replica covers their time.\n", humanize.Comma(tally.Duplicates))
+	}
+	if tally.Uncovered > 0 {
+		fmt.Printf("%s samples were left out, since another HA replica's scrapes of that time lack their series. That is usual for series that come and go. "+
+			"If you deleted those series, import from the other replica too.\n", humanize.Comma(tally.Uncovered))
 	}
 	if tally.Recent > 0 {
 		fmt.Printf("%s of the newest samples were left out, since a live sender writes their series. If that sender has stopped, run the same command again in ten minutes.\n", humanize.Comma(tally.Recent))

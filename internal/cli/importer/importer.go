@@ -43,6 +43,7 @@ type Config struct {
 type Tally struct {
 	Sent, Skipped int64    // samples, and those of them that were refused and skipped
 	Duplicates    int64    // samples that were not sent, since another replica or the cluster covers their time
+	Uncovered     int64    // samples that were not sent, since another replica has the turn, though their series has none near them
 	Conflicts     int64    // samples that were not sent, since the cluster has another value at their very time
 	Recent        int64    // samples that were not sent, since a live sender may have yet to deliver their time
 	Gaps          []string // sentences on the history that was left out
@@ -134,6 +135,7 @@ func (r *run) count(t Tally) {
 	r.tally.Sent += t.Sent
 	r.tally.Skipped += t.Skipped
 	r.tally.Duplicates += t.Duplicates
+	r.tally.Uncovered += t.Uncovered
 	r.tally.Conflicts += t.Conflicts
 	r.tally.Recent += t.Recent
 }

@@ -65,6 +65,10 @@ func (ts *targets) choose(name labels.Labels, offers []offer, stored []sample, w
 		tally.Conflicts = int64(len(conflicting))
 		tally.Duplicates -= tally.Conflicts
 	}
+	if t != nil && t.governs(name, offers) {
+		tally.Uncovered = t.uncovered(offers, merged, within)
+		tally.Duplicates -= tally.Uncovered
+	}
 	tally.Duplicates = max(tally.Duplicates, 0) // The markers of handovers were in no offer.
 	ts.count(tally)
 	return needed

@@ -113,6 +113,19 @@ func (t *target) merge(offers []offer, stored []sample) []sample {
 	return merged
 }
 
+// uncovered counts the offered samples that have no merged one within a scrape. The other replica may
+// never have seen their series, or it may have been deleted since. An import cannot tell which.
+func (t *target) uncovered(offers []offer, merged []sample, within span) (n int64) {
+	for _, o := range offers {
+		for _, s := range within.of(o.samples) {
+			if !s.stale() && len(span{s.time, s.time + 1}.widenedBy(t.interval).of(merged)) == 0 {
+				n++
+			}
+		}
+	}
+	return n
+}
+
 // endAtHandovers adds a stale marker wherever the last scrape of a turn has the series, and the first of the next lacks it.
 func (t *target) endAtHandovers(samples []sample) []sample {
 	for i := 1; i < len(t.turns); i++ {
