@@ -381,6 +381,8 @@ Where one is mended in part, its entry says what remains.
 | [DX4](bug-DX4-a-paused-evaluation-brings-series-back.md) | An evaluation that was paused brought deleted series back |
 | [DX5](bug-DX5-a-cut-after-a-key-admits-other-clients.md) | A web config that was cut after `client_allowed_sans:` admitted other clients |
 | [DX6](bug-DX6-a-fenced-write-put-labels-back-in-the-log.md) | A fenced write put deleted labels back into the log |
+| [FA1](bug-FA1-a-namesake-silences-an-unloaded-alert.md) | A namesake silenced the alert of a group that could not load |
+| [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
 | [FR1](bug-FR1-a-stale-step-outlasts-five-seconds.md) | A stale step could lack a sample that was acknowledged over 5 s before |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
 | [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
@@ -397,9 +399,12 @@ Where one is mended in part, its entry says what remains.
 | [GY4](bug-GY4-a-kill-undid-the-deletion-of-metadata.md) | A kill just after a deletion left its metadata |
 | [GY5](bug-GY5-a-purge-left-expired-labels.md) | A purge left the labels of an expired series |
 | [GY6](bug-GY6-a-purge-left-refused-labels.md) | A purge left the labels of a refused series in the logs |
+| [HW1](bug-HW1-a-relay-loses-exemplars.md) | A pair behind one relay lost the elected sender's exemplars |
+| [HW2](bug-HW2-an-alert-with-an-offset-is-not-swept.md) | A dead sender's alert was not swept if its rule had a query_offset |
 | [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers were both dropped |
 | [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
 | [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
+| [HZ1](bug-HZ1-many-targets-of-one-instance-stop-a-failover.md) | Over 1,024 targets of one job and instance stopped a pair's failover |
 | [HZ2](bug-HZ2-the-upgrade-forgets-who-holds-an-alert.md) | `upgrade --finish` forgot who held a pair's alerts |
 | [HZ3](bug-HZ3-a-query-offset-mixes-a-healthy-pair.md) | A `query_offset` mixed the senders of a healthy pair |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
@@ -434,7 +439,6 @@ Where one is mended in part, its entry says what remains.
 | [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
 | [LF3](bug-LF3-a-short-removal-ends-kept-alerts.md) | A group that was gone for seconds lost alerts that it would have kept |
 | [MV1](bug-MV1-plain-growth-reports-lost-disks.md) | Plain growth reports two lost disks |
-| [MV3](bug-MV3-deletions-fail-while-a-zone-restarts.md) | Deletions fail while a zone restarts (partly open) |
 | [NF1](bug-NF1-a-deletion-crashed-a-node-that-saved-exemplars.md) | A deletion crashed a query node that was saving its exemplars |
 | [NF2](bug-NF2-deleting-a-metric-doubles-the-others.md) | Deleting one metric doubled an HA target's other series |
 | [NF4](bug-NF4-exemplars-from-before-a-restore.md) | After a restore, a node that missed a deletion kept its exemplars |
@@ -469,7 +473,6 @@ Where one is mended in part, its entry says what remains.
 | [PS5](bug-PS5-a-scrape-times-out-in-its-queue.md) | A scrape of /metrics ran out of time while it waited for its turn |
 | [PU1](bug-PU1-overlapping-purges-starve-each-other.md) | Overlapping purges starved each other |
 | [PU2](bug-PU2-a-purge-left-cached-labels.md) | A purge left cached labels that no deletion had found |
-| [PU3](bug-PU3-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
 | [RC2](bug-RC2-503-names-no-shard.md) | With tenants, the 503 for a lost shard named none |
 | [RD1](bug-RD1-a-refusal-dropped-other-series-exemplars.md) | One refused sample dropped the exemplars of other series |
 | [RD2](bug-RD2-an-exemplar-from-before-a-deletions-start.md) | An exemplar from before a deletion's `start` came back |
@@ -489,7 +492,6 @@ Where one is mended in part, its entry says what remains.
 | [RF3](bug-RF3-removed-groups-stay-in-memory.md) | Removed rule groups took a node past its memory limit |
 | [RF4](bug-RF4-escaped-annotations-pass-the-memory-limit.md) | Listing alerts took their node past its memory limit |
 | [RG1](bug-RG1-trials-of-namesakes-pass-the-memory-limit.md) | Renaming a file of namesakes took a node past its memory limit |
-| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups end early |
 | [RP1](bug-RP1-an-empty-store-was-ready-without-a-shard.md) | An empty store was ready without the shards that had split off |
 | [RQ1](bug-RQ1-a-move-in-two-quick-steps-leaves-a-marker.md) | A rule that was moved by two quick calls got a stale marker |
 | [RQ2](bug-RQ2-a-move-by-a-restart-ends-an-absent-series.md) | A rule that was moved by a restart got a stale marker on a series that was briefly absent |
@@ -497,10 +499,7 @@ Where one is mended in part, its entry says what remains.
 | [RQ4](bug-RQ4-a-takeover-forgets-an-absence.md) | A takeover forgot that a group had been gone |
 | [RQ6](bug-RQ6-undoing-a-rename-pages-twice.md) | Undoing a rename paged twice for one incident |
 | [RQ8](bug-RQ8-a-failing-rule-repeats-a-deleted-alert.md) | A deleted alert fired without end if its group returned with a rule that failed |
-| [RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md) | A new group with a large offset is silent after a namesake was removed |
 | [RS2](bug-RS2-unloaded-alerts-are-withdrawn.md) | A slow Alertmanager lost the alerts of a bad file |
-| [RS3](bug-RS3-one-node-has-the-only-copy.md) | One node has the only copy of a bad file's alerts |
-| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them |
 | [RS5](bug-RS5-a-removed-query-node-keeps-its-groups.md) | A query node that was removed from the topology kept its rule groups |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
@@ -558,6 +557,8 @@ Where one is mended in part, its entry says what remains.
 | [UQ2](bug-UQ2-a-deletion-failed-other-writes-during-an-upgrade.md) | During an upgrade, a deletion failed writes of other series |
 | [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
 | [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
+| [UW1](bug-UW1-a-restored-shard-obeys-old-floors.md) | A restored shard deleted history inside retention |
+| [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 |
 | [UW6](bug-UW6-a-runbook-left-out-a-step.md) | The runbook for three lost disks left out a step |
 
 ## Open bugs and limits
@@ -581,8 +582,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
-| [FA1](bug-FA1-a-namesake-silences-an-unloaded-alert.md) | A namesake silenced the alert of a group that could not load |
-| [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
 | [FB2](bug-FB2-a-paused-node-keeps-exemplars-without-a-series.md) | A paused node keeps deleted exemplars whose series has no sample (partly open) |
 | [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion (partly open) |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
@@ -596,11 +595,11 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H19](bug-H19-remember-what-two-old-disks-lack.md) | What two old disks lack is noticed by whoever remembers it |
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
+| [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
 | [HY6](bug-HY6-first-samples-at-a-takeover.md) | A lasting series of the standby loses its first samples at a takeover (partly open) |
-| [HZ1](bug-HZ1-many-targets-of-one-instance-stop-a-failover.md) | Over 1,024 targets of one job and instance stopped a pair's failover |
 | [HZ4](bug-HZ4-a-sweep-cuts-holes-in-pods-that-ended.md) | A sweep cuts holes in the backlog of pods that ended during a cut |
 | [HZ5](bug-HZ5-a-restarted-standby-doubles-a-result.md) | A restart of the standby doubles a rule's result |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
@@ -635,12 +634,14 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves (partly open) |
+| [MV3](bug-MV3-deletions-fail-while-a-zone-restarts.md) | Deletions fail while a zone restarts (partly open) |
 | [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md) | The sweep of a sender that was only cut off left holes |
 | [NF6](bug-NF6-last-samples-after-a-handover.md) | A handover loses the last samples of one sender's series |
 | [OH1](bug-OH1-spans-without-buckets.md) | A histogram whose spans have no bucket fails some queries |
 | [OU3](bug-OU3-standby-reads-its-twin.md) | A standby that reads back gets its twin's samples, and wrong rates |
 | [OU5](bug-OU5-shards-moved-before-query-nodes-had-the-file.md) | Shards moved before a query node had the file |
 | [PA1](bug-PA1-a-pair-without-up.md) | A series that lives only within a takeover is never stored |
+| [PA6](bug-PA6-a-relay-joins-two-sites-rules.md) | A relay makes one target of two sites' rules |
 | [PX3](bug-PX3-the-fixes-overload-one-machine.md) | The fixes overload the one-machine set-up (mended in part) |
 | [Q9](bug-Q9-parts-of-one-age.md) | A read catches up with the stores, and a step is stale only on a busy node |
 | [QN1](bug-QN1-a-sum-warns-in-its-own-order.md) | A sum warns in its own order, not in the query's |
@@ -650,9 +651,14 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RC1](bug-RC1-last-replica-stops-after-24-s.md) | The last replica stops answering for the present after 24 s |
 | [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
+| [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | A long stress takes query nodes past their memory limit |
+| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups end early |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
 | [RQ5](bug-RQ5-a-group-removed-beside-a-bad-file-stays.md) | A group that was removed beside a bad file, or with `--rule-files`, was never retired |
 | [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
+| [RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md) | A new group with a large offset is silent after a namesake was removed |
+| [RS3](bug-RS3-one-node-has-the-only-copy.md) | One node has the only copy of a bad file's alerts |
+| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
@@ -660,3 +666,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [T10](bug-T10-reads-beside-a-full-machine-are-slow.md) | Reads beside a full machine are slow on some seeds |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |
+| [UW2](bug-UW2-slow-backup-lacks-parcels.md) | A slow backup lacks samples that were set aside |
+| [UW3](bug-UW3-import-of-deleted-series.md) | An import of deleted series from the standby stores nothing, and says that it is finished |
+| [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
