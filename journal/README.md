@@ -558,7 +558,6 @@ Where one is mended in part, its entry says what remains.
 | [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
 | [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
 | [UW1](bug-UW1-a-restored-shard-obeys-old-floors.md) | A restored shard deleted history inside retention |
-| [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 |
 | [UW6](bug-UW6-a-runbook-left-out-a-step.md) | The runbook for three lost disks left out a step |
 
 ## Open bugs and limits
@@ -596,6 +595,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |
+| [HW4](bug-HW4-a-sweep-hides-series-of-another-phase.md) | A handover hides series that are out of step with their target |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
@@ -669,3 +669,4 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [UW2](bug-UW2-slow-backup-lacks-parcels.md) | A slow backup lacks samples that were set aside |
 | [UW3](bug-UW3-import-of-deleted-series.md) | An import of deleted series from the standby stores nothing, and says that it is finished |
 | [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
+| [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 |
