@@ -596,6 +596,9 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |
 | [HW4](bug-HW4-a-sweep-hides-series-of-another-phase.md) | A handover hides series that are out of step with their target |
+| [HW5](bug-HW5-an-outage-in-a-handback-leaves-ended-series.md) | An outage during a handback leaves ended series |
+| [HW6](bug-HW6-a-failing-target-drops-a-standbys-series.md) | A standby's own series is dropped if its target then fails |
+| [HW7](bug-HW7-an-outage-of-vmagents-ends-live-targets.md) | An outage of a vmagent pair's uplink ends live targets |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
@@ -651,6 +654,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RC1](bug-RC1-last-replica-stops-after-24-s.md) | The last replica stops answering for the present after 24 s |
 | [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
+| [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion can give healthy HA pairs 503 |
+| [RG3](bug-RG3-a-twins-gap-drops-a-senders-series.md) | One sender's series is dropped if its twin has a gap |
 | [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | A long stress takes query nodes past their memory limit |
 | [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups end early |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
