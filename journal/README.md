@@ -314,6 +314,7 @@ Add a line here for each new entry; a test checks that.
 | [535](535-where-the-manual-disagreed-with-itself.md) | Where the manual disagreed with itself |
 | [550](550-read-the-eased-tests-again.md) | Read the eased tests again, and undo ten fixes |
 | [555](555-promises-that-had-been-narrowed.md) | Promises that had been narrowed |
+| [590](590-second-reading-of-changed-tests.md) | A second reading of the changed tests |
 
 ## What the bugs taught
 

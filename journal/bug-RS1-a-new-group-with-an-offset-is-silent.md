@@ -9,3 +9,5 @@
 **Why it is open.** It was found too late, and no fix was tried.
 
 **Test.** `rules.TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved`.
+
+**Attempt that was not kept.** A new group paused only for a departed rule that had been due within 30 s. The test then passed. But by reading, a rename across a longer gap would record among its old results again ([LF2](bug-LF2-a-rename-with-a-larger-offset.md)), and a quick removal still silenced the group. It did not run on real nodes.
