@@ -3,4 +3,4 @@
 - **Found by** a model that tested HA pairs with real senders.
 - **Showed.** Twelve rule groups record one name, or series have their own timestamps. At a handover their sum fell from 12 to between 2 and 6, for about 30 s. 0.2.0 does the same.
 - **Cause,** by reading. The sweep takes the new turn's first timestamp for a whole scrape, and runs 10 s later, before those series' next samples.
-- **Why it is open.** An attempt to spare such series was not finished: 50 of its 72 cases still failed, against 58 before. The project has no test yet.
+- **Why it is open.** An attempt to spare such series was not finished: 50 of its 72 cases still failed, against 58 before. `TestKnownASweepHidesNoSeriesThatHasItsOwnTimes` in `internal/ingest` shows it.

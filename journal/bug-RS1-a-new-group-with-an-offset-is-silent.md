@@ -6,7 +6,7 @@
 
 **Cause.** By reading, `succeed` takes any departed rule of that metric for a predecessor, whatever its series, since the fix of LF2.
 
-**Why it is open.** It was found too late, and no fix was tried.
+**Why it is open.** The one attempt, below, was not kept.
 
 **Test.** `rules.TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved`.
 
