@@ -4,5 +4,5 @@
 - **Showed.** A query node was cut off with a standby's request across a deletion. The request got 202, and the series returned.
 - **Cause.** Only the shards' queues had a fence, and a plea goes past them.
 - **Fix.** A plea has a stamp from before its request was sent, and gets 503 if a deletion has gone through the parcels since.
-- **Cost.** That goes for any series and tenant, so other pleas that are under way at a deletion are sent again.
+- **Cost.** That went for any series and tenant, which caused [RG2](bug-RG2-a-deletion-gives-pairs-503.md).
 - **Test.** `TestAStandbysHeldUpWriteUndoesNoDeletion` in `internal/ingest`.

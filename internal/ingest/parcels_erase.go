@@ -47,8 +47,9 @@ func listParcels(ask func(*ha.Request) (*ha.Reply, error), take func(*ha.Reply) 
 
 // eraseParcels is eraseSetAside for one deciding shard.
 func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Request) (*ha.Reply, error)) error {
+	fences := ha.FencesOf(f.Tenants, f.Lookup.Matchers)
 	erasable, err := listParcels(ask, func(reply *ha.Reply) (err error) {
-		var erasure ha.Request
+		erasure := ha.Request{Fences: fences}
 		for _, order := range reply.Orders {
 			if order.Parcel, err = r.erasureOf(order, f); err != nil {
 				return err
@@ -65,7 +66,7 @@ func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Requ
 		return err
 	})
 	if erasable { // Parcels that are done with are still in the log.
-		_, err = ask(&ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup})
+		_, err = ask(&ha.Request{Erased: []*ha.Order{{}}, Deletion: lookup, Fences: fences})
 	}
 	return err
 }

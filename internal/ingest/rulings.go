@@ -48,6 +48,9 @@ func (r *Router) prepare(samples *request) error {
 		}
 	}
 	samples.split()
+	if slices.Contains(samples.verdicts, ha.Verdict_FENCED) && !slices.Contains(samples.verdicts, ha.Verdict_PUT_OFF) {
+		samples.resend = errOvertaken // No takeover waits, so neither the seal nor rules do.
+	}
 	return nil
 }
 
@@ -260,7 +263,9 @@ func (c *petition) take(rulings []*ha.Ruling, senders []sender) error {
 }
 
 // verdictReasons gives the reason for which a sample with each verdict is not sent to its shard.
-var verdictReasons = map[ha.Verdict]write.Reason{ha.Verdict_DROP: write.Standby, ha.Verdict_PUT_OFF: write.TakeoverWaits, ha.Verdict_NO_ROOM: write.HALimit}
+var verdictReasons = map[ha.Verdict]write.Reason{
+	ha.Verdict_DROP: write.Standby, ha.Verdict_PUT_OFF: write.TakeoverWaits, ha.Verdict_FENCED: write.TakeoverWaits, ha.Verdict_NO_ROOM: write.HALimit,
+}
 
 // ruledOut returns why a sample of an HA sender is not to be stored, or write.Accepted.
 func (r *request) ruledOut(sample int) write.Reason {

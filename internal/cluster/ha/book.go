@@ -140,7 +140,7 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 		b.erase(order)
 	}
 	if len(request.Erased) > 0 && !b.asV2() {
-		b.state.ErasedAt = b.state.Stamp
+		b.addFences(request.Fences)
 		b.eraseTargets(request.Erased)
 	}
 	hear := func(reports []*Report, backfill bool) (rulings []*Ruling) {
@@ -162,7 +162,9 @@ func (b *Book) Apply(request *Request) (reply *Reply, tally Tally) {
 	reply.AskAgainAfter = 0
 	reply.Rulings = hear(request.Reports, request.Backfill)
 	for _, plea := range request.Pleas {
-		reply.Answers = append(reply.Answers, b.answer(plea))
+		answer := b.answer(plea)
+		answer.Fenced = answer.PutOff && b.appealOf(plea).isOvertaken()
+		reply.Answers = append(reply.Answers, answer)
 	}
 	if request.LateWindow != 0 && !b.asV2() {
 		reply.SealsParcels = b.expectWindow(request.LateWindow)
@@ -316,6 +318,7 @@ func (b *Book) forget() {
 		f.forgetSingles(b.now)
 		return len(f.Targets) == 0 && len(f.Released) == 0
 	})
+	b.dropFences()
 	b.recount()
 }
 
@@ -328,7 +331,7 @@ func (b *Book) dropTargets(f *Family, gone func(*Target) bool) {
 }
 
 func (b *Book) recount() {
-	b.bytes, b.busy = 0, map[uint64]*Family{}
+	b.bytes, b.busy = fenceBytes*int64(len(b.state.Fences)), map[uint64]*Family{}
 	b.joined = map[uint64]int64{}
 	for g := range b.groups() {
 		for _, s := range g.senders {

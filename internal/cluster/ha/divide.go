@@ -2,6 +2,7 @@ package ha
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
@@ -12,7 +13,7 @@ func (s *State) Within(r topology.Range) *State {
 	own := &State{
 		Senders: maps.Clone(s.Senders), Families: maps.Clone(s.Families), Groups: maps.Clone(s.Groups),
 		Serial: s.Serial, Stamp: s.Stamp, Outage: s.Outage, Upgraded: s.Upgraded, Version: s.Version, ErasedAt: s.ErasedAt,
-		ComingWindow: s.ComingWindow, ComingUntil: s.ComingUntil,
+		ComingWindow: s.ComingWindow, ComingUntil: s.ComingUntil, Fences: slices.Clone(s.Fences),
 	}
 	maps.DeleteFunc(own.Senders, func(_ uint64, s *Sender) bool {
 		unheard := s.Joined == 0 && s.Group == 0 // since cluster version 1, which did not record its group

@@ -7,5 +7,5 @@ import (
 )
 
 func TestWithinKnowsEveryFieldOfTheState(t *testing.T) {
-	require.Equal(t, 11, new(State).ProtoReflect().Descriptor().Fields().Len(), "State.Within must copy or divide a new field")
+	require.Equal(t, 12, new(State).ProtoReflect().Descriptor().Fields().Len(), "State.Within must copy or divide a new field")
 }

@@ -89,9 +89,3 @@ func (a appeal) isOutdated() bool {
 	parcel := parcelOf(a.target.Doubted, a.plea.Parcel)
 	return a.plea.Parcel != 0 && slices.ContainsFunc(a.plea.Series, func(hash uint64) bool { return !parcel.has(hash) })
 }
-
-// isOvertaken reports whether a plea's request may be older than a deletion, which it must not undo.
-// The plea is logged all the same, so that the next one has a later stamp to go by.
-func (a appeal) isOvertaken() bool {
-	return a.plea.SentAfter != 0 && a.plea.SentAfter <= a.state.ErasedAt
-}

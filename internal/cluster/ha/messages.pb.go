@@ -79,6 +79,7 @@ const (
 	Verdict_DROP      Verdict = 2 // another sender has the target at that time
 	Verdict_PUT_OFF   Verdict = 3 // another sender may yet turn out to have the target, so this one must send the samples again
 	Verdict_NO_ROOM   Verdict = 4 // the deciding shard has no memory for another sender
+	Verdict_FENCED    Verdict = 5 // the samples may be older than a deletion of their series, so they must be sent again
 )
 
 // Enum value maps for Verdict.
@@ -89,6 +90,7 @@ var (
 		2: "DROP",
 		3: "PUT_OFF",
 		4: "NO_ROOM",
+		5: "FENCED",
 	}
 	Verdict_value = map[string]int32{
 		"UNDECIDED": 0,
@@ -96,6 +98,7 @@ var (
 		"DROP":      2,
 		"PUT_OFF":   3,
 		"NO_ROOM":   4,
+		"FENCED":    5,
 	}
 )
 
@@ -193,6 +196,7 @@ type Request struct {
 	ListFrom      uint64                 `protobuf:"varint,8,opt,name=list_from,json=listFrom,proto3" json:"list_from,omitempty"`        // unless 0, this only asks for orders with the first parcels whose ids are no lower
 	Erased        []*Order               `protobuf:"bytes,9,rep,name=erased,proto3" json:"erased,omitempty"`                             // each has some series to take out of a parcel, and the samples that are left
 	Deletion      []byte                 `protobuf:"bytes,10,opt,name=deletion,proto3" json:"deletion,omitempty"`                        // with erased: the look-up of a deletion, which the leader replaces by orders that name the targets to forget
+	Fences        []*Fence               `protobuf:"bytes,12,rep,name=fences,proto3" json:"fences,omitempty"`                            // with erased: one for each selector of the deletion, without a stamp. None stands for all series
 	LateWindow    int64                  `protobuf:"varint,11,opt,name=late_window,json=lateWindow,proto3" json:"late_window,omitempty"` // unless 0, the late window is about to become this short; from cluster version 3 on
 	Finished      bool                   `protobuf:"varint,7,opt,name=finished,proto3" json:"finished,omitempty"`                        // the query node is done with its orders, though some may be neither carried out nor due
 	unknownFields protoimpl.UnknownFields
@@ -292,6 +296,13 @@ func (x *Request) GetDeletion() []byte {
 	return nil
 }
 
+func (x *Request) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
 func (x *Request) GetLateWindow() int64 {
 	if x != nil {
 		return x.LateWindow
@@ -304,6 +315,59 @@ func (x *Request) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+// A Fence keeps the series that a selector may have deleted out of the pleas whose requests are older.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Labels        []uint32               `protobuf:"fixed32,1,rep,packed,name=labels,proto3" json:"labels,omitempty"` // hashes of some labels that all those series have
+	Stamp         int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`           // at which the deletion went through the parcels
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fence) GetLabels() []uint32 {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Fence) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // A Report describes one sender's samples in one write.
@@ -323,7 +387,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[1]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +399,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[1]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +412,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Report) GetSender() uint64 {
@@ -421,7 +485,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +497,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[2]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +510,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sighting) GetFamilyHash() uint64 {
@@ -511,7 +575,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +587,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[3]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +600,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetFamily() []byte {
@@ -661,7 +725,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +737,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[4]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +750,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Span) GetFrom() int64 {
@@ -725,7 +789,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +801,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[5]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +814,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetRulings() []*Ruling {
@@ -863,7 +927,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +939,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[6]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +952,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ruling) GetVerdicts() []Verdict {
@@ -976,6 +1040,7 @@ type Terms struct {
 	Moved         map[uint64]*Span       `protobuf:"bytes,12,rep,name=moved,proto3" json:"moved,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`  // and so it is at these, by hash, in the series that the sender has gone on to store
 	Series        map[uint64]*Turns      `protobuf:"bytes,8,rep,name=series,proto3" json:"series,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by hash, the turns of single series, which overrule the target's
 	PutOff        bool                   `protobuf:"varint,9,opt,name=put_off,json=putOff,proto3" json:"put_off,omitempty"`                                                              // in the answer to a plea: some samples are neither decided nor taken in, so they must be pleaded again
+	Fenced        bool                   `protobuf:"varint,18,opt,name=fenced,proto3" json:"fenced,omitempty"`                                                                           // with put_off: a Fence is the reason
 	Timely        *Span                  `protobuf:"bytes,10,opt,name=timely,proto3" json:"timely,omitempty"`                                                                            // likewise: its samples outside this span go to their shards, which say why they refuse them
 	Early         *Terms                 `protobuf:"bytes,14,opt,name=early,proto3" json:"early,omitempty"`                                                                              // if any, those for the samples that are in turn, but may have to wait for a sweep
 	SweepAt       int64                  `protobuf:"varint,15,opt,name=sweep_at,json=sweepAt,proto3" json:"sweep_at,omitempty"`                                                          // in those terms: see Sweep.at
@@ -987,7 +1052,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1064,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[7]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1077,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Terms) GetFamilyHash() uint64 {
@@ -1099,6 +1164,13 @@ func (x *Terms) GetPutOff() bool {
 	return false
 }
 
+func (x *Terms) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 func (x *Terms) GetTimely() *Span {
 	if x != nil {
 		return x.Timely
@@ -1143,7 +1215,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1227,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[8]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1240,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Turns) GetTurns() []*Turn {
@@ -1193,7 +1265,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1277,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[9]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1290,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Turn) GetSender() uint64 {
@@ -1290,7 +1362,7 @@ type Plea struct {
 
 func (x *Plea) Reset() {
 	*x = Plea{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1374,7 @@ func (x *Plea) String() string {
 func (*Plea) ProtoMessage() {}
 
 func (x *Plea) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[10]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1387,7 @@ func (x *Plea) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plea.ProtoReflect.Descriptor instead.
 func (*Plea) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Plea) GetFamilyHash() uint64 {
@@ -1448,7 +1520,7 @@ type OtherState struct {
 
 func (x *OtherState) Reset() {
 	*x = OtherState{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1532,7 @@ func (x *OtherState) String() string {
 func (*OtherState) ProtoMessage() {}
 
 func (x *OtherState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[11]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1545,7 @@ func (x *OtherState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OtherState.ProtoReflect.Descriptor instead.
 func (*OtherState) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OtherState) GetSeries() uint64 {
@@ -1512,7 +1584,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1596,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[12]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1609,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Parcel) GetId() uint64 {
@@ -1644,7 +1716,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1728,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[13]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1741,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Probe) GetDigests() [][]byte {
@@ -1714,7 +1786,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1798,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[14]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1811,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stored) GetOffsets() []int64 {
@@ -1786,7 +1858,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1870,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[15]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1883,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Orders) GetOrders() []*Order {
@@ -1842,7 +1914,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1926,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[16]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1939,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Order) GetFamilyHash() uint64 {
@@ -1973,7 +2045,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[17]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2057,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_ha_messages_proto_msgTypes[17]
+	mi := &file_internal_cluster_ha_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2070,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_ha_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sweep) GetAfter() int64 {
@@ -2068,7 +2140,7 @@ var File_internal_cluster_ha_messages_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\x8b\x03\n" +
+	"\"internal/cluster/ha/messages.proto\x12\tfanout.ha\"\xb5\x03\n" +
 	"\aRequest\x12+\n" +
 	"\areports\x18\x01 \x03(\v2\x11.fanout.ha.ReportR\areports\x12\x1a\n" +
 	"\bbackfill\x18\x02 \x01(\bR\bbackfill\x12!\n" +
@@ -2079,10 +2151,14 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\tlist_from\x18\b \x01(\x04R\blistFrom\x12(\n" +
 	"\x06erased\x18\t \x03(\v2\x10.fanout.ha.OrderR\x06erased\x12\x1a\n" +
 	"\bdeletion\x18\n" +
-	" \x01(\fR\bdeletion\x12\x1f\n" +
+	" \x01(\fR\bdeletion\x12(\n" +
+	"\x06fences\x18\f \x03(\v2\x10.fanout.ha.FenceR\x06fences\x12\x1f\n" +
 	"\vlate_window\x18\v \x01(\x03R\n" +
 	"lateWindow\x12\x1a\n" +
-	"\bfinished\x18\a \x01(\bR\bfinished\"\xf1\x01\n" +
+	"\bfinished\x18\a \x01(\bR\bfinished\"5\n" +
+	"\x05Fence\x12\x16\n" +
+	"\x06labels\x18\x01 \x03(\aR\x06labels\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\"\xf1\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x18\n" +
@@ -2161,7 +2237,7 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\n" +
 	"TakenEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xac\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x0f.fanout.ha.SpanR\x05value:\x028\x01\"\xc4\x05\n" +
 	"\x05Terms\x12\x1f\n" +
 	"\vfamily_hash\x18\x01 \x01(\x06R\n" +
 	"familyHash\x12\x16\n" +
@@ -2176,7 +2252,8 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\x03own\x18\a \x03(\v2\x0f.fanout.ha.SpanR\x03own\x121\n" +
 	"\x05moved\x18\f \x03(\v2\x1b.fanout.ha.Terms.MovedEntryR\x05moved\x124\n" +
 	"\x06series\x18\b \x03(\v2\x1c.fanout.ha.Terms.SeriesEntryR\x06series\x12\x17\n" +
-	"\aput_off\x18\t \x01(\bR\x06putOff\x12'\n" +
+	"\aput_off\x18\t \x01(\bR\x06putOff\x12\x16\n" +
+	"\x06fenced\x18\x12 \x01(\bR\x06fenced\x12'\n" +
 	"\x06timely\x18\n" +
 	" \x01(\v2\x0f.fanout.ha.SpanR\x06timely\x12&\n" +
 	"\x05early\x18\x0e \x01(\v2\x10.fanout.ha.TermsR\x05early\x12\x19\n" +
@@ -2290,13 +2367,15 @@ const file_internal_cluster_ha_messages_proto_rawDesc = "" +
 	"\aUNCLEAR\x10\x00\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x01\x12\t\n" +
-	"\x05ALIVE\x10\x02*F\n" +
+	"\x05ALIVE\x10\x02*R\n" +
 	"\aVerdict\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\b\n" +
 	"\x04KEEP\x10\x01\x12\b\n" +
 	"\x04DROP\x10\x02\x12\v\n" +
 	"\aPUT_OFF\x10\x03\x12\v\n" +
-	"\aNO_ROOM\x10\x04*N\n" +
+	"\aNO_ROOM\x10\x04\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x05*N\n" +
 	"\bStanding\x12\f\n" +
 	"\bISOLATED\x10\x00\x12\v\n" +
 	"\aFLANKED\x10\x01\x12\n" +
@@ -2318,80 +2397,82 @@ func file_internal_cluster_ha_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_ha_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_cluster_ha_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_ha_messages_proto_goTypes = []any{
 	(Health)(0),        // 0: fanout.ha.Health
 	(Verdict)(0),       // 1: fanout.ha.Verdict
 	(Standing)(0),      // 2: fanout.ha.Standing
 	(*Request)(nil),    // 3: fanout.ha.Request
-	(*Report)(nil),     // 4: fanout.ha.Report
-	(*Sighting)(nil),   // 5: fanout.ha.Sighting
-	(*Claim)(nil),      // 6: fanout.ha.Claim
-	(*Span)(nil),       // 7: fanout.ha.Span
-	(*Reply)(nil),      // 8: fanout.ha.Reply
-	(*Ruling)(nil),     // 9: fanout.ha.Ruling
-	(*Terms)(nil),      // 10: fanout.ha.Terms
-	(*Turns)(nil),      // 11: fanout.ha.Turns
-	(*Turn)(nil),       // 12: fanout.ha.Turn
-	(*Plea)(nil),       // 13: fanout.ha.Plea
-	(*OtherState)(nil), // 14: fanout.ha.OtherState
-	(*Parcel)(nil),     // 15: fanout.ha.Parcel
-	(*Probe)(nil),      // 16: fanout.ha.Probe
-	(*Stored)(nil),     // 17: fanout.ha.Stored
-	(*Orders)(nil),     // 18: fanout.ha.Orders
-	(*Order)(nil),      // 19: fanout.ha.Order
-	(*Sweep)(nil),      // 20: fanout.ha.Sweep
-	nil,                // 21: fanout.ha.Sighting.EndedEntry
-	nil,                // 22: fanout.ha.Claim.EndedEntry
-	nil,                // 23: fanout.ha.Ruling.TakenEntry
-	nil,                // 24: fanout.ha.Terms.MovedEntry
-	nil,                // 25: fanout.ha.Terms.SeriesEntry
-	nil,                // 26: fanout.ha.Plea.OtherStatesEntry
-	nil,                // 27: fanout.ha.Parcel.TakenEntry
+	(*Fence)(nil),      // 4: fanout.ha.Fence
+	(*Report)(nil),     // 5: fanout.ha.Report
+	(*Sighting)(nil),   // 6: fanout.ha.Sighting
+	(*Claim)(nil),      // 7: fanout.ha.Claim
+	(*Span)(nil),       // 8: fanout.ha.Span
+	(*Reply)(nil),      // 9: fanout.ha.Reply
+	(*Ruling)(nil),     // 10: fanout.ha.Ruling
+	(*Terms)(nil),      // 11: fanout.ha.Terms
+	(*Turns)(nil),      // 12: fanout.ha.Turns
+	(*Turn)(nil),       // 13: fanout.ha.Turn
+	(*Plea)(nil),       // 14: fanout.ha.Plea
+	(*OtherState)(nil), // 15: fanout.ha.OtherState
+	(*Parcel)(nil),     // 16: fanout.ha.Parcel
+	(*Probe)(nil),      // 17: fanout.ha.Probe
+	(*Stored)(nil),     // 18: fanout.ha.Stored
+	(*Orders)(nil),     // 19: fanout.ha.Orders
+	(*Order)(nil),      // 20: fanout.ha.Order
+	(*Sweep)(nil),      // 21: fanout.ha.Sweep
+	nil,                // 22: fanout.ha.Sighting.EndedEntry
+	nil,                // 23: fanout.ha.Claim.EndedEntry
+	nil,                // 24: fanout.ha.Ruling.TakenEntry
+	nil,                // 25: fanout.ha.Terms.MovedEntry
+	nil,                // 26: fanout.ha.Terms.SeriesEntry
+	nil,                // 27: fanout.ha.Plea.OtherStatesEntry
+	nil,                // 28: fanout.ha.Parcel.TakenEntry
 }
 var file_internal_cluster_ha_messages_proto_depIdxs = []int32{
-	4,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
-	19, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
-	4,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
-	13, // 3: fanout.ha.Request.pleas:type_name -> fanout.ha.Plea
-	19, // 4: fanout.ha.Request.erased:type_name -> fanout.ha.Order
-	6,  // 5: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
-	5,  // 6: fanout.ha.Report.sightings:type_name -> fanout.ha.Sighting
-	21, // 7: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
-	22, // 8: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
-	0,  // 9: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
-	9,  // 10: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
-	19, // 11: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
-	17, // 12: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
-	10, // 13: fanout.ha.Reply.answers:type_name -> fanout.ha.Terms
-	1,  // 14: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
-	7,  // 15: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
-	23, // 16: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
-	10, // 17: fanout.ha.Ruling.terms:type_name -> fanout.ha.Terms
-	7,  // 18: fanout.ha.Terms.own:type_name -> fanout.ha.Span
-	24, // 19: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
-	25, // 20: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
-	7,  // 21: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
-	10, // 22: fanout.ha.Terms.early:type_name -> fanout.ha.Terms
-	12, // 23: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
-	2,  // 24: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
-	26, // 25: fanout.ha.Plea.other_states:type_name -> fanout.ha.Plea.OtherStatesEntry
-	27, // 26: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
-	7,  // 27: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
-	19, // 28: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
-	20, // 29: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
-	15, // 30: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
-	10, // 31: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
-	7,  // 32: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
-	7,  // 33: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
-	11, // 34: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
-	14, // 35: fanout.ha.Plea.OtherStatesEntry.value:type_name -> fanout.ha.OtherState
-	7,  // 36: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 0: fanout.ha.Request.reports:type_name -> fanout.ha.Report
+	20, // 1: fanout.ha.Request.swept:type_name -> fanout.ha.Order
+	5,  // 2: fanout.ha.Request.news:type_name -> fanout.ha.Report
+	14, // 3: fanout.ha.Request.pleas:type_name -> fanout.ha.Plea
+	20, // 4: fanout.ha.Request.erased:type_name -> fanout.ha.Order
+	4,  // 5: fanout.ha.Request.fences:type_name -> fanout.ha.Fence
+	7,  // 6: fanout.ha.Report.claims:type_name -> fanout.ha.Claim
+	6,  // 7: fanout.ha.Report.sightings:type_name -> fanout.ha.Sighting
+	22, // 8: fanout.ha.Sighting.ended:type_name -> fanout.ha.Sighting.EndedEntry
+	23, // 9: fanout.ha.Claim.ended:type_name -> fanout.ha.Claim.EndedEntry
+	0,  // 10: fanout.ha.Claim.healths:type_name -> fanout.ha.Health
+	10, // 11: fanout.ha.Reply.rulings:type_name -> fanout.ha.Ruling
+	20, // 12: fanout.ha.Reply.orders:type_name -> fanout.ha.Order
+	18, // 13: fanout.ha.Reply.stored:type_name -> fanout.ha.Stored
+	11, // 14: fanout.ha.Reply.answers:type_name -> fanout.ha.Terms
+	1,  // 15: fanout.ha.Ruling.verdicts:type_name -> fanout.ha.Verdict
+	8,  // 16: fanout.ha.Ruling.probe:type_name -> fanout.ha.Span
+	24, // 17: fanout.ha.Ruling.taken:type_name -> fanout.ha.Ruling.TakenEntry
+	11, // 18: fanout.ha.Ruling.terms:type_name -> fanout.ha.Terms
+	8,  // 19: fanout.ha.Terms.own:type_name -> fanout.ha.Span
+	25, // 20: fanout.ha.Terms.moved:type_name -> fanout.ha.Terms.MovedEntry
+	26, // 21: fanout.ha.Terms.series:type_name -> fanout.ha.Terms.SeriesEntry
+	8,  // 22: fanout.ha.Terms.timely:type_name -> fanout.ha.Span
+	11, // 23: fanout.ha.Terms.early:type_name -> fanout.ha.Terms
+	13, // 24: fanout.ha.Turns.turns:type_name -> fanout.ha.Turn
+	2,  // 25: fanout.ha.Plea.standings:type_name -> fanout.ha.Standing
+	27, // 26: fanout.ha.Plea.other_states:type_name -> fanout.ha.Plea.OtherStatesEntry
+	28, // 27: fanout.ha.Parcel.taken:type_name -> fanout.ha.Parcel.TakenEntry
+	8,  // 28: fanout.ha.Probe.spans:type_name -> fanout.ha.Span
+	20, // 29: fanout.ha.Orders.orders:type_name -> fanout.ha.Order
+	21, // 30: fanout.ha.Order.sweep:type_name -> fanout.ha.Sweep
+	16, // 31: fanout.ha.Order.parcel:type_name -> fanout.ha.Parcel
+	11, // 32: fanout.ha.Order.terms:type_name -> fanout.ha.Terms
+	8,  // 33: fanout.ha.Ruling.TakenEntry.value:type_name -> fanout.ha.Span
+	8,  // 34: fanout.ha.Terms.MovedEntry.value:type_name -> fanout.ha.Span
+	12, // 35: fanout.ha.Terms.SeriesEntry.value:type_name -> fanout.ha.Turns
+	15, // 36: fanout.ha.Plea.OtherStatesEntry.value:type_name -> fanout.ha.OtherState
+	8,  // 37: fanout.ha.Parcel.TakenEntry.value:type_name -> fanout.ha.Span
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_messages_proto_init() }
@@ -2405,7 +2486,7 @@ func file_internal_cluster_ha_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_messages_proto_rawDesc), len(file_internal_cluster_ha_messages_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

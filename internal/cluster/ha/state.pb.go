@@ -33,7 +33,8 @@ type State struct {
 	Upgraded      int64                  `protobuf:"varint,6,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                                                                            // the stamp of the last log entry of cluster version 1, if there was one
 	Groups        map[uint64]*Group      `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`     // see Report.group
 	Version       uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                                                              // the cluster version whose rules are in force, or 0 before version 3
-	ErasedAt      int64                  `protobuf:"varint,9,opt,name=erased_at,json=erasedAt,proto3" json:"erased_at,omitempty"`                                                            // the stamp at which a deletion last went through the parcels, or 0
+	ErasedAt      int64                  `protobuf:"varint,9,opt,name=erased_at,json=erasedAt,proto3" json:"erased_at,omitempty"`                                                            // the stamp of the newest fence that has been dropped, which now stands for all series; or 0
+	Fences        []*Fence               `protobuf:"bytes,12,rep,name=fences,proto3" json:"fences,omitempty"`                                                                                // oldest first
 	ComingWindow  int64                  `protobuf:"varint,10,opt,name=coming_window,json=comingWindow,proto3" json:"coming_window,omitempty"`                                               // see Request.late_window
 	ComingUntil   int64                  `protobuf:"varint,11,opt,name=coming_until,json=comingUntil,proto3" json:"coming_until,omitempty"`                                                  // the stamp up to which that is expected
 	unknownFields protoimpl.UnknownFields
@@ -131,6 +132,13 @@ func (x *State) GetErasedAt() int64 {
 		return x.ErasedAt
 	}
 	return 0
+}
+
+func (x *State) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
 }
 
 func (x *State) GetComingWindow() int64 {
@@ -1517,7 +1525,7 @@ var File_internal_cluster_ha_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\xff\x04\n" +
+	"\x1finternal/cluster/ha/state.proto\x12\tfanout.ha\x1a\"internal/cluster/ha/messages.proto\"\xa9\x05\n" +
 	"\x05State\x127\n" +
 	"\asenders\x18\x01 \x03(\v2\x1d.fanout.ha.State.SendersEntryR\asenders\x12:\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x1e.fanout.ha.State.FamiliesEntryR\bfamilies\x12\x16\n" +
@@ -1527,7 +1535,8 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\bupgraded\x18\x06 \x01(\x03R\bupgraded\x124\n" +
 	"\x06groups\x18\a \x03(\v2\x1c.fanout.ha.State.GroupsEntryR\x06groups\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x1b\n" +
-	"\terased_at\x18\t \x01(\x03R\berasedAt\x12#\n" +
+	"\terased_at\x18\t \x01(\x03R\berasedAt\x12(\n" +
+	"\x06fences\x18\f \x03(\v2\x10.fanout.ha.FenceR\x06fences\x12#\n" +
 	"\rcoming_window\x18\n" +
 	" \x01(\x03R\fcomingWindow\x12!\n" +
 	"\fcoming_until\x18\v \x01(\x03R\vcomingUntil\x1aM\n" +
@@ -1726,52 +1735,54 @@ var file_internal_cluster_ha_state_proto_goTypes = []any{
 	nil,             // 19: fanout.ha.Family.SinglesEntry
 	nil,             // 20: fanout.ha.Census.TakenOverEntry
 	nil,             // 21: fanout.ha.Past.EndsEntry
-	(*Span)(nil),    // 22: fanout.ha.Span
-	(*Parcel)(nil),  // 23: fanout.ha.Parcel
-	(*Turn)(nil),    // 24: fanout.ha.Turn
-	(*Sweep)(nil),   // 25: fanout.ha.Sweep
+	(*Fence)(nil),   // 22: fanout.ha.Fence
+	(*Span)(nil),    // 23: fanout.ha.Span
+	(*Parcel)(nil),  // 24: fanout.ha.Parcel
+	(*Turn)(nil),    // 25: fanout.ha.Turn
+	(*Sweep)(nil),   // 26: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	15, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
 	16, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
 	17, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
-	18, // 3: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
-	22, // 4: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
-	3,  // 5: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
-	7,  // 6: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	23, // 7: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
-	19, // 8: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
-	6,  // 9: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
-	24, // 10: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
-	8,  // 11: fanout.ha.Target.common:type_name -> fanout.ha.Common
-	10, // 12: fanout.ha.Target.members:type_name -> fanout.ha.Member
-	9,  // 13: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	24, // 14: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	24, // 15: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	25, // 16: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	23, // 17: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	23, // 18: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
-	20, // 19: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
-	12, // 20: fanout.ha.Member.heard:type_name -> fanout.ha.Run
-	12, // 21: fanout.ha.Member.alive:type_name -> fanout.ha.Run
-	14, // 22: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	22, // 23: fanout.ha.Member.barred:type_name -> fanout.ha.Span
-	11, // 24: fanout.ha.Member.past:type_name -> fanout.ha.Past
-	13, // 25: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	22, // 26: fanout.ha.Member.merged:type_name -> fanout.ha.Span
-	9,  // 27: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	22, // 28: fanout.ha.Past.absences:type_name -> fanout.ha.Span
-	21, // 29: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
-	2,  // 30: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 31: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 32: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 33: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	5,  // 34: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 3: fanout.ha.State.fences:type_name -> fanout.ha.Fence
+	18, // 4: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
+	23, // 5: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
+	3,  // 6: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
+	7,  // 7: fanout.ha.Family.targets:type_name -> fanout.ha.Target
+	24, // 8: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	19, // 9: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
+	6,  // 10: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
+	25, // 11: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
+	8,  // 12: fanout.ha.Target.common:type_name -> fanout.ha.Common
+	10, // 13: fanout.ha.Target.members:type_name -> fanout.ha.Member
+	9,  // 14: fanout.ha.Target.census:type_name -> fanout.ha.Census
+	25, // 15: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	25, // 16: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	26, // 17: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	24, // 18: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	24, // 19: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	20, // 20: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
+	12, // 21: fanout.ha.Member.heard:type_name -> fanout.ha.Run
+	12, // 22: fanout.ha.Member.alive:type_name -> fanout.ha.Run
+	14, // 23: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
+	23, // 24: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	11, // 25: fanout.ha.Member.past:type_name -> fanout.ha.Past
+	13, // 26: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
+	23, // 27: fanout.ha.Member.merged:type_name -> fanout.ha.Span
+	9,  // 28: fanout.ha.Member.sent:type_name -> fanout.ha.Census
+	23, // 29: fanout.ha.Past.absences:type_name -> fanout.ha.Span
+	21, // 30: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
+	2,  // 31: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 32: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 33: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 34: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 35: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

@@ -87,6 +87,8 @@ func (t *Terms) Verdict(hash uint64, at int64) Verdict {
 	switch {
 	case t.Timely != nil && !t.Timely.Has(at), t.Overrule(Verdict_DROP, hash, at) == Verdict_KEEP:
 		return Verdict_KEEP
+	case t.Fenced:
+		return Verdict_FENCED
 	case t.PutOff:
 		return Verdict_PUT_OFF
 	}
