@@ -3,10 +3,12 @@ package ingest
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
@@ -219,5 +221,34 @@ func TestAPodThatEndsDuringACutHasNoHole(t *testing.T) {
 	require.Len(t, f.history(podX).between(0, math.MaxInt64), 9)
 	for at := range int64(130) {
 		require.Equal(t, 1.0, f.reads(podX, at), "at %d", at)
+	}
+}
+
+// One series is replaced at each scrape, and its stale marker is dated just after that scrape, as vmagent's is. Both senders are cut off for 90 s.
+func TestAnOutageEndsNoTargetWhoseMarkersFollowItsScrapes(t *testing.T) {
+	for _, offset := range []int64{2, 7, 13} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			f := newFleet(t)
+			state := func(round int64) string { return fmt.Sprint("state job=node instance=1 v=", round) }
+			scrape := func(sender string, at int64) {
+				f.write(sender, at, 1, nodeUp, nodeX, state(at/15))
+				marker := scrapedNow(sender, state(at/15-1))
+				marker.Samples[0] = prompb.Sample{Timestamp: f.start + at*second + 1, Value: math.Float64frombits(value.StaleNaN)}
+				for f.send([]prompb.TimeSeries{marker}) == http.StatusServiceUnavailable {
+					f.wait(second)
+				}
+			}
+			for at := int64(0); at < 300; at += 15 {
+				if at == 105 {
+					f.wait(90 * second)
+				}
+				scrape("a", at)
+				scrape("b", at+offset)
+			}
+			f.wait(2 * minute)
+			for at := range int64(300) {
+				require.Equal(t, 1.0, f.reads(nodeX, at), "at %d", at)
+			}
+		})
 	}
 }

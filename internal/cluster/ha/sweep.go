@@ -117,7 +117,10 @@ func (h *hearing) review(tg *Target) {
 		return
 	}
 	c := tg.cadence(held.Last)
-	saysGone := func(m *Member) bool { return m.Heard.Through > max(m.Alive.Through, held.Last-c.reach()) }
+	// Only its up can say so, if it has one. vmagent may date the marker of a single series just after a scrape that succeeded.
+	saysGone := func(m *Member) bool {
+		return m.Heard.Through > max(m.Alive.Through, held.Last-c.reach()) && (m.Down != 0 || !tg.HasUp || h.asV2())
+	}
 	switch own := tg.member(h.report.Sender); {
 	case !slices.ContainsFunc(tg.Members, saysGone), !h.asV2() && (len(tg.Members) == 1 || tg.hasEndedItself(held)):
 		tg.Doubt = 0
