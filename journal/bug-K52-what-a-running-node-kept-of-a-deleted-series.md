@@ -20,7 +20,7 @@ Dropping all metadata without series would need no counts, but would take other 
 
 A target also keeps hashes of the labels that all of its series have had, so a deletion by `pod` or any other of those forgets it too (`ingest.TestADeletionByALabelOfAllItsSeriesForgetsATarget`). Each claim's shared labels are hashed for that.
 
-**Still open.** A target of which some series stay, or that dates from cluster version 2, keeps its labels until an hour after the seal has passed its last scrape. With `honor_labels`, a series can lack the `pod` of its `up`.
+**Still open.** A target of which some series stay keeps its labels until an hour after the seal has passed its last scrape. For one that dates from cluster version 2, see [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md). With `honor_labels`, a series can lack the `pod` of its `up`.
 Going by all labels of the `up` was tried: a late standby's samples were then stored beside those of the series that stayed (`ingest.TestDeletingByALabelOfAnUpDoublesNoSeriesThatLacksIt`).
 The book would have to keep the turns under hashes of the labels, which sweeps cannot select by. `ingest.TestKnownADeletionTakesItsLabelOutOfATargetThatStays` shows it.
 An alert also keeps its labels for as long as it fires.

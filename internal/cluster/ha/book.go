@@ -97,7 +97,7 @@ func (b *Book) Advance(now Now) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.Version >= version.V3 && b.asV2() {
-		b.reachV3()
+		b.reachV3(now.Newest)
 	}
 	last := b.state.Stamp
 	b.now, b.state.Stamp = now, now.Stamp

@@ -28,7 +28,11 @@ func (b *Book) Deleted(selector []*labels.Matcher, span *Span) (orders []*Order)
 			if first != nil && first.From < span.From || slices.ContainsFunc(tg.Members, func(m *Member) bool { return !span.Has(m.Heard.From) || !span.Has(m.Heard.Through) }) {
 				continue
 			}
-			if selects(matchers, tg.appendCommonLabels(slices.Clip(f.Key))) {
+			key := slices.Clip(f.Key)
+			if after := tg.Common.GetAfter(); after == 0 || after <= b.now.Seal { // Any series that lacks them then needs no turns.
+				key = tg.appendCommonLabels(key)
+			}
+			if selects(matchers, key) {
 				orders = append(orders, &Order{FamilyHash: hash, Target: tg.Id})
 			}
 		}
@@ -51,6 +55,12 @@ func appendLabelHashes(hashes []uint64, key []byte) []uint64 {
 func (tg *Target) narrow(shared []uint64) {
 	if c := tg.Common; c != nil {
 		c.Hashes = slices.DeleteFunc(c.Hashes, func(hash uint64) bool { return !slices.Contains(shared, hash) })
+	}
+}
+
+func (tg *Target) mergeCommon(other *Common) {
+	if tg.narrow(other.GetHashes()); tg.Common != nil {
+		tg.Common.After = max(tg.Common.After, other.GetAfter())
 	}
 }
 

@@ -199,7 +199,7 @@ func (h *hearing) merge(f *Family, same []*Target) *Target {
 				m.Merged = &Span{From: u.From, Through: u.Last}
 			}
 		}
-		best.narrow(tg.Common.GetHashes())
+		best.mergeCommon(tg.Common)
 		best.Strays = max(best.Strays, tg.Strays)
 		best.Sweeps = newest(append(best.Sweeps, tg.Sweeps...), mostSweeps)
 		best.Doubted = append(best.Doubted, tg.Doubted...)

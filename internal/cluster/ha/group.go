@@ -55,7 +55,8 @@ func (b *Book) groups() iter.Seq[group] {
 func (b *Book) asV2() bool { return b.state.Version == 0 }
 
 // reachV3 gives each group its own senders. One that several groups shared is copied, with only what each group's targets show of it.
-func (b *Book) reachV3() {
+// No sample that version 2 took is after latest.
+func (b *Book) reachV3(latest int64) {
 	b.state.Version = uint32(version.V3)
 	type member struct{ group, sender uint64 }
 	old, shared := b.state.Senders, map[uint64]bool{}
@@ -63,6 +64,7 @@ func (b *Book) reachV3() {
 	for _, f := range b.state.Families {
 		for _, tg := range f.Targets {
 			tg.Doubted, tg.Parcels, tg.ParcelsDue = append(tg.Doubted, tg.Parcels...), nil, 0
+			tg.Common = &Common{Hashes: appendLabelHashes(nil, tg.Labels), After: latest}
 			b.sweepFormerAlerts(f, tg)
 			for _, m := range tg.Members {
 				if old[m.Sender] == nil {

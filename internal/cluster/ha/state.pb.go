@@ -760,7 +760,7 @@ type Target struct {
 	HasUp         bool                   `protobuf:"varint,2,opt,name=has_up,json=hasUp,proto3" json:"has_up,omitempty"`
 	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"`  // those of its up, or else those of its series that are not inner; less the family's
 	Mark          []byte                 `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`      // those of the labels that are named in Family.apart
-	Common        *Common                `protobuf:"bytes,22,opt,name=common,proto3" json:"common,omitempty"` // unless it dates from cluster version 2
+	Common        *Common                `protobuf:"bytes,22,opt,name=common,proto3" json:"common,omitempty"` // from cluster version 3 on
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	Census        *Census                `protobuf:"bytes,6,opt,name=census,proto3" json:"census,omitempty"` // of its owner's series. A target with an up has one only while it has rivals
 	Live          []*Turn                `protobuf:"bytes,7,rep,name=live,proto3" json:"live,omitempty"`     // of scrapes that succeeded
@@ -970,6 +970,7 @@ func (x *Target) GetDividedBy() uint64 {
 type Common struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	After         int64                  `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"` // unless 0, the target dates from cluster version 2, and series with samples up to this time may lack them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1010,13 @@ func (x *Common) GetHashes() []uint64 {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *Common) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 // A Census lists a target's series. Each list has one element for each series.
@@ -1640,9 +1648,10 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\adoubted\x18\x12 \x03(\v2\x11.fanout.ha.ParcelR\adoubted\x12#\n" +
 	"\rwatched_until\x18\x13 \x01(\x03R\fwatchedUntil\x12\x1d\n" +
 	"\n" +
-	"divided_by\x18\x14 \x01(\x06R\tdividedBy\" \n" +
+	"divided_by\x18\x14 \x01(\x06R\tdividedBy\"6\n" +
 	"\x06Common\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\"\x83\x02\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\"\x83\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x03R\x05since\x12\x14\n" +
