@@ -8,4 +8,4 @@
   That run paced every such sweep. `TestATargetEndsThoughItsHolderDiesAsItGoes` refused that, so the condition was added.
 - **Cost.** A dead holder's target ends up to 10 s sooner. A sweep has a new field, which only cluster version 3 sets.
 - **Left.** NF3's hole of some milliseconds, and the whole hole in an uneven series.
-- **Test.** `TestAPodThatEndsDuringACutHasNoHole` and `TestAPodThatEndsAsItsHolderDiesIsSweptWhole` in `internal/ingest`.
+- **Test.** `TestAPodThatEndsDuringACutHasNoHole` and `TestAPodThatEndsAsItsHolderDiesIsSweptWhole` in `internal/ingest`. `TestKnownAnUnevenSeriesOfAPodThatEndsDuringACutHasNoHole` shows what is left.

@@ -9,4 +9,4 @@
   The cost is that a state may count twice in such a target. With no marker remembered, 5 of RE1's 900 stories did.
 - **Still open.** The holes need a marker to be withdrawn, as in [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md).
 - **Failed attempt.** The sweep spared a series that its old holder was still pleading for. That closed two of the test's five holes. It cannot close those of a stalled sender, whose backlog comes after the sweep, so it was left out.
-- **Test.** `TestOneSendersSeriesKeepTheirLastSamplesAfterAHandover`, and for the holes `TestKnownOneSendersLastingSeriesShowThroughHandovers`, in `internal/ingest`.
+- **Test.** `TestOneSendersSeriesKeepTheirLastSamplesAfterAHandover`, and for the holes `TestKnownOneSendersLastingSeriesShowThroughHandovers`, in `internal/ingest`. `TestKnownAStateCountsOnceWhileManyOthersEnd` shows the double.
