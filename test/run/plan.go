@@ -50,6 +50,9 @@ const faultsTest = "TestPromisesHold"
 // timesAReplay is the fault that holds a store's replay of its log to a deadline. On shared cores that would time the other tests.
 const timesAReplay = "restart-in-outage"
 
+// timesRules has the faults whose rules get longer to catch up under the race detector. A thorough run repeats them without it.
+var timesRules = []string{"rules", "rules-behind"}
+
 // plan lists the jobs, with their expected costs.
 func plan(ctx context.Context, programs *builder) ([]*job, error) {
 	files, err := goCommand(ctx, "list", "-f", `{{range .TestGoFiles}}{{$.ImportPath}}/{{.}} {{end}}{{range .XTestGoFiles}}{{$.ImportPath}}/{{.}} {{end}}`, "./...")
@@ -114,6 +117,11 @@ func eachFault(ctx context.Context, programs *builder, all job) (jobs []*job, er
 		one := all
 		one.test += "/" + string(name[1])
 		one.alone = *thorough && string(name[1]) == timesAReplay
+		if one.race && slices.Contains(timesRules, string(name[1])) {
+			plain := one
+			plain.race, plain.mustPass = false, true
+			jobs = append(jobs, &plain)
+		}
 		jobs = append(jobs, &one)
 	}
 	if err != nil || len(jobs) == 0 {

@@ -40,9 +40,13 @@ type memoryWatch struct {
 }
 
 func newMemoryWatch(program string, limit int64) *memoryWatch {
+	return &memoryWatch{limit: limit, exempt: detectsRaces(program), peaks: map[topology.Role]int64{}}
+}
+
+// detectsRaces reports whether a program was built with the race detector.
+func detectsRaces(program string) bool {
 	build, err := buildinfo.ReadFile(program)
-	exempt := err == nil && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	return &memoryWatch{limit: limit, exempt: exempt, peaks: map[topology.Role]int64{}}
+	return err == nil && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 var ownCgroup = regexp.MustCompile(`(?m)^\d+:memory:(.*)$`)

@@ -141,15 +141,18 @@ func (t *trial) rulesBeside(offset time.Duration, harm func() error) error {
 			return nil
 		})
 	}
-	t.settlesAt = time.UnixMilli(sendersDue(wounds))
+	began, due := lastOutage(wounds)
+	if detectsRaces(t.Program) { // Its rules are several times as slow, and need only gain a second each second.
+		due += due - began
+	}
+	t.settlesAt = time.UnixMilli(due)
 	return nil
 }
 
-// sendersDue returns until when rules must wait for the senders after the last outage (P57): for as long as it lasted and 10 s,
+// lastOutage returns when the last outage began, and until when rules must wait for the senders after it (P57): for as long as it lasted and 10 s,
 // at least 20 s and at most 70 s. One that begins within that wait is part of the outage before it. Rules then
 // have the calm before the audit to make all that they owe.
-func sendersDue(wounds []witness.Wound) (due int64) {
-	var began int64
+func lastOutage(wounds []witness.Wound) (began, due int64) {
 	for _, w := range wounds {
 		if !w.Stalls {
 			continue
@@ -159,7 +162,7 @@ func sendersDue(wounds []witness.Wound) (due int64) {
 		}
 		due = w.Healed + min(max(w.Healed-began+10_000, 20_000), 70_000)
 	}
-	return due
+	return began, due
 }
 
 // hurtRulers takes a query node away together with some stores. Only the last two wounds cost a shard its quorum.
