@@ -115,7 +115,7 @@ func (a appeal) isAlone(t int64) bool {
 	return a.plea.Rival == 0 || h.kinship(a.plea.Rival, t) != sharesUp
 }
 
-// lasts reports whether a stint is longer than any takeover, or the holder has had a scrape within it.
+// lasts reports whether a stint is longer than any takeover, or the holder has had a scrape well within it. What the holder does later has no bearing.
 func (a appeal) lasts(s *Stint) bool {
 	if s.Samples < leastLasting {
 		return false
@@ -123,12 +123,51 @@ func (a appeal) lasts(s *Stint) bool {
 	if s.Through-s.From >= a.takeover() {
 		return true
 	}
-	held, _ := around(a.target.Live, s.Through)
-	m := a.target.member(held.GetSender())
-	if m == nil || m.Sender == s.Sender || slices.ContainsFunc(m.Barred, func(b *Span) bool { return b.From <= s.Through && s.From <= b.Through }) {
-		return false
+	first, last := s.Through, s.From
+	for _, held := range slices.Backward(a.target.Live[:turnAfter(a.target.Live, s.Through)]) {
+		if held.Last < s.From {
+			break
+		}
+		if m := a.target.member(held.Sender); m != nil && m.Sender != s.Sender {
+			if from, through := m.delivered(max(s.From, held.From), min(s.Through, held.Last), a.interval); from <= through {
+				first, last = min(first, from), max(last, through)
+			}
+		}
 	}
-	return min(s.Through, held.Last)-max(s.From, held.From, m.Alive.From) > a.reach()
+	return s.Through-s.From > a.reach() && last-first > max(a.interval, gap)
+}
+
+// delivered narrows some times in a member's turn, until neither end lies where its scrapes were missing, failed or dropped.
+// If they all lie there, from comes after through.
+func (m *Member) delivered(from, through, interval int64) (int64, int64) {
+	for moved := true; moved && from <= through; {
+		moved = false
+		avoid := func(after, before int64) {
+			if after < from && from < before {
+				from, moved = before, true
+			}
+			if after < through && through < before {
+				through, moved = after, true
+			}
+		}
+		for _, lapse := range m.Past.GetLapses() {
+			if lapse.From < m.Alive.From { // A backlog may have filled it.
+				avoid(lapse.From, min(lapse.Through, m.Alive.From))
+			}
+		}
+		for _, dropped := range m.Barred {
+			avoid(dropped.From-interval, dropped.Through+interval)
+		}
+	}
+	return from, through
+}
+
+// survives reports whether a stint goes on with a lasting one, and only failed scrapes of its sender lie between them.
+func (a appeal) survives(single *Single, s *Stint) bool {
+	return slices.ContainsFunc(a.target.member(s.Sender).GetPast().GetLapses(), func(lapse *Span) bool {
+		old := single.stintAt(s.Sender, lapse.From, 0)
+		return s.Samples > 0 && s.From == lapse.Through && old.GetLasting() && !old.Yielded
+	})
 }
 
 // runsOn reports whether a stint is a part of a longer series, which goes on in its sender's next turn and has newest as its last sample.
@@ -213,7 +252,7 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		t, single := p.Times[i], a.family.Singles[p.Series[i]]
 		open, alone := stint.Ended == 0 && now < stint.Heard+a.pause(), a.isAlone(t)
 		// A stint also counts the samples that only arrived before the holder's.
-		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint)
+		lasts := a.lasts(stint) && (t > stint.From || p.Standings[i] != Standing_OVERTAKEN) || single.resumes(stint) || a.survives(single, stint)
 		goesOn := due && a.goesOn(single, stint, p.Previous[i])
 		if !stint.RunsOn && due && a.runsOn(stint, p.Newest[i], goesOn && stint.From <= p.Previous[i]+a.reach()) {
 			stint.RunsOn, hurry = true, true
@@ -232,11 +271,30 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		case !due, open && !pressed:
 			decided = false
 		}
+		if verdictOf(single.Turns, p.Sender, t) == Verdict_KEEP {
+			a.prolong(t)
+		}
 	}
 	for _, parcel := range a.target.Doubted {
 		parcel.Hurried = parcel.Hurried || hurry && parcel.Sender == p.Sender
 	}
 	return decided
+}
+
+// prolong has the sender's turn reach to a scrape that it dropped to give way, and that is stored after all.
+// The sweep at the next handover would spare a series with a sample after that turn.
+func (a appeal) prolong(t int64) {
+	own, next := around(a.target.Live, t)
+	if own.GetSender() != a.plea.Sender || t <= own.Through || t > own.Last+a.interval+giveWayFor || !covers(a.target.member(own.Sender).GetBarred(), t, 0) {
+		return
+	}
+	if next.rivals(own.Sender) {
+		if a.holderAt(t) != nil { // See keepTail.
+			return
+		}
+		a.arm(a.target, a.sweepBefore(next.From, t))
+	}
+	own.Through = t
 }
 
 // isOthers reports whether an alert's other state, which may be nil, was stored from another sender.

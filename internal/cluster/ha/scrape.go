@@ -46,7 +46,9 @@ func (h *hearing) ruleScrape(f *Family, tg *Target, m *Member, c *Claim, i int) 
 	m.Heard.add(s.t, s.cadence)
 	h.noteAbsence(m, before)
 	if s.health == Health_ALIVE {
+		before = m.Alive.Through
 		m.Alive.add(s.t, s.cadence)
+		h.noteLapse(m, before)
 	}
 	if c.Up || !tg.HasUp {
 		h.relate(s)

@@ -1291,6 +1291,7 @@ type Past struct {
 	Absences      []*Span                `protobuf:"bytes,1,rep,name=absences,proto3" json:"absences,omitempty"`                                                                      // the latest between two runs of its scrapes
 	Ends          map[uint64]int64       `protobuf:"bytes,2,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by hash, the times of its latest stale markers
 	EndsAfter     int64                  `protobuf:"varint,3,opt,name=ends_after,json=endsAfter,proto3" json:"ends_after,omitempty"`                                                  // those up to this time may be missing
+	Lapses        []*Span                `protobuf:"bytes,4,rep,name=lapses,proto3" json:"lapses,omitempty"`                                                                          // the latest between two runs of its scrapes that succeeded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1345,13 @@ func (x *Past) GetEndsAfter() int64 {
 		return x.EndsAfter
 	}
 	return 0
+}
+
+func (x *Past) GetLapses() []*Span {
+	if x != nil {
+		return x.Lapses
+	}
+	return nil
 }
 
 // A Run is a sender's scrapes of a target, with none missing between them.
@@ -1685,12 +1693,13 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"hasSingles\x12\x18\n" +
 	"\amourned\x18\x11 \x01(\bR\amourned\x12'\n" +
 	"\x06merged\x18\x0f \x01(\v2\x0f.fanout.ha.SpanR\x06merged\x12%\n" +
-	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"\xba\x01\n" +
+	"\x04sent\x18\x0e \x01(\v2\x11.fanout.ha.CensusR\x04sent\"\xe3\x01\n" +
 	"\x04Past\x12+\n" +
 	"\babsences\x18\x01 \x03(\v2\x0f.fanout.ha.SpanR\babsences\x12-\n" +
 	"\x04ends\x18\x02 \x03(\v2\x19.fanout.ha.Past.EndsEntryR\x04ends\x12\x1d\n" +
 	"\n" +
-	"ends_after\x18\x03 \x01(\x03R\tendsAfter\x1a7\n" +
+	"ends_after\x18\x03 \x01(\x03R\tendsAfter\x12'\n" +
+	"\x06lapses\x18\x04 \x03(\v2\x0f.fanout.ha.SpanR\x06lapses\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"n\n" +
@@ -1782,16 +1791,17 @@ var file_internal_cluster_ha_state_proto_depIdxs = []int32{
 	9,  // 28: fanout.ha.Member.sent:type_name -> fanout.ha.Census
 	23, // 29: fanout.ha.Past.absences:type_name -> fanout.ha.Span
 	21, // 30: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
-	2,  // 31: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
-	4,  // 32: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
-	1,  // 33: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
-	2,  // 34: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
-	5,  // 35: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	23, // 31: fanout.ha.Past.lapses:type_name -> fanout.ha.Span
+	2,  // 32: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
+	4,  // 33: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
+	1,  // 34: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
+	2,  // 35: fanout.ha.Group.SendersEntry.value:type_name -> fanout.ha.Sender
+	5,  // 36: fanout.ha.Family.SinglesEntry.value:type_name -> fanout.ha.Single
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_ha_state_proto_init() }

@@ -15,7 +15,7 @@ func (p *Past) bytes() int {
 	if p == nil {
 		return 0
 	}
-	return itemBytes*(2+len(p.Absences)) + endBytes*len(p.Ends)
+	return itemBytes*(2+len(p.Absences)+len(p.Lapses)) + endBytes*len(p.Ends)
 }
 
 // lastEnd returns the latest time at which a member may have ended a series.
@@ -28,6 +28,14 @@ func (h *hearing) noteAbsence(m *Member, before int64) {
 	if before != 0 && m.Heard.From > before && !h.asV2() {
 		m.Past = cmp.Or(m.Past, &Past{})
 		m.Past.Absences = newest(append(m.Past.Absences, &Span{From: before, Through: m.Heard.From}), mostAbsences)
+	}
+}
+
+// noteLapse is noteAbsence for the scrapes that succeeded. A lapse that has been forgotten is no reason to drop a sample.
+func (h *hearing) noteLapse(m *Member, before int64) {
+	if before != 0 && m.Alive.From > before && !h.asV2() {
+		m.Past = cmp.Or(m.Past, &Past{})
+		m.Past.Lapses = newest(append(m.Past.Lapses, &Span{From: before, Through: m.Alive.From}), mostAbsences)
 	}
 }
 

@@ -1,0 +1,161 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+)
+
+// This file is about samples that are set aside, and fall due after something has happened to their target.
+
+// A period is the seconds from one time until just before another.
+type period [2]int64
+
+func (s period) has(at int64) bool { return s[0] <= at && at < s[1] }
+
+// A duet is a pair that scrapes one target, and sends stale markers as Prometheus does. Its first sender is preferred. Times are seconds.
+type duet struct {
+	interval, offset, length int64 // the offset is the second sender's
+	down, cut, fails         [2]period
+	// exposes returns a sender's series beside nodeUp and nodeX.
+	exposes func(sender int, at int64) []string
+}
+
+// play returns the times of the samples that were sent of each series.
+func (d duet) play(f fleet) (sent map[string][]int64) {
+	var before [2][]string
+	var queues [2][][]prompb.TimeSeries
+	sent = map[string][]int64{}
+	scrape := func(sender int, at int64) (request []prompb.TimeSeries) {
+		now, reading := []string{nodeUp}, 0.0
+		if !d.fails[sender].has(at) {
+			now, reading = append(d.exposes(sender, at), nodeUp, nodeX), float64(sender+1)
+		}
+		for _, series := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(now, before[sender])))) {
+			sample := prompb.Sample{Timestamp: f.start + at*second, Value: math.Float64frombits(value.StaleNaN)}
+			if slices.Contains(now, series) {
+				sample.Value, sent[series] = reading, append(sent[series], at)
+			}
+			own := fleetLabels(series, "__replica__", "ab"[sender:sender+1])
+			request = append(request, prompb.TimeSeries{Labels: prompb.FromLabels(own, nil), Samples: []prompb.Sample{sample}})
+		}
+		before[sender] = now
+		return request
+	}
+	for at := range d.length {
+		for sender, first := range []int64{0, d.offset} {
+			if d.down[sender].has(at) {
+				before[sender] = nil
+			} else if at%d.interval == first {
+				queues[sender] = append(queues[sender], scrape(sender, at))
+			}
+			for !d.cut[sender].has(at) && len(queues[sender]) > 0 && f.send(queues[sender][0]) != http.StatusServiceUnavailable {
+				queues[sender] = queues[sender][1:]
+			}
+		}
+		f.wait(second)
+	}
+	return sent
+}
+
+// lacks returns those of some times at which a series has no sample.
+func (f fleet) lacks(series string, times []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(times), func(at int64) bool {
+		return len(f.history(series).between(f.start+at*second, f.start+at*second)) > 0
+	})
+}
+
+func TestOneSendersLastingSeriesIsStoredWhateverFollows(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		owner int
+		life  period
+		duet
+	}{
+		"nothing":                            {1, period{40, 60}, duet{}},
+		"the target fails":                   {1, period{40, 60}, duet{fails: [2]period{{63, 73}, {63, 73}}}},
+		"the target fails before its end":    {1, period{40, 90}, duet{fails: [2]period{{73, 83}, {73, 83}}}},
+		"the holder dies near its end":       {1, period{64, 111}, duet{interval: 15, offset: 13, down: [2]period{{101, 420}}}},
+		"the holder restarts after it":       {1, period{40, 70}, duet{down: [2]period{{68, 78}}}},
+		"the holder restarts near its end":   {1, period{40, 80}, duet{down: [2]period{{66, 76}}}},
+		"the holder restarts in its middle":  {1, period{40, 70}, duet{down: [2]period{{48, 58}}}},
+		"the holder restarts as it begins":   {1, period{40, 70}, duet{down: [2]period{{38, 48}}}},
+		"the holder gives way to its sender": {0, period{80, 110}, duet{down: [2]period{{30, 78}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t)
+			c.interval, c.offset, c.length = cmp.Or(c.interval, 5), cmp.Or(c.offset, 2), 420
+			c.exposes = func(sender int, at int64) []string {
+				if sender == c.owner && c.life.has(at) {
+					return []string{nodeOwn}
+				}
+				return nil
+			}
+			sent := c.play(f)[nodeOwn]
+			require.NotEmpty(t, sent)
+			require.Empty(t, f.lacks(nodeOwn, sent))
+			require.Zero(t, f.reads(nodeOwn, c.life[1]+c.interval))
+		})
+	}
+}
+
+func stateAt(n int64) string { return fmt.Sprint("state job=node instance=1 v=", n) }
+
+// miscounted plays a duet whose one state keeps being replaced. It returns the times at which that does not count once, or the steady series is hidden.
+func (d duet) miscounted(f fleet, lasts, phase int64) (times []int64) {
+	d.exposes = func(_ int, at int64) []string { return []string{stateAt((at + phase) / lasts)} }
+	d.play(f)
+	for at := range d.length - 2*d.interval - 40 {
+		shown := 0
+		for n := range d.length/lasts + 2 {
+			if f.reads(stateAt(n), at) != 0 {
+				shown++
+			}
+		}
+		if shown != 1 || f.reads(nodeX, at) == 0 {
+			times = append(times, at)
+		}
+	}
+	return times
+}
+
+// The preferred sender is back at 140 s. Both are then cut off for 75 s, at any moment of the handback.
+func TestAnOutageInAHandbackEndsWhatWasReplaced(t *testing.T) {
+	t.Parallel()
+	for from := int64(175); from < 195; from += 3 {
+		for _, phase := range []int64{0, 10} {
+			t.Run(fmt.Sprint(from, ",", phase), func(t *testing.T) {
+				cut := period{from, from + 75}
+				d := duet{interval: 10, offset: 6, length: 450, down: [2]period{{100, 140}}, cut: [2]period{cut, cut}}
+				require.Empty(t, d.miscounted(newFleet(t), 20, phase))
+			})
+		}
+	}
+}
+
+// The holder goes on, since its heir is cut off. The heir's backlog has scrapes for the times at which the holder gave way.
+func TestALateHeirAddsNoStateToScrapesThatAreStored(t *testing.T) {
+	d := duet{interval: 5, offset: 2, length: 400, down: [2]period{{79, 154}}, cut: [2]period{{179, 223}}}
+	require.Empty(t, d.miscounted(newFleet(t), 10, 0))
+}
+
+// The holder restarts, and the standby alone sees a state come and go meanwhile.
+func TestAStateInTheHoldersLapseIsNoLastingSeries(t *testing.T) {
+	f, d := newFleet(t), duet{interval: 2, offset: 1, length: 300, down: [2]period{{101, 118}}}
+	d.exposes = func(_ int, at int64) []string {
+		if (period{101, 116}).has(at) {
+			return []string{stateAt(1)}
+		}
+		return []string{stateAt(0)}
+	}
+	d.play(f)
+	require.Equal(t, 1.0, f.reads(stateAt(0), 110))
+	require.Zero(t, f.reads(stateAt(1), 110))
+}
