@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
@@ -76,15 +77,12 @@ func lastEntriesOf(rounds ...*round) map[int]uint64 {
 // it has found. Like a backfill, it starts only if all replicas are in reach, and ends only when none shows those series.
 // It waits for them for most of ctx's time. The steps of first are taken before anything goes, and may be repeated.
 func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func() error) (series int64, err error) {
-	start := insistence{ctx: ctx} // It leaves a quarter of the time for the work.
-	end, limited := ctx.Deadline()
-	if limited {
-		start.until = end.Add(-time.Until(end) / 4)
-	}
-	surveyed, err := r.survey(ctx, start, lookup)
-	for _, step := range first {
-		if err == nil && surveyed.straddler == nil {
-			err = r.insist(start, step)
+	start := newHoldUp(ctx, r)
+	rollCall := func() error { return r.rollCall("a deletion", slices.Collect(r.splits.Layout().All())) }
+	atFirst, err := r.survey(ctx, lookup)
+	for _, step := range append([]func() error{rollCall}, first...) {
+		if err == nil && atFirst.straddler == nil {
+			err = start.insist(step)
 		}
 	}
 	if failure.KindOf(err) == failure.Execution {
@@ -92,29 +90,41 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 	} else if err != nil {
 		return 0, failure.New(failure.Unavailable, "nothing was deleted: %v", err)
 	}
-	if s := surveyed.straddler; s != nil {
+	if s := atFirst.straddler; s != nil {
 		return 0, onlyAPartOf(describeStraddler(s))
 	}
-	err = r.eraseSetAside(ctx, lookup)
+	err = r.eraseSetAside(ctx, lookup, start.isLong())
 	if s, straddles := errors.AsType[setAsideStraddler](err); straddles {
 		return 0, onlyAPartOf(s.Error())
 	} else if err == nil {
-		surveyed, err = r.survey(ctx, start, lookup) // Samples that were set aside may have been stored since the first.
+		err = start.insist(rollCall)
+	}
+	var surveyed *round
+	if err == nil {
+		surveyed, err = r.survey(ctx, lookup) // Samples that were set aside may have been stored since the first.
 	}
 	if err != nil {
 		return 0, failure.New(failure.Unavailable, "no stored series was deleted, so send the request again: %v", err)
 	}
+	bounds := surveyed
+	if start.isLong() {
+		bounds = atFirst
+	}
 	deleted, err := r.ask(ctx, deletion.MethodDelete, func(to owner) (*deletion.Request, error) {
-		switch found := surveyed.of(to); {
-		case found == nil:
+		switch found, bound := surveyed.of(to), bounds.of(to); {
+		case found == nil || bound == nil:
 			return nil, fmt.Errorf("shard %d has been restored meanwhile", to.shard)
 		case found.Series > 0:
-			return &deletion.Request{Lookup: lookup, Below: found.NextId}, nil
+			return &deletion.Request{Lookup: lookup, Below: bound.NextId}, nil
 		}
 		return nil, nil
 	})
 	if err == nil {
+		end, _ := ctx.Deadline()
 		err = r.insist(insistence{ctx: ctx, until: end}, func() error { return r.awaitShown("a deletion", lastEntriesOf(surveyed, deleted)) })
+	}
+	if err == nil && bounds == atFirst && deleted.series < surveyed.series && deleted.straddler == nil {
+		err = errors.New("some of its series began while it waited for a replica, and were kept")
 	}
 	if err != nil {
 		return deleted.series, failure.New(failure.Unavailable, "some series may have been deleted, and sending the request again will finish the job: %v", err)
@@ -125,10 +135,35 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 	return deleted.series, nil
 }
 
-func (r *Router) survey(ctx context.Context, p insistence, lookup []byte) (*round, error) {
-	if err := r.insist(p, func() error { return r.rollCall("a deletion", slices.Collect(r.splits.Layout().All())) }); err != nil {
-		return nil, err
+// A holdUp is a deletion's wait for the replicas. Meanwhile its client may have left unnoticed, had the series deleted through
+// another node, and written them anew. So after a long one the deletion takes nothing that may be newer than its request.
+type holdUp struct {
+	router   *Router
+	patience insistence
+	began    time.Time
+	failed   bool // some step has
+}
+
+// newHoldUp leaves a quarter of ctx's time for the work.
+func newHoldUp(ctx context.Context, r *Router) *holdUp {
+	h := &holdUp{router: r, patience: insistence{ctx: ctx}, began: monotonic.Now()}
+	if end, limited := ctx.Deadline(); limited {
+		h.patience.until = end.Add(-time.Until(end) / 4)
 	}
+	return h
+}
+
+func (h *holdUp) insist(step func() error) error {
+	return h.router.insist(h.patience, func() error {
+		err := step()
+		h.failed = h.failed || err != nil
+		return err
+	})
+}
+
+func (h *holdUp) isLong() bool { return h.failed && monotonic.Since(h.began) >= heldAfter }
+
+func (r *Router) survey(ctx context.Context, lookup []byte) (*round, error) {
 	return r.ask(ctx, deletion.MethodSurvey, func(owner) (*deletion.Request, error) { return &deletion.Request{Lookup: lookup}, nil })
 }
 

@@ -14,11 +14,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-var errSetAside = errors.New("an HA sender's samples of them are set aside, and until `fanout upgrade --finish` they must be stored or dropped first")
+var (
+	errSetAside      = errors.New("an HA sender's samples of them are set aside, and until `fanout upgrade --finish` they must be stored or dropped first")
+	errSetAsideSince = errors.New("it has waited for a replica, and an HA sender's samples of them may have been set aside since it was sent")
+)
 
 // eraseSetAside takes the series of a deletion's look-up out of all parcels, and has their targets forgotten.
-// Those that a query node was just storing are stored by the time that it returns.
-func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
+// Those that a query node was just storing are stored by the time that it returns. A deletion that was held up fails if it finds any.
+func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, heldUp bool) error {
 	f, err := plan.DecodeFragment(lookup)
 	if err != nil {
 		return err
@@ -27,7 +30,7 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte) error {
 		return err
 	}
 	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
-		return r.eraseParcels(lookup, f, func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) })
+		return r.eraseParcels(lookup, f, heldUp, func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) })
 	})
 }
 
@@ -46,7 +49,7 @@ func listParcels(ask func(*ha.Request) (*ha.Reply, error), take func(*ha.Reply) 
 }
 
 // eraseParcels is eraseSetAside for one deciding shard.
-func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Request) (*ha.Reply, error)) error {
+func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, heldUp bool, ask func(*ha.Request) (*ha.Reply, error)) error {
 	fences := ha.FencesOf(f.Tenants, f.Lookup.Matchers)
 	erasable, err := listParcels(ask, func(reply *ha.Reply) (err error) {
 		erasure := ha.Request{Fences: fences}
@@ -61,6 +64,8 @@ func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Requ
 			return nil
 		} else if !reply.Erasable {
 			return errSetAside
+		} else if heldUp {
+			return errSetAsideSince
 		}
 		_, err = ask(&erasure)
 		return err

@@ -58,6 +58,23 @@ func TestADeletionWaitsForAZoneThatRestarts(t *testing.T) {
 	require.EqualValues(t, 2, c.Strong().Query("sum(m)", now).Vector()[0].Value)
 }
 
+// Its client may have given up unnoticed, had the series deleted elsewhere, and written the right ones.
+func TestADeletionThatHasWaitedKeepsNewerSeries(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now()
+	c.Write(harness.Sample(now, 1, "m", "age", "old")).OK()
+	kill(t, c, "store-1")
+	answer := make(chan error, 1)
+	go func() { answer <- c.Post(deletePath, "match[]", "m").Err() }()
+	time.Sleep(10 * time.Second)
+	c.Write(harness.Sample(now, 2, "m", "age", "new")).OK()
+	c.Restart("store-1")
+	require.ErrorContains(t, <-answer, "began while it waited")
+	require.EqualValues(t, 2, c.Strong().Query("sum(m)", now).Vector()[0].Value)
+	c.Post(deletePath, "match[]", "m").OK()
+	require.Empty(t, c.Strong().Query("m", now).Vector())
+}
+
 // A short --query-timeout stands for a move or a restart that takes minutes.
 func TestKnownADeletionOutlastsAnyMoveOrRestart(t *testing.T) {
 	t.Parallel()
