@@ -212,15 +212,21 @@ func (c *copies) saveOne(key copyKey, changed bool) error {
 	return os.Rename(draft, path)
 }
 
-func (c *copies) serveKeep(_ context.Context, request []byte) ([]byte, error) {
+func (c *copies) decode(request []byte) (given alertsCopy, _ error) {
 	if err := c.account.Reserve(int64(len(request))); err != nil {
-		return nil, err
+		return given, err
 	}
-	var given alertsCopy
-	err := json.Unmarshal(request, &given)
-	c.account.Release(int64(len(request)))
+	defer c.account.Release(int64(len(request)))
+	if json.Unmarshal(request, &given) != nil {
+		return given, failure.New(failure.BadData, "a copy of alerts is malformed")
+	}
+	return given, nil
+}
+
+func (c *copies) serveKeep(_ context.Context, request []byte) ([]byte, error) {
+	given, err := c.decode(request)
 	if err != nil {
-		return nil, failure.New(failure.BadData, "a copy of alerts is malformed")
+		return nil, err
 	}
 	return nil, c.keep(given)
 }

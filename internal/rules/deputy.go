@@ -3,12 +3,15 @@ package rules
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/version"
 )
@@ -45,16 +48,46 @@ func (a copiedAlert) firing() prom.Alert {
 	return prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: timeOf(a.ActiveAt), FiredAt: timeOf(a.FiredAt)}
 }
 
-// A leftCopy is what a rule last left with a deputy.
+// holders are the other nodes that get a group's copies: its deputy or, if it has none, those that may be unable to load it.
+type holders struct {
+	method string
+	names  []string
+}
+
+// give sends them a copy, and reports whether each has it or has no room for it.
+func (r *Ruler) give(ctx context.Context, to *holders, c alertsCopy, account *budget.Account) (done bool) {
+	if len(to.names) == 0 {
+		return true
+	}
+	request, err := account.JSON(c)
+	if err != nil {
+		return failure.KindOf(err) == failure.Execution
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTime)
+	defer cancel()
+	errs := make([]error, len(to.names))
+	var calls sync.WaitGroup
+	for i, name := range to.names {
+		calls.Go(func() { _, errs[i] = r.cluster.call(ctx, name, to.method, request) })
+	}
+	calls.Wait()
+	return !slices.ContainsFunc(errs, func(err error) bool { return err != nil && failure.KindOf(err) != failure.Execution })
+}
+
+// A leftCopy is what a rule last left with its group's holders.
 type leftCopy struct {
-	deputy string
+	with   string
 	firing uint64 // the sum of the alerts' hashes
 	at     time.Time
 }
 
-// leaveCopy gives this node and the deputy a copy, if the alerts have changed or its last is getting old.
+// leaveCopy gives this node and the holders a copy, if the alerts have changed or its last is getting old.
 func (g *group) leaveCopy(ctx context.Context, r *rule) {
-	now := leftCopy{deputy: *g.deputy.Load(), at: time.Now()}
+	to := g.holders.Load()
+	if to.method == methodOfferCopy && g.version < version.V3 {
+		to = new(holders)
+	}
+	now := leftCopy{with: fmt.Sprint(*to), at: time.Now()}
 	fires := func(a *alert) bool { return a.State == prom.StateFiring || r.untold(a) }
 	var size int64
 	for hash, a := range r.alerts() {
@@ -63,7 +96,7 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 		}
 	}
 	last := r.leftCopy
-	if len(r.alerts()) == 0 && last.firing == 0 || now.deputy == last.deputy && now.firing == last.firing && time.Since(last.at) < resendDelay {
+	if len(r.alerts()) == 0 && last.firing == 0 || now.with == last.with && now.firing == last.firing && time.Since(last.at) < resendDelay {
 		return
 	}
 	const copies = 2 // as the list grows
@@ -89,15 +122,7 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.
-	if now.deputy != "" {
-		ctx, cancel := context.WithTimeout(ctx, copyTime)
-		defer cancel()
-		var request []byte
-		if request, err = account.JSON(own); err == nil {
-			_, err = g.ruler.cluster.call(ctx, now.deputy, methodKeepCopy, request)
-		}
-	}
-	if err == nil || failure.KindOf(err) == failure.Execution {
+	if g.ruler.give(ctx, to, own, account) {
 		r.leftCopy = now
 	}
 }

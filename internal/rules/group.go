@@ -36,8 +36,8 @@ type group struct {
 	ruler   *Ruler
 	changes chan *rulefile.Group // holds at most the latest
 	shown   atomic.Pointer[snapshot]
-	standby atomic.Bool            // another node has its state, and speaks for it
-	deputy  atomic.Pointer[string] // the node that would take it over, or ""
+	standby atomic.Bool // another node has its state, and speaks for it
+	holders atomic.Pointer[holders]
 
 	spec      *rulefile.Group
 	interval  time.Duration

@@ -258,26 +258,6 @@ func TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved(t *testing.T) {
 	known.Bug(t, "RS1", func(t known.T) { require.True(t, fires) })
 }
 
-func TestKnownUnloadedAlertsOutlastTheLastNodeThatRanThem(t *testing.T) {
-	var fires bool
-	inWorld(t, func(w *world) {
-		w.save("rules", "groups: %s", firesAlways)
-		w.start("a", "b", "c")
-		time.Sleep(time.Minute)
-		w.save("rules", "groups: [")
-		for _, name := range []string{"a", "b", "c"} {
-			w.kill(name)
-			w.start(name)
-			time.Sleep(time.Minute)
-		}
-		w.requireFiring("A")
-		w.kill("c")
-		time.Sleep(5 * time.Minute)
-		fires = w.firing("A")
-	})
-	known.Bug(t, "RS3", func(t known.T) { require.True(t, fires) })
-}
-
 func TestKnownAnAlertOutlastsARestartBesideItsSourcesBadFile(t *testing.T) {
 	var fires bool
 	inWorld(t, func(w *world) {

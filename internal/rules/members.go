@@ -61,7 +61,7 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 		return wire.Marshal(r.progressOf(known.Ids)), nil
 	}
 	reply := &rulespb.Hello{
-		Ready: r.cluster.Readiness() == nil, Backlog: r.backlog.news(), Sightings: r.sightings.news(),
+		Ready: r.cluster.Readiness() == nil, Lacks: r.ruleSet().LacksAny() || r.awaitsStored(), Backlog: r.backlog.news(), Sightings: r.sightings.news(),
 		Progress: map[uint64]*rulespb.Progress{}, Holes: map[uint64]*rulespb.Hole{},
 	}
 	for _, problem := range r.ownProblems() {
@@ -189,7 +189,7 @@ func (r *Ruler) assign(ctx context.Context) {
 	for name, m := range live {
 		for id, p := range m.Progress {
 			has := r.ruleSet().Groups[id] != nil
-			if p.GetResumed() && (!has || r.isThird(id, live)) && r.owner(id, live, false) == name {
+			if p.GetResumed() && (!has || r.isThird(id, live)) && r.owner(id, live, false) == name && !r.getsOffers(id, live) {
 				r.copies.outdate(id, p.Due)
 			}
 		}
@@ -207,7 +207,11 @@ func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
 		standby = standby || m.GetProgress()[id].GetResumed() && (rank(id, name) < rank(id, r.config.Name) || !resumed)
 	}
 	g.standby.Store(standby)
-	g.deputy.Store(new(r.owner(id, live, false)))
+	if deputy := r.owner(id, live, false); deputy != "" {
+		g.holders.Store(&holders{methodKeepCopy, []string{deputy}})
+	} else {
+		g.holders.Store(lackingAmong(live))
+	}
 }
 
 // rank orders the nodes for a group.

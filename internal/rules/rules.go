@@ -208,7 +208,7 @@ func newNotifier(config Config) (notify.Notifier, error) {
 
 func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, error) {
 	return map[string]func(context.Context, []byte) ([]byte, error){
-		methodHello: r.serveHello, methodStatus: r.serveStatus, methodKeepCopy: r.copies.serveKeep, methodCopies: r.copies.serve,
+		methodHello: r.serveHello, methodStatus: r.serveStatus, methodKeepCopy: r.copies.serveKeep, methodOfferCopy: r.serveOffer, methodCopies: r.copies.serve,
 	}
 }
 

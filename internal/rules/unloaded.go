@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // A node that starts cannot load a group whose file is bad or, without a quorum, one that was loaded by the API.
 // That ends no alert, just as a failed evaluation does not: until some node runs the group, this one repeats its copies.
+//
+// Such a node is no deputy. So a node that runs a group without one, or repeats its copies, *offers* them to all that lack some group.
+const methodOfferCopy = "rules/offer-copy"
 
 // A copySource is what that takes to know of a copy's rule.
 type copySource struct {
@@ -61,14 +65,58 @@ func (r *Ruler) followUnloaded(ctx context.Context) {
 
 // cannotLoad reports whether a copy's rule may still be in force, though this node does not have it.
 func (r *Ruler) cannotLoad(c alertsCopy) bool {
-	settings := r.cluster.Settings()
-	awaited := c.Source.Stored && r.stored.loaded.Load() == nil && (settings.StoresRules || settings.Version == 0)
-	set := r.ruleSet()
+	awaited, set := c.Source.Stored && r.awaitsStored(), r.ruleSet()
 	if c.Source == (copySource{}) || set.Groups[c.Group] != nil {
 		return false
 	}
 	refused := set.Lacks(c.Source.Tenant, c.Source.File) || !c.Source.Stored && set.MayHide(c.Source.Tenant, c.Source.Footing)
 	return (awaited || refused) && !set.HasSuccessor(identityOf(c.Rule), c.Source.Footing)
+}
+
+// awaitsStored reports whether the node may have yet to get the groups that were loaded by the API.
+func (r *Ruler) awaitsStored() bool {
+	settings := r.cluster.Settings()
+	return r.stored.loaded.Load() == nil && (settings.StoresRules || settings.Version == 0)
+}
+
+// lackingAmong returns the nodes that get offers.
+func lackingAmong(live map[string]member) *holders {
+	to := &holders{method: methodOfferCopy}
+	for name, m := range live {
+		if m.Lacks {
+			to.names = append(to.names, name)
+		}
+	}
+	slices.Sort(to.names)
+	return to
+}
+
+// getsOffers reports whether this node's copies of a group that another runs are kept up to date in that way.
+func (r *Ruler) getsOffers(id uint64, live map[string]member) bool {
+	var takers int
+	for _, m := range live {
+		if m.takes(id) {
+			takers++
+		}
+	}
+	return takers == 1 && slices.ContainsFunc(r.copies.of(id), r.cannotLoad)
+}
+
+// serveOffer keeps a copy unless the node's own files show that the rule is not among them. Then it drops any earlier one too.
+func (r *Ruler) serveOffer(_ context.Context, request []byte) ([]byte, error) {
+	offered, err := r.copies.decode(request)
+	if err != nil {
+		return nil, err
+	}
+	if r.cannotLoad(offered) || r.ruleSet().Groups[offered.Group] != nil {
+		return nil, r.copies.keep(offered)
+	}
+	r.copies.edit(offered, func(held *heldCopy) {
+		if offered.At.After(held.At) {
+			held.since = time.Time{}
+		}
+	})
+	return nil, nil
 }
 
 // standsInFor reports whether a copy is all that keeps its alerts firing.
@@ -88,6 +136,7 @@ func (r *Ruler) standsInFor(c alertsCopy) bool {
 
 // repeatCopies tells Alertmanager of the latest that any node has of a group, and keeps those for as long as it does.
 func (r *Ruler) repeatCopies(ctx context.Context, group uint64, speaks leases) {
+	var repeated []alertsCopy
 	for _, c := range r.latestCopies(ctx, group) {
 		_ = r.copies.keep(c) // Without room for it, the alerts expire.
 		var firing []copiedAlert
@@ -102,6 +151,17 @@ func (r *Ruler) repeatCopies(ctx context.Context, group uint64, speaks leases) {
 		}
 		if len(batch) > 0 && r.awake() {
 			r.cluster.of(c.Source.Tenant).notify(c.Source.Expr, batch, c.ValidFor, r.stands(speaks.renew(c, now), time.Now()))
+			repeated = append(repeated, c)
 		}
 	}
+	r.mu.Lock()
+	to := lackingAmong(r.live())
+	r.mu.Unlock()
+	r.running.Go(func() { // A node that hangs must not hold up the renewal of leases.
+		for _, c := range repeated {
+			account := r.config.Pool.Open()
+			r.give(ctx, to, c, account) // The next repeat offers it again.
+			account.Close()
+		}
+	})
 }

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -155,4 +157,82 @@ func TestARestartBesideABadFileRepeatsNoAlertThatIsOver(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rollOutBadFile starts three nodes with an alert that fires, spoils its file, and restarts some of them in turn.
+func (w *world) rollOutBadFile(restarted ...string) {
+	w.save("rules", "groups: %s", firesAlways)
+	w.start("a", "b", "c")
+	time.Sleep(time.Minute)
+	w.save("rules", "groups: [")
+	for _, name := range restarted {
+		w.kill(name)
+		w.start(name)
+		time.Sleep(time.Minute)
+	}
+	w.requireFiring("A")
+}
+
+func TestUnloadedAlertsOutlastTheLastNodeThatRanThem(t *testing.T) {
+	for _, restarted := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		for _, after := range []time.Duration{0, 10 * time.Minute} {
+			inWorld(t, func(w *world) {
+				w.rollOutBadFile(restarted...)
+				time.Sleep(after)
+				w.kill("c")
+				time.Sleep(5 * time.Minute)
+				w.requireFiring("A")
+			})
+		}
+	}
+}
+
+func TestAnAlertThatItsLastNodeHasEndedIsNotRepeated(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.rollOutBadFile("a", "b")
+		w.put(time.Now(), 1, "mended")
+		for w.firing("A") {
+			time.Sleep(tick)
+		}
+		w.kill("c")
+		time.Sleep(5 * time.Minute)
+		require.False(w, w.firing("A"))
+		require.Equal(w, 1, w.pagesOf("A"))
+	})
+}
+
+func TestUnloadedAlertsReachANodeThatStartsLater(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, text := range []string{firesAlways, "["} {
+			w.killAll()
+			w.save("rules", "groups: %s", text)
+			w.start("a")
+			time.Sleep(time.Minute)
+		}
+		w.start("b")
+		time.Sleep(70 * time.Second)
+		w.kill("a")
+		time.Sleep(5 * time.Minute)
+		w.requireFiring("A")
+		w.save("rules", "groups: []")
+		time.Sleep(5 * time.Minute)
+		require.False(w, w.firing("A"))
+	})
+}
+
+// Such a node would note that the rule has left, and tell the other so after its restart.
+func TestANodeWithAnotherBadFileTakesNoCopy(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.saveFor("a", "groups: %s", firesAlways)
+		w.saveFor("b", "groups: []")
+		require.NoError(w, os.WriteFile(filepath.Join(w.ownDir("b"), "other"), []byte(`groups: [{name: h, rules: [{alert: B, expr: (}]}]`), 0o600))
+		w.start("a", "b")
+		time.Sleep(time.Minute)
+		require.Empty(w, w.ruler("b").copies.all())
+		w.kill("a")
+		w.saveFor("a", "groups: [")
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		w.requireFiring("A")
+	})
 }

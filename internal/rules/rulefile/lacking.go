@@ -61,6 +61,9 @@ func (set *Set) MayLack(tenant string, group Trace) bool {
 	})
 }
 
+// LacksAny reports whether there is such a file.
+func (set *Set) LacksAny() bool { return len(set.lacking) > 0 }
+
 // Lacks reports whether a Trace.File is that of such a file.
 func (set *Set) Lacks(tenant string, hash uint32) bool {
 	return slices.ContainsFunc(set.lacking[tenant], func(f file) bool { return slices.Contains(f.hashes, hash) })

@@ -34,6 +34,7 @@ type Hello struct {
 	Backlog       *Backlog               `protobuf:"bytes,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Sightings     *Sightings             `protobuf:"bytes,7,opt,name=sightings,proto3" json:"sightings,omitempty"`
 	Problems      []string               `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"` // why its alerts reach nobody
+	Lacks         bool                   `protobuf:"varint,9,opt,name=lacks,proto3" json:"lacks,omitempty"`      // it may have groups that it cannot load, and so takes offers of copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +123,13 @@ func (x *Hello) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *Hello) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
+	}
+	return false
 }
 
 // Progress is how far a node has got with a group.
@@ -475,7 +483,7 @@ var File_internal_rules_rulespb_hello_proto protoreflect.FileDescriptor
 
 const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/rulespb/hello.proto\x12\ffanout.rules\"\xe5\x03\n" +
+	"\"internal/rules/rulespb/hello.proto\x12\ffanout.rules\"\xfb\x03\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x10\n" +
@@ -484,7 +492,8 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\x05holes\x18\x05 \x03(\v2\x1e.fanout.rules.Hello.HolesEntryR\x05holes\x12/\n" +
 	"\abacklog\x18\x06 \x01(\v2\x15.fanout.rules.BacklogR\abacklog\x125\n" +
 	"\tsightings\x18\a \x01(\v2\x17.fanout.rules.SightingsR\tsightings\x12\x1a\n" +
-	"\bproblems\x18\b \x03(\tR\bproblems\x1aS\n" +
+	"\bproblems\x18\b \x03(\tR\bproblems\x12\x14\n" +
+	"\x05lacks\x18\t \x01(\bR\x05lacks\x1aS\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.fanout.rules.ProgressR\x05value:\x028\x01\x1aL\n" +
