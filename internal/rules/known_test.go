@@ -258,19 +258,21 @@ func TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved(t *testing.T) {
 	known.Bug(t, "RS1", func(t known.T) { require.True(t, fires) })
 }
 
-func TestKnownAnAlertOutlastsARestartBesideItsSourcesBadFile(t *testing.T) {
-	var fires bool
+// Once its file is mended, the source makes up for the time. The reader's results stay.
+func TestKnownARuleRecordsNothingWithoutItsSourcesBadFile(t *testing.T) {
+	var points []promql.FPoint
 	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [{name: g, interval: 15s, rules: [{record: x, expr: vector(1)}]}]`)
-		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x}]}]`)
-		w.start("a")
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{record: y, expr: count(x) or vector(0)}]}]`)
+		w.restartWith(recordsX, "0")
 		time.Sleep(time.Minute)
-		w.requireFiring("A")
-		w.killAll()
-		w.save("rules", "groups: [")
-		w.start("a")
+		restarted := time.Now()
+		w.restartWith("groups: [")
 		time.Sleep(10 * time.Minute)
-		fires = w.firing("A")
+		points = w.points("y", restarted)
 	})
-	known.Bug(t, "RS4", func(t known.T) { require.True(t, fires) })
+	known.Bug(t, "RS4", func(t known.T) {
+		for _, p := range points {
+			require.Equal(t, 1.0, p.F)
+		}
+	})
 }

@@ -75,6 +75,11 @@ func (r *Ruler) exists(tenant string, id uint64, from origin) bool {
 	if r.takesNoRules() && (from.at == 0 || from.node != nodeHash(r.config.Name)) {
 		return true
 	}
+	return r.isLoaded(id) || r.ruleSet().MayLack(tenant, from.Trace)
+}
+
+// isLoaded reports whether any live node has a group.
+func (r *Ruler) isLoaded(id uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, m := range r.live() {
@@ -87,7 +92,7 @@ func (r *Ruler) exists(tenant string, id uint64, from origin) bool {
 			return true
 		}
 	}
-	return r.ruleSet().Groups[id] != nil || r.ruleSet().MayLack(tenant, from.Trace)
+	return r.ruleSet().Groups[id] != nil
 }
 
 // enroll keeps a tenant on the roll.

@@ -41,6 +41,7 @@
 //	deputy.go    the copy of firing alerts that the next owner holds
 //	copies.go    such copies, in memory and on disk
 //	unloaded.go  the alerts of groups that a node cannot load as it starts
+//	starved.go   alerts that rest on the results of such groups
 //	moves.go     rules that leave a group, for another or for good
 //	successors.go which other rules go on with their series
 //	retire.go    the end of series whose rule is gone

@@ -225,13 +225,16 @@ func anyOf(label string, patterns ...string) *labels.Matcher {
 
 // times returns those of an alert's times that are stored.
 func (a *alert) times() []*time.Time {
-	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt, &a.delayedTo}
+	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt, &a.delayedTo, &a.starvedAt}
 }
 
 // member returns an alert as one sample, so that it is stored whole or not at all: a histogram, with its times for buckets.
 func (g *group) member(r *rule, a *alert, at time.Time) promql.Sample {
 	h := &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Sum: a.Value}
 	for _, t := range a.times() {
+		if t == &a.starvedAt && t.IsZero() { // Before cluster version 3 it always is.
+			break
+		}
 		millis := float64(max(t.UnixMilli(), 0))
 		h.PositiveBuckets, h.Count = append(h.PositiveBuckets, millis), h.Count+millis
 	}

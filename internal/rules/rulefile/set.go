@@ -114,8 +114,8 @@ func (r *Rule) Fits(series labels.Labels) bool { return SelectorOf(r.knownLabels
 // ReadsAlerts reports whether the rule's expression may read the series of any alert.
 func (r *Rule) ReadsAlerts() bool {
 	return slices.ContainsFunc(r.Selectors, func(selector []*labels.Matcher) bool {
-		return mayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
-			mayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
+		return MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
+			MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
 	})
 }
 
@@ -222,6 +222,26 @@ func (set *Set) ReadsResults(r *Rule) bool {
 		return true
 	}
 	return false
+}
+
+// Upstream returns a rule's selectors, and those of the recording rules whose results it may read, directly or not.
+func (set *Set) Upstream(r *Rule) (selectors []labels.Selector) {
+	seen, asked := map[*Rule]bool{r: true}, map[string]bool{}
+	for queue := []*Rule{r}; len(queue) > 0; queue = queue[1:] {
+		for _, selector := range queue[0].Selectors {
+			key := fmt.Sprint(selector)
+			if asked[key] {
+				continue
+			}
+			asked[key], selectors = true, append(selectors, selector)
+			for w := range set.writers.matching(r.tenant, selector) {
+				if w.rule.Alert == "" && !seen[w.rule] {
+					seen[w.rule], queue = true, append(queue, w.rule)
+				}
+			}
+		}
+	}
+	return selectors
 }
 
 // SharesSeries reports whether another rule may write some series that a rule of a group may write.

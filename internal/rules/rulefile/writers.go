@@ -79,7 +79,7 @@ func (index *Writers) matching(tenant string, selector []*labels.Matcher) iter.S
 	return func(yield func(*writer) bool) {
 		for _, s := range index.shapes[tenant] {
 			for _, w := range s.candidates(selector) {
-				if mayMatch(selector, w.labels) && !yield(w) {
+				if MayMatch(selector, w.labels) && !yield(w) {
 					return
 				}
 			}
@@ -122,8 +122,8 @@ func (s *shape) candidates(selector []*labels.Matcher) []*writer {
 	return best
 }
 
-// mayMatch reports whether a selector could match a series that has some labels, and maybe others.
-func mayMatch(selector []*labels.Matcher, known labels.Labels) bool {
+// MayMatch reports whether a selector could match a series that has some labels, and maybe others.
+func MayMatch(selector []*labels.Matcher, known labels.Labels) bool {
 	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool {
 		value := known.Get(m.Name)
 		return value != "" && !m.Matches(value)

@@ -1,0 +1,115 @@
+package rules
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	prom "github.com/prometheus/prometheus/rules"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+)
+
+// If all nodes have started beside a bad file, its recorded series stop. An alert that may rest on one is *starved*: that
+// its result is gone says nothing of its cause. So it stays firing, like the file's own alerts. The rule's other alerts begin and end as ever.
+
+// starvedFor is how long such an alert stays afterwards, so that the source can catch up, and the rules in between can read it.
+const starvedFor = catchUpTime
+
+// keepStarved takes back the ends of such alerts among a rule's next.
+func (e *evaluation) keepStarved(ctx context.Context, r *rule, next alerts) (unreachable error) {
+	g, since := e.group, e.at
+	ending := r.alerts().without(func(a *alert) bool {
+		now := next[a.Labels.Hash()]
+		return a.State != prom.StateFiring || now == nil || now.active()
+	})
+	for _, a := range ending {
+		since = earliest(since, a.seenAt)
+	}
+	var stopped seriesSet
+	if len(ending) > 0 && g.version >= version.V3 && g.ruler.ruleSet().MayLack(g.spec.Tenant, rulefile.Trace{}) {
+		if stopped, unreachable = g.stoppedSeries(ctx, r, since.Add(-outageTolerance)); unreachable != nil {
+			return unreachable
+		}
+	}
+	for hash, old := range ending {
+		a := *old
+		for _, s := range stopped {
+			if agree(a.source, s.labels) {
+				a.starvedAt = e.at
+				break
+			}
+		}
+		if e.at.Sub(a.starvedAt) < starvedFor {
+			next[hash] = &a
+		}
+	}
+	return nil
+}
+
+// agree reports whether two series have no label with two values, but for the metric.
+func agree(a, b labels.Labels) bool {
+	same := true
+	a.Range(func(l labels.Label) {
+		other := b.Get(l.Name)
+		same = same && (other == "" || other == l.Value || l.Name == model.MetricNameLabel)
+	})
+	return same
+}
+
+// stoppedSeries returns those that a rule may read, directly or not, and that a group in a bad file was the last to record, after some time.
+func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ seriesSet, unreachable error) {
+	ruler, tenant, set := g.ruler, g.spec.Tenant, g.ruler.ruleSet()
+	var loaded []string
+	for id, s := range set.Groups {
+		if s.Tenant == tenant {
+			loaded = append(loaded, strconv.FormatUint(id, 16))
+		}
+	}
+	now, _ := ruler.cluster.Clocks()
+	origins, err := ruler.readOrigins(ctx, tenant, from, now, excluding(groupLabel, loaded))
+	selectors, stopped := set.Upstream(r.text), seriesSet{}
+	for name, came := range origins {
+		id, _ := strconv.ParseUint(name, 16, 64) // Only stateSeries writes it.
+		if err == nil && set.MayLack(tenant, came.Trace) && !ruler.isLoaded(id) {
+			err = ruler.remnant(&rulefile.Group{ID: id, Tenant: tenant}).addRecorded(ctx, stopped, selectors, timeOf(came.at).Add(-leastHole), now)
+		}
+	}
+	if err == nil {
+		err = ruler.lastSamples(ctx, tenant, stopped, 0, now, func(key string, last int64) {
+			if last > stopped[key].last { // It has ended, or has a successor.
+				delete(stopped, key)
+			}
+		})
+	}
+	if err != nil {
+		return nil, ifOutOfReach(err)
+	}
+	return stopped, nil
+}
+
+// addRecorded adds the series that some selector matches, among the last results in [from, to] of the recording rules that the group still had.
+func (g *group) addRecorded(ctx context.Context, set seriesSet, selectors []labels.Selector, from, to time.Time) error {
+	marks, err := g.readMarks(ctx, from, to, true)
+	if interval := marks[wholeGroup].interval; interval > 0 {
+		g.interval = interval
+	}
+	for _, m := range marks {
+		mayRead := func(s labels.Selector) bool { return rulefile.MayMatch(s, m.common) }
+		if err != nil || m.at.IsZero() || m.left || m.alerting() || !slices.ContainsFunc(selectors, mayRead) {
+			continue
+		}
+		var last state
+		last, err = g.readState(ctx, m, true)
+		for key, s := range last.series {
+			if slices.ContainsFunc(selectors, func(one labels.Selector) bool { return one.Matches(s.labels) }) {
+				set[key] = series{s.labels, max(set[key].last, m.at.Add(-m.offset).UnixMilli())}
+			}
+		}
+	}
+	return err
+}

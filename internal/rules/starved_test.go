@@ -1,0 +1,120 @@
+package rules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// recordsX gives x for one value of the label "of", until that is mended.
+const recordsX = `groups: [{name: g, interval: 15s, rules: [{record: x, expr: 'vector(1) unless on () mended{of="%s"}', labels: {of: "%[1]s"}}]}]`
+
+// restartWith stops all nodes, saves the file "rules", and starts two.
+func (w *world) restartWith(format string, args ...any) {
+	w.killAll()
+	w.save("rules", format, args...)
+	w.start("a", "b")
+}
+
+func TestAnAlertOutlastsARestartBesideItsSourcesBadFile(t *testing.T) {
+	for name, readers := range map[string]string{
+		"directly":        `{name: h, interval: 15s, rules: [{alert: A, expr: x}]}`,
+		"kept firing":     `{name: h, interval: 15s, rules: [{alert: A, expr: x, keep_firing_for: 1m}]}`,
+		"through another": `{name: h, interval: 15s, rules: [{alert: A, expr: y}]}, {name: i, interval: 1m, rules: [{record: y, expr: sum by (of) (x)}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.save("more", "groups: [%s]", readers)
+				w.restartWith(recordsX, "0")
+				time.Sleep(3 * time.Minute)
+				for _, lasts := range []time.Duration{70 * time.Minute, time.Minute} {
+					w.restartWith("groups: [")
+					time.Sleep(lasts)
+					w.requireFiring("A0")
+				}
+				w.restartWith(recordsX, "0")
+				time.Sleep(10 * time.Minute)
+				w.requireFiring("A0")
+				w.put(time.Now(), 1, "mended", "of", "0")
+				time.Sleep(3 * time.Minute)
+				require.False(w, w.firing("A0"))
+			})
+		})
+	}
+}
+
+func TestABadFileKeepsNoOtherAlertFromEnding(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("good", recordsX, "1")
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x}, {alert: B, expr: vector(1) unless on () mended}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		w.requireFiring("A0", "A1", "B")
+		w.put(time.Now(), 1, "mended", "of", "1")
+		time.Sleep(31 * time.Second)
+		require.Equal(w, []bool{true, false, false}, []bool{w.firing("A0"), w.firing("A1"), w.firing("B")})
+		w.save("rules", "groups: []")
+		time.Sleep(starvedFor + 16*time.Second)
+		require.False(w, w.firing("A0"))
+	})
+}
+
+func TestAnAlertEndsBesideABadFileIfItsSourceRunsOrWasRemoved(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"on another node": func(w *world) {
+			w.save("rules", "groups: [")
+			time.Sleep(5 * time.Second)
+			w.kill("a")
+			w.start("a")
+		},
+		"on the first node": func(w *world) {
+			w.save("rules", "groups: [")
+			time.Sleep(5 * time.Second)
+			w.kill("b")
+			w.start("b")
+		},
+		"in a good file": func(w *world) {
+			w.killAll()
+			w.save("good", recordsX, "0")
+			w.restartWith("groups: [")
+		},
+		"removed": func(w *world) {
+			w.save("rules", "groups: []")
+			time.Sleep(10 * time.Second)
+			w.restartWith("groups: [")
+			time.Sleep(5 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x}]}]`)
+				w.restartWith(recordsX, "0")
+				time.Sleep(time.Minute)
+				w.requireFiring("A0")
+				change(w)
+				time.Sleep(time.Minute)
+				w.put(time.Now(), 1, "mended", "of", "0")
+				time.Sleep(31 * time.Second)
+				require.False(w, w.firing("A0"))
+			})
+		})
+	}
+}
+
+// A recording rule that reads a bad file's results and a good one's must go on, or no alert on the latter could begin.
+func TestAnAlertBeginsThoughItsSourceAlsoReadsABadFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("good", `groups: [{name: g, interval: 15s, rules: [{record: x, expr: broken}]}]`)
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{record: y, expr: x}, {alert: A, expr: y == 2}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		w.put(time.Now(), 2, "broken", "of", "1")
+		time.Sleep(31 * time.Second)
+		w.requireFiring("A1")
+	})
+}
