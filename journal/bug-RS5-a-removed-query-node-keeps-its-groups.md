@@ -9,6 +9,8 @@
 **Fix.** It is unready once a listed query node has answered that it can read, and until it is listed again. An unready node hands its groups over. On real nodes with credentials, it had none after 20 s.
 It does not step down at once, since a topology may replace all query nodes before the new ones run.
 
+**A bug of that fix.** It also stepped down, for good, for a listed node that was far behind and could answer only for the past. A model that read the fix suspected it, and a test showed it. That node must now be at most 5 s behind it.
+
 **Cost.** A balancer drops the node, even if the listed ones fail later. A node that never gets the new topology does not know, and goes on as before.
 
-**Test.** `query.TestARemovedNodeIsReadyOnlyUntilAnotherServes`.
+**Tests.** `query.TestARemovedNodeIsReadyOnlyUntilAnotherServes` and `TestARemovedNodeDoesNotStepDownForOneThatIsBehind`.

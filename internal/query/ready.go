@@ -82,7 +82,7 @@ func (n *Node) watchReadiness(ctx context.Context) {
 	}
 }
 
-// isReplaced reports whether the topology lacks this node, and has one that has been seen to answer reads since.
+// isReplaced reports whether the topology lacks this node, and has one that has been seen to answer reads since, without being behind it.
 // The others no longer hear this one, so it must give up its clients and its rule groups for good.
 func (n *Node) isReplaced(ctx context.Context) bool {
 	if _, listed := n.topology.Load().Node(n.config.Name); listed {
@@ -92,8 +92,9 @@ func (n *Node) isReplaced(ctx context.Context) bool {
 		return true
 	}
 	var s survey
+	heard := n.View().Heard
 	n.askOthers(ctx, &s)
-	maps.DeleteFunc(s.horizons, func(_ string, horizon int64) bool { return horizon == noHorizon })
+	maps.DeleteFunc(s.horizons, func(_ string, horizon int64) bool { return horizon == noHorizon || heard > horizon+behindAfter })
 	return len(s.horizons) > 0
 }
 

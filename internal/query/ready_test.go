@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
@@ -158,5 +160,44 @@ func TestARemovedNodeIsReadyOnlyUntilAnotherServes(t *testing.T) {
 
 		listOnly("query-0", removed)
 		require.NoError(t, removed.Readiness())
+	})
+}
+
+func TestARemovedNodeDoesNotStepDownForOneThatIsBehind(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.Start(t)
+		stores := c.Layout.WithRole(topology.Store)
+		list := func(names ...string) *topology.Topology {
+			next := *c.Layout
+			next.Version++
+			next.Nodes = slices.Clone(stores)
+			for _, name := range names {
+				next.Nodes = append(next.Nodes, topology.Node{Name: name, Role: topology.Query, RPC: name})
+			}
+			c.SetTopology(t, &next)
+			return &next
+		}
+		list("query-0", "query-1")
+		removed, _ := startApart(t, c, "query-0")
+		var lag atomic.Int64
+		lag.Store(time.Minute.Milliseconds())
+		other := transport.NewServer(c.Identity("query-1"))
+		other.Handle(methodHorizon, func(context.Context, []byte) ([]byte, error) {
+			var e wire.Encoder
+			e.Varint(removed.View().Heard - lag.Load())
+			return e.B, nil
+		})
+		go other.Serve(c.Network.Listen("query-1"))
+		defer other.Close()
+
+		next := list("query-1")
+		removed.config.Peers.SetTopology(next)
+		removed.SetTopology(next)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, removed.Readiness())
+
+		lag.Store(0)
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, removed.Readiness(), "removed from the topology")
 	})
 }
