@@ -7,3 +7,4 @@ Found by a model that tested the fixes of rules that move and return, on `f8cfa0
 - **Fix:** It pauses for a larger offset, as it would under its old name. Beside a group that still records one of its metrics, it begins at the present and not 15 s back.
 - **Not chosen:** To pause for a group that stays. Two groups may record one metric with offsets of 0 and 1 h, and the second must not be silent for an hour. While both are loaded both record, each at its own offset, as in Prometheus.
 - **Test:** `TestARenameWithALargerOffsetRecordsNothingAmongOldResults`, `TestAGroupThatIsAddedBesideItsOldSelfDoesNotReachBack`.
+- **Partly undone:** The pause silenced unrelated groups ([RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md)). It stays only for a group without alerts that keeps its metrics and expressions. For others the bug is open, and `TestKnownAnEditedGroupWithANewNameAndALargerOffsetRecordsNothingAmongOldResults` is expected to fail.

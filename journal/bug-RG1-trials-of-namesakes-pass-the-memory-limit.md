@@ -8,6 +8,9 @@
 
 **Fix.** A node runs 128 such trials at once, and none for rules that have no series. The same case peaked at 117 MiB.
 
-**Cost.** A trial that gets no turn in 10 s counts as failed, which delays the end of its series.
+**A bug of that fix.** A namesake that got no turn in 10 s counted as a successor. So a removed rule's series had no stale marker until that namesake's next evaluation, for up to an hour. A model that read the fix suspected it, and a simulation showed it.
+A retirement now tries such namesakes again every 15 s, unless retirements lack room.
 
-**Test.** `rules.TestARenamedFileTriesFewNamesakesAtOnce`.
+**Cost.** The end of a series waits while all turns are taken.
+
+**Tests.** `rules.TestARenamedFileTriesFewNamesakesAtOnce` and `TestASeriesEndsThoughItsNamesakeGetsNoTrialAtFirst`.

@@ -1,4 +1,4 @@
-# RL2: the series of many removed groups end early (open)
+# RL2: the series of many removed groups ended early (mostly mended)
 
 **Found by** a model that read the fix of [RF3](bug-RF3-removed-groups-stay-in-memory.md).
 
@@ -10,6 +10,11 @@ The markers have the right timestamps. But a successor that is loaded over 15 s 
 **What failed.** Such a retirement gave up, and left its series to the search for leftovers, which reads them from the stores when they are due. That passed the test.
 But the search also needs memory for each group that it waits for. With 130 small groups and 1 MiB, none had ended when all were due, though all have without the change. A series that ends late is counted beside its successors, which is worse than a gap.
 
-**Not tried.** To give up only the series, and let the search end early, would make the case rarer. To end it, the stores must keep when each group was removed, so that a wait needs no memory. That is a new format.
+**Fix.** A retirement without room reads its series back by its rules' last marks, forgets those that it finds, and reads them again when they are due. It then takes about 4 KB. Retirements that still have their series give way first. None of the 50 groups ends early now.
 
-**Test.** `rules.TestKnownManyRemovedGroupsEndOnTime` is expected to fail.
+**Cost.** Two more reads of each such rule's state.
+
+**Still open.** If even those 4 KB each take over a third of the memory for requests, groups end early as before. With 512 MiB for requests, that is some 40,000 removed groups within two intervals and their offset.
+To end that, the stores must keep when each group was removed, which is a new format. The fix of RF3 stays, since without it the node passes its memory limit.
+
+**Tests.** `rules.TestManyRemovedGroupsEndOnTime` failed before. `TestARetirementWithoutRoomEndsOnlyWhatNoSuccessorGives` guards a rename. `TestKnownVeryManyRemovedGroupsEndOnTime`, with 130 groups and 1 MiB, is expected to fail.

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -215,47 +214,10 @@ func TestKnownAnAlertEndsAfterARestartBesideItsBadFile(t *testing.T) {
 	known.Bug(t, "K63", func(t known.T) { require.False(t, fires) })
 }
 
-// The series that wait for their end take more than their share of the memory.
-func TestKnownManyRemovedGroupsEndOnTime(t *testing.T) {
-	const groups = 50
-	var early, inTheEnd int
-	inWorld(t, func(w *world) {
-		w.memory = 8 << 20
-		w.start("a")
-		for i := range groups {
-			name := fmt.Sprint("g", i)
-			w.post(name, fmt.Sprintf(`- {name: %s, query_offset: 10m, rules: [{record: %[1]s, expr: vector(1), labels: {a: %s}}]}`, name, strings.Repeat("a", 40<<10)))
-			time.Sleep(4 * time.Second)
-			w.post(name, "")
-		}
-		staleAfter := func(d time.Duration) (stale int) {
-			time.Sleep(d)
-			for i := range groups {
-				if w.isStale(fmt.Sprint("g", i)) {
-					stale++
-				}
-			}
-			return stale
-		}
-		early, inTheEnd = staleAfter(time.Minute), staleAfter(10*time.Minute)
-	})
-	require.Equal(t, groups, inTheEnd)
+// Even without their series, the groups that wait for their end take more than their share of the memory.
+func TestKnownVeryManyRemovedGroupsEndOnTime(t *testing.T) {
+	early := endedEarly(t, 130, 1<<20, 1)
 	known.Bug(t, "RL2", func(t known.T) { require.Zero(t, early) })
-}
-
-func TestKnownANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved(t *testing.T) {
-	var fires bool
-	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [{name: web, rules: [{record: x, expr: vector(1), labels: {of: web}}]}]`)
-		w.start("a")
-		time.Sleep(time.Minute)
-		w.save("rules", "groups: []")
-		time.Sleep(70 * time.Second)
-		w.save("more", `groups: [{name: cloud, query_offset: 10m, rules: [{record: x, expr: vector(1), labels: {of: cloud}}, {alert: A, expr: vector(1)}]}]`)
-		time.Sleep(time.Minute)
-		fires = w.firing("A")
-	})
-	known.Bug(t, "RS1", func(t known.T) { require.True(t, fires) })
 }
 
 // Once its file is mended, the source makes up for the time. The reader's results stay.
@@ -275,4 +237,18 @@ func TestKnownARuleRecordsNothingWithoutItsSourcesBadFile(t *testing.T) {
 			require.Equal(t, 1.0, p.F)
 		}
 	})
+}
+
+// A pause would silence its alerts, and with other expressions it may be another group altogether.
+func TestKnownAnEditedGroupWithANewNameAndALargerOffsetRecordsNothingAmongOldResults(t *testing.T) {
+	var old, renamed []promql.FPoint
+	inWorld(t, func(w *world) {
+		w.save("rules", labelledGroup, "old", 2)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.save("rules", strings.Replace(labelledGroup, "vector(1)", "vector(2)", 1), "new", 30)
+		time.Sleep(2 * time.Minute)
+		old, renamed = w.points(`x{of="old"}`, time.Time{}), w.points(`x{of="new"}`, time.Time{})
+	})
+	known.Bug(t, "LF2", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
 }

@@ -247,15 +247,15 @@ func (g *group) endLeftovers(ctx context.Context, from time.Time, exists func() 
 		return err
 	}
 	// A node that still has them in memory goes first.
-	for t.wait(ctx, t.patience+2*deadAfter, nil) && outOfReach(g.ruler.catchingUp.do(ctx, readSeries)) {
-		t.patience = 0
+	for t.shelved = true; t.shelved; t.patience = 0 {
+		t.wait(ctx, t.patience+2*deadAfter, nil)
+		t.shelved = ctx.Err() == nil && outOfReach(g.ruler.catchingUp.do(ctx, readSeries))
 	}
 	for key, s := range t.series { // A later sample is a successor's, which may be due at the same times.
 		if !s.isState() {
 			t.series[key] = series{s.labels, min(s.last, t.at.UnixMilli())}
 		}
 	}
-	t.patience = 0
 	t.run(ctx)
 }
 

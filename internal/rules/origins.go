@@ -34,7 +34,20 @@ func nodeHash(name string) uint32 { return uint32(xxhash.Sum64String(name) % (1 
 
 func (g *group) originSample(at time.Time) promql.Sample {
 	own := g.stateSeries(wholeGroup, originPart, wordLabel, fmt.Sprint(g.spec.Trace.Name), intervalLabel, fmt.Sprint(g.interval.Milliseconds()))
+	own = labels.NewBuilder(own).Set(recordsLabel, g.recordsHash()).Labels()
 	return promql.Sample{Metric: own, T: at.UnixMilli(), F: float64(uint64(g.spec.Trace.File)<<nodeBits | uint64(nodeHash(g.ruler.config.Name)))}
+}
+
+// recordsHash stands for the metrics and expressions of a group that only records. It is "" for any other.
+func (g *group) recordsHash() string {
+	var sum uint64
+	for _, r := range g.rules {
+		if r.alerting != nil {
+			return ""
+		}
+		sum += xxhash.Sum64String(r.text.Record + "\xff" + r.text.Expr)
+	}
+	return strconv.FormatUint(sum, 16)
 }
 
 // readOrigins returns the last of some groups, by their groupLabel.

@@ -90,23 +90,39 @@ func (g *group) wake(ctx context.Context, r *rule, at time.Time) {
 	}
 }
 
-// succeed has the group read no sample time again that another has read with its rules, and then lost them. It returns up to when other groups
+// succeed has the group read no sample time again that it has read under another name. It returns up to when other groups
 // that have been evaluated since some time stood in for it: until their next evaluation was due, or this one came. That is zero if none is found.
 func (g *group) succeed(ctx context.Context, from, until time.Time) (end time.Time) {
 	others, _ := g.readKin(ctx, from, until, g.kindredMarks()...) // It is better to begin too early than not at all.
+	var former map[string]origin
+	if slices.ContainsFunc(others, func(k kin) bool { return k.offset < g.offset }) {
+		former = g.formerNames(ctx, from, until)
+	}
 	for _, k := range others {
 		k.at = earliest(k.at.Add(k.interval-time.Millisecond), g.assignedAt)
 		end = latest(end, k.at)
-		if !k.stays {
+		if _, was := former[strconv.FormatUint(k.group, 16)]; was && g.ruler.ruleSet().Groups[k.group] == nil {
 			g.noteDeparted(k.reading)
 		}
 	}
 	return end
 }
 
+// formerNames returns the groups that have had just this one's metrics and expressions in [from, until], by their groupLabel.
+// Any other may be a namesake, for which it must not pause. Nor must a group with alerts, which would expire meanwhile.
+func (g *group) formerNames(ctx context.Context, from, until time.Time) (found map[string]origin) {
+	if hash := g.recordsHash(); hash != "" {
+		ctx, cancel := context.WithTimeout(ctx, deadAfter)
+		defer cancel()
+		found, _ = g.ruler.readOrigins(ctx, g.spec.Tenant, from, until, anyOf(recordsLabel, hash)) // It is better not to pause.
+	}
+	return found
+}
+
 // A kin is a rule of another group, as of its last evaluation.
 type kin struct {
 	reading
+	group    uint64
 	interval time.Duration
 	stays    bool // that group still has it
 }
@@ -121,7 +137,7 @@ func (g *group) readKin(ctx context.Context, from, until time.Time, selectors ..
 			if marks := withoutStale(s.Floats); id != g.spec.ID && id != g.spec.FormerID && len(marks) > 0 {
 				_, stays := g.ruler.ruleSet().Joined(identityOf(s.Metric.Get(ruleLabel)), id)
 				last, interval := lastOf(marks, g.interval)
-				found = append(found, kin{reading{last, millisIn(s.Metric, offsetLabel)}, interval, stays})
+				found = append(found, kin{reading{last, millisIn(s.Metric, offsetLabel)}, id, interval, stays})
 			}
 		}))
 	}

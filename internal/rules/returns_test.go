@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -461,6 +462,37 @@ func TestAlertsOutlastAShortRemoval(t *testing.T) {
 					w.save("rules", rules, interval, keep)
 					time.Sleep(6 * time.Minute) // By then it has expired, unless it is repeated.
 					w.requireFiring("A0")
+				})
+			})
+		}
+	}
+}
+
+func TestANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved(t *testing.T) {
+	const web, cloud = `groups: [{name: web, rules: [%s]}]`, `groups: [{name: cloud, query_offset: 10m, rules: [%s]}]`
+	const x, alert = `{record: x, expr: vector(%d), labels: {of: %s}}`, `, {alert: A, expr: vector(1)}`
+	for name, c := range map[string]struct{ before, after, added string }{
+		"records the metric":       {fmt.Sprintf(x, 1, "web"), "", fmt.Sprintf(x, 2, "cloud")},
+		"has an alert too":         {fmt.Sprintf(x, 1, "web"), "", fmt.Sprintf(x, 1, "cloud") + alert},
+		"has only the alert alike": {`{alert: A, expr: none}`, "", fmt.Sprintf(x, 1, "cloud") + alert},
+		"is renamed with an alert": {fmt.Sprintf(x, 1, "cloud") + alert, "", fmt.Sprintf(x, 1, "cloud") + alert},
+		"the other has new labels": {fmt.Sprintf(x, 1, "web"), fmt.Sprintf(x, 1, "edge"), fmt.Sprintf(x, 1, "cloud")},
+	} {
+		for _, gap := range []time.Duration{0, 70 * time.Second} {
+			t.Run(fmt.Sprint(name, "/", gap), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					w.save("rules", web, c.before)
+					w.start("a")
+					time.Sleep(time.Minute)
+					if w.save("rules", web, c.after); c.after == "" {
+						w.save("rules", "groups: []")
+					}
+					time.Sleep(gap)
+					w.save("more", cloud, c.added)
+					added := time.Now()
+					time.Sleep(10 * time.Second)
+					require.WithinRange(w, timeOf(w.points(`x{of="cloud"}`, time.Time{})[0].T).Add(10*time.Minute), added.Add(-handover), time.Now())
+					require.Equal(w, strings.HasSuffix(c.added, alert), w.firingsSince(added) > 0)
 				})
 			})
 		}

@@ -132,6 +132,7 @@ type Ruler struct {
 	kept                *budget.Account // what all groups keep between evaluations
 	refusals            atomic.Uint64   // how often that had no room
 	retiring            atomic.Int64    // the bytes of the retirements that wait
+	shelved             atomic.Int64    // those of them that have left their series in the stores
 	backlog             backlog
 	sightings           sightings
 	copies              *copies

@@ -40,6 +40,7 @@ const (
 	seriesLabel   = rulestate.SeriesLabel // of a mark, what all of its rule's series have; of a member, its own
 	offsetLabel   = "__offset__"          // of a mark, in milliseconds
 	intervalLabel = "__interval__"        // of an origin, likewise
+	recordsLabel  = "__records__"         // of an origin; see recordsHash
 	wordLabel     = "__word__"            // of an origin; see rulefile.Trace
 
 	wholeGroup                  = "all" // as a rule

@@ -17,13 +17,14 @@ import (
 // trialTime bounds that. A rule that takes longer, or fails, may give any series.
 const trialTime = 2 * deadAfter
 
-// maxTrials bounds those that a node runs at once. One that gets no turn in time has failed.
+// maxTrials bounds those that a node runs at once. One that gets no turn in time may give any series too.
 const maxTrials = 128
 
 // A successor is a group that goes on with some series.
 type successor struct {
 	*rulefile.Group
-	series seriesSet
+	series  seriesSet
+	untried bool // it had no turn, or too late a one
 }
 
 // successors returns the groups of those candidates that give any of some series.
@@ -33,27 +34,28 @@ func (r *Ruler) successors(ctx context.Context, candidates []rulefile.Placed, se
 	}
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
-	given := make([]seriesSet, len(candidates))
+	given, untried, began := make([]seriesSet, len(candidates)), make([]bool, len(candidates)), time.Now()
 	var trials sync.WaitGroup
 	for i, c := range candidates {
 		select { // The turn comes before the goroutine, since each rule of a renamed file may have dozens of candidates.
 		case r.trials <- struct{}{}:
 		case <-ctx.Done():
-			given[i] = set
+			given[i], untried[i] = set, true
 			continue
 		}
+		late := time.Since(began) > trialTime/2
 		trials.Go(func() {
 			defer func() { <-r.trials }()
 			g := r.remnant(c.Group)
 			if g.safely(func() (err error) { given[i], err = g.try(ctx, r.compileRule(c.Rule), set); return err }) != nil {
-				given[i] = set
+				given[i], untried[i] = set, late
 			}
 		})
 	}
 	trials.Wait()
 	for i, c := range candidates {
 		if len(given[i]) > 0 {
-			found = append(found, successor{c.Group, given[i]})
+			found = append(found, successor{c.Group, given[i], untried[i]})
 		}
 	}
 	return found

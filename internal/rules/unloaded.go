@@ -69,7 +69,7 @@ func (r *Ruler) cannotLoad(c alertsCopy) bool {
 	if c.Source == (copySource{}) || set.Groups[c.Group] != nil {
 		return false
 	}
-	refused := set.Lacks(c.Source.Tenant, c.Source.File) || !c.Source.Stored && set.MayHide(c.Source.Tenant, c.Source.Footing)
+	refused := set.Lacks(c.Source.Tenant, c.Source.File) || !c.Source.Stored && set.MayHide(c.Source.Tenant, c.Source.File, c.Source.Footing)
 	return (awaited || refused) && !set.HasSuccessor(identityOf(c.Rule), c.Source.Footing)
 }
 

@@ -236,3 +236,27 @@ func TestANodeWithAnotherBadFileTakesNoCopy(t *testing.T) {
 		w.requireFiring("A")
 	})
 }
+
+// Only if its own file is gone may the other be that, under a new name and spoilt.
+func TestAFileOfAnotherKindKeepsNoRemovedAlertFiring(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		for _, restarts := range []bool{false, true} {
+			inWorld(t, func(w *world) {
+				w.save("rules", "groups: %s", firesAlways)
+				w.start("a")
+				time.Sleep(time.Minute)
+				w.requireFiring("A")
+				w.save("notes", "Ask before you edit these.")
+				if w.save("rules", "groups: []"); deleted {
+					require.NoError(w, os.Remove(filepath.Join(w.dir, "rules")))
+				}
+				if restarts {
+					w.kill("a")
+					w.start("a")
+				}
+				time.Sleep(5 * time.Minute)
+				require.Equal(w, deleted, w.firing("A"))
+			})
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/test/known"
 )
 
-// Reads of a second each keep the pool full. In the second case other work holds some of it too, for as long as reads give way.
+// Reads of a second each keep the pool full.
 func TestKnownALargeRuleFileIsLoadedAtOnceBesideReads(t *testing.T) {
 	f := newFolder(t, 4<<20)
 	require.Empty(t, f.load(ordinary(5)).Refused)

@@ -106,9 +106,11 @@ func (set *Set) HasSuccessor(key uint64, was Footing) bool {
 }
 
 // MayHide reports whether a tenant's rule may have moved to a file of which nothing is loaded. Such
-// a file has changed since, and has the alert's name or shows no rule at all.
-func (set *Set) MayHide(tenant string, was Footing) bool {
+// a file has changed since, and has the alert's name or shows no rule at all. In the latter case it must be
+// unreadable or begin like a rule file, unless the rule's own file, whose Trace.File is given, is gone.
+func (set *Set) MayHide(tenant string, own uint32, was Footing) bool {
 	return slices.ContainsFunc(set.lacking[tenant], func(f file) bool {
-		return (f.hasWord(was.Name) || !f.hasWord(nameHash("expr"))) && !strings.Contains(was.Refused, f.digest())
+		spoilt := !f.hasWord(nameHash("expr")) && (f.words == nil || f.hasWord(nameHash("groups")) || !set.files[own])
+		return (f.hasWord(was.Name) || spoilt) && !strings.Contains(was.Refused, f.digest())
 	})
 }
