@@ -15,13 +15,16 @@ import (
 )
 
 // A BackupPoint is the data of POST /api/v1/backup. Snapshots that reach these
-// indexes have every write that was acknowledged before Time.
+// indexes have every write that was acknowledged before Time, but for those in SetAside.
 type BackupPoint struct {
 	Cluster string       `json:"cluster"`
 	Time    time.Time    `json:"time"`
 	Shards  []ShardPoint `json:"shards"` // one for each of the topology's; zero if it has yet to split off
 	// Splits make the last of the Shards.
 	Splits []topology.Split `json:"splits,omitempty"`
+	// SetAside names the parcels of HA samples that were waiting in their deciding shards, in order.
+	// What becomes of them may lie beyond the indexes.
+	SetAside []uint64 `json:"setAside,omitempty"`
 }
 
 // A ShardPoint is one shard's part of a BackupPoint.
@@ -51,7 +54,14 @@ func (s *server) beginBackup(c *call) error {
 		t := s.Topology()
 		point := BackupPoint{Cluster: t.Cluster, Time: s.Now().UTC(), Shards: make([]ShardPoint, len(t.Shards)), Splits: t.Splits}
 		anybody, _ := tenant.Parse(tenant.Anonymous, "") // It reads no series.
-		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), query.Options{Tenants: anybody, Strong: true, Client: c.client}, c.account)
+		options := query.Options{Tenants: anybody, Strong: true, Client: c.client}
+		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), options, c.account) // It fails soon without a quorum, and says why.
+		if err == nil {
+			point.SetAside, err = s.Ingest.SetAside(ctx)
+		}
+		if err == nil { // These indexes have what became of each parcel that is not listed.
+			read, err = s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), options, c.account)
+		}
 		if err != nil {
 			return query.Stats{}, err
 		}

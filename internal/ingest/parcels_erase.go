@@ -34,20 +34,6 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, heldUp bool) 
 	})
 }
 
-// listParcels passes on one deciding shard's parcels, a few at a time, and reports whether that shard can erase any.
-func listParcels(ask func(*ha.Request) (*ha.Reply, error), take func(*ha.Reply) error) (erasable bool, err error) {
-	for from := uint64(1); ; {
-		reply, err := ask(&ha.Request{ListFrom: from})
-		if len(reply.GetOrders()) == 0 {
-			return reply.GetErasable(), err
-		}
-		from = reply.Orders[len(reply.Orders)-1].Parcel.Id + 1
-		if err := take(reply); err != nil {
-			return false, err
-		}
-	}
-}
-
 // eraseParcels is eraseSetAside for one deciding shard.
 func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, heldUp bool, ask func(*ha.Request) (*ha.Reply, error)) error {
 	fences := ha.FencesOf(f.Tenants, f.Lookup.Matchers)

@@ -87,12 +87,13 @@ func (j *Job) copyCluster(ctx context.Context, point api.BackupPoint) (*Catalogu
 	if err != nil {
 		return nil, err
 	}
-	c := &Catalogue{Cluster: point.Cluster, Complete: point.Time, name: nameAfter(names, point.Time)}
-	err = j.copyShards(ctx, c, point)
-	c.takeMark()
-	if err == nil {
-		err = c.checkPresent(ctx, j.To)
+	c, err := j.copyWithParcels(ctx, point)
+	if err != nil {
+		return nil, err
 	}
+	c.Cluster, c.Complete, c.name = point.Cluster, point.Time, nameAfter(names, point.Time)
+	c.takeMark()
+	err = c.checkPresent(ctx, j.To)
 	if err == nil {
 		_, err = j.otherRuns(ctx)
 	}
