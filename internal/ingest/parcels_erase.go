@@ -6,8 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -62,9 +61,10 @@ func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, heldUp bool, ask 
 	return err
 }
 
-func selectsKey(deletion *plan.Fragment, key []byte) bool {
-	shown := deletion.Tenants.Show(samples.KeyLabels(key))
-	return slices.ContainsFunc(deletion.Lookup.Matchers, func(selector []*labels.Matcher) bool { return labels.Selector(selector).Matches(shown) })
+// keysOf returns a test, for one goroutine, of whether a deletion's selectors match a stored key.
+func keysOf(deletion *plan.Fragment) func(key []byte) bool {
+	selects := pattern.AnyOf(deletion.Lookup.Matchers)
+	return func(key []byte) bool { return selects(deletion.Tenants.Show(samples.KeyLabels(key))) }
 }
 
 // erasureOf returns the series of an order's parcel that a deletion covers, with the samples of the others.
@@ -80,10 +80,10 @@ func (r *Router) erasureOf(order *ha.Order, deletion *plan.Fragment) (*ha.Parcel
 	if _, err := all.unpack(order, nil); err != nil {
 		return nil, err
 	}
-	stays := map[uint64]bool{}
+	stays, selects := map[uint64]bool{}, keysOf(deletion)
 	for _, s := range all.samples {
 		key := all.at(all.series[s.series].key)
-		if !selectsKey(deletion, key) || s.t < deletion.Lookup.MinT || s.t > deletion.Lookup.MaxT {
+		if !selects(key) || s.t < deletion.Lookup.MinT || s.t > deletion.Lookup.MaxT {
 			stays[ha.SeriesHash(key)] = true
 		}
 	}

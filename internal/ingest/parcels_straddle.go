@@ -73,6 +73,7 @@ type selectedSeries struct {
 
 // takeIn notes the sides of the selected samples in some parcels, and returns the series that are new to it.
 func (c straddleCheck) takeIn(orders []*ha.Order) (fresh []selectedSeries, err error) {
+	selects := keysOf(c.deletion)
 	one := func(order *ha.Order) error {
 		account := c.pool.Open()
 		defer account.Close()
@@ -83,7 +84,7 @@ func (c straddleCheck) takeIn(orders []*ha.Order) (fresh []selectedSeries, err e
 		}
 		for _, s := range all.samples {
 			key := all.at(all.series[s.series].key)
-			if !selectsKey(c.deletion, key) {
+			if !selects(key) {
 				continue
 			}
 			digest, name := samples.DigestOf(key), setAsideStraddler(c.deletion.Tenants.Show(samples.KeyLabels(key)).String())

@@ -82,3 +82,18 @@ func (m *Matcher) Matches(value string) bool {
 	_, found := slices.BinarySearch(m.Values(), value)
 	return found == (m.Type == labels.MatchRegexp)
 }
+
+// AnyOf returns a test of whether some selector matches a series. It is for one goroutine, and works for lists that have not been compiled.
+func AnyOf(selectors [][]*labels.Matcher) func(labels.Labels) bool {
+	own := make([][]*Matcher, len(selectors))
+	for i, selector := range selectors {
+		for _, m := range selector {
+			own[i] = append(own[i], &Matcher{Matcher: m})
+		}
+	}
+	return func(series labels.Labels) bool {
+		return slices.ContainsFunc(own, func(selector []*Matcher) bool {
+			return !slices.ContainsFunc(selector, func(m *Matcher) bool { return !m.Matches(series.Get(m.Name)) })
+		})
+	}
+}

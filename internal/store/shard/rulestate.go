@@ -16,17 +16,7 @@ var isMember = labels.MustNewMatcher(labels.MatchEqual, rulestate.PartLabel, rul
 // members returns, in order, the series of the rules' state that repeat labels which the deletion names. No client
 // knows of them, so one that the range covers only in part is left out, and refuses nothing.
 func (d Deletion) members(view *samples.View, account *budget.Account) ([]samples.ID, error) {
-	selectors := make([][]*pattern.Matcher, len(d.Selectors))
-	for i, selector := range d.Selectors {
-		for _, m := range selector {
-			selectors[i] = append(selectors[i], &pattern.Matcher{Matcher: m})
-		}
-	}
-	isNamed := func(series labels.Labels) bool {
-		return slices.ContainsFunc(selectors, func(selector []*pattern.Matcher) bool {
-			return !slices.ContainsFunc(selector, func(m *pattern.Matcher) bool { return !m.Matches(series.Get(m.Name)) })
-		})
-	}
+	isNamed := pattern.AnyOf(d.Selectors)
 	ids, err := view.SelectRuleState(isMember, account)
 	return slices.DeleteFunc(ids, func(id samples.ID) bool {
 		first, last, exists := view.Span(id)
