@@ -1,13 +1,21 @@
-# UW4: a restored shard 0 shows hours that the others have deleted (open)
+# UW4: a restored shard 0 shows hours that the others have deleted (partly open)
 
 **Found by** a model that tested upgrades and restores. A query got 200 with 292 of 600 series.
 
-**How it shows.** Retention deletes some hours. Shard 0 alone is restored from a backup that has them. If retention has been raised over those hours, or is raised within a day of the restore, queries of them see only shard 0's series.
-
-Any other restored shard does the same, if retention was raised before its restore. That is the price of mending [UW1](bug-UW1-a-restored-shard-obeys-old-floors.md).
+**How it showed.** Retention deletes some hours. Shard 0 alone is restored from a backup that has them, and retention is raised within a day. Queries of those hours then saw only the restored series. 0.2.0 deleted them at once.
 
 **Cause.** Shard 0 decides the floors, so it follows none, and a restore takes its own back.
 
-**What failed.** `Settings.Succeeding` took the other shard's floors, and shard 0 followed them. That passed the test below, and failed `shard.TestRestoringShardAfterShardUndoesATooShortRetention`: an operator who restores one shard after another, to get those hours back, loses them again on all. After the first shard, the cluster cannot tell which of the two is meant.
+**Fix.** Before a raise, the query node asks shard 0 whether it has ever been restored or recovered, and has hidden samples. If so, it asks the other leaders how far they have deleted.
+A raise that would show hours which only shard 0 has is refused. The error names the longest retention that is allowed, which brings back all that every shard has. Nothing is deleted for it.
 
-**Test.** `shard.TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted`.
+**Still open.** Retention may already cover those hours when a shard is restored. Queries of them then see only the restored shards, as in 0.2.0. That is the state between two steps of the remedy for a retention that was too short ([UW1](bug-UW1-a-restored-shard-obeys-old-floors.md)).
+A raise also passes if no other shard's leader answers within 2 s, since a raise may be urgent.
+
+**What failed.** `Settings.Succeeding` took the other shard's floors, and shard 0 followed them. That passed the test of what is open, and failed `shard.TestRestoringShardAfterShardUndoesATooShortRetention`: an operator who restores one shard after another, to get those hours back, loses them again on all. After the first shard, the cluster cannot tell which of the two is meant.
+
+**What was rejected,** by reading. Shard 0 could obey only the floors that retention has expired anyway, as the other shards do. But that loses the hours for an operator who restores every shard and raises retention last.
+
+**Cost.** A new call, `expiry`, under cluster version 3. A raise makes one more round trip, and after a restore one to each shard. Where shard 0 was ever restored, a shard that was down across one raise can limit a second raise for about a day.
+
+**Tests.** `store.TestARaiseShowsNoHoursThatOnlyARestoredDecidingShardHas`, and for what is open `shard.TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted`.

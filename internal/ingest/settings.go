@@ -39,6 +39,11 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 			return settings.Settings{}, err
 		}
 	}
+	if next := w.Settings().With(change.Values); next.Retention > w.Settings().Retention && next.Validate() == nil {
+		if err := r.checkRaise(ctx, next.Retention); err != nil {
+			return settings.Settings{}, err
+		}
+	}
 	return r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)

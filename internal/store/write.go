@@ -30,13 +30,14 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodRelay, n.handleRelay)
 	n.config.Server.Handle(write.MethodLeader, n.handleLeader)
 	n.config.Server.Handle(write.MethodApplied, n.handleApplied)
+	n.config.Server.Handle(write.MethodExpiry, n.handleExpiry)
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
 	n.config.Server.Handle(ha.MethodRule, n.handleRule)
 	n.config.Server.Handle(ha.MethodSweep, n.handleSweep)
 	n.config.Server.Handle(ha.MethodProbe, n.handleProbe)
 	n.config.Server.Share(ha.MethodRule, ha.MethodSweep, ha.MethodProbe)
 	n.serveDeletions()
-	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings)
+	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings, write.MethodExpiry)
 }
 
 func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) {

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"context"
+	"math"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -75,6 +78,30 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 // AwaitsFloor reports whether the shard has samples that only lack the deciding shard's word to be deleted.
 // A restored one may have, and must hear of that before retention is raised.
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
+
+// Expiry answers write.MethodExpiry.
+func (r *Replica) Expiry(ctx context.Context) (x write.Expiry, err error) {
+	if _, err := r.ReadIndex(ctx); err != nil {
+		return x, err
+	}
+	p := r.machine.shownPolicy.Load()
+	x = write.Expiry{
+		SettingsVersion: p.SettingsVersion, Retention: r.Settings().Retention.Milliseconds(),
+		HiddenBefore: p.HiddenBefore, DeletedBefore: p.DeletedBefore, Oldest: math.MaxInt64,
+	}
+	if r.ID != settings.DecidingShard || r.machine.shown.Load().recovery == 0 {
+		return x, nil
+	}
+	view := r.machine.db.View()
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	for id := range view.Generation().Next {
+		if first, last, exists := view.Span(id); exists && last >= p.DeletedBefore {
+			x.Oldest = min(x.Oldest, max(first, p.DeletedBefore))
+		}
+	}
+	return x, view.Verify()
+}
 
 func (m *Machine) expireSamples() {
 	stored := m.db.Count(samples.StoredSeries)
