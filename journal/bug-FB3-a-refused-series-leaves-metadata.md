@@ -10,6 +10,7 @@
 
 **Still open.** Remote write 1.0 sends metadata apart, with no label. Take two runs in which only the `job` of the refused series differs: the cluster's state is the same, yet a deletion by one `job` must take the entry in just one. So no fix is possible without keeping the labels of refused series, which is the leak of [GY6](bug-GY6-a-purge-left-refused-labels.md). Delete such a metric by its name.
 That also goes for an entry whose only samples were an HA standby's, and for new entries beyond a sixteenth of a request's memory. Both are kept as before.
+A request just under the size limit, with 16 MB of new metadata, showed the second: all its samples were refused, and 1,005 families stayed. It got the same answer as without metadata, so what is held back did not starve it.
 
 **Cost.** One more look-up in the table for each family in a request. A request that gets 503 leaves its new metadata to the resend.
 

@@ -10,6 +10,9 @@
 
 **Still open.** A zone that stays away for longer, and a deletion at a query node of 0.2.0. No fix keeps the other promises. To the others, a zone that restarts looks like one that is cut off with a query node. There one replica answers for sealed history, so after a 204 it would show the series.
 
+**Two doubts** were only read, and need no change. Each call to a leader is repeated for 12 s, which outlasts an election; after that the client gets 503.
+A series that is first written during the wait is deleted too. Its write overlaps the request, which has not been answered, so either order is right.
+
 **Cost.** Beside a dead store, a deletion gets its 503 only after 90 s.
 
 **Tests.** `e2e.TestADeletionWaitsForAZoneThatRestarts`, and for what is open `TestKnownADeletionOutlastsAnyMoveOrRestart`.
