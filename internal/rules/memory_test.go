@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -8,13 +9,17 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // numbered returns a format so many times, each with its number.
@@ -64,5 +69,35 @@ func TestLoadedRulesTakeAboutWhatIsCounted(t *testing.T) {
 		taken, counted := live()-before, set.Bytes
 		require.Less(t, taken, counted*3/2, name) // It leaves out how the allocator rounds.
 		runtime.KeepAlive([]any{rules, set})
+	}
+}
+
+func TestKnownAnEvaluationReservesItsPlanAndItsLastAnnotations(t *testing.T) {
+	const size = 100_000
+	// held returns what requests hold while the last rule of a group waits for its answer.
+	held := func(rules string) (bytes int64) {
+		inWorld(t, func(w *world) {
+			var last atomic.Int64
+			w.takes = func(_ context.Context, q query.Request) time.Duration {
+				if r := w.ruler("a"); r != nil && strings.HasPrefix(q.Text, "ALERTS") {
+					last.Store(r.config.Pool.Used() - r.config.Pool.Lasting().Held())
+				}
+				return 0
+			}
+			w.save("rules", "groups: [{name: g, interval: 10s, rules: [%s]}]", rules)
+			w.start("a")
+			time.Sleep(time.Minute)
+			bytes = last.Load()
+		})
+		return bytes
+	}
+	const reader = `{record: x, expr: ALERTS}`
+	require.Less(t, held(`{alert: A, expr: vector(1)},`+reader), int64(size))
+	for name, rules := range map[string]string{
+		"plan":        `{record: x, expr: 'ALERTS{a=~"(a|[b-y]+z){400}"}'}`,
+		"annotations": `{alert: A, expr: vector(1), annotations: {a: '{{ printf "%0100000d" 1 }}'}},` + reader,
+	} {
+		bytes := held(rules)
+		t.Run(name, func(t *testing.T) { known.Bug(t, "RG6", func(t known.T) { require.Greater(t, bytes, int64(size)) }) })
 	}
 }
