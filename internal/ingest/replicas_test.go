@@ -2,14 +2,18 @@ package ingest
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 func TestWorkThatNeedsAllReplicasFailsOnANodeThatHasHeardOfTwo(t *testing.T) {
@@ -20,7 +24,10 @@ func TestWorkThatNeedsAllReplicasFailsOnANodeThatHasHeardOfTwo(t *testing.T) {
 		stale := c.withRouter()
 
 		requireStatus(t, http.StatusServiceUnavailable, stale.backfill(point("a", past+1, 2)))
-		_, err := stale.router.DeleteSeries(t.Context(), nil)
+		var lookup wire.Encoder
+		selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+")}}
+		plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
+		_, err := stale.router.DeleteSeries(t.Context(), lookup.B)
 		require.ErrorContains(t, err, "needs all three replicas")
 		require.ErrorContains(t, stale.router.awaitShown("backfill", map[int]uint64{0: 1}), "yet to hear from store-2")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
