@@ -108,8 +108,9 @@ func (s *Sweep) MarkerTime(l Latest, earliest int64) (int64, bool) {
 
 // beforeDue returns a time just before a series' sample that was due by the time of the sweep, or false if it knows of none from earliest on.
 func (s *Sweep) beforeDue(l Latest, earliest int64) (int64, bool) {
-	step, uneven := min(l[1]-l[0], l[2]-l[1])-jitter, distance(l[1]-l[0], l[2]-l[1])
-	at := l[2] + 2*step - uneven - jitter - 1
+	step, uneven := min(l[1]-l[0], l[2]-l[1]), distance(l[1]-l[0], l[2]-l[1])
+	// A sample that meets a marker is refused. The last may have been late by mostUneven, and each step too long by half of that.
+	at := l[2] + 2*step - 2*mostUneven - 1
 	if at > s.At {
 		at -= step
 	}

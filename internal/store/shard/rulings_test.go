@@ -95,10 +95,10 @@ func TestAPacedSweepMarksOnlyJustBeforeASampleThatWasDue(t *testing.T) {
 		delay   int64
 		markers []string
 	}{
-		"even":               {[]int64{-10000, -5000, 0}, 0, []string{"own@9993=NaN"}},
-		"older timestamps":   {[]int64{-11500, -6500, -1500}, 0, []string{"own@8493=NaN"}},
-		"slow":               {[]int64{-16000, -8000, 0}, 0, []string{"own@7995=NaN"}},
-		"a late last scrape": {[]int64{-10015, -5015, 0}, 0, []string{"own@9978=NaN"}},
+		"even":               {[]int64{-10000, -5000, 0}, 0, []string{"own@9959=NaN"}},
+		"older timestamps":   {[]int64{-11500, -6500, -1500}, 0, []string{"own@8459=NaN"}},
+		"slow":               {[]int64{-16000, -8000, 0}, 0, []string{"own@7959=NaN"}},
+		"a late last scrape": {[]int64{-10015, -5015, 0}, 0, []string{"own@9959=NaN"}},
 		"not yet due":        {[]int64{-24000, -12000, 0}, 0, nil},
 		"uneven":             {[]int64{-9000, -5000, 0}, 0, nil},
 		"new":                {[]int64{0}, 0, nil},
