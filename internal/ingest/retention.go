@@ -53,7 +53,7 @@ func (r *Router) checkRaise(ctx context.Context, retention time.Duration) error 
 		return nil
 	}
 	return failure.New(failure.BadData, "shard 0 has samples from before %s, as after a restore, and other shards have deleted theirs. Queries would see only its series, so nothing was changed: "+
-		"restore the other shards too, or raise --retention to at most %s now, and further once shard 0 has run for a day", time.UnixMilli(deleted).UTC().Format(time.RFC3339), model.Duration(most))
+		"restore the other shards too if a backup has them, or raise --retention to at most %s now, and further once shard 0 has run for a day", time.UnixMilli(deleted).UTC().Format(time.RFC3339), model.Duration(most))
 }
 
 // expiryOf asks all of a shard's stores, and returns its leader's answer.

@@ -91,6 +91,17 @@ func (x *expiry) isDue() bool {
 	return len(x.pending) > 0 && x.uptime-x.pending[0].since >= deletionDelayMillis
 }
 
+// dueBefore returns the time before which samples are deleted, or have been hidden for a whole day.
+func (x *expiry) dueBefore() int64 {
+	due := x.deleted
+	for _, h := range x.pending {
+		if x.uptime-h.since >= deletionDelayMillis {
+			due = h.before
+		}
+	}
+	return due
+}
+
 // restartDay counts all hidden samples as just hidden.
 func (x *expiry) restartDay() {
 	if len(x.pending) > 0 {

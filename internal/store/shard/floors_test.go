@@ -200,3 +200,52 @@ func TestARestoredShardObeysNoOldFloorInsideRetention(t *testing.T) {
 		}
 	}
 }
+
+// The backup has the long retention. The deciding shard still goes by a short one, and has deleted.
+func TestARestoredShardKeepsExpiredSamplesForADayOrUntilARaise(t *testing.T) {
+	for _, then := range []string{"the deciding shard is restored too", "retention is raised", "a day passes"} {
+		deciding, restored := twoShards(t)
+		backedUp, _ := twoShards(t)
+		history := contents(t, restored.Machine)
+		deciding.retain(30 * time.Hour)
+		deciding.idle(26)
+		restored.now = deciding.now
+		apply := func(data []byte) {
+			_, err := restored.Apply(replica.Entry{Index: restored.applied + 1, Stamp: restored.now, Wall: restored.now, Recovery: 7, Data: data})
+			require.NoError(t, err)
+		}
+		pass := func(hours int) {
+			for range hours {
+				deciding.idle(1)
+				restored.now = deciding.now
+				apply(restored.Tick())
+				apply(restored.tickOffering(deciding.settings))
+			}
+		}
+		restored.now -= 13 * hour // so that there is no gap to confirm
+		apply(restored.Tick())
+		pass(3)
+		require.Equal(t, contents(t, deciding.Machine), contents(t, restored.Machine))
+
+		switch then {
+		case "the deciding shard is restored too":
+			later := backedUp.settings.Succeeding(restored.settings)
+			later.Retention = 1000 * time.Hour
+			apply(restored.tickOffering(later))
+			require.Equal(t, history, contents(t, restored.Machine))
+		case "retention is raised":
+			deciding.retain(1000 * time.Hour)
+			apply(restored.tickOffering(deciding.settings))
+			require.Equal(t, contents(t, deciding.Machine), contents(t, restored.Machine))
+			require.NotEqual(t, history, contents(t, restored.Machine))
+		case "a day passes":
+			pass(21)
+			require.Less(t, restored.expiry.deleted, deciding.expiry.deleted-20*hour)
+			for range 3 {
+				pass(1)
+				require.Equal(t, deciding.expiry.deleted, restored.expiry.deleted)
+				require.Equal(t, deciding.settings, restored.settings)
+			}
+		}
+	}
+}

@@ -60,6 +60,7 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 	// A restore may be meant to undo the floors of a retention that has since been raised. Cluster version 2 does not note one.
 	restored := m.expiry.restored || own.Version > 0 && own.ClusterVersion < version.V3
 	m.expiry.restored = false
+	floors := offered.Floors
 	for _, f := range offered.Floors {
 		// The shard's settings came with every floor of an earlier version. Any other is that of a restored deciding
 		// shard, which may have gone by a retention that had long been raised.
@@ -67,12 +68,17 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 			if restored && f.Version < offered.Version {
 				f.Before = min(f.Before, m.expiry.expiredBefore(offered))
 			}
+			// A restored shard has its own day, in which the deciding one may be restored too, and so take the floor back.
+			// It leaves that floor unheard of, and so still obeys it before any later settings that have it.
+			if due := m.expiry.dueBefore(); m.recovery != 0 && f.Version == offered.Version && due < f.Before {
+				f.Before, floors = due, own.Floors
+			}
 			m.expiry.deleteBefore(f.Before)
 			m.expireSamples()
 		}
 	}
-	m.settings.Floors = offered.Floors
-	return offered.Floors
+	m.settings.Floors = floors
+	return floors
 }
 
 // AwaitsFloor reports whether the shard has samples that only lack the deciding shard's word to be deleted.
