@@ -90,6 +90,7 @@ func urgent(v *feed.View, lateWindow time.Duration) time.Time {
 func (b *backlog) recovering(v *feed.View) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.awaited(v) // The view may be the first with an outage.
 	return b.ended != 0 && v.Uptime.Through < max(b.deadline, b.catchingUp)+catchUpTime.Milliseconds()
 }
 

@@ -49,8 +49,11 @@ func (p pace) gains(due time.Time, feedsAlerts bool) bool {
 func (g *group) feedsAlerts() bool { return g.ruler.ruleSet().FeedsAlerts(g.spec.ID) }
 
 // recovering reports whether the group's sources may still be catching up after an outage. If all nodes have restarted since, only its own lateness shows that.
+// The shards learn of an outage only after its end. Until then the seal's clock shows it.
 func (g *group) recovering(now time.Time) bool {
-	return g.ruler.backlog.recovering(g.ruler.cluster.View()) || now.Sub(g.due) > leastHole
+	v := g.ruler.cluster.View()
+	_, lead := g.ruler.present()
+	return g.ruler.backlog.recovering(v) || now.Sub(g.due) > leastHole || now.Add(lead).Sub(timeOf(v.Uptime.Through)) > slack/2
 }
 
 // cutoff returns when the group's time for catching up after the last outage ran out. It is zero if that has yet to happen, or if the group feeds no alerts.

@@ -37,3 +37,21 @@ func lastAt(points []promql.FPoint, at time.Time) (last float64) {
 	}
 	return last
 }
+
+// The nodes hear of an outage's end before the seal's clock moves. By then the source is too late to be awaited for its turn.
+func TestAReaderDoesNotOvertakeAsAnOutageEnds(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("rules", `groups: [{name: first, interval: 1s, rules: [{record: x, expr: time()}]}, {name: second, interval: 1s, rules: [{record: y, expr: x}]}]`)
+		w.slowDown("x", 300*time.Millisecond)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.set(func() { w.untold = true })
+		time.Sleep(time.Second)
+		w.loseQuorum(slack + 6*time.Second)
+		time.Sleep(2 * time.Second)
+		w.set(func() { w.untold = false })
+		time.Sleep(3 * time.Minute)
+		points := w.points("x", time.Time{})
+		w.requireEach("y", timeOf(points[0].T), time.Second, func(at time.Time) float64 { return lastAt(points, at) })
+	})
+}

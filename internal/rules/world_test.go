@@ -98,6 +98,7 @@ type world struct {
 	lateWindow   time.Duration
 	view         feed.View
 	writable     int64 // as the shards last heard it from a query node
+	untold       bool  // no node has told the shards that they all take writes again
 	series       map[string]*promql.Series
 	deleted      string // the text of the last deletion
 	conflicts    int    // samples that met another value
@@ -213,7 +214,7 @@ func (w *world) tick() {
 			v.Seal = inStep
 		}
 	}
-	if len(w.rulers) > 0 {
+	if len(w.rulers) > 0 && !w.untold {
 		w.writable = v.Heard
 	}
 	for _, s := range w.senders {
