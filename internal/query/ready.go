@@ -36,7 +36,8 @@ const (
 
 var errNotHeard = errors.New("some shards have not been heard from yet; `fanout status` shows which")
 
-var errRemoved = errors.New("this node has been removed from the topology, and another has taken over: stop it")
+// ErrRemoved is why a node is not ready once another has replaced it.
+var ErrRemoved = errors.New("this node has been removed from the topology, and another has taken over: stop it")
 
 // Readiness returns nil if this node should be sent requests, or else says why not.
 func (n *Node) Readiness() error { return *n.readiness.Load() }
@@ -72,7 +73,7 @@ func (n *Node) watchReadiness(ctx context.Context) {
 			fault, pause = n.ownFault(ctx), checkPeriod
 		}
 		if n.isReplaced(ctx) {
-			fault, pause = errRemoved, checkPeriod
+			fault, pause = ErrRemoved, checkPeriod
 		}
 		if fault == nil || previous != nil || n.Readiness() != nil {
 			n.readiness.Store(&fault)
@@ -88,7 +89,7 @@ func (n *Node) isReplaced(ctx context.Context) bool {
 	if _, listed := n.topology.Load().Node(n.config.Name); listed {
 		return false
 	}
-	if n.Readiness() == errRemoved {
+	if n.Readiness() == ErrRemoved {
 		return true
 	}
 	var s survey

@@ -252,3 +252,9 @@ func TestKnownAnEditedGroupWithANewNameAndALargerOffsetRecordsNothingAmongOldRes
 	})
 	known.Bug(t, "LF2", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
 }
+
+// After a restart neither their definitions nor their matchers say which of the namesakes to try.
+func TestKnownManyNamesakesThatMoveInARestartKeepTheirSeries(t *testing.T) {
+	holes := holesAfterMoving(t, `broken{of=~"(%d)"}`, true, true)
+	known.Bug(t, "VF4", func(t known.T) { require.Zero(t, holes) })
+}

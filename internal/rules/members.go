@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/rules/rulespb"
 )
@@ -60,8 +62,10 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	if len(known.Ids) > 0 {
 		return wire.Marshal(r.progressOf(known.Ids)), nil
 	}
+	ready := r.cluster.Readiness() == nil // Then it has the settings.
+	lacks := r.awaitsStored() && (!ready || r.cluster.Settings().StoresRules) || r.ruleSet().LacksAny()
 	reply := &rulespb.Hello{
-		Ready: r.cluster.Readiness() == nil, Lacks: r.ruleSet().LacksAny() || r.awaitsStored(), Backlog: r.backlog.news(), Sightings: r.sightings.news(),
+		Ready: ready, Lacks: lacks, Backlog: r.backlog.news(), Sightings: r.sightings.news(),
 		Progress: map[uint64]*rulespb.Progress{}, Holes: map[uint64]*rulespb.Hole{},
 	}
 	for _, problem := range r.ownProblems() {
@@ -138,6 +142,7 @@ func (r *Ruler) assign(ctx context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	live, oldest := r.live(), now
+	superseded := r.isSuperseded(live)
 	r.noteProgress(live)
 	for id, a := range r.groups {
 		s := r.ruleSet().Groups[id]
@@ -162,7 +167,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		case s == nil && time.Since(a.dropped) < deadAfter:
 			// The other nodes are probably about to drop the group too, and then this node must mark
 			// its series as stale.
-		case relieved:
+		case relieved, owner == "" && superseded:
 			a.stop()
 			delete(r.groups, id)
 		}
@@ -171,7 +176,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		r.startedAt = time.Time{}
 	}
 	// A node that starts while a shard is lost does not get ready. If no other is, it must still keep the alerts firing that it knew of.
-	stranded := !r.startedAt.IsZero() && time.Since(r.startedAt) > deadAfter
+	stranded := !superseded && !r.startedAt.IsZero() && time.Since(r.startedAt) > deadAfter
 	for id, s := range r.ruleSet().Groups {
 		if r.groups[id] != nil || r.formerOwner(s, live) != "" {
 			continue
@@ -196,6 +201,17 @@ func (r *Ruler) assign(ctx context.Context) {
 	}
 	r.metrics.groups.Set(float64(len(r.groups)))
 	r.metrics.behind.Set(now.Sub(oldest).Seconds())
+}
+
+// isSuperseded reports whether this node has been removed from the topology, and the listed ones have loaded
+// all of their groups. Any other group has then been removed too, and nobody will relieve this node of it.
+func (r *Ruler) isSuperseded(live map[string]member) (ready bool) {
+	for _, m := range live {
+		if ready = ready || m.Ready; m.Lacks {
+			return false
+		}
+	}
+	return ready && errors.Is(r.cluster.Readiness(), query.ErrRemoved)
 }
 
 // compare tells a group how it stands to the other nodes that evaluate it. One that ranks below this node will

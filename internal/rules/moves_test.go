@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -283,4 +284,83 @@ func pagesOnShortening(t *testing.T, restarts bool) (pages int) {
 func TestAShorterIntervalDoesNotReachIntoThePast(t *testing.T) {
 	require.Zero(t, pagesOnShortening(t, false))
 	require.Zero(t, pagesOnShortening(t, true))
+}
+
+func TestAReplacedNodeGivesUpTheGroupsThatItsSuccessorLacks(t *testing.T) {
+	const old = `groups: [{name: old, rules: [{record: x, expr: vector(1)}, {alert: A, expr: vector(1)}]}]`
+	inWorld(t, func(w *world) {
+		w.saveFor("a", old)
+		w.saveFor("b", "groups: [")
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.removed.Store("a", true)
+		w.start("b")
+		time.Sleep(5 * time.Minute)
+		require.Less(w, w.behind("x"), 2*time.Second, "the bad file may have the group")
+		w.saveFor("b", `groups: [{name: new, rules: [{record: x, expr: vector(2)}]}]`)
+		time.Sleep(5 * time.Second)
+		replaced := time.Now()
+		require.Empty(w, w.status("a").Groups)
+		time.Sleep(5 * time.Minute)
+		w.requireWhole("x", replaced, 2)
+		require.False(w, w.firing("A"))
+	})
+}
+
+func TestAReplacedNodeRepeatsNoAlertThatItsSuccessorLacks(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, text := range []string{firesAlways, "["} {
+			w.killAll()
+			w.saveFor("a", "groups: %s", text)
+			w.start("a")
+			time.Sleep(time.Minute)
+		}
+		w.removed.Store("a", true)
+		w.start("b")
+		time.Sleep(5 * time.Minute)
+		require.False(w, w.firing("A"))
+	})
+}
+
+// holesAfterMoving returns how many stale markers 50 namesakes get if all move at once, to another group or a slower file.
+// Each has an expression with its number.
+func holesAfterMoving(t *testing.T, expr string, slower, restarts bool) (holes int) {
+	const rules = 50
+	inWorld(t, func(w *world) {
+		text := func(moved bool) string {
+			all := "groups:"
+			for i := range rules {
+				rule := fmt.Sprintf("{record: x, expr: '"+expr+"'}", i)
+				switch {
+				case slower && moved:
+					all += fmt.Sprintf("\n- {name: new%d, interval: 2m, rules: [%s]}", i, rule)
+				case slower:
+					all += fmt.Sprintf("\n- {name: old%d, interval: 15s, rules: [%s]}", i, rule)
+				case moved:
+					all += fmt.Sprintf("\n- {name: old%d, interval: 15s, rules: []}\n- {name: new%[1]d, interval: 15s, rules: [%s]}", i, rule)
+				default:
+					all += fmt.Sprintf("\n- {name: old%d, interval: 15s, rules: [%s]}\n- {name: new%[1]d, interval: 15s, rules: []}", i, rule)
+				}
+			}
+			return all
+		}
+		w.storm("", rules, 0, time.Hour)
+		w.save("rules", "%s", text(false))
+		w.start("a")
+		time.Sleep(20 * time.Second)
+		w.edit(restarts, "%s", text(true))
+		time.Sleep(150 * time.Second)
+		for i := range rules {
+			points := w.points(fmt.Sprintf(`x{of="%d"}`, i), time.Time{})
+			holes += len(points) - len(withoutStale(points))
+		}
+	})
+	return holes
+}
+
+func TestManyNamesakesThatMoveAtOnceKeepTheirSeries(t *testing.T) {
+	for _, slower := range []bool{false, true} {
+		assert.Zero(t, holesAfterMoving(t, `broken{of=~"(%d)"}`, slower, false), "by their definitions, slower: %v", slower)
+		assert.Zero(t, holesAfterMoving(t, `broken{of="%d"}`, slower, true), "by their matchers, slower: %v", slower)
+	}
 }

@@ -116,8 +116,9 @@ func (t retirement) run(ctx context.Context) {
 // are noted, and reports whether any is still untried. At the last round those count as successors.
 func (t retirement) tryLateSuccessors(ctx context.Context, goesOn map[uint64]bool, lastRound bool) (again bool) {
 	var late []rulefile.Placed
+	like := likenessOf(t.group, t.series)
 	for _, key := range t.rules {
-		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0), func(c rulefile.Placed) bool {
+		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0, like), func(c rulefile.Placed) bool {
 			_, noted := goesOn[c.Group.ID]
 			return noted || t.isPassedBy(c.Group.ID)
 		})...)

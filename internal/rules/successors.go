@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
@@ -25,6 +26,19 @@ type successor struct {
 	*rulefile.Group
 	series  seriesSet
 	untried bool // it had no turn, or too late a one
+}
+
+// likenessOf returns that of the rules that had some series in a group.
+func likenessOf(group uint64, set seriesSet) rulefile.Likeness {
+	const mostLabels = 1000
+	like := rulefile.Likeness{Group: group, Labels: map[labels.Label]bool{}}
+	for _, s := range set {
+		if len(like.Labels) >= mostLabels {
+			break
+		}
+		s.labels.Range(func(l labels.Label) { like.Labels[l] = true })
+	}
+	return like
 }
 
 // successors returns the groups of those candidates that give any of some series.

@@ -126,12 +126,13 @@ func (r *Ruler) standsInFor(c alertsCopy) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, m := range r.live() {
+	live := r.live()
+	for _, m := range live {
 		if m.takes(c.Group) || m.Progress[c.Group] != nil {
 			return false
 		}
 	}
-	return true
+	return !r.isSuperseded(live)
 }
 
 // repeatCopies tells Alertmanager of the latest that any node has of a group, and keeps those for as long as it does.

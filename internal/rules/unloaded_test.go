@@ -260,3 +260,23 @@ func TestAFileOfAnotherKindKeepsNoRemovedAlertFiring(t *testing.T) {
 		}
 	}
 }
+
+// The running node keeps the old rules of the bad file.
+func TestARestartBesideAFileThatWasBadAlready(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 15s, rules: [{alert: A, expr: vector(1), labels: {of: %s}}]}]`
+	inWorld(t, func(w *world) {
+		w.save("good", rules, "good")
+		w.save("bad", rules, "bad")
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.save("bad", rules+"]", "bad")
+		time.Sleep(100 * time.Second)
+		w.killAll()
+		require.NoError(w, os.Remove(filepath.Join(w.dir, "good")))
+		require.NoError(w, os.Rename(filepath.Join(w.dir, "bad"), filepath.Join(w.dir, "renamed")))
+		w.start("a")
+		time.Sleep(5 * time.Minute)
+		require.False(w, w.firing("Agood"))
+		require.True(w, w.firing("Abad"))
+	})
+}

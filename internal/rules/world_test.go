@@ -72,6 +72,8 @@ type world struct {
 	back    atomic.Int64 // how far the wall clocks have been set back
 	unheard atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
 
+	removed sync.Map // the nodes that the topology lacks, and that another has replaced
+
 	linksMu    sync.Mutex
 	pausedTill map[string]time.Time  // by node
 	cut        map[string]*feed.View // nodes that reach only Alertmanager, with their last news
@@ -492,6 +494,9 @@ func (n fakeNode) Clocks() (earlier, later time.Time) {
 func (n fakeNode) Wall() time.Time { return n.wall() }
 
 func (n fakeNode) Readiness() error {
+	if _, is := n.removed.Load(n.name); is {
+		return query.ErrRemoved
+	}
 	if n.unheard.Load() {
 		return errNoQuorum
 	}
@@ -650,7 +655,10 @@ func (n fakeNode) callRuleStore(_ context.Context, request *rulestore.Request) (
 }
 
 func (n fakeNode) others() []string {
-	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })
+	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool {
+		_, removed := n.removed.Load(name)
+		return removed || name == n.name
+	})
 }
 
 func (n fakeNode) call(ctx context.Context, name, method string, request []byte) ([]byte, error) {

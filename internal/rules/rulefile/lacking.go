@@ -74,7 +74,7 @@ type Footing struct {
 	Definition uint64
 	Name       uint32 // a hash of the longest word in the alert's name
 	Namesakes  int    // the rules of its identity in other files
-	Refused    string // the digests of its tenant's files of which nothing was loaded, up to mostRefused
+	Refused    string // the digests of its tenant's other files that were refused, up to mostRefused
 }
 
 const mostRefused = 32
@@ -89,9 +89,11 @@ func (set *Set) FootingOf(g *Group, r *Rule) Footing {
 			now.Namesakes += len(h.rules)
 		}
 	}
-	lacking := set.lacking[g.Tenant]
-	for _, f := range lacking[:min(len(lacking), mostRefused)] {
-		now.Refused += f.digest()
+	refused := slices.Concat(set.lacking[g.Tenant], set.outdated[g.Tenant])
+	for _, f := range refused[:min(len(refused), mostRefused)] {
+		if !slices.Contains(f.hashes, g.Trace.File) { // Its own may yet be renamed.
+			now.Refused += f.digest()
+		}
 	}
 	return now
 }

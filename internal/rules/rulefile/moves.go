@@ -2,11 +2,12 @@ package rulefile
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Several groups may have rules of one identity, each with its own series.
@@ -15,6 +16,7 @@ import (
 type home struct {
 	rules []*Rule
 	since time.Time // when it last gained such a rule, on the node's monotonic clock
+	from  uint64    // a group that had a rule of the same definition just before then, or 0
 }
 
 func (h *home) has(definition uint64) bool {
@@ -27,7 +29,14 @@ func (e Edition) Key() uint64 { return xxhash.Sum64String(e.Identity) }
 // findHomes notes which groups have each identity. last is the set before, or nil.
 func (set *Set) findHomes(last *Set) {
 	set.homes = map[uint64]map[uint64]*home{}
-	now := time.Now()
+	now, before := time.Now(), map[Edition]uint64{}
+	if last != nil {
+		for _, id := range last.IDs {
+			for _, r := range last.Groups[id].Rules {
+				before[r.Edition] = id
+			}
+		}
+	}
 	for id, g := range set.Groups {
 		for _, r := range g.Rules {
 			key := r.Key()
@@ -38,12 +47,12 @@ func (set *Set) findHomes(last *Set) {
 				set.homes[key][id] = new(home)
 			}
 			h := set.homes[key][id]
-			h.rules, h.since = append(h.rules, r), now
+			h.rules, h.since, h.from = append(h.rules, r), now, before[r.Edition]
 			if last == nil {
 				continue
 			}
 			if old := last.homes[key][id]; old != nil && len(old.rules) >= len(h.rules) {
-				h.since = old.since
+				h.since, h.from = old.since, old.from
 			}
 		}
 	}
@@ -58,18 +67,50 @@ type Placed struct {
 // mostCandidates bounds the rules that are tried for one that is gone.
 const mostCandidates = 32
 
-// Candidates returns the rules that one with some key may have become, on leaving a group. Those that are newest in their groups go first.
-func (set *Set) Candidates(key, from uint64) (found []Placed) {
-	homes := set.homes[key]
-	ids := slices.SortedFunc(maps.Keys(homes), func(a, b uint64) int { return cmp.Or(homes[b].since.Compare(homes[a].since), cmp.Compare(a, b)) })
-	for _, id := range ids[:min(len(ids), mostCandidates)] {
-		for _, r := range homes[id].rules {
-			if id != from {
-				found = append(found, Placed{set.Groups[id], r})
+// A Likeness is what is known of some rules that are gone.
+type Likeness struct {
+	Group  uint64                // that had them
+	Labels map[labels.Label]bool // some that their series have
+}
+
+// of says how like those a rule is: most if it has come from their group unchanged, and otherwise the more of their labels it selects by.
+func (l Likeness) of(h *home, r *Rule) (score int) {
+	if h.from == l.Group {
+		return math.MaxInt
+	}
+	for _, selector := range r.Selectors {
+		for _, m := range selector {
+			if m.Type == labels.MatchEqual && l.Labels[labels.Label{Name: m.Name, Value: m.Value}] {
+				score++
 			}
 		}
 	}
-	return found[:min(len(found), mostCandidates)]
+	return score
+}
+
+// Candidates returns the rules that one with some key may have become, on leaving a group.
+// Those that are most like it go first, and then those that are newest in their groups.
+func (set *Set) Candidates(key, from uint64, like Likeness) (found []Placed) {
+	type ranked struct {
+		Placed
+		score int
+		since time.Time
+	}
+	var all []ranked
+	for id, h := range set.homes[key] {
+		for _, r := range h.rules {
+			if id != from {
+				all = append(all, ranked{Placed{set.Groups[id], r}, like.of(h, r), h.since})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b ranked) int {
+		return cmp.Or(cmp.Compare(b.score, a.score), b.since.Compare(a.since), cmp.Compare(a.Group.ID, b.Group.ID))
+	})
+	for _, c := range all[:min(len(all), mostCandidates)] {
+		found = append(found, c.Placed)
+	}
+	return found
 }
 
 // MovedTo returns the groups that a rule may have moved to after a time, on leaving one.

@@ -141,6 +141,7 @@ type Set struct {
 	homes       map[uint64]map[uint64]*home // by key and group
 	arrivals    map[Edition]time.Time       // of the alerting rules
 	lacking     map[string][]file           // by tenant, the files of which nothing is loaded
+	outdated    map[string][]file           // likewise, those that are refused while some of their groups are loaded
 	files       map[uint32]bool             // the hashes of all files
 	writers     Writers
 	vertices    map[uint64]*vertex // by group
@@ -150,7 +151,7 @@ type Set struct {
 
 // newSet returns the groups of some files. last is the set before it, or nil.
 func newSet(byPath map[string]file, last *Set) *Set {
-	set := &Set{Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, arrivals: map[Edition]time.Time{}, lacking: map[string][]file{}, files: map[uint32]bool{}}
+	set := &Set{Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, arrivals: map[Edition]time.Time{}, lacking: map[string][]file{}, outdated: map[string][]file{}, files: map[uint32]bool{}}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		set.add(byPath[path])
 		if f := byPath[path]; !strings.HasPrefix(path, storedMark) {
@@ -178,6 +179,8 @@ func (set *Set) add(f file) {
 	}
 	if refusal, ok := errors.AsType[*Refusal](f.problem); ok && len(f.groups) == 0 {
 		set.lacking[refusal.Tenant] = append(set.lacking[refusal.Tenant], f)
+	} else if ok {
+		set.outdated[refusal.Tenant] = append(set.outdated[refusal.Tenant], f)
 	}
 	for _, hash := range f.hashes {
 		set.files[hash] = true
