@@ -258,3 +258,17 @@ func TestKnownManyNamesakesThatMoveInARestartKeepTheirSeries(t *testing.T) {
 	holes := holesAfterMoving(t, `broken{of=~"(%d)"}`, true, true)
 	known.Bug(t, "VF4", func(t known.T) { require.Zero(t, holes) })
 }
+
+// Nothing shows whether the series would have gone on, and an alert that is held back may be a true one.
+func TestKnownNoAlertBeginsForWantOfABadFilesResults(t *testing.T) {
+	var pages int
+	inWorld(t, func(w *world) {
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: vector(1) unless on () x}]}]`)
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		pages = w.pagesOf("A")
+	})
+	known.Bug(t, "RS4", func(t known.T) { require.Zero(t, pages) })
+}

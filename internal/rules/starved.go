@@ -92,22 +92,27 @@ func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ s
 	return stopped, nil
 }
 
-// addRecorded adds the series that some selector matches, among the last results in [from, to] of the recording rules that the group still had.
+// addRecorded adds the series that some selector matches, among the last results in [from, to] of the rules that the group still had.
 func (g *group) addRecorded(ctx context.Context, set seriesSet, selectors []labels.Selector, from, to time.Time) error {
 	marks, err := g.readMarks(ctx, from, to, true)
 	if interval := marks[wholeGroup].interval; interval > 0 {
 		g.interval = interval
 	}
-	for _, m := range marks {
-		mayRead := func(s labels.Selector) bool { return rulefile.MayMatch(s, m.common) }
-		if err != nil || m.at.IsZero() || m.left || m.alerting() || !slices.ContainsFunc(selectors, mayRead) {
+	for key, m := range marks {
+		mayRead := func(s labels.Selector) bool {
+			if m.alerting() {
+				return rulefile.MayMatchAlerts(s)
+			}
+			return rulefile.MayMatch(s, m.common)
+		}
+		if err != nil || key == wholeGroup || m.at.IsZero() || m.left || !slices.ContainsFunc(selectors, mayRead) {
 			continue
 		}
 		var last state
 		last, err = g.readState(ctx, m, true)
 		for key, s := range last.series {
 			if slices.ContainsFunc(selectors, func(one labels.Selector) bool { return one.Matches(s.labels) }) {
-				set[key] = series{s.labels, max(set[key].last, m.at.Add(-m.offset).UnixMilli())}
+				set[key] = series{s.labels, max(set[key].last, s.last)}
 			}
 		}
 	}

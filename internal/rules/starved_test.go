@@ -118,3 +118,31 @@ func TestAnAlertBeginsThoughItsSourceAlsoReadsABadFile(t *testing.T) {
 		w.requireFiring("A1")
 	})
 }
+
+func TestAnAlertOutlastsASourceThatStoppedBeforeItsMark(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.killAll()
+		points := w.points("x", time.Time{})
+		w.put(timeOf(points[len(points)-1].T).Add(15*time.Second), 1, "x", "of", "0")
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		w.requireFiring("A0")
+	})
+}
+
+func TestAnAlertOnTheAlertsOfABadFileOutlastsARestart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: B, expr: 'count(ALERTS{alertname="A"})'}]}]`)
+		w.restartWith("groups: %s", firesAlways)
+		time.Sleep(time.Minute)
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		w.requireFiring("A", "B")
+		w.save("rules", "groups: []")
+		time.Sleep(starvedFor + 16*time.Second)
+		require.False(w, w.firing("B"))
+	})
+}

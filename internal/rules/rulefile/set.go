@@ -112,11 +112,12 @@ func (r *Rule) knownLabels() labels.Labels {
 func (r *Rule) Fits(series labels.Labels) bool { return SelectorOf(r.knownLabels()).Matches(series) }
 
 // ReadsAlerts reports whether the rule's expression may read the series of any alert.
-func (r *Rule) ReadsAlerts() bool {
-	return slices.ContainsFunc(r.Selectors, func(selector []*labels.Matcher) bool {
-		return MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
-			MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
-	})
+func (r *Rule) ReadsAlerts() bool { return slices.ContainsFunc(r.Selectors, MayMatchAlerts) }
+
+// MayMatchAlerts reports the same of a selector.
+func MayMatchAlerts(selector []*labels.Matcher) bool {
+	return MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
+		MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
 }
 
 // SelectorOf selects the series that have some labels, and maybe others.
