@@ -5,7 +5,8 @@
 - **Cause.** The scrape that gave way is set aside, and stored when the heir does not come. The target's turn did not grow with it, so the sweep at the later handover spared its series for their later sample.
   An heir's backlog could also get a turn among such scrapes, and add its own version of a state.
 - **Fix.** `prolong` in `ha/appeal.go` has the turn reach to each such scrape that is stored, and repeats the sweep if there has been a handover since.
+- **Second fix.** A backlog can get a turn of one scrape just before the standby's next. Its sweep looked a scrape ahead, saw the next sweep's marker, and wrote none: a state counted twice for under a scrape. It now stops before the next turn.
 - **Not chosen.** Only to widen the sweep would let the heir's turn begin within 10 s of the stored scrape. Its first scrape would be dropped, and the sweep would then end the steady series.
-- **Numbers.** Of 3,000 random outages around a handback, 105 miscounted before, and 10 after. Those 10 miscounted before too, for under a scrape.
-- **Test.** `TestAnOutageInAHandbackEndsWhatWasReplaced` and `TestALateHeirAddsNoStateToScrapesThatAreStored` in `internal/ingest`.
-- **Cost.** None known. It changes how an entry of cluster version 3 is applied.
+- **Numbers.** Of 3,000 random outages around a handback, 105 miscounted before, and 10 after. With the second fix, none of 6,000 did.
+- **Test.** `TestAnOutageInAHandbackEndsWhatWasReplaced`, `TestALateHeirAddsNoStateToScrapesThatAreStored` and `TestAShortTurnIsSweptThoughTheNextHasBeen` in `internal/ingest`.
+- **Cost.** In so short a turn, a series that is out of step with its target may be hidden until its next sample, as in [HW4](bug-HW4-a-sweep-hides-series-of-another-phase.md). Both fixes change how an entry of cluster version 3 is applied.

@@ -159,3 +159,46 @@ func TestAStateInTheHoldersLapseIsNoLastingSeries(t *testing.T) {
 	require.Equal(t, 1.0, f.reads(stateAt(0), 110))
 	require.Zero(t, f.reads(stateAt(1), 110))
 }
+
+// The preferred sender begins a series while it is cut off. That lasts through the standby's whole turn, and beyond.
+func TestASeriesThatSpansTheStandbysTurnIsStoredWhole(t *testing.T) {
+	t.Parallel()
+	for back := int64(81); back <= 96; back += 5 {
+		for _, born := range []int64{70, 75, 80} {
+			t.Run(fmt.Sprint(back, ",", born), func(t *testing.T) {
+				f, d := newFleet(t), duet{interval: 5, offset: 2, length: 250, cut: [2]period{{61, back}}}
+				d.exposes = func(sender int, at int64) []string {
+					if sender == 0 && at >= born {
+						return []string{nodeOwn}
+					}
+					return nil
+				}
+				require.Empty(t, f.lacks(nodeOwn, d.play(f)[nodeOwn]))
+			})
+		}
+	}
+}
+
+// The heir's backlog gets a turn of one scrape, just before the standby's next. The state changes in the gap before it.
+func TestAShortTurnIsSweptThoughTheNextHasBeen(t *testing.T) {
+	d := duet{interval: 30, offset: 14, length: 620, down: [2]period{{152, 260}}, cut: [2]period{{390, 445}}}
+	require.Empty(t, d.miscounted(newFleet(t), 139, 65))
+}
+
+// The scrapes that gave way fall due just as the heir's backlog comes, whose new state waits for the sweep.
+func TestAStateThatWaitsForItsSweepIsNotStoredFromTheTwin(t *testing.T) {
+	d := duet{interval: 10, offset: 6, length: 400, down: [2]period{{96, 156}}, cut: [2]period{{207, 245}}}
+	require.Empty(t, d.miscounted(newFleet(t), 41, 13))
+}
+
+// The series begins just before the holder's last scrape, and ends soon after the takeover.
+func TestAShortSeriesThatRunsThroughATakeoverIsStoredWhole(t *testing.T) {
+	f, d := newFleet(t), duet{interval: 5, offset: 2, length: 450, down: [2]period{{101, 450}}}
+	d.exposes = func(sender int, at int64) []string {
+		if sender == 1 && (period{95, 130}).has(at) {
+			return []string{nodeOwn}
+		}
+		return nil
+	}
+	require.Empty(t, f.lacks(nodeOwn, d.play(f)[nodeOwn]))
+}

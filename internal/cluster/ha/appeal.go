@@ -180,7 +180,9 @@ func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
 	if old := a.senders[held.Sender]; old.GetNewest() <= held.Last+a.reach() && a.now.Stamp < old.GetAdvanced()+outageAfter {
 		return false // The rest of that one's last scrape may be on its way.
 	}
-	return continues || newest-s.From >= a.takeover() && s.Samples >= leastLasting && held.From < s.From && s.From < held.Last
+	// A turn's new series wait for its sweep, so until then it may only seem to lack this one.
+	unswept := s.From <= held.From && slices.ContainsFunc(a.target.Sweeps, func(sweep *Sweep) bool { return sweep.At == held.From-1 })
+	return continues || newest-s.From > a.reach() && s.Samples >= leastLasting && s.From < held.Last && !unswept
 }
 
 // noteSingles has the sender's single series swept if it dies.

@@ -44,7 +44,12 @@ func (c cadence) sweepBefore(t, after int64) *Sweep {
 // sweepHandover sweeps at the start of the live turn with that index.
 func (h *hearing) sweepHandover(s scrape, i int) {
 	live := s.target.Live
-	h.arm(s.target, s.sweepBefore(live[i].From, live[i-1].Through))
+	sweep := s.sweepBefore(live[i].From, live[i-1].Through)
+	// A backlog's turn may be shorter than a scrape, and the markers of the next turn's sweep would pass for this one's.
+	if !h.asV2() && i+1 < len(live) && live[i+1].rivals(live[i].Sender) {
+		sweep.Until = min(sweep.Until, live[i+1].From-2)
+	}
+	h.arm(s.target, sweep)
 }
 
 // successorAt returns the index of another sender's turn in which a sender's samples at t would still show, or 0.
