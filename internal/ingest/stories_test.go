@@ -256,6 +256,8 @@ func TestAPairReadsAsOneSenderInRareStories(t *testing.T) {
 		newStory(11, 15*second, 2, "lags and dies"), newStory(9, 30*second, 2, "lags and dies"), newStory(12, minute, 2, "lags and dies"),
 		// In these, a state that the twin has ended looks like the tail of one sender's series.
 		newStory(1, 15*second, 2, "restart"), newStory(4, minute, 2, "failed scrapes"), newStory(13, 15*second, 2, "lags for good"),
+		// In these, a turn of mostly failed scrapes, or of a single one, seems to lack a series.
+		newStory(15, 2*second, 2, "failed scrapes"), newStory(33, 2*second, 2, "failed scrapes"), newStory(41, 5*second, 2, "failed scrapes"),
 	} {
 		s.addFleet().requireNoFlaws(t, newQuickStage(t))
 	}

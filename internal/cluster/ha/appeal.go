@@ -138,7 +138,7 @@ func (a appeal) lasts(s *Stint) bool {
 }
 
 // delivered narrows some times in a member's turn, until neither end lies where its scrapes were missing, failed or dropped.
-// If they all lie there, from comes after through.
+// A dropped scrape may have had any series, so only the longer side of one is left. If nothing is, from comes after through.
 func (m *Member) delivered(from, through, interval int64) (int64, int64) {
 	for moved := true; moved && from <= through; {
 		moved = false
@@ -156,7 +156,14 @@ func (m *Member) delivered(from, through, interval int64) (int64, int64) {
 			}
 		}
 		for _, dropped := range m.Barred {
-			avoid(dropped.From-interval, dropped.Through+interval)
+			switch after, before := dropped.From-interval, dropped.Through+interval; {
+			case dropped.From < from || through < dropped.Through:
+				avoid(after, before)
+			case after-from > through-before:
+				through, moved = min(after, dropped.From-1), true
+			default:
+				from, moved = max(before, dropped.Through+1), true
+			}
 		}
 	}
 	return from, through
@@ -180,9 +187,10 @@ func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
 	if old := a.senders[held.Sender]; old.GetNewest() <= held.Last+a.reach() && a.now.Stamp < old.GetAdvanced()+outageAfter {
 		return false // The rest of that one's last scrape may be on its way.
 	}
-	// A turn's new series wait for its sweep, so until then it may only seem to lack this one.
-	unswept := s.From <= held.From && slices.ContainsFunc(a.target.Sweeps, func(sweep *Sweep) bool { return sweep.At == held.From-1 })
-	return continues || newest-s.From > a.reach() && s.Samples >= leastLasting && s.From < held.Last && !unswept
+	// A turn that the stint spans must have had several scrapes. Its new series wait for its sweep, so until then it may only seem to lack this one.
+	unswept := slices.ContainsFunc(a.target.Sweeps, func(sweep *Sweep) bool { return sweep.At == held.From-1 })
+	lacked := s.From < held.Last && (held.From < s.From || held.Last-held.From > gap*3/4 && !unswept)
+	return continues || newest-s.From > a.reach() && s.Samples >= leastLasting && lacked
 }
 
 // noteSingles has the sender's single series swept if it dies.
