@@ -6,4 +6,5 @@
 - **Another failed attempt.** At intervals up to 5 s, a turn ended just before its sender's next scrape, which shortens the gap by 5 s. Of 60 worlds, 2 had flaws in place of 3, and a steady pair waited for log entries.
 - **Why the judges cannot both pass.** Two senders' samples of a series must be 10 s apart, and at 2 s a state lives for three scrapes within that time. The judge of worlds demands one of its samples, and no marker in the steady series.
   At that sample's time those then show the old holder's values beside it, which the judge of stories refuses as a mix of senders. At 5 s, a gap of just 10 s would do; see 451.
+- **Since the fixes of RG3 and VR1.** They change nothing here. Of 1,500 fresh worlds (`-ha.worlds=100 -ha.first-world=920000`), the same 22 had flaws before and after.
 - **Test.** `TestWorldsKeepTheInvariants` in `internal/ingest`, kind "a pair without up".
