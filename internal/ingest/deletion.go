@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
@@ -63,6 +62,19 @@ func (all *round) of(to owner) *deletion.Reply {
 	return nil
 }
 
+// among returns the requests for the shards that have series in this survey. They cover only the ids that bounds saw.
+func (all *round) among(lookup []byte, bounds *round) func(owner) (*deletion.Request, error) {
+	return func(to owner) (*deletion.Request, error) {
+		switch found, bound := all.of(to), bounds.of(to); {
+		case found == nil || bound == nil:
+			return nil, fmt.Errorf("shard %d has been restored meanwhile", to.shard)
+		case found.Series > 0:
+			return &deletion.Request{Lookup: lookup, Below: bound.NextId}, nil
+		}
+		return nil, nil
+	}
+}
+
 func lastEntriesOf(rounds ...*round) map[int]uint64 {
 	entries := map[int]uint64{}
 	for _, all := range rounds {
@@ -85,6 +97,9 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 			err = start.insist(step)
 		}
 	}
+	if err == nil && atFirst.straddler == nil {
+		err = start.vet(ctx, lookup, atFirst)
+	}
 	if failure.KindOf(err) == failure.Execution {
 		return 0, failure.New(failure.Execution, "nothing was deleted: %v", err)
 	} else if err != nil {
@@ -93,7 +108,7 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 	if s := atFirst.straddler; s != nil {
 		return 0, onlyAPartOf(describeStraddler(s))
 	}
-	err = r.eraseSetAside(ctx, lookup, start.isLong())
+	err = r.eraseSetAside(ctx, lookup, start.mayErase)
 	if s, straddles := errors.AsType[setAsideStraddler](err); straddles {
 		return 0, onlyAPartOf(s.Error())
 	} else if err == nil {
@@ -110,21 +125,13 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 	if start.isLong() {
 		bounds = atFirst
 	}
-	deleted, err := r.ask(ctx, deletion.MethodDelete, func(to owner) (*deletion.Request, error) {
-		switch found, bound := surveyed.of(to), bounds.of(to); {
-		case found == nil || bound == nil:
-			return nil, fmt.Errorf("shard %d has been restored meanwhile", to.shard)
-		case found.Series > 0:
-			return &deletion.Request{Lookup: lookup, Below: bound.NextId}, nil
-		}
-		return nil, nil
-	})
+	deleted, err := r.ask(ctx, deletion.MethodDelete, surveyed.among(lookup, bounds))
 	if err == nil {
 		end, _ := ctx.Deadline()
 		err = r.insist(insistence{ctx: ctx, until: end}, func() error { return r.awaitShown("a deletion", lastEntriesOf(surveyed, deleted)) })
 	}
 	if err == nil && bounds == atFirst && deleted.series < surveyed.series && deleted.straddler == nil {
-		err = errors.New("some of its series began while it waited for a replica, and were kept")
+		err = errBegunSince
 	}
 	if err != nil {
 		return deleted.series, failure.New(failure.Unavailable, "some series may have been deleted, and sending the request again will finish the job: %v", err)
@@ -134,34 +141,6 @@ func (r *Router) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 	}
 	return deleted.series, nil
 }
-
-// A holdUp is a deletion's wait for the replicas. Meanwhile its client may have left unnoticed, had the series deleted through
-// another node, and written them anew. So after a long one the deletion takes nothing that may be newer than its request.
-type holdUp struct {
-	router   *Router
-	patience insistence
-	began    time.Time
-	failed   bool // some step has
-}
-
-// newHoldUp leaves a quarter of ctx's time for the work.
-func newHoldUp(ctx context.Context, r *Router) *holdUp {
-	h := &holdUp{router: r, patience: insistence{ctx: ctx}, began: monotonic.Now()}
-	if end, limited := ctx.Deadline(); limited {
-		h.patience.until = end.Add(-time.Until(end) / 4)
-	}
-	return h
-}
-
-func (h *holdUp) insist(step func() error) error {
-	return h.router.insist(h.patience, func() error {
-		err := step()
-		h.failed = h.failed || err != nil
-		return err
-	})
-}
-
-func (h *holdUp) isLong() bool { return h.failed && monotonic.Since(h.began) >= heldAfter }
 
 func (r *Router) survey(ctx context.Context, lookup []byte) (*round, error) {
 	return r.ask(ctx, deletion.MethodSurvey, func(owner) (*deletion.Request, error) { return &deletion.Request{Lookup: lookup}, nil })

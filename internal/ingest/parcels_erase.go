@@ -13,14 +13,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-var (
-	errSetAside      = errors.New("an HA sender's samples of them are set aside, and until `fanout upgrade --finish` they must be stored or dropped first")
-	errSetAsideSince = errors.New("it has waited for a replica, and an HA sender's samples of them may have been set aside since it was sent")
-)
+var errSetAside = errors.New("an HA sender's samples of them are set aside, and until `fanout upgrade --finish` they must be stored or dropped first")
 
 // eraseSetAside takes the series of a deletion's look-up out of all parcels, and has their targets forgotten.
-// Those that a query node was just storing are stored by the time that it returns. A deletion that was held up fails if it finds any.
-func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, heldUp bool) error {
+// Those that a query node was just storing are stored by the time that it returns. See holdUp.mayErase for allowed.
+func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, allowed func(samples bool) error) error {
 	f, err := plan.DecodeFragment(lookup)
 	if err != nil {
 		return err
@@ -29,12 +26,21 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, heldUp bool) 
 		return err
 	}
 	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
-		return r.eraseParcels(lookup, f, heldUp, func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) })
+		return r.eraseParcels(lookup, f, func(request *ha.Request) (*ha.Reply, error) {
+			if len(request.Erased) > 0 {
+				if err := allowed(request.Deletion == nil); err != nil {
+					return nil, err
+				}
+			}
+			ctx, cancel := context.WithTimeout(ctx, backfillTimeout)
+			defer cancel()
+			return r.callLeader(ctx, to, ha.MethodRule, request)
+		})
 	})
 }
 
 // eraseParcels is eraseSetAside for one deciding shard.
-func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, heldUp bool, ask func(*ha.Request) (*ha.Reply, error)) error {
+func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, ask func(*ha.Request) (*ha.Reply, error)) error {
 	fences := ha.FencesOf(f.Tenants, f.Lookup.Matchers)
 	erasable, err := listParcels(ask, func(reply *ha.Reply) (err error) {
 		erasure := ha.Request{Fences: fences}
@@ -49,8 +55,6 @@ func (r *Router) eraseParcels(lookup []byte, f *plan.Fragment, heldUp bool, ask 
 			return nil
 		} else if !reply.Erasable {
 			return errSetAside
-		} else if heldUp {
-			return errSetAsideSince
 		}
 		_, err = ask(&erasure)
 		return err

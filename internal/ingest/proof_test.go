@@ -216,11 +216,11 @@ func (s *realStage) scrapeWithOwn(start, from, through int64, own ...string) {
 	}
 }
 
-func (s *realStage) deleteSeries(name string, from, through int64) error {
+func (s *realStage) deleteSeries(name string, from, through int64, first ...func() error) error {
 	var lookup wire.Encoder
 	selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", name)}}
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: from, MaxT: through}).Encode(&lookup)
-	_, err := s.nodes[0].router.DeleteSeries(s.t.Context(), lookup.B)
+	_, err := s.nodes[0].router.DeleteSeries(s.t.Context(), lookup.B, first...)
 	return err
 }
 
@@ -301,7 +301,7 @@ func TestADeletionIsRefusedWhileVersion2HasItsSeriesSetAside(t *testing.T) {
 		erase := func(user string) error {
 			selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "user", user)}}
 			deletion := plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64})
-			return router.eraseParcels(nil, deletion, false, func(r *ha.Request) (*ha.Reply, error) {
+			return router.eraseParcels(nil, deletion, func(r *ha.Request) (*ha.Reply, error) {
 				require.Empty(t, r.Erased)
 				return f.book.Parcels(r.ListFrom), nil
 			})
@@ -311,30 +311,6 @@ func TestADeletionIsRefusedWhileVersion2HasItsSeriesSetAside(t *testing.T) {
 		f.wait(2 * minute)
 		require.Contains(t, f.stored(), fleetLabels("logins job=shop user=secret").String())
 		require.NoError(t, erase("secret"))
-	})
-}
-
-func TestADeletionThatWasHeldUpErasesNothingThatIsSetAside(t *testing.T) {
-	f := newFleet(t)
-	bubble.Test(t, func(t *testing.T) {
-		router := startCluster(t).router
-		for at := int64(0); at <= 30; at += 15 {
-			f.write("a", at, 1, "up job=shop instance=a", "logins job=shop user=x")
-		}
-		f.write("b", 32, 1, "up job=shop instance=b", "logins job=shop user=secret")
-		selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "user", "secret")}}
-		deletion := plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64})
-		for heldUp, want := range map[bool]error{false: nil, true: errSetAsideSince} {
-			var erased int
-			err := router.eraseParcels(nil, deletion, heldUp, func(r *ha.Request) (*ha.Reply, error) {
-				if erased += len(r.Erased); r.ListFrom == 0 {
-					return &ha.Reply{}, nil
-				}
-				return f.book.Parcels(r.ListFrom), nil
-			})
-			require.Equal(t, want, err)
-			require.Equal(t, heldUp, erased == 0)
-		}
 	})
 }
 

@@ -65,7 +65,7 @@ func (n *Node) handleDeletion(ctx context.Context, method string, body []byte) (
 		case method == deletion.MethodDelete:
 			reply, err = r.Delete(ctx, hashes, d, samples.ID(request.Below), account.Until(ctx))
 		default:
-			reply, err = r.Survey(ctx, d, account.Until(ctx))
+			reply, err = r.Survey(ctx, d, samples.ID(request.Below), account.Until(ctx))
 		}
 		return err
 	})

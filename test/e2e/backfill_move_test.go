@@ -69,8 +69,8 @@ func TestADeletionThatHasWaitedKeepsNewerSeries(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	c.Write(harness.Sample(now, 2, "m", "age", "new")).OK()
 	c.Restart("store-1")
-	require.ErrorContains(t, <-answer, "began while it waited")
-	require.EqualValues(t, 2, c.Strong().Query("sum(m)", now).Vector()[0].Value)
+	require.ErrorContains(t, <-answer, "have begun since it was sent")
+	require.EqualValues(t, 3, c.Strong().Query("sum(m)", now).Vector()[0].Value)
 	c.Post(deletePath, "match[]", "m").OK()
 	require.Empty(t, c.Strong().Query("m", now).Vector())
 }

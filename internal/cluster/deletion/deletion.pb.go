@@ -24,7 +24,7 @@ const (
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lookup        []byte                 `protobuf:"bytes,1,opt,name=lookup,proto3" json:"lookup,omitempty"` // a plan.Fragment, with the selectors, the range of time and the tenant
-	Below         uint32                 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`  // in the second round: the next_id of the first
+	Below         uint32                 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`  // the next_id of an earlier survey; in a survey, 0 is no bound
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime/debug"
@@ -51,9 +52,9 @@ func (r *Replica) Purging() bool {
 	return r.machine.db.Purging() || r.group.Status().ErasedThrough != r.machine.ErasedAt() || r.group.HasUnpurgedCopies()
 }
 
-// Survey says what a deletion would do, after every write that was acknowledged before the call.
-func (r *Replica) Survey(ctx context.Context, d Deletion, account *budget.Account) (*deletion.Reply, error) {
-	reply, _, err := r.survey(ctx, d, math.MaxUint32, account)
+// Survey says what a deletion would do, after every write that was acknowledged before the call. Unless below is 0, it looks only at lower ids.
+func (r *Replica) Survey(ctx context.Context, d Deletion, below samples.ID, account *budget.Account) (*deletion.Reply, error) {
+	reply, _, err := r.survey(ctx, d, cmp.Or(below, math.MaxUint32), account)
 	return reply, err
 }
 

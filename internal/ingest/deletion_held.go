@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+)
+
+// While a deletion is held up, its client may leave unnoticed, have the series deleted through another node, and
+// write them anew. So it then takes nothing that may be newer than its request, and fails if it finds any such thing.
+
+var (
+	errBegunSince    = errors.New("it was held up, and some of its series have begun since it was sent")
+	errSetAsideSince = errors.New("it was held up, and an HA sender's samples of them may have been set aside since it was sent")
+)
+
+// A holdUp knows whether a deletion has been held up.
+type holdUp struct {
+	router   *Router
+	patience insistence
+	began    time.Time
+	failed   bool      // some step has had to wait
+	vetted   time.Time // when no series was known to be newer than the request
+}
+
+// newHoldUp leaves a quarter of ctx's time for the work.
+func newHoldUp(ctx context.Context, r *Router) *holdUp {
+	now := monotonic.Now()
+	h := &holdUp{router: r, patience: insistence{ctx: ctx}, began: now, vetted: now}
+	if end, limited := ctx.Deadline(); limited {
+		h.patience.until = end.Add(-time.Until(end) / 4)
+	}
+	return h
+}
+
+func (h *holdUp) insist(step func() error) error {
+	return h.router.insist(h.patience, func() error {
+		err := step()
+		h.failed = h.failed || err != nil
+		return err
+	})
+}
+
+func (h *holdUp) isLong() bool {
+	took := monotonic.Since(h.began)
+	return took >= writeTimeout || h.failed && took >= heldAfter
+}
+
+// vet fails if the deletion has been held up, and selects a series that its first survey did not see.
+// A leader of release 0.2.0 counts every series as seen.
+func (h *holdUp) vet(ctx context.Context, lookup []byte, atFirst *round) error {
+	if !h.isLong() {
+		return nil
+	}
+	all, err := h.router.survey(ctx, lookup)
+	if err != nil {
+		return err
+	}
+	older, err := h.router.ask(ctx, deletion.MethodSurvey, atFirst.among(lookup, atFirst))
+	if h.vetted = monotonic.Now(); err == nil && older.series < all.series {
+		return errBegunSince
+	}
+	return err
+}
+
+// mayErase fails unless samples that are set aside may still be erased or, if there are none, their targets forgotten.
+func (h *holdUp) mayErase(samples bool) error {
+	if samples && h.isLong() || monotonic.Since(h.vetted) >= backfillTimeout {
+		return errSetAsideSince
+	}
+	return nil
+}
