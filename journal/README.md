@@ -315,6 +315,8 @@ Add a line here for each new entry; a test checks that.
 | [550](550-read-the-eased-tests-again.md) | Read the eased tests again, and undo ten fixes |
 | [555](555-promises-that-had-been-narrowed.md) | Promises that had been narrowed |
 | [590](590-second-reading-of-changed-tests.md) | A second reading of the changed tests |
+| [630](630-two-scripts-that-broke.md) | Two reproductions that broke, and whose bugs are still gone |
+| [640](640-time-rules-without-the-race-detector.md) | Time the rules' catching up without the race detector |
 
 ## What the bugs taught
 
@@ -402,6 +404,9 @@ Where one is mended in part, its entry says what remains.
 | [GY6](bug-GY6-a-purge-left-refused-labels.md) | A purge left the labels of a refused series in the logs |
 | [HW1](bug-HW1-a-relay-loses-exemplars.md) | A pair behind one relay lost the elected sender's exemplars |
 | [HW2](bug-HW2-an-alert-with-an-offset-is-not-swept.md) | A dead sender's alert was not swept if its rule had a query_offset |
+| [HW5](bug-HW5-an-outage-in-a-handback-leaves-ended-series.md) | An outage during a handback leaves ended series |
+| [HW6](bug-HW6-a-failing-target-drops-a-standbys-series.md) | A standby's own series is dropped if its target then fails |
+| [HW7](bug-HW7-an-outage-of-vmagents-ends-live-targets.md) | An outage of a vmagent pair's uplink ended live targets |
 | [HY1](bug-HY1-both-stale-markers-are-dropped.md) | A healthy pair's stale markers were both dropped |
 | [HY2](bug-HY2-refused-series-take-no-room-in-the-book.md) | Series that a limit refuses take no room in the book |
 | [HY5](bug-HY5-restored-child-never-meets-its-parent.md) | After a restore of over six stores, children of later splits never began |
@@ -437,7 +442,6 @@ Where one is mended in part, its entry says what remains.
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [LD3](bug-LD3-timely-samples-were-taken-for-late.md) | After the clocks were set back, the cache took timely samples for late ones |
 | [LF1](bug-LF1-a-group-in-a-renamed-bad-file-is-retired.md) | A group that a restart moved to a file with a typo was retired |
-| [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
 | [LF3](bug-LF3-a-short-removal-ends-kept-alerts.md) | A group that was gone for seconds lost alerts that it would have kept |
 | [MV1](bug-MV1-plain-growth-reports-lost-disks.md) | Plain growth reports two lost disks |
 | [NF1](bug-NF1-a-deletion-crashed-a-node-that-saved-exemplars.md) | A deletion crashed a query node that was saving its exemplars |
@@ -493,6 +497,7 @@ Where one is mended in part, its entry says what remains.
 | [RF3](bug-RF3-removed-groups-stay-in-memory.md) | Removed rule groups took a node past its memory limit |
 | [RF4](bug-RF4-escaped-annotations-pass-the-memory-limit.md) | Listing alerts took their node past its memory limit |
 | [RG1](bug-RG1-trials-of-namesakes-pass-the-memory-limit.md) | Renaming a file of namesakes took a node past its memory limit |
+| [RG3](bug-RG3-a-twins-gap-drops-a-senders-series.md) | One sender's series is dropped if its twin has a gap |
 | [RP1](bug-RP1-an-empty-store-was-ready-without-a-shard.md) | An empty store was ready without the shards that had split off |
 | [RQ1](bug-RQ1-a-move-in-two-quick-steps-leaves-a-marker.md) | A rule that was moved by two quick calls got a stale marker |
 | [RQ2](bug-RQ2-a-move-by-a-restart-ends-an-absent-series.md) | A rule that was moved by a restart got a stale marker on a series that was briefly absent |
@@ -500,7 +505,9 @@ Where one is mended in part, its entry says what remains.
 | [RQ4](bug-RQ4-a-takeover-forgets-an-absence.md) | A takeover forgot that a group had been gone |
 | [RQ6](bug-RQ6-undoing-a-rename-pages-twice.md) | Undoing a rename paged twice for one incident |
 | [RQ8](bug-RQ8-a-failing-rule-repeats-a-deleted-alert.md) | A deleted alert fired without end if its group returned with a rule that failed |
+| [RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md) | A new group with a large offset was silent after a namesake was removed |
 | [RS2](bug-RS2-unloaded-alerts-are-withdrawn.md) | A slow Alertmanager lost the alerts of a bad file |
+| [RS3](bug-RS3-one-node-has-the-only-copy.md) | One node had the only copy of a bad file's alerts |
 | [RS5](bug-RS5-a-removed-query-node-keeps-its-groups.md) | A query node that was removed from the topology kept its rule groups |
 | [RU1](bug-RU1-a-bystander-resolves-an-alert.md) | A cut-off node that had not owned a group resolved its firing alert |
 | [RU2](bug-RU2-an-edit-by-a-restart-counts-twice.md) | An edit that came by a restart counted series twice beside a namesake |
@@ -533,6 +540,7 @@ Where one is mended in part, its entry says what remains.
 | [SN7](bug-SN7-a-pair-without-up-that-differs-in-one-series.md) | One differing series parts a pair without `up` everywhere |
 | [SN8](bug-SN8-alerts-at-several-intervals.md) | A healthy pair's firing alerts vanish |
 | [SN9](bug-SN9-lone-sender-got-markers.md) | A sender with no twin got stale markers |
+| [TL1](bug-TL1-a-deletion-by-a-list-kills-the-query-node.md) | A deletion by a list of values kills the query node |
 | [TN1](bug-TN1-tenants-shared-senders.md) | Tenants whose HA senders had the same names lost series |
 | [TN2](bug-TN2-raw-reads-give-series-twice.md) | After a split, reads of raw samples gave series twice |
 | [TN3](bug-TN3-one-tenants-groups-unload-anothers.md) | One tenant's rule groups unloaded another's at a restart |
@@ -559,7 +567,20 @@ Where one is mended in part, its entry says what remains.
 | [UQ3](bug-UQ3-a-deletion-passed-over-version-2s-parcels.md) | Until an upgrade was finished, samples that were set aside brought a deleted series back |
 | [UQ4](bug-UQ4-a-region-in-an-errors-body.md) | A bucket's region was not followed if only an error's body named it |
 | [UW1](bug-UW1-a-restored-shard-obeys-old-floors.md) | A restored shard deleted history inside retention |
+| [UW2](bug-UW2-slow-backup-lacks-parcels.md) | A slow backup lacks samples that were set aside |
 | [UW6](bug-UW6-a-runbook-left-out-a-step.md) | The runbook for three lost disks left out a step |
+| [VF1](bug-VF1-a-deleted-alert-fires-beside-an-old-bad-file.md) | A deleted alert went on firing beside a file that was bad already |
+| [VF2](bug-VF2-a-replaced-node-keeps-groups-that-its-successor-lacks.md) | A replaced query node went on with each group that its successor lacked |
+| [VF3](bug-VF3-a-marker-takes-a-backlogs-time.md) | A sweep's marker took the time of a backlog's sample, which was refused |
+| [VR1](bug-VR1-a-series-that-spans-the-standbys-turn.md) | A lasting series that begins just before a short takeover loses its first samples |
+| [VR2](bug-VR2-a-reader-overtakes-as-an-outage-ends.md) | A group overtook its source as an outage ended |
+| [VU1](bug-VU1-a-held-deletion-takes-newer-series.md) | A deletion that was held up took newer series |
+| [VU2](bug-VU2-a-slow-backup-spans-a-floor.md) | A slow backup has an expired hour for only some shards |
+| [VU3](bug-VU3-a-restore-by-threes-loses-history.md) | A restore by threes lost history, unless retention was raised first |
+| [WH1](bug-WH1-a-slow-deletion-takes-newer-series.md) | A deletion that was cut off between two steps took newer series |
+| [WH2](bug-WH2-a-held-deletion-forgets-a-newer-target.md) | A deletion that was held up forgot a newer HA target |
+| [WR1](bug-WR1-a-source-that-stopped-before-its-mark.md) | An alert was still resolved if its source had stopped before its mark |
+| [WR3](bug-WR3-alerts-on-a-bad-files-alerts.md) | Alerts on a bad file's `ALERTS` were resolved, or paged (half mended) |
 
 ## Open bugs and limits
 
@@ -597,9 +618,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |
 | [HW4](bug-HW4-a-sweep-hides-series-of-another-phase.md) | A handover hides series that are out of step with their target |
-| [HW5](bug-HW5-an-outage-in-a-handback-leaves-ended-series.md) | An outage during a handback leaves ended series |
-| [HW6](bug-HW6-a-failing-target-drops-a-standbys-series.md) | A standby's own series is dropped if its target then fails |
-| [HW7](bug-HW7-an-outage-of-vmagents-ends-live-targets.md) | An outage of a vmagent pair's uplink ends live targets |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |
 | [HY3](bug-HY3-a-dead-senders-alert-is-not-swept.md) | What only a dead sender had was not swept |
 | [HY4](bug-HY4-a-lasting-version-counts-twice.md) | A lasting version counts twice (mended for alerts, open otherwise) |
@@ -636,6 +654,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended in part) |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late (mended in part) |
 | [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
+| [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves (partly open) |
 | [MV3](bug-MV3-deletions-fail-while-a-zone-restarts.md) | Deletions fail while a zone restarts (partly open) |
@@ -655,16 +674,13 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RC1](bug-RC1-last-replica-stops-after-24-s.md) | The last replica stops answering for the present after 24 s |
 | [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
-| [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion can give healthy HA pairs 503 |
-| [RG3](bug-RG3-a-twins-gap-drops-a-senders-series.md) | One sender's series is dropped if its twin has a gap |
-| [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | A long stress takes query nodes past their memory limit |
-| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups end early |
+| [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
+| [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | Very large rules take query nodes past their memory limit |
+| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups ended early (mostly mended) |
 | [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
 | [RQ5](bug-RQ5-a-group-removed-beside-a-bad-file-stays.md) | A group that was removed beside a bad file, or with `--rule-files`, was never retired |
 | [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
-| [RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md) | A new group with a large offset is silent after a namesake was removed |
-| [RS3](bug-RS3-one-node-has-the-only-copy.md) | One node has the only copy of a bad file's alerts |
-| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them |
+| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them (mended for alerts that fire) |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
@@ -672,7 +688,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [SM1](bug-SM1-remember-receipts-and-strong-reads.md) | A query node did not remember what it had acknowledged or served |
 | [T10](bug-T10-reads-beside-a-full-machine-are-slow.md) | Reads beside a full machine are slow on some seeds |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |
-| [UW2](bug-UW2-slow-backup-lacks-parcels.md) | A slow backup lacks samples that were set aside |
 | [UW3](bug-UW3-import-of-deleted-series.md) | An import of deleted series from the standby stores nothing, and says that it is finished |
-| [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
-| [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 |
+| [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted (partly open) |
+| [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 (partly open) |
+| [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
