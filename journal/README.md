@@ -385,7 +385,6 @@ Where one is mended in part, its entry says what remains.
 | [DX5](bug-DX5-a-cut-after-a-key-admits-other-clients.md) | A web config that was cut after `client_allowed_sans:` admitted other clients |
 | [DX6](bug-DX6-a-fenced-write-put-labels-back-in-the-log.md) | A fenced write put deleted labels back into the log |
 | [FA1](bug-FA1-a-namesake-silences-an-unloaded-alert.md) | A namesake silenced the alert of a group that could not load |
-| [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
 | [FR1](bug-FR1-a-stale-step-outlasts-five-seconds.md) | A stale step could lack a sample that was acknowledged over 5 s before |
 | [GW1](bug-GW1-a-split-on-full-disks-loses-the-child.md) | Growing a cluster whose disks are nearly full deletes half of a shard |
 | [GW2](bug-GW2-count-the-committed-holders.md) | A backfill got 204 without one replica of a child |
@@ -603,6 +602,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
+| [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
 | [FB2](bug-FB2-a-paused-node-keeps-exemplars-without-a-series.md) | A paused node keeps deleted exemplars whose series has no sample (partly open) |
 | [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion (partly open) |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
