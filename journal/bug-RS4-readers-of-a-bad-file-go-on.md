@@ -12,7 +12,7 @@ It stays for 5 minutes more, since the source must catch up once it is mended. T
 **Cost.** Such an alert cannot end until the file is mended, even if another part of its expression no longer holds. The file's own alerts cannot either (K63).
 An alert's state has a seventh bucket, under cluster version 3. An evaluation makes more reads only if it ends an alert while some file is bad.
 
-**Still open.** A recording rule goes on without those series, so `count(x) or vector(0)` records zeros. A pending alert starts over, and one on their absence fires ([WR3](bug-WR3-alerts-on-a-bad-files-alerts.md)).
+**Still open.** A recording rule goes on without those series, so `count(x) or vector(0)` records zeros. An alert ends if the bad file was renamed too ([WR2](bug-WR2-an-alert-never-ends-beside-an-unrelated-bad-file.md)). A pending alert starts over, and one on their absence fires ([WR3](bug-WR3-alerts-on-a-bad-files-alerts.md)).
 
 **What failed.** A recording rule failed while it read such a series. That recorded no zeros. But a rule that reads one metric from many files then stopped for all of them, and an alert on a good file's series never fired.
 To make the group wait would do the same to all of its rules. The right values need the rules of the bad file, and keeping those on disk [brought old rules back](bug-GX1-old-rules-come-back-from-disk.md).

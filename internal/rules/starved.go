@@ -2,8 +2,10 @@ package rules
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -20,6 +22,9 @@ import (
 // starvedFor is how long such an alert stays afterwards, so that the source can catch up, and the rules in between can read it.
 const starvedFor = catchUpTime
 
+// lookAgain is how often its rule finds out whether it still is starved.
+const lookAgain = time.Minute
+
 // keepStarved takes back the ends of such alerts among a rule's next.
 func (e *evaluation) keepStarved(ctx context.Context, r *rule, next alerts) (unreachable error) {
 	g, since := e.group, e.at
@@ -27,22 +32,22 @@ func (e *evaluation) keepStarved(ctx context.Context, r *rule, next alerts) (unr
 		now := next[a.Labels.Hash()]
 		return a.State != prom.StateFiring || now == nil || now.active()
 	})
+	var looks bool
 	for _, a := range ending {
-		since = earliest(since, a.seenAt)
+		since, looks = earliest(since, a.seenAt), looks || e.at.Sub(a.starvedAt) >= lookAgain
 	}
 	var stopped seriesSet
-	if len(ending) > 0 && g.version >= version.V3 && g.ruler.ruleSet().MayLack(g.spec.Tenant, rulefile.Trace{}) {
+	if looks && g.version >= version.V3 && g.ruler.ruleSet().MayLack(g.spec.Tenant, rulefile.Trace{}) {
 		if stopped, unreachable = g.stoppedSeries(ctx, r, since.Add(-outageTolerance)); unreachable != nil {
 			return unreachable
 		}
 	}
+	shapes := shapesOf(stopped)
 	for hash, old := range ending {
 		a := *old
-		for _, s := range stopped {
-			if agree(a.source, s.labels) {
-				a.starvedAt = e.at
-				break
-			}
+		seen := a.ActiveAt.Add(-g.offset - leastHole).UnixMilli() // It cannot rest on a series that had stopped by then.
+		if slices.ContainsFunc(shapes, func(s *shape) bool { return s.lastAgreeing(a.source) >= seen }) {
+			a.starvedAt = e.at
 		}
 		if e.at.Sub(a.starvedAt) < starvedFor {
 			next[hash] = &a
@@ -51,17 +56,46 @@ func (e *evaluation) keepStarved(ctx context.Context, r *rule, next alerts) (unr
 	return nil
 }
 
-// agree reports whether two series have no label with two values, but for the metric.
-func agree(a, b labels.Labels) bool {
-	same := true
-	a.Range(func(l labels.Label) {
-		other := b.Get(l.Name)
-		same = same && (other == "" || other == l.Value || l.Name == model.MetricNameLabel)
-	})
-	return same
+// A shape has the series with the same label names, so that no alert is compared with each of them.
+type shape struct {
+	names  []string // without the metric's
+	series []series
+	last   map[string]map[string]int64 // by some of those names, and then by those labels
 }
 
-// stoppedSeries returns those that a rule may read, directly or not, and that a group in a bad file was the last to record, after some time.
+func shapesOf(set seriesSet) []*shape {
+	byNames := map[string]*shape{}
+	for _, s := range set {
+		var names []string
+		s.labels.Range(func(l labels.Label) {
+			if l.Name != model.MetricNameLabel {
+				names = append(names, l.Name)
+			}
+		})
+		key := strings.Join(names, "\xff")
+		if byNames[key] == nil {
+			byNames[key] = &shape{names: names, last: map[string]map[string]int64{}}
+		}
+		byNames[key].series = append(byNames[key].series, s)
+	}
+	return slices.Collect(maps.Values(byNames))
+}
+
+// lastAgreeing returns the time of the last sample of those series that have no other value for any of some labels, or 0.
+func (s *shape) lastAgreeing(own labels.Labels) int64 {
+	shared := slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return !own.Has(name) })
+	key := strings.Join(shared, "\xff")
+	if s.last[key] == nil {
+		s.last[key] = map[string]int64{}
+		for _, one := range s.series {
+			values := string(one.labels.BytesWithLabels(nil, shared...))
+			s.last[key][values] = max(s.last[key][values], one.last)
+		}
+	}
+	return s.last[key][string(own.BytesWithLabels(nil, shared...))]
+}
+
+// stoppedSeries returns those that a rule may read, directly or not, and that a group at the path of a bad file was the last to record, after some time.
 func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ seriesSet, unreachable error) {
 	ruler, tenant, set := g.ruler, g.spec.Tenant, g.ruler.ruleSet()
 	var loaded []string
@@ -75,7 +109,7 @@ func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ s
 	selectors, stopped := set.Upstream(r.text), seriesSet{}
 	for name, came := range origins {
 		id, _ := strconv.ParseUint(name, 16, 64) // Only stateSeries writes it.
-		if err == nil && set.MayLack(tenant, came.Trace) && !ruler.isLoaded(id) {
+		if err == nil && set.Lacks(tenant, came.File) && !ruler.isLoaded(id) {
 			err = ruler.remnant(&rulefile.Group{ID: id, Tenant: tenant}).addRecorded(ctx, stopped, selectors, timeOf(came.at).Add(-leastHole), now)
 		}
 	}

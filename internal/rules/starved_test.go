@@ -1,9 +1,12 @@
 package rules
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 )
 
@@ -144,5 +147,55 @@ func TestAnAlertOnTheAlertsOfABadFileOutlastsARestart(t *testing.T) {
 		w.save("rules", "groups: []")
 		time.Sleep(starvedFor + 16*time.Second)
 		require.False(w, w.firing("B"))
+	})
+}
+
+// The bad file has the longest word of the removed group's name.
+func TestAnAlertEndsBesideAnUnrelatedBadFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("other", "groups: [{name: billing, rules: [")
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x}]}]`)
+		w.restartWith(`groups: [{name: api rules, interval: 15s, rules: [{record: x, expr: vector(1)}]}]`)
+		time.Sleep(time.Minute)
+		w.requireFiring("A")
+		w.restartWith("groups: []")
+		time.Sleep(6 * time.Minute)
+		require.False(w, w.firing("A"))
+	})
+}
+
+func TestAnAlertThatBeganWithoutABadFilesResultsEnds(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x > 1 or broken == 1}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		w.storm("", 1, 0, time.Minute)
+		time.Sleep(30 * time.Second)
+		w.requireFiring("A0")
+		time.Sleep(time.Minute)
+		require.False(w, w.firing("A0"))
+	})
+}
+
+func TestAStarvedRuleLooksForItsSourceOnceAMinute(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var looks atomic.Int64
+		w.failsToRead = func(selector labels.Selector) error {
+			if slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Value == originPart }) {
+				looks.Add(1)
+			}
+			return nil
+		}
+		w.save("more", `groups: [{name: h, interval: 5s, rules: [{alert: A, expr: x}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.restartWith("groups: [")
+		time.Sleep(6 * time.Minute)
+		before := looks.Load()
+		time.Sleep(5 * time.Minute)
+		w.requireFiring("A0")
+		require.LessOrEqual(w, looks.Load()-before, int64(6))
 	})
 }
