@@ -12,10 +12,15 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
+
+// After mostExemplarDelay the client may have had the series deleted elsewhere, and have written them anew.
+// The deletion then leaves each node to find out which exemplars are older, as one that was out of reach does.
+const mostExemplarDelay = 12 * time.Second
 
 // deletionRoutes adds the part of Prometheus's admin API that deletes.
 func (s *server) deletionRoutes() {
@@ -36,7 +41,11 @@ func (s *server) deleteSeries(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
 	defer cancel()
 	metadata := &erasure{selectors: l.Matchers}
-	series, err := s.Ingest.DeleteSeries(ctx, lookup, func() error { return s.doubtMetadata(ctx, c, metadata) })
+	var began time.Time // once all replicas were in reach
+	series, err := s.Ingest.DeleteSeries(ctx, lookup, func() error {
+		began = monotonic.Now()
+		return s.doubtMetadata(ctx, c, metadata)
+	})
 	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
 		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
 	}
@@ -44,7 +53,9 @@ func (s *server) deleteSeries(c *call) error {
 		metadata.settle = nil // More series may yet go.
 	}
 	if series > 0 || err == nil {
-		_, _, _ = s.allExemplars(c, methodDropExemplars, lookup) // or else see withoutDeleted
+		if monotonic.Since(began) < mostExemplarDelay {
+			_, _, _ = s.allExemplars(c, methodDropExemplars, lookup) // or else see withoutDeleted
+		}
 		if left := s.eraseMetadata(ctx, c, metadata); left != nil && err == nil {
 			err = failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", left)
 		}

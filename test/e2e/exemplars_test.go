@@ -154,6 +154,26 @@ func TestDeletedExemplarsDoNotComeBackFromANodeThatWasAway(t *testing.T) {
 	require.NotContains(t, found, "deleted")
 }
 
+// The paused node delays the deletion until a store has died, for which it then waits.
+func TestADeletionThatIsHeldUpLateKeepsNewerExemplars(t *testing.T) {
+	t.Parallel()
+	c, now := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now()
+	c.Write(traced(harness.Sample(now, 1, "m", "age", "old"), "deleted")).OK()
+	c.Signal(syscall.SIGSTOP, "query-1")
+	answered := make(chan harness.Response, 1)
+	go func() { answered <- c.Post(deletePath, "match[]", "m") }()
+	time.Sleep(time.Second)
+	kill(t, c, "store-1")
+	time.Sleep(14 * time.Second)
+	c.Signal(syscall.SIGCONT, "query-1")
+	c.Write(traced(harness.Sample(now, 2, "m", "age", "new"), "kept")).OK()
+	c.Restart("store-1")
+	<-answered
+	require.Contains(t, exemplarsOf(c.Client, "m"), "kept")
+	harness.Eventually(t, func() error { return c.Post(deletePath, "match[]", `m{age="old"}`).Err() })
+	require.NotContains(t, exemplarsOf(c.Client, "m"), "deleted")
+}
+
 func TestExemplarsOutliveARestart(t *testing.T) {
 	t.Parallel()
 	c := small(t)
