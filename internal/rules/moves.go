@@ -51,7 +51,7 @@ func (g *group) keepLeaving(marks map[string]mark) {
 	if a, live := r.groups[s.ID], r.live(); a != nil && a.group == g && a.spec == s {
 		var leaving []*rulefile.Rule
 		for key := range g.ofDeparted(marks) {
-			for _, c := range r.ruleSet().Candidates(identityOf(key), s.ID, likenessOf(s.ID, nil)) {
+			for _, c := range r.ruleSet().Candidates(identityOf(key), s.ID, likenessOf(s.ID, 0, nil)) {
 				if r.lags(c.Group, live) && !slices.Contains(leaving, c.Rule) {
 					// They keep the order of their new group, since one may read another.
 					place, _ := slices.BinarySearchFunc(leaving, c.Rule, func(x, y *rulefile.Rule) int { return slices.Index(c.Group.Rules, x) - slices.Index(c.Group.Rules, y) })
@@ -109,7 +109,7 @@ func (g *group) dismiss(ctx context.Context, departures []departure) {
 	set, passed := g.ruler.ruleSet(), make([]seriesSet, len(departures))
 	var trials sync.WaitGroup
 	for i, d := range departures {
-		candidates := set.Candidates(identityOf(d.key), g.spec.ID, likenessOf(g.spec.ID, d.series))
+		candidates := set.Candidates(identityOf(d.key), g.spec.ID, likenessOf(g.spec.ID, d.definition, d.series))
 		passed[i] = seriesSet{}
 		if slices.ContainsFunc(candidates, func(c rulefile.Placed) bool { return c.Rule.Definition == d.definition }) {
 			passed[i].add(d.series)
@@ -130,6 +130,7 @@ func (g *group) dismiss(ctx context.Context, departures []departure) {
 		g.orphans.add(d.series)
 		g.dismissed = append(slices.DeleteFunc(g.dismissed, func(old departure) bool { return old.key == d.key }), d)
 		t := g.retirement(passed[i], d.key)
+		t.definition = d.definition
 		g.ruler.running.Go(func() { t.run(ctx) })
 	}
 }

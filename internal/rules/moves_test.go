@@ -364,3 +364,40 @@ func TestManyNamesakesThatMoveAtOnceKeepTheirSeries(t *testing.T) {
 		assert.Zero(t, holesAfterMoving(t, `broken{of="%d"}`, slower, true), "by their matchers, slower: %v", slower)
 	}
 }
+
+func TestManyNamesakesThatLeaveOneGroupKeepTheirSeries(t *testing.T) {
+	const rules = 50
+	for _, expr := range []string{`broken{of="%d"}`, `broken{of=~"(%d)"}`} {
+		for _, split := range []bool{false, true} {
+			inWorld(t, func(w *world) {
+				text := func(moved bool) string {
+					var old, together, apart string
+					for i := range rules {
+						rule := fmt.Sprintf("{record: x, expr: '"+expr+"'},", i)
+						switch {
+						case !moved:
+							old, rule = old+rule, ""
+						case !split:
+							together, rule = together+rule, ""
+						}
+						apart += fmt.Sprintf("\n- {name: new%d, interval: 2m, rules: [%s]}", i, rule)
+					}
+					return fmt.Sprintf("groups:\n- {name: old, interval: 15s, rules: [%s]}\n- {name: new, interval: 2m, rules: [%s]}%s", old, together, apart)
+				}
+				w.storm("", rules, 0, time.Hour)
+				w.save("rules", "%s", text(false))
+				w.start("a")
+				time.Sleep(20 * time.Second)
+				w.save("rules", "%s", text(true))
+				time.Sleep(150 * time.Second)
+				var holes int
+				for i := range rules {
+					points := w.points(fmt.Sprintf(`x{of="%d"}`, i), time.Time{})
+					require.NotEmpty(w, points)
+					holes += len(points) - len(withoutStale(points))
+				}
+				assert.Zero(w, holes, "%s, split: %v", expr, split)
+			})
+		}
+	}
+}

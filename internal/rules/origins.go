@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ type origin struct {
 	rulefile.Trace
 	node uint32
 	at   int64 // the evaluation, or 0 if no origin is known
+
+	interval time.Duration // the group's, or 0
 }
 
 // nodeBits leaves room for a file's hash in what a float holds exactly.
@@ -58,7 +61,7 @@ func (r *Ruler) readOrigins(ctx context.Context, tenant string, from, to time.Ti
 		if n := len(s.Floats); n > 0 && s.Floats[n-1].T > origins[s.Metric.Get(groupLabel)].at {
 			name, _ := strconv.ParseUint(s.Metric.Get(wordLabel), 10, 32) // Only originSample writes it.
 			both := uint64(s.Floats[n-1].F)
-			origins[strings.Clone(s.Metric.Get(groupLabel))] = origin{rulefile.Trace{File: uint32(both >> nodeBits), Name: uint32(name)}, uint32(both % (1 << nodeBits)), s.Floats[n-1].T}
+			origins[strings.Clone(s.Metric.Get(groupLabel))] = origin{rulefile.Trace{File: uint32(both >> nodeBits), Name: uint32(name)}, uint32(both % (1 << nodeBits)), s.Floats[n-1].T, millisIn(s.Metric, intervalLabel)}
 		}
 	})
 	return origins, err
@@ -74,6 +77,11 @@ func (r *Ruler) isDown(o origin) bool {
 		}
 	}
 	return false
+}
+
+// isUnlisted reports whether the node of an origin is no longer one of the cluster's.
+func (r *Ruler) isUnlisted(o origin) bool {
+	return !slices.ContainsFunc(append(r.cluster.others(), r.config.Name), func(name string) bool { return nodeHash(name) == o.node })
 }
 
 // hasHadFiles reports whether the node has --rule-files, or had them in an earlier run. An empty file keeps that.

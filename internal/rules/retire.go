@@ -29,6 +29,8 @@ type retirement struct {
 	late     time.Duration // how long before that they end
 	patience time.Duration
 	shelved  bool
+
+	definition uint64 // as for a departure
 }
 
 func (g *group) retirement(series seriesSet, rules ...string) retirement {
@@ -116,7 +118,7 @@ func (t retirement) run(ctx context.Context) {
 // are noted, and reports whether any is still untried. At the last round those count as successors.
 func (t retirement) tryLateSuccessors(ctx context.Context, goesOn map[uint64]bool, lastRound bool) (again bool) {
 	var late []rulefile.Placed
-	like := likenessOf(t.group, t.series)
+	like := likenessOf(t.group, t.definition, t.series)
 	for _, key := range t.rules {
 		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0, like), func(c rulefile.Placed) bool {
 			_, noted := goesOn[c.Group.ID]

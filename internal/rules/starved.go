@@ -38,7 +38,7 @@ func (e *evaluation) keepStarved(ctx context.Context, r *rule, next alerts) (unr
 	}
 	var stopped seriesSet
 	if looks && g.version >= version.V3 && g.ruler.ruleSet().MayLack(g.spec.Tenant, rulefile.Trace{}) {
-		if stopped, unreachable = g.stoppedSeries(ctx, r, since.Add(-outageTolerance)); unreachable != nil {
+		if stopped, unreachable = g.stoppedSeries(ctx, r, since.Add(-outageTolerance), e.at); unreachable != nil {
 			return unreachable
 		}
 	}
@@ -96,7 +96,8 @@ func (s *shape) lastAgreeing(own labels.Labels) int64 {
 }
 
 // stoppedSeries returns those that a rule may read, directly or not, and that a group at the path of a bad file was the last to record, after some time.
-func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ seriesSet, unreachable error) {
+// That group must have missed an evaluation by the rule's own. If its offset is the larger, the times of its series are later by the difference.
+func (g *group) stoppedSeries(ctx context.Context, r *rule, from, at time.Time) (_ seriesSet, unreachable error) {
 	ruler, tenant, set := g.ruler, g.spec.Tenant, g.ruler.ruleSet()
 	var loaded []string
 	for id, s := range set.Groups {
@@ -106,11 +107,17 @@ func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ s
 	}
 	now, _ := ruler.cluster.Clocks()
 	origins, err := ruler.readOrigins(ctx, tenant, from, now, excluding(groupLabel, loaded))
-	selectors, stopped := set.Upstream(r.text), seriesSet{}
+	selectors, stopped, offsets := set.Upstream(r.text), seriesSet{}, map[string]time.Duration{}
 	for name, came := range origins {
 		id, _ := strconv.ParseUint(name, 16, 64) // Only stateSeries writes it.
 		if err == nil && set.Lacks(tenant, came.File) && !ruler.isLoaded(id) {
-			err = ruler.remnant(&rulefile.Group{ID: id, Tenant: tenant}).addRecorded(ctx, stopped, selectors, timeOf(came.at).Add(-leastHole), now)
+			next := timeOf(came.at).Add(came.interval)
+			if ruler.isUnlisted(came) { // It may still run the group, and nothing tells of an evaluation that is under way.
+				next = next.Add(deadAfter)
+			}
+			if !next.After(at) {
+				err = ruler.remnant(&rulefile.Group{ID: id, Tenant: tenant}).addRecorded(ctx, stopped, offsets, selectors, timeOf(came.at).Add(-leastHole), now)
+			}
 		}
 	}
 	if err == nil {
@@ -123,11 +130,14 @@ func (g *group) stoppedSeries(ctx context.Context, r *rule, from time.Time) (_ s
 	if err != nil {
 		return nil, ifOutOfReach(err)
 	}
+	for key, s := range stopped {
+		stopped[key] = series{s.labels, s.last + max(offsets[key]-g.offset, 0).Milliseconds()}
+	}
 	return stopped, nil
 }
 
-// addRecorded adds the series that some selector matches, among the last results in [from, to] of the rules that the group still had.
-func (g *group) addRecorded(ctx context.Context, set seriesSet, selectors []labels.Selector, from, to time.Time) error {
+// addRecorded adds the series that some selector matches, among the last results in [from, to] of the rules that the group still had. It notes their query offsets.
+func (g *group) addRecorded(ctx context.Context, set seriesSet, offsets map[string]time.Duration, selectors []labels.Selector, from, to time.Time) error {
 	marks, err := g.readMarks(ctx, from, to, true)
 	if interval := marks[wholeGroup].interval; interval > 0 {
 		g.interval = interval
@@ -145,8 +155,8 @@ func (g *group) addRecorded(ctx context.Context, set seriesSet, selectors []labe
 		var last state
 		last, err = g.readState(ctx, m, true)
 		for key, s := range last.series {
-			if slices.ContainsFunc(selectors, func(one labels.Selector) bool { return one.Matches(s.labels) }) {
-				set[key] = series{s.labels, max(set[key].last, s.last)}
+			if s.last > set[key].last && slices.ContainsFunc(selectors, func(one labels.Selector) bool { return one.Matches(s.labels) }) {
+				set[key], offsets[key] = s, m.offset
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -197,5 +199,55 @@ func TestAStarvedRuleLooksForItsSourceOnceAMinute(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		w.requireFiring("A0")
 		require.LessOrEqual(w, looks.Load()-before, int64(6))
+	})
+}
+
+// The replaced node goes on with the file that is bad on its successor.
+func TestAnAlertEndsWhileAReplacedNodeRunsItsSource(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.saveFor("a", `groups: [{name: g, interval: 15s, rules: [{record: x, expr: level or on () vector(1), labels: {of: "0"}}]}]`)
+			w.saveFor("b", "groups: [")
+			for _, node := range []string{"a", "b"} {
+				require.NoError(w, os.WriteFile(filepath.Join(w.ownDir(node), "more"), []byte(`groups: [{name: h, interval: 15s, rules: [{alert: A, expr: x > 0}]}]`), 0o600))
+			}
+			w.start("a")
+			time.Sleep(time.Minute)
+			w.removed.Store("a", true)
+			w.start("b")
+			time.Sleep(time.Minute)
+			w.requireFiring("A0")
+			if stops {
+				w.kill("a")
+				time.Sleep(15 * time.Minute)
+			}
+			w.put(time.Now(), 0, "level", "of", "0")
+			time.Sleep(time.Minute)
+			require.Equal(w, stops, w.firing("A0"))
+		})
+	}
+}
+
+func TestAnAlertOutlastsTheBadFileOfASourceWithALargeOffset(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: 'last_over_time(x[11m])'}]}]`)
+		w.restartWith(`groups: [{name: g, interval: 15s, query_offset: 10m, rules: [{record: x, expr: vector(1)}]}]`)
+		time.Sleep(time.Minute)
+		w.requireFiring("A")
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		w.requireFiring("A")
+	})
+}
+
+// Its result is gone as soon as one evaluation of the source is missing.
+func TestAnAlertWithAShortRangeOutlastsItsSourcesBadFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: h, interval: 1s, rules: [{alert: A, expr: 'last_over_time(x[16s])'}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.restartWith("groups: [")
+		time.Sleep(time.Minute)
+		w.requireFiring("A0")
 	})
 }

@@ -28,10 +28,10 @@ type successor struct {
 	untried bool // it had no turn, or too late a one
 }
 
-// likenessOf returns that of the rules that had some series in a group.
-func likenessOf(group uint64, set seriesSet) rulefile.Likeness {
+// likenessOf returns that of the rules that had some series in a group. The definition may be 0.
+func likenessOf(group, definition uint64, set seriesSet) rulefile.Likeness {
 	const mostLabels = 1000
-	like := rulefile.Likeness{Group: group, Labels: map[labels.Label]bool{}}
+	like := rulefile.Likeness{Group: group, Definition: definition, Labels: map[labels.Label]bool{}}
 	for _, s := range set {
 		if len(like.Labels) >= mostLabels {
 			break

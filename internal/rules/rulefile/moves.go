@@ -2,7 +2,6 @@ package rulefile
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -69,14 +68,19 @@ const mostCandidates = 32
 
 // A Likeness is what is known of some rules that are gone.
 type Likeness struct {
-	Group  uint64                // that had them
-	Labels map[labels.Label]bool // some that their series have
+	Group      uint64                // that had them
+	Definition uint64                // if it is one rule and that is known, or else 0
+	Labels     map[labels.Label]bool // some that their series have
 }
 
-// of says how like those a rule is: most if it has come from their group unchanged, and otherwise the more of their labels it selects by.
+// of says how like those a rule is. Their definition counts most, then having come from their group unchanged, and then each of their labels that it selects by.
 func (l Likeness) of(h *home, r *Rule) (score int) {
+	const forDefinition, forGroup = 1 << 29, 1 << 28
+	if r.Definition == l.Definition {
+		score += forDefinition
+	}
 	if h.from == l.Group {
-		return math.MaxInt
+		score += forGroup
 	}
 	for _, selector := range r.Selectors {
 		for _, m := range selector {
