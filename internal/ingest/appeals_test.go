@@ -11,6 +11,9 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // This file is about samples that are set aside, and fall due after something has happened to their target.
@@ -24,6 +27,8 @@ func (s period) has(at int64) bool { return s[0] <= at && at < s[1] }
 type duet struct {
 	interval, offset, length int64 // the offset is the second sender's
 	down, cut, fails         [2]period
+	downAgain                period // of the first sender
+	upgradeAt                int64  // unless 0, the newest rules come into force then
 	// exposes returns a sender's series beside nodeUp and nodeX.
 	exposes func(sender int, at int64) []string
 }
@@ -50,8 +55,11 @@ func (d duet) play(f fleet) (sent map[string][]int64) {
 		return request
 	}
 	for at := range d.length {
+		if at == d.upgradeAt && at != 0 {
+			f.version = version.Newest
+		}
 		for sender, first := range []int64{0, d.offset} {
-			if d.down[sender].has(at) {
+			if d.down[sender].has(at) || sender == 0 && d.downAgain.has(at) {
 				before[sender] = nil
 			} else if at%d.interval == first {
 				queues[sender] = append(queues[sender], scrape(sender, at))
@@ -146,6 +154,44 @@ func TestALateHeirAddsNoStateToScrapesThatAreStored(t *testing.T) {
 	require.Empty(t, d.miscounted(newFleet(t), 10, 0))
 }
 
+// The heir restarts again as its handback begins. The last scrape that gave way has a state's stale marker, which is dropped.
+func TestASecondRestartInAHandbackEndsWhatWasReplaced(t *testing.T) {
+	d := duet{interval: 5, offset: 4, length: 300, down: [2]period{{78, 117}}, downAgain: period{132, 171}}
+	require.Empty(t, d.miscounted(newFleet(t), 10, 3))
+}
+
+// The heir dies in its handback. Cluster version 2 drops the first scrapes that give way, and version 3 stores the others.
+func TestAnUpgradeInAFailedHandbackEndsWhatWasReplaced(t *testing.T) {
+	t.Parallel()
+	for back := int64(74); back <= 94; back += 5 {
+		t.Run(fmt.Sprint(back), func(t *testing.T) {
+			f := newFleet(t)
+			f.version = version.V2
+			f.book.Load(nil)
+			f.follower.Load(nil)
+			d := duet{interval: 5, offset: 3, length: 260, down: [2]period{{39, back}}, downAgain: period{back + 12, 260}, upgradeAt: 120}
+			require.Empty(t, d.miscounted(f, 20, 5))
+		})
+	}
+}
+
+// ownFrom exposes nodeOwn in one sender from some time on.
+func ownFrom(owner int, born int64) func(int, int64) []string {
+	return func(sender int, at int64) []string {
+		if sender == owner && at >= born {
+			return []string{nodeOwn}
+		}
+		return nil
+	}
+}
+
+// The heir is cut off as its handback begins, and the holder 20 s later. The series begins among the scrapes that gave way, which are stored.
+func TestAnHeirsSeriesThatBeginsInAProlongedTurnIsStoredWhole(t *testing.T) {
+	f := newFleet(t)
+	d := duet{interval: 5, offset: 4, length: 400, down: [2]period{{77, 134}}, cut: [2]period{{158, 236}, {178, 240}}, exposes: ownFrom(0, 163)}
+	require.Empty(t, f.lacks(nodeOwn, d.play(f)[nodeOwn]))
+}
+
 // The holder restarts, and the standby alone sees a state come and go meanwhile.
 func TestAStateInTheHoldersLapseIsNoLastingSeries(t *testing.T) {
 	f, d := newFleet(t), duet{interval: 2, offset: 1, length: 300, down: [2]period{{101, 118}}}
@@ -167,12 +213,7 @@ func TestASeriesThatSpansTheStandbysTurnIsStoredWhole(t *testing.T) {
 		for _, born := range []int64{70, 75, 80} {
 			t.Run(fmt.Sprint(back, ",", born), func(t *testing.T) {
 				f, d := newFleet(t), duet{interval: 5, offset: 2, length: 250, cut: [2]period{{61, back}}}
-				d.exposes = func(sender int, at int64) []string {
-					if sender == 0 && at >= born {
-						return []string{nodeOwn}
-					}
-					return nil
-				}
+				d.exposes = ownFrom(0, born)
 				require.Empty(t, f.lacks(nodeOwn, d.play(f)[nodeOwn]))
 			})
 		}
@@ -201,4 +242,28 @@ func TestAShortSeriesThatRunsThroughATakeoverIsStoredWhole(t *testing.T) {
 		return nil
 	}
 	require.Empty(t, f.lacks(nodeOwn, d.play(f)[nodeOwn]))
+}
+
+// The standby takes over at 82 s, and dies after its second scrape. The preferred sender's series began while that was cut off.
+func TestKnownASeriesThatSpansAVeryShortTurnIsStoredWhole(t *testing.T) {
+	f := newFleet(t)
+	d := duet{interval: 5, offset: 2, length: 250, cut: [2]period{{61, 86}}, down: [2]period{1: {88, 250}}, exposes: ownFrom(0, 75)}
+	sent := d.play(f)[nodeOwn]
+	require.Equal(t, 2.0, f.reads(nodeX, 87))
+	require.Empty(t, f.lacks(nodeOwn, []int64{150, 245}))
+	known.Bug(t, "HY6", func(t known.T) { require.Empty(t, f.lacks(nodeOwn, sent)) })
+}
+
+// Only the standby has the series. It has two scrapes before the target fails, and two after.
+func TestKnownASeriesThatFailedScrapesCutIntoBriefPartsIsStored(t *testing.T) {
+	f, d := newFleet(t), duet{interval: 5, offset: 2, length: 250, fails: [2]period{{50, 60}, {50, 60}}}
+	d.exposes = func(sender int, at int64) []string {
+		if sender == 1 && (period{40, 70}).has(at) {
+			return []string{nodeOwn}
+		}
+		return nil
+	}
+	sent := d.play(f)[nodeOwn]
+	require.Equal(t, []int64{42, 47, 62, 67}, sent)
+	known.Bug(t, "IX4", func(t known.T) { require.Empty(t, f.lacks(nodeOwn, sent)) })
 }

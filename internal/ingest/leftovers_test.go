@@ -224,26 +224,71 @@ func TestAPodThatEndsDuringACutHasNoHole(t *testing.T) {
 	}
 }
 
+// scrapeAsVMAgent replaces a series at each scrape of 15 s, and dates its stale marker just after that scrape. The marker may be sent first.
+func (f fleet) scrapeAsVMAgent(sender string, at int64, markerFirst bool) {
+	f.wait(f.start + at*second - f.clock)
+	marker := scrapedNow(sender, stateAt(at/15-1))
+	marker.Samples[0] = prompb.Sample{Timestamp: f.start + at*second + 1, Value: math.Float64frombits(value.StaleNaN)}
+	if !markerFirst {
+		f.write(sender, at, 1, nodeUp, nodeX, stateAt(at/15))
+	}
+	for f.send([]prompb.TimeSeries{marker}) == http.StatusServiceUnavailable {
+		f.wait(second)
+	}
+	if markerFirst {
+		f.write(sender, at, 1, nodeUp, nodeX, stateAt(at/15))
+	}
+}
+
+// The holder dies after its scrape at 105 s, and the target then leaves the standby's discovery.
+func TestATargetEndsThoughItsDeadHoldersLastMarkerFollowsItsScrape(t *testing.T) {
+	for _, markerFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(markerFirst), func(t *testing.T) {
+			f := newFleet(t)
+			for at := int64(0); at <= 105; at += 15 {
+				f.scrapeAsVMAgent("a", at, markerFirst && at > 0)
+				f.scrapeAsVMAgent("b", at+7, markerFirst && at > 0)
+			}
+			f.write("b", 114, math.Float64frombits(value.StaleNaN), nodeUp, nodeX, stateAt(7))
+			f.wait(2 * minute)
+			for _, series := range []string{nodeUp, nodeX, stateAt(7)} {
+				require.Equal(t, 1.0, f.reads(series, 114), series)
+				require.Zero(t, f.reads(series, 135), series)
+			}
+		})
+	}
+}
+
+// Only the standby's scrapes fail, or only its discovery loses the target.
+func TestAHolderWhoseMarkersFollowItsScrapesIsNotDoubted(t *testing.T) {
+	for _, markerFirst := range []bool{false, true} {
+		for _, up := range []float64{0, math.Float64frombits(value.StaleNaN)} {
+			t.Run(fmt.Sprint(markerFirst, up), func(t *testing.T) {
+				f := newFleet(t)
+				for at := int64(0); at < 400; at += 15 {
+					if f.scrapeAsVMAgent("a", at, markerFirst && at > 0); at < 105 {
+						f.scrapeAsVMAgent("b", at+7, false)
+					} else if at == 105 || up == 0 {
+						f.write("b", at+7, up, nodeUp)
+					}
+				}
+				require.Len(t, f.history(nodeX), 27)
+			})
+		}
+	}
+}
+
 // One series is replaced at each scrape, and its stale marker is dated just after that scrape, as vmagent's is. Both senders are cut off for 90 s.
 func TestAnOutageEndsNoTargetWhoseMarkersFollowItsScrapes(t *testing.T) {
 	for _, offset := range []int64{2, 7, 13} {
 		t.Run(fmt.Sprint(offset), func(t *testing.T) {
 			f := newFleet(t)
-			state := func(round int64) string { return fmt.Sprint("state job=node instance=1 v=", round) }
-			scrape := func(sender string, at int64) {
-				f.write(sender, at, 1, nodeUp, nodeX, state(at/15))
-				marker := scrapedNow(sender, state(at/15-1))
-				marker.Samples[0] = prompb.Sample{Timestamp: f.start + at*second + 1, Value: math.Float64frombits(value.StaleNaN)}
-				for f.send([]prompb.TimeSeries{marker}) == http.StatusServiceUnavailable {
-					f.wait(second)
-				}
-			}
 			for at := int64(0); at < 300; at += 15 {
 				if at == 105 {
 					f.wait(90 * second)
 				}
-				scrape("a", at)
-				scrape("b", at+offset)
+				f.scrapeAsVMAgent("a", at, false)
+				f.scrapeAsVMAgent("b", at+offset, false)
 			}
 			f.wait(2 * minute)
 			for at := range int64(300) {

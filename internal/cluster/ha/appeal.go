@@ -189,7 +189,8 @@ func (a appeal) runsOn(s *Stint, newest int64, continues bool) bool {
 	}
 	// A turn that the stint spans must have had several scrapes. Its new series wait for its sweep, so until then it may only seem to lack this one.
 	unswept := slices.ContainsFunc(a.target.Sweeps, func(sweep *Sweep) bool { return sweep.At == held.From-1 })
-	lacked := s.From < held.Last && (held.From < s.From || held.Last-held.From > gap*3/4 && !unswept)
+	last := a.target.lastStored(held)
+	lacked := s.From < last && (held.From < s.From || last-held.From > gap*3/4 && !unswept)
 	return continues || newest-s.From > a.reach() && s.Samples >= leastLasting && lacked
 }
 
@@ -292,19 +293,30 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 }
 
 // prolong has the sender's turn reach to a scrape that it dropped to give way, and that is stored after all.
-// The sweep at the next handover would spare a series with a sample after that turn.
+// The sweep at the start of the next turn, whosever that is, would spare a series with a sample after this one.
 func (a appeal) prolong(t int64) {
 	own, next := around(a.target.Live, t)
 	if own.GetSender() != a.plea.Sender || t <= own.Through || t > own.Last+a.interval+giveWayFor || !covers(a.target.member(own.Sender).GetBarred(), t, 0) {
 		return
 	}
-	if next.rivals(own.Sender) {
-		if a.holderAt(t) != nil { // See keepTail.
-			return
-		}
+	if next.rivals(own.Sender) && a.holderAt(t) != nil { // See keepTail.
+		return
+	}
+	if next != nil {
 		a.arm(a.target, a.sweepBefore(next.From, t))
 	}
+	if t > own.Through+a.interval*3/2 && a.holderAt(t) == nil { // This one is stored whole, but one before it was dropped, with its stale markers.
+		a.arm(a.target, a.sweepBefore(t, own.Through))
+	}
 	own.Through = t
+}
+
+// lastStored returns the time of a turn's last scrape, which may be one that it was prolonged to.
+func (tg *Target) lastStored(u *Turn) int64 {
+	if covers(tg.member(u.Sender).GetBarred(), u.Through, 0) {
+		return u.Through
+	}
+	return u.Last
 }
 
 // isOthers reports whether an alert's other state, which may be nil, was stored from another sender.

@@ -221,7 +221,8 @@ func (h *hearing) keep(s scrape) {
 	if next := tg.successorAt(sender, s.t); next > 0 {
 		h.sweepHandover(s, next)
 	}
-	if s.health == Health_ALIVE {
+	// vmagent may date a stale marker just after a scrape that succeeded. That ends no target with an up.
+	if s.health == Health_ALIVE || !h.asV2() && tg.HasUp && s.isLive() {
 		return
 	}
 	if own, _ := around(tg.Live, s.t); own.GetSender() == sender && s.t <= own.Through {

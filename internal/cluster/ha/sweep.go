@@ -129,7 +129,7 @@ func (h *hearing) review(tg *Target) {
 	switch own := tg.member(h.report.Sender); {
 	case !slices.ContainsFunc(tg.Members, saysGone), !h.asV2() && (len(tg.Members) == 1 || tg.hasEndedItself(held)):
 		tg.Doubt = 0
-	case tg.Doubt == 0 || own.Alive.Through == own.Heard.Through:
+	case tg.Doubt == 0 || own.Alive.Through == own.Heard.Through || !h.asV2() && tg.HasUp && own.Down == 0:
 		tg.Doubt = h.now.Stamp + c.patience()
 		if c.interval == 0 { // The holder's next scrape may be that far off.
 			tg.Doubt += Lookback
@@ -140,7 +140,7 @@ func (h *hearing) review(tg *Target) {
 // hasEndedItself reports whether the sender of the last live turn has had a later scrape, and none dropped. Its own stale markers are stored then.
 func (tg *Target) hasEndedItself(held *Turn) bool {
 	m := tg.member(held.Sender)
-	if m.GetHeard().GetThrough() <= held.Last || slices.ContainsFunc(m.Barred, func(s *Span) bool { return s.Through > held.Last }) {
+	if m.GetHeard().GetThrough() <= held.Last || tg.HasUp && m.Down == 0 || slices.ContainsFunc(m.Barred, func(s *Span) bool { return s.Through > held.Last }) {
 		return false
 	}
 	next := slices.IndexFunc(tg.Failed, func(u *Turn) bool { return u.Last > held.Last })
