@@ -160,6 +160,12 @@ func TestASecondRestartInAHandbackEndsWhatWasReplaced(t *testing.T) {
 	require.Empty(t, d.miscounted(newFleet(t), 10, 3))
 }
 
+// The heir restarts in its handback. Of the first scrape that gave way, only the steady series are stored. The next is stored whole.
+func TestAScrapeThatIsStoredInPartLeavesNoStateBesideItsSuccessor(t *testing.T) {
+	d := duet{interval: 10, offset: 6, length: 330, cut: [2]period{{67, 103}}, downAgain: period{122, 150}}
+	require.Empty(t, d.miscounted(newFleet(t), 20, 9))
+}
+
 // The heir dies in its handback. Cluster version 2 drops the first scrapes that give way, and version 3 stores the others.
 func TestAnUpgradeInAFailedHandbackEndsWhatWasReplaced(t *testing.T) {
 	t.Parallel()

@@ -305,7 +305,8 @@ func (a appeal) prolong(t int64) {
 	if next != nil {
 		a.arm(a.target, a.sweepBefore(next.From, t))
 	}
-	if t > own.Through+a.interval*3/2 && a.holderAt(t) == nil { // This one is stored whole, but one before it was dropped, with its stale markers.
+	// If this scrape is stored whole, it must end what the one before did not. That was dropped, or stored only in part.
+	if a.holderAt(t) == nil && (t > own.Through+a.interval*3/2 || a.holderAt(own.Through) != nil) {
 		a.arm(a.target, a.sweepBefore(t, own.Through))
 	}
 	own.Through = t
