@@ -8,7 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/test/known"
 )
 
-// This file has the flaws that the judge finds in rare stories.
+// This file has rare stories in which the judge has found flaws.
 
 // flaws tells the story with the usual targets.
 func (s *story) flaws(t *testing.T) map[string][]string {
@@ -17,10 +17,9 @@ func (s *story) flaws(t *testing.T) map[string][]string {
 	return s.judge(s.tell(t, newQuickStage(t)))
 }
 
-// A pod's phase passes for a stuck queue's series at 480 s. The wait that this begins ends 41 s after a queue gets stuck indeed.
-func TestKnownAStuckQueueIsAwaitedAfterAFalseAlarm(t *testing.T) {
-	flaws := newStory(23, 30*second, 2, "stuck queue").flaws(t)
-	known.Bug(t, "JL1", func(t known.T) { require.Empty(t, flaws) })
+// A pod's phase passes for a stuck queue's series at 480 s. A queue gets stuck indeed at 619 s, and for longer than that first wait lasts.
+func TestAStuckQueueIsAwaitedAfterAFalseAlarm(t *testing.T) {
+	require.Empty(t, newStory(23, 30*second, 2, "stuck queue").flaws(t))
 }
 
 // One sender sees a flapping state in its last scrape in turn, and in its next. The other never sees it.

@@ -9,7 +9,7 @@ import (
 // again, and pleads for those that still have no other sender's near them. They are stored, unless their series came and
 // went while another sender delivered the target: that is a version of something that the other has, and would count twice.
 
-// stuckFor is for how many takeovers parcels wait for a holder of which one queue seems stuck. Its backlog keeps the target one sender's.
+// stuckFor is for how many takeovers each parcel may wait for a holder of which one queue seems stuck. Its backlog keeps the target one sender's.
 const stuckFor = 6
 
 // An appeal is about some samples of one sender and one target.
@@ -85,7 +85,8 @@ func (a appeal) isDue(arrived int64) bool {
 	if a.plea.Rival != 0 && len(tg.Members) == 1 && now >= tg.Written+a.patience()-gap {
 		return true // A new sender has stopped without proving a standby.
 	}
-	return now >= max(arrived, a.state.Outage)+wait && now >= a.senders[a.holderAt(a.last).GetSender()].GetStuckUntil()
+	stuck := min(a.senders[a.holderAt(a.last).GetSender()].GetStuckUntil(), arrived+stuckFor*a.takeover())
+	return now >= max(arrived, a.state.Outage)+wait && now >= stuck
 }
 
 // holderAt returns the turn of another sender that has delivered the target within a takeover of t, or nil.
@@ -331,9 +332,8 @@ func (a appeal) suspectQueue() {
 		return
 	}
 	if held := a.holderAt(a.last); held != nil && a.last <= held.Through+gap && a.senders[held.Sender] != nil {
-		if s := a.senders[held.Sender]; a.now.Stamp > s.StuckUntil+a.takeover() { // Parcels have their turn between two such waits.
-			s.StuckUntil = a.now.Stamp + stuckFor*a.takeover()
-		}
+		s := a.senders[held.Sender]
+		s.StuckUntil = max(s.StuckUntil, a.now.Stamp+stuckFor*a.takeover())
 	}
 }
 
