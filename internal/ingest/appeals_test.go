@@ -118,7 +118,13 @@ func stateAt(n int64) string { return fmt.Sprint("state job=node instance=1 v=",
 
 // miscounted plays a duet whose one state keeps being replaced. It returns the times at which that does not count once, or the steady series is hidden.
 func (d duet) miscounted(f fleet, lasts, phase int64) (times []int64) {
-	d.exposes = func(_ int, at int64) []string { return []string{stateAt((at + phase) / lasts)} }
+	others := d.exposes
+	d.exposes = func(sender int, at int64) (series []string) {
+		if others != nil {
+			series = others(sender, at)
+		}
+		return append(series, stateAt((at+phase)/lasts))
+	}
 	d.play(f)
 	for at := range d.length - 2*d.interval - 40 {
 		shown := 0
@@ -164,6 +170,44 @@ func TestASecondRestartInAHandbackEndsWhatWasReplaced(t *testing.T) {
 func TestAScrapeThatIsStoredInPartLeavesNoStateBesideItsSuccessor(t *testing.T) {
 	d := duet{interval: 10, offset: 6, length: 330, cut: [2]period{{67, 103}}, downAgain: period{122, 150}}
 	require.Empty(t, d.miscounted(newFleet(t), 20, 9))
+}
+
+// ownSeries gives the first sender and the second, in turn, a series with each life.
+func ownSeries(lives [4]period) func(int, int64) []string {
+	return func(sender int, at int64) (series []string) {
+		for n, life := range lives {
+			if n%2 == sender && life.has(at) {
+				series = append(series, fmt.Sprint(nodeOwn, " k=", n))
+			}
+		}
+		return series
+	}
+}
+
+// The heir restarts in its handback, and both senders have series of their own.
+func TestKnownAFailedHandbackBesideOwnSeriesDoublesNoState(t *testing.T) {
+	d := duet{interval: 10, offset: 7, length: 330, cut: [2]period{{123, 153}}, downAgain: period{163, 211}}
+	d.exposes = ownSeries([4]period{{79, 169}, {73, 330}, {139, 274}, {156, 330}})
+	miscounted := d.miscounted(newFleet(t), 27, 12)
+	known.Bug(t, "WH8", func(t known.T) { require.Empty(t, miscounted) })
+}
+
+// Both senders have lasting series of their own, which are stored also from the scrapes that give way. The rest of those is dropped.
+func TestOwnSeriesInAHandbackHideAndDoubleNothing(t *testing.T) {
+	for _, c := range []struct {
+		duet
+		lasts, phase int64
+		own          [4]period
+	}{
+		{duet{interval: 15, offset: 8, cut: [2]period{{134, 178}}}, 22, 2, [4]period{{79, 214}, {90, 225}, {114, 330}, {119, 209}}},
+		{duet{interval: 5, offset: 4, cut: [2]period{{121, 164}}}, 19, 3, [4]period{{90, 180}, {61, 330}, {124, 259}, {109, 330}}},
+		{duet{interval: 5, offset: 2, cut: [2]period{{124, 170}}}, 17, 7, [4]period{{172, 262}, {106, 196}, {142, 232}, {106, 330}}},
+	} {
+		t.Run(fmt.Sprint(c.cut[0]), func(t *testing.T) {
+			c.length, c.exposes = 330, ownSeries(c.own)
+			require.Empty(t, c.miscounted(newFleet(t), c.lasts, c.phase))
+		})
+	}
 }
 
 // The heir dies in its handback. Cluster version 2 drops the first scrapes that give way, and version 3 stores the others.

@@ -283,8 +283,9 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 		case !due, open && !pressed:
 			decided = false
 		}
-		if verdictOf(single.Turns, p.Sender, t) == Verdict_KEEP {
-			a.prolong(t)
+		// One sender's own series says nothing of the rest of its scrape.
+		if due && (alone || p.Standings[i] == Standing_BRIDGING) && verdictOf(single.Turns, p.Sender, t) == Verdict_KEEP {
+			a.prolong(t, alone)
 		}
 	}
 	for _, parcel := range a.target.Doubted {
@@ -293,9 +294,9 @@ func (a appeal) decide(due, pressed bool) (decided bool) {
 	return decided
 }
 
-// prolong has the sender's turn reach to a scrape that it dropped to give way, and that is stored after all.
+// prolong has the sender's turn reach to a scrape that it dropped to give way, and that is stored after all, whole or in part.
 // The sweep at the start of the next turn, whosever that is, would spare a series with a sample after this one.
-func (a appeal) prolong(t int64) {
+func (a appeal) prolong(t int64, whole bool) {
 	own, next := around(a.target.Live, t)
 	if own.GetSender() != a.plea.Sender || t <= own.Through || t > own.Last+a.interval+giveWayFor || !covers(a.target.member(own.Sender).GetBarred(), t, 0) {
 		return
@@ -306,8 +307,8 @@ func (a appeal) prolong(t int64) {
 	if next != nil {
 		a.arm(a.target, a.sweepBefore(next.From, t))
 	}
-	// If this scrape is stored whole, it must end what the one before did not. That was dropped, or stored only in part.
-	if a.holderAt(t) == nil && (t > own.Through+a.interval*3/2 || a.holderAt(own.Through) != nil) {
+	// A whole scrape must end what the one before did not, if that was dropped or stored in part.
+	if whole && (t > own.Through+a.interval*3/2 || a.holderAt(own.Through) != nil) {
 		a.arm(a.target, a.sweepBefore(t, own.Through))
 	}
 	own.Through = t

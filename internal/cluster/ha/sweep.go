@@ -77,7 +77,11 @@ func (h *hearing) sweepAfterGivingWay(s scrape) {
 	if own.GetSender() != s.member.Sender || s.t <= own.Through {
 		return
 	}
-	if slices.ContainsFunc(s.member.Barred, func(dropped *Span) bool { return own.Through < dropped.Through && dropped.From < s.t }) {
+	// A turn may have been prolonged to such a scrape that is stored only in part.
+	follows := func(dropped *Span) bool {
+		return dropped.From < s.t && (own.Through < dropped.Through || own.Through == dropped.Through && !h.asV2())
+	}
+	if slices.ContainsFunc(s.member.Barred, follows) {
 		h.arm(s.target, s.sweepBefore(s.t, own.Through))
 	}
 }
