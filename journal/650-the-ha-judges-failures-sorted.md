@@ -31,3 +31,5 @@ So 23 are known bugs, 5 are three new ones, and none is a mistake of the judge. 
 
 ## After the fixes
 
+With JL1 mended, and [WH3](bug-WH3-a-holders-late-marker-passes-for-its-targets-end.md) to [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) beside it, 4 of the 1,440 stories fail, and the same 22 worlds. No other does.
+The two kinds of world with 260 targets have no fault, and were not run again after the last fix.
