@@ -172,8 +172,8 @@ func TestAScrapeThatIsStoredInPartLeavesNoStateBesideItsSuccessor(t *testing.T) 
 	require.Empty(t, d.miscounted(newFleet(t), 20, 9))
 }
 
-// ownSeries gives the first sender and the second, in turn, a series with each life.
-func ownSeries(lives [4]period) func(int, int64) []string {
+// ownLives gives the first sender and the second, in turn, a series with each life.
+func ownLives(lives [4]period) func(int, int64) []string {
 	return func(sender int, at int64) (series []string) {
 		for n, life := range lives {
 			if n%2 == sender && life.has(at) {
@@ -187,7 +187,7 @@ func ownSeries(lives [4]period) func(int, int64) []string {
 // The heir restarts in its handback, and both senders have series of their own.
 func TestKnownAFailedHandbackBesideOwnSeriesDoublesNoState(t *testing.T) {
 	d := duet{interval: 10, offset: 7, length: 330, cut: [2]period{{123, 153}}, downAgain: period{163, 211}}
-	d.exposes = ownSeries([4]period{{79, 169}, {73, 330}, {139, 274}, {156, 330}})
+	d.exposes = ownLives([4]period{{79, 169}, {73, 330}, {139, 274}, {156, 330}})
 	miscounted := d.miscounted(newFleet(t), 27, 12)
 	known.Bug(t, "WH8", func(t known.T) { require.Empty(t, miscounted) })
 }
@@ -204,7 +204,7 @@ func TestOwnSeriesInAHandbackHideAndDoubleNothing(t *testing.T) {
 		{duet{interval: 5, offset: 2, cut: [2]period{{124, 170}}}, 17, 7, [4]period{{172, 262}, {106, 196}, {142, 232}, {106, 330}}},
 	} {
 		t.Run(fmt.Sprint(c.cut[0]), func(t *testing.T) {
-			c.length, c.exposes = 330, ownSeries(c.own)
+			c.length, c.exposes = 330, ownLives(c.own)
 			require.Empty(t, c.miscounted(newFleet(t), c.lasts, c.phase))
 		})
 	}
