@@ -317,6 +317,8 @@ Add a line here for each new entry; a test checks that.
 | [590](590-second-reading-of-changed-tests.md) | A second reading of the changed tests |
 | [630](630-two-scripts-that-broke.md) | Two reproductions that broke, and whose bugs are still gone |
 | [640](640-time-rules-without-the-race-detector.md) | Time the rules' catching up without the race detector |
+| [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
+| [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 
 ## What the bugs taught
 
@@ -412,6 +414,7 @@ Where one is mended in part, its entry says what remains.
 | [HZ1](bug-HZ1-many-targets-of-one-instance-stop-a-failover.md) | Over 1,024 targets of one job and instance stopped a pair's failover |
 | [HZ2](bug-HZ2-the-upgrade-forgets-who-holds-an-alert.md) | `upgrade --finish` forgot who held a pair's alerts |
 | [HZ3](bug-HZ3-a-query-offset-mixes-a-healthy-pair.md) | A `query_offset` mixed the senders of a healthy pair |
+| [JL1](bug-JL1-a-false-alarm-uses-up-the-wait-for-a-stuck-queue.md) | A false alarm used up the wait for a stuck queue |
 | [JS1](bug-JS1-valid-json-refused-as-a-rule-group.md) | The rules API refused valid JSON |
 | [JS2](bug-JS2-a-whole-float-refused-as-a-count.md) | `2500000.0` was refused as a setting |
 | [JS3](bug-JS3-an-empty-rollout-wait.md) | An empty `rollout.wait` became `--wait=<nil>` |
@@ -578,8 +581,21 @@ Where one is mended in part, its entry says what remains.
 | [VU3](bug-VU3-a-restore-by-threes-loses-history.md) | A restore by threes lost history, unless retention was raised first |
 | [WH1](bug-WH1-a-slow-deletion-takes-newer-series.md) | A deletion that was cut off between two steps took newer series |
 | [WH2](bug-WH2-a-held-deletion-forgets-a-newer-target.md) | A deletion that was held up forgot a newer HA target |
+| [WH3](bug-WH3-a-holders-late-marker-passes-for-its-targets-end.md) | Targets that ended as the elected vmagent died showed for 5 minutes |
+| [WH4](bug-WH4-a-second-restart-in-a-handback.md) | A second restart in a handback left a state beside its successors |
+| [WH5](bug-WH5-a-prolonged-turn-drops-an-heirs-first-samples.md) | A prolonged turn dropped more first samples of the heir's own series |
+| [WH6](bug-WH6-an-upgrade-in-a-failed-handback.md) | An upgrade that was finished in a failed handback counted a state twice |
+| [WH7](bug-WH7-a-held-deletion-drops-newer-exemplars.md) | A deletion that was cut off at its end dropped newer exemplars |
 | [WR1](bug-WR1-a-source-that-stopped-before-its-mark.md) | An alert was still resolved if its source had stopped before its mark |
+| [WR2](bug-WR2-an-alert-never-ends-beside-an-unrelated-bad-file.md) | An alert never ended beside an unrelated bad file |
 | [WR3](bug-WR3-alerts-on-a-bad-files-alerts.md) | Alerts on a bad file's `ALERTS` were resolved, or paged (half mended) |
+| [WR4](bug-WR4-starved-alerts-slow-their-rule.md) | Alerts that were kept for a bad file slowed their rule |
+| [WR5](bug-WR5-many-namesakes-leave-one-group.md) | Moving over 32 namesakes out of one group cut holes in their series |
+| [WR6](bug-WR6-a-source-with-a-large-offset.md) | An alert on a source with a large offset was resolved beside that source's bad file |
+| [WR7](bug-WR7-an-alert-is-kept-though-its-source-runs.md) | An alert did not end while a replaced node still recorded its source |
+| [WT1](bug-WT1-a-raise-in-an-unfinished-upgrade.md) | In an unfinished upgrade, a raise after a restore showed only some shards |
+| [WT2](bug-WT2-a-raise-beside-an-empty-first-shard.md) | A raise showed shards that were restored with an empty shard 0 |
+| [WT3](bug-WT3-a-raise-while-the-first-shard-elects.md) | A raise went unchecked while shard 0 had no leader |
 
 ## Open bugs and limits
 
@@ -626,6 +642,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HZ5](bug-HZ5-a-restarted-standby-doubles-a-result.md) | A restart of the standby doubles a rule's result |
 | [I15](bug-I15-what-labels-and-times-cannot-tell.md) | What labels and times cannot tell |
 | [IX4](bug-IX4-what-only-the-standby-saw.md) | A series that only the standby saw, and briefly, is dropped |
+| [JL2](bug-JL2-a-brief-state-that-spans-a-handover.md) | A brief state that one sender sees on both sides of a handover counts twice |
+| [JL3](bug-JL3-a-sweep-spares-a-series-that-another-target-lists.md) | A sweep spares a series that was first taken for another target's |
 | [K2](bug-K2-a-sender-behind-an-isolated-query-node.md) | The seal passes a sender whose only query node is cut off |
 | [K4](bug-K4-a-stuck-queue-and-a-death.md) | A stuck queue left a hole if its sender died |
 | [K6](bug-K6-fence-writes-from-before-a-deletion.md) | A paused query node brought deleted series back |
@@ -692,3 +710,4 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted (partly open) |
 | [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 (partly open) |
 | [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
+| [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) | After a scrape that was stored in part, a state counted beside its successor (partly open) |

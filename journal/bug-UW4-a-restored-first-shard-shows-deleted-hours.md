@@ -6,8 +6,8 @@
 
 **Cause.** Shard 0 decides the floors, so it follows none, and a restore takes its own back.
 
-**Fix.** Before a raise, the query node asks shard 0 whether it has ever been restored or recovered, and has hidden samples. If so, it asks the other leaders how far they have deleted.
-A raise that would show hours which only shard 0 has is refused. The error names the longest retention that is allowed, which brings back all that every shard has. Nothing is deleted for it.
+**Fix.** Before a raise, the query node asks each leader how far it has deleted and, if its shard has ever been restored or recovered, how old its samples are. The first fix asked too little: see WT1, WT2 and WT3.
+A raise that would show hours which only restored shards have is refused. The error names the longest retention that is allowed, which brings back all that every shard has. Nothing is deleted for it.
 
 **Still open.** Retention may already cover those hours when a shard is restored. Queries of them then see only the restored shards, as in 0.2.0. That is the state between two steps of the remedy for a retention that was too short ([UW1](bug-UW1-a-restored-shard-obeys-old-floors.md)).
 A raise also passes if no other shard's leader answers within 2 s, since a raise may be urgent.
@@ -16,6 +16,6 @@ A raise also passes if no other shard's leader answers within 2 s, since a raise
 
 **What was rejected,** by reading. Shard 0 could obey only the floors that retention has expired anyway, as the other shards do. But that loses the hours for an operator who restores every shard and raises retention last.
 
-**Cost.** A new call, `expiry`, under cluster version 3. A raise makes one more round trip, and after a restore one to each shard. Where shard 0 was ever restored, a shard that was down across one raise can limit a second raise for about a day.
+**Cost.** A new call, `expiry`. A raise makes one more round trip to each shard, and waits up to 4 s beside stores of 0.2.0. Where shard 0 was ever restored, a shard that was down across one raise can limit a second raise for about a day.
 
 **Tests.** `store.TestARaiseShowsNoHoursThatOnlyARestoredDecidingShardHas`, and for what is open `shard.TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted`.

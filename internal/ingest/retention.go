@@ -2,7 +2,9 @@ package ingest
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,46 +16,68 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
-// The other shards delete only on the deciding shard's word, but a restore takes that shard back to before it. Its samples
-// of those hours are kept for a day, since the others may be restored too. Until then a raise of retention must not show them.
+// The other shards delete only on the deciding shard's word, but a restore takes that shard back to before it, and under cluster version 2 it gives
+// none. Restored shards then keep those hours for a day, since the others may be restored too. Until then a raise of retention must not show them.
 
-// expiryTimeout is short, since a raise may be urgent. A shard that does not answer is left out.
+// expiryTimeout is short, since a raise may be urgent. A shard that does not answer is left out, unless it decides.
 const expiryTimeout = 2 * time.Second
 
-// checkRaise refuses a retention that would show hours which only the deciding shard has.
+// checkRaise refuses a retention that would show hours which only restored shards have.
 func (r *Router) checkRaise(ctx context.Context, retention time.Duration) error {
-	if r.version() < version.V3 {
-		return nil
-	}
-	deciding, ok := r.expiryOf(ctx, settings.DecidingShard)
-	if !ok || deciding.Oldest >= deciding.HiddenBefore {
-		return nil
-	}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	deleted := int64(math.MinInt64)
+	all := map[int]write.Expiry{}
 	for shard := range r.splits.Layout().All() {
 		calls.Go(func() {
-			if x, ok := r.expiryOf(ctx, shard); ok && x.SettingsVersion >= deciding.SettingsVersion { // An earlier raise moves it back.
+			if x, ok := r.awaitExpiry(ctx, shard, expiryTimeout); ok {
 				mu.Lock()
 				defer mu.Unlock()
-				deleted = max(deleted, x.DeletedBefore)
+				all[shard] = x
 			}
 		})
 	}
 	calls.Wait()
-	if deciding.Oldest >= deleted {
+
+	// It is asked last, since it may have given its word just now.
+	mustAnswer, patience := r.version() >= version.V3, expiryTimeout
+	if mustAnswer {
+		patience = writeTimeout
+	}
+	deciding, ok := r.awaitExpiry(ctx, settings.DecidingShard, patience)
+	if !ok && mustAnswer {
+		return failure.New(failure.Unavailable, "shard 0 has the settings, and has no leader in reach, so nothing was changed")
+	} else if !ok { // Its leader may be of release 0.2.0.
 		return nil
 	}
-	if deciding, ok = r.expiryOf(ctx, settings.DecidingShard); !ok || deciding.Oldest >= deleted { // It may have given its word just now.
-		return nil
+	all[settings.DecidingShard] = deciding
+	deleted, oldest, keeper := int64(math.MinInt64), int64(math.MaxInt64), 0
+	for _, shard := range slices.Sorted(maps.Keys(all)) {
+		x := all[shard]
+		if x.SettingsVersion >= deciding.SettingsVersion { // An earlier raise moves it back.
+			deleted = max(deleted, x.DeletedBefore)
+		}
+		if kept := max(x.Oldest, deciding.Floor); kept < oldest { // It obeys that before it is raised.
+			oldest, keeper = kept, shard
+		}
 	}
 	most := time.Duration(deciding.Retention+max(deciding.HiddenBefore-deleted, 0)) * time.Millisecond
-	if retention <= most {
+	if oldest >= min(deleted, deciding.HiddenBefore) || retention <= most {
 		return nil
 	}
-	return failure.New(failure.BadData, "shard 0 has samples from before %s, as after a restore, and other shards have deleted theirs. Queries would see only its series, so nothing was changed: "+
-		"restore the other shards too if a backup has them, or raise --retention to at most %s now, and further once shard 0 has run for a day", time.UnixMilli(deleted).UTC().Format(time.RFC3339), model.Duration(most))
+	return failure.New(failure.BadData, "shard %d has samples from before %s, as after a restore, and other shards have deleted theirs. Queries would see only some series, so nothing was changed: "+
+		"restore the other shards too if a backup has them, or raise --retention to at most %s now, and further once that shard has run for a day", keeper, time.UnixMilli(deleted).UTC().Format(time.RFC3339), model.Duration(most))
+}
+
+// awaitExpiry is expiryOf for a shard that may be electing its leader.
+func (r *Router) awaitExpiry(ctx context.Context, shard int, patience time.Duration) (found write.Expiry, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for ; ctx.Err() == nil; sleep(ctx, probeInterval) {
+		if found, ok = r.expiryOf(ctx, shard); ok {
+			break
+		}
+	}
+	return found, ok
 }
 
 // expiryOf asks all of a shard's stores, and returns its leader's answer.

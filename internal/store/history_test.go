@@ -29,9 +29,14 @@ type watched struct {
 	memory string // the feed's file
 }
 
-func startWatched(t *testing.T) *watched {
+func startEmptyWatched(t *testing.T) *watched {
 	c := &watched{loaded: &loaded{Cluster: storetest.Start(t), t: t}, memory: filepath.Join(t.TempDir(), feed.MemoryFile)}
 	c.restartFeed()
+	return c
+}
+
+func startWatched(t *testing.T) *watched {
+	c := startEmptyWatched(t)
 	c.write(0, 10)
 	c.settle()
 	return c

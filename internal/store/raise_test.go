@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
@@ -61,38 +62,72 @@ func (c *watched) showsSamples() (shows []bool) {
 	return shows
 }
 
+const month = 30 * 24 * time.Hour
+
+func (c *watched) stopFor(d time.Duration) {
+	c.feed.Close()
+	for _, s := range c.Stores {
+		s.Stop()
+	}
+	time.Sleep(d)
+	c.restartFeed()
+	c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
+}
+
+// writeAndHide gives the shards from some id on samples that then expire, and are ten hours from being deleted.
+func (c *watched) writeAndHide(from int) {
+	var old prompb.WriteRequest
+	for i := range 30 {
+		if topology.ShardOf(labels.FromStrings("__name__", "old", "instance", fmt.Sprint(i)), len(c.Layout.Shards)) < from {
+			continue
+		}
+		names := []prompb.Label{{Name: "__name__", Value: "old"}, {Name: "instance", Value: fmt.Sprint(i)}}
+		old.Timeseries = append(old.Timeseries, prompb.TimeSeries{Labels: names, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}})
+	}
+	c.throughRouter(func(r *ingest.Router) {
+		body, err := old.Marshal()
+		require.NoError(c.t, err)
+		request, reply := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(snappy.Encode(nil, body))), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/x-protobuf")
+		r.ServeWrite(reply, request)
+		require.Equal(c.t, http.StatusNoContent, reply.Code, reply.Body.String())
+	})
+	c.shortenRetention()
+	require.Equal(c.t, []bool{from <= 0, from <= 1, from <= 2}, c.showsSamples())
+	c.stopFor(5 * time.Hour)
+	c.stopFor(15 * time.Hour)
+}
+
+// Shard 0 has none of the samples, and no leader when the raise comes.
+func TestARaiseShowsNoHoursThatOnlyAShardRestoredWithTheDecidingOneHas(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startEmptyWatched(t)
+		c.settle()
+		c.writeAndHide(1)
+		early, fillEarly := c.Stores[0].BackUp(t)
+		c.stopFor(10 * time.Hour)
+		late, fillLate := c.Stores[0].BackUp(t)
+		fills := []func(int, string) error{fillEarly, fillEarly, fillLate}
+		c.replaceAll(c.restorer([][]byte{early[0], early[1], late[2]}, func(shard int, dir string) error { return fills[shard](shard, dir) }))
+		require.ErrorContains(t, c.retain(month), "shard 1 has samples")
+
+		for _, s := range c.Stores {
+			s.Stop()
+		}
+		for i, s := range c.Stores {
+			c.Restart(t, i, s.Dir())
+		}
+		require.ErrorContains(t, c.retain(month), "nothing was changed")
+		require.Equal(t, make([]bool, 3), c.showsSamples())
+	})
+}
+
 func TestARaiseShowsNoHoursThatOnlyARestoredDecidingShardHas(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const month = 30 * 24 * time.Hour
 		c, all, none := startWatched(t), slices.Repeat([]bool{true}, 3), make([]bool, 3)
-		stopFor := func(d time.Duration) {
-			c.feed.Close()
-			for _, s := range c.Stores {
-				s.Stop()
-			}
-			time.Sleep(d)
-			c.restartFeed()
-			c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
-		}
-		var old prompb.WriteRequest
-		for i := range 30 {
-			names := []prompb.Label{{Name: "__name__", Value: "old"}, {Name: "instance", Value: fmt.Sprint(i)}}
-			old.Timeseries = append(old.Timeseries, prompb.TimeSeries{Labels: names, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}})
-		}
-		c.throughRouter(func(r *ingest.Router) {
-			body, err := old.Marshal()
-			require.NoError(t, err)
-			request, reply := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(snappy.Encode(nil, body))), httptest.NewRecorder()
-			request.Header.Set("Content-Type", "application/x-protobuf")
-			r.ServeWrite(reply, request)
-			require.Equal(t, http.StatusNoContent, reply.Code, reply.Body.String())
-		})
-		c.shortenRetention()
-		require.Equal(t, all, c.showsSamples())
-		stopFor(5 * time.Hour)
-		stopFor(15 * time.Hour)
+		c.writeAndHide(0)
 		early, fillEarly := c.Stores[0].BackUp(t) // which has the samples, hidden
-		stopFor(10 * time.Hour)
+		c.stopFor(10 * time.Hour)
 		bases, fillLate := c.Stores[0].BackUp(t)
 		bases[settings.DecidingShard] = early[settings.DecidingShard]
 		fills := []func(int, string) error{fillEarly, fillLate, fillLate}
@@ -107,8 +142,8 @@ func TestARaiseShowsNoHoursThatOnlyARestoredDecidingShardHas(t *testing.T) {
 		require.Equal(t, 28*time.Hour, time.Duration(most), "it reaches all that the others have")
 		require.NoError(t, c.retain(time.Duration(most)))
 		require.Equal(t, none, c.showsSamples())
-		stopFor(13 * time.Hour)
-		stopFor(12 * time.Hour)
+		c.stopFor(13 * time.Hour)
+		c.stopFor(12 * time.Hour)
 		require.NoError(t, c.retain(month), "the day is over")
 		require.Equal(t, none, c.showsSamples())
 

@@ -8,7 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
-// MethodExpiry needs cluster version 3. Only a shard's leader answers it.
+// Only a shard's leader answers MethodExpiry, unless it is of release 0.2.0.
 const MethodExpiry = "expiry"
 
 // An Expiry says what retention has done to a shard's samples. Times are in Unix ms.
@@ -17,7 +17,8 @@ type Expiry struct {
 	Retention       int64 // in ms
 	HiddenBefore    int64
 	DeletedBefore   int64
-	// Oldest is no later than any sample, hidden or not, of a deciding shard that has ever been restored or recovered.
+	Floor           int64 // the highest that it knows, or math.MinInt64
+	// Oldest is no later than any sample, hidden or not, of a shard that has ever been restored or recovered.
 	// Any other shard gives math.MaxInt64.
 	Oldest int64
 }
@@ -25,7 +26,7 @@ type Expiry struct {
 func (x Expiry) Encode() []byte {
 	var e wire.Encoder
 	e.Uvarint(x.SettingsVersion)
-	for _, n := range [...]int64{x.Retention, x.HiddenBefore, x.DeletedBefore, x.Oldest} {
+	for _, n := range [...]int64{x.Retention, x.HiddenBefore, x.DeletedBefore, x.Floor, x.Oldest} {
 		e.Varint(n)
 	}
 	return e.B
@@ -37,6 +38,6 @@ func AskExpiry(ctx context.Context, holder *transport.Peer, shard int) (Expiry, 
 	e.Int(shard)
 	reply, err := holder.Call(ctx, MethodExpiry, e.B)
 	d := wire.NewDecoder(reply)
-	x := Expiry{d.Uvarint(), d.Varint(), d.Varint(), d.Varint(), d.Varint()}
+	x := Expiry{d.Uvarint(), d.Varint(), d.Varint(), d.Varint(), d.Varint(), d.Varint()}
 	return x, cmp.Or(err, d.Finish())
 }

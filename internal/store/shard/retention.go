@@ -93,9 +93,14 @@ func (r *Replica) Expiry(ctx context.Context) (x write.Expiry, err error) {
 	p := r.machine.shownPolicy.Load()
 	x = write.Expiry{
 		SettingsVersion: p.SettingsVersion, Retention: r.Settings().Retention.Milliseconds(),
-		HiddenBefore: p.HiddenBefore, DeletedBefore: p.DeletedBefore, Oldest: math.MaxInt64,
+		HiddenBefore: p.HiddenBefore, DeletedBefore: p.DeletedBefore, Floor: math.MinInt64, Oldest: math.MaxInt64,
 	}
-	if r.ID != settings.DecidingShard || r.machine.shown.Load().recovery == 0 {
+	for _, f := range r.Settings().Floors {
+		if f.Version > 0 {
+			x.Floor = max(x.Floor, f.Before)
+		}
+	}
+	if r.machine.shown.Load().recovery == 0 {
 		return x, nil
 	}
 	view := r.machine.db.View()
