@@ -596,6 +596,7 @@ Where one is mended in part, its entry says what remains.
 | [WT1](bug-WT1-a-raise-in-an-unfinished-upgrade.md) | In an unfinished upgrade, a raise after a restore showed only some shards |
 | [WT2](bug-WT2-a-raise-beside-an-empty-first-shard.md) | A raise showed shards that were restored with an empty shard 0 |
 | [WT3](bug-WT3-a-raise-while-the-first-shard-elects.md) | A raise went unchecked while shard 0 had no leader |
+| [XL1](bug-XL1-a-slow-deletion-keeps-undated-exemplars.md) | A slow deletion kept the exemplars from before an upgrade's finish |
 
 ## Open bugs and limits
 
@@ -711,3 +712,4 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 (partly open) |
 | [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
 | [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) | After a scrape that was stored in part, a state counted beside its successor (partly open) |
+| [XL4](bug-XL4-a-raise-while-restored-stores-are-stopped.md) | A raise of retention while the restored stores are stopped goes unchecked |

@@ -13,13 +13,14 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
 // After mostExemplarDelay the client may have had the series deleted elsewhere, and have written them anew.
-// The deletion then leaves each node to find out which exemplars are older, as one that was out of reach does.
+// The deletion then leaves each node to find out which of its dated exemplars are older, as one that was out of reach does.
 const mostExemplarDelay = 12 * time.Second
 
 // deletionRoutes adds the part of Prometheus's admin API that deletes.
@@ -53,9 +54,11 @@ func (s *server) deleteSeries(c *call) error {
 		metadata.settle = nil // More series may yet go.
 	}
 	if series > 0 || err == nil {
-		if monotonic.Since(began) < mostExemplarDelay {
-			_, _, _ = s.allExemplars(c, methodDropExemplars, lookup) // or else see withoutDeleted
+		method := methodDropExemplars
+		if monotonic.Since(began) >= mostExemplarDelay && s.Query.Settings().ClusterVersion >= version.V3 {
+			method = methodDropUndated
 		}
+		_, _, _ = s.allExemplars(c, method, lookup) // or else see withoutDeleted
 		if left := s.eraseMetadata(ctx, c, metadata); left != nil && err == nil {
 			err = failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", left)
 		}

@@ -19,7 +19,10 @@ import (
 )
 
 // Query nodes call these of each other, with an encoded look-up.
-const methodExemplars, methodDropExemplars = "exemplars", "exemplars.drop"
+const (
+	methodExemplars, methodDropExemplars = "exemplars", "exemplars.drop"
+	methodDropUndated                    = "exemplars.drop-undated" // needs cluster version 3
+)
 
 // exemplarReplyBytes bounds one node's answer to about 4,000 exemplars, which are more than a graph can show.
 const exemplarReplyBytes = 512 << 10
@@ -28,7 +31,7 @@ const exemplarReplyBytes = 512 << 10
 const seriesAtOnce = 256
 
 func (s *server) offerExemplars() {
-	for _, method := range []string{methodExemplars, methodDropExemplars} {
+	for _, method := range []string{methodExemplars, methodDropExemplars, methodDropUndated} {
 		s.Server.Handle(method, func(ctx context.Context, lookup []byte) ([]byte, error) {
 			found, err := s.ownExemplars(ctx, method, lookup)
 			if err != nil {
@@ -51,7 +54,8 @@ func (s *server) ownExemplars(ctx context.Context, method string, lookup []byte)
 		return exemplars.Found{}, err
 	}
 	q := exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}
-	if method == methodDropExemplars {
+	if method != methodExemplars {
+		q.Undated = method == methodDropUndated
 		s.costs.forgetQueries(q.Tenants) // since this is how a node hears whose series were deleted
 		return exemplars.Found{}, s.dropExemplars(ctx, q, account)
 	}

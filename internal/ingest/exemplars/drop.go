@@ -29,8 +29,15 @@ func (t *Table) Drop(q Query, stored func([]labels.Labels) (map[labels.Labels]bo
 	defer t.mu.Unlock()
 	losses := map[*Series]int{}
 	for i, m := range matches {
-		if !kept[shown[i]] {
-			losses[m.of] = len(m.of.Exemplars)
+		if kept[shown[i]] {
+			continue
+		}
+		losses[m.of] = len(m.of.Exemplars)
+		if own := t.shelves[m.Labels.Get(tenant.StoredLabel)]; q.Undated && own != nil {
+			isDated := func(e Exemplar) bool { return own.came[m.of.digest(e)].Next != 0 }
+			if first := slices.IndexFunc(m.of.Exemplars, isDated); first >= 0 {
+				losses[m.of] = first
+			}
 		}
 	}
 	t.remove(losses)

@@ -34,7 +34,7 @@ func add(table *Table, owner, metric string, series, t int) {
 func allOf(t *testing.T, owner string) Query {
 	scope, err := tenant.Parse(owner, "")
 	require.NoError(t, err)
-	return Query{scope, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "i", ".+")}}, 0, math.MaxInt64}
+	return Query{Tenants: scope, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchRegexp, "i", ".+")}}, MaxT: math.MaxInt64}
 }
 
 func liveHeap() int64 {
@@ -110,6 +110,25 @@ func TestDroppingBesideWritesAndReadsLeavesNothingBehind(t *testing.T) {
 }
 
 func noneStored([]labels.Labels) (map[labels.Labels]bool, error) { return nil, nil }
+
+func TestDropCanTakeJustTheUndated(t *testing.T) {
+	table, q := NewTable(32<<10), allOf(t, "a")
+	for series := range 2 {
+		key := samples.AppendKey(nil, labels.FromStrings("__name__", "m", tenant.StoredLabel, "a", "i", fmt.Sprint(series)))
+		table.Add(key, Exemplar{T: 1}, write.Date{})
+	}
+	add(table, "a", "m", 1, 2)
+	add(table, "a", "m", 2, 2)
+	q.Undated = true
+	require.NoError(t, table.Drop(q, noneStored, nil))
+	found, err := table.Find(q, 1<<10, nil)
+	require.NoError(t, err)
+	require.Len(t, found.Series, 2)
+	for _, series := range found.Series {
+		require.Len(t, series.Exemplars, 1)
+		require.EqualValues(t, 2, series.Exemplars[0].T)
+	}
+}
 
 func TestDropKeepsTheSeriesThatAreStillStored(t *testing.T) {
 	table, q, kept := NewTable(32<<10), allOf(t, "a"), labels.FromStrings("__name__", "m", "i", "1")

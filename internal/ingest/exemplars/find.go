@@ -18,6 +18,7 @@ type Query struct {
 	Tenants    tenant.Scope
 	Selectors  [][]*labels.Matcher
 	MinT, MaxT int64
+	Undated    bool // Drop takes only those from before cluster version 3, which DropBefore cannot judge
 }
 
 func (q Query) covers(e Exemplar) bool { return q.MinT <= e.T && e.T <= q.MaxT }
