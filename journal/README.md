@@ -712,4 +712,5 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 (partly open) |
 | [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
 | [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) | After a scrape that was stored in part, a state counted beside its successor (partly open) |
+| [XL2](bug-XL2-a-target-that-ends-in-a-handback.md) | A target that ends in a handback's gap is hidden before its last stored scrape |
 | [XL4](bug-XL4-a-raise-while-restored-stores-are-stopped.md) | A raise of retention while the restored stores are stopped goes unchecked |
