@@ -297,3 +297,51 @@ func TestAnOutageEndsNoTargetWhoseMarkersFollowItsScrapes(t *testing.T) {
 		})
 	}
 }
+
+// doubledInAHandback returns the seconds with two states. A pair replaces one every 5 s, and dates its marker some milliseconds late.
+// The preferred sender is down from 40 s to 85 s, and then gets the target back.
+func doubledInAHandback(t *testing.T, offset, late int64) (seconds []int64) {
+	f := newFleet(t)
+	scrape := func(sender string, at int64, replaces bool) {
+		if f.write(sender, at, 1, nodeUp, stateAt(at/5)); !replaces {
+			return
+		}
+		marker := scrapedNow(sender, stateAt(at/5-1))
+		marker.Samples[0] = prompb.Sample{Timestamp: f.start + at*second + late, Value: math.Float64frombits(value.StaleNaN)}
+		require.Contains(t, []int{http.StatusNoContent, http.StatusAccepted}, f.send([]prompb.TimeSeries{marker}))
+	}
+	for at := int64(0); at < 170; at += 5 {
+		if at < 40 || at >= 85 {
+			scrape("a", at, at != 0 && at != 85)
+		}
+		scrape("b", at+offset, at != 0)
+	}
+	for at := int64(85); at < 150; at++ {
+		if at%5 == 0 || at%5 == offset { // A late marker is not yet due.
+			continue
+		}
+		states := 0.0
+		for i := range int64(34) {
+			states += f.reads(stateAt(i), at)
+		}
+		if states > 1 {
+			seconds = append(seconds, at)
+		}
+	}
+	return seconds
+}
+
+func TestAStateCountsOnceInAHandback(t *testing.T) {
+	for offset := int64(1); offset < 5; offset++ {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) { require.Empty(t, doubledInAHandback(t, offset, 0)) })
+	}
+}
+
+func TestKnownAStateCountsOnceInAHandbackThoughItsMarkerFollowsItsScrape(t *testing.T) {
+	for offset := int64(1); offset < 5; offset++ {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			doubled := doubledInAHandback(t, offset, 1)
+			known.Bug(t, "XL3", func(t known.T) { require.Empty(t, doubled) })
+		})
+	}
+}
