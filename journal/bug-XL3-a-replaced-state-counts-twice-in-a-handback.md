@@ -7,3 +7,9 @@ Open. It is a wrong answer, and 0.2.0 has it too.
 - **Cause,** by reading. It is of the family of [HW7](bug-HW7-an-outage-of-vmagents-ends-live-targets.md). Once a turn has an heir, `scrape.extend` in `ha/scrape.go` no longer has it reach ahead. At an interval of 5 s it has reached 10 s ahead, so it ends exactly on the standby's last kept scrape. That scrape's stale markers are dated 1 ms later and pass for a later scrape, which `givesWay` drops. The replaced series shows until the sweep at the start of the heir's turn.
 - **Other intervals.** A first test scraped every 15 s, and did not show it at any of three offsets. There the turn ends between two scrapes. No other interval was tried.
 - **Test.** `TestKnownAStateCountsOnceInAHandbackThoughItsMarkerFollowsItsScrape` in `internal/ingest`, at four offsets between the senders. `TestAStateCountsOnceInAHandback` is its control, with markers that are dated at their scrapes.
+- **Tried, and not kept.** `decide` does not give way for what looks like a late marker of the turn's last scrape:
+
+      case after == nil && s.givesWay(before) && (h.asV2() || !s.target.HasUp || s.health != Health_UNCLEAR || !s.isLive() || s.t > before.Through+10), ...
+
+  With that, the known test finds no doubled second at any offset, and its control passes. The HA judge's default seeds give the same result with and without it: 84 tests and subtests pass, and PA1's is skipped (`TestAPairReadsAsOneSender`, its `InRareStories`, `TestALargeGroupReadsAsOneSender` and `TestWorldsKeepTheInvariants`).
+- **Why it is open.** The attempt did not fail. It came too late to be tested with real senders, the end-to-end tests or more seeds, and it changes how an entry of cluster version 3 is applied. The 10 ms are a guess. By reading, it could also keep a marker whose scrape is dropped, if that scrape falls just after the turn's end, and so hide a state until the heir's turn. The known test does not look for that.
