@@ -713,4 +713,5 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
 | [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) | After a scrape that was stored in part, a state counted beside its successor (partly open) |
 | [XL2](bug-XL2-a-target-that-ends-in-a-handback.md) | A target that ends in a handback's gap is hidden before its last stored scrape |
+| [XL3](bug-XL3-a-replaced-state-counts-twice-in-a-handback.md) | In a handback of a vmagent pair, a replaced state counts twice |
 | [XL4](bug-XL4-a-raise-while-restored-stores-are-stopped.md) | A raise of retention while the restored stores are stopped goes unchecked |
