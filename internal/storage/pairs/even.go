@@ -1,0 +1,27 @@
+package pairs
+
+// A Stretch describes consecutive samples of a leader's copy. None of them may be a stale marker, nor a 0 in a series of the kind Up.
+type Stretch struct {
+	First, Last    int64 // the times of the first and the last
+	MinGap, MaxGap int64 // bounds on the time from each to the next
+}
+
+// Lead returns how long before a window a Stretch with some MaxGap must begin, for Alone to hold.
+func Lead(maxGap int64) int64 { return 2*maxGap + Spacing }
+
+// Alone reports whether the merged series has just the samples of s in [mint, maxt], so that no other copy need be read.
+//
+// s is of the sender that Turns.Leader names for mint, and from and until are the other results of that call. The series may
+// have no copy of another group, and no samples without a sender, in [mint-Foresight, maxt+Hindsight]. Neither may the
+// leader have a stand-in there. others is at least the time of the newest sample or marker that any other copy has, and
+// of any that the leader's has after s. It matters only if s ends before maxt.
+func (s Stretch) Alone(mint, maxt, from, until, others int64) bool {
+	wait := patience(s.MinGap)
+	switch {
+	case s.MaxGap > wait || s.MaxGap >= lookback || s.First > mint-Lead(s.MaxGap):
+		return false
+	case from > mint-Lead(s.MaxGap)-s.MaxGap || until <= maxt+s.MaxGap:
+		return false
+	}
+	return s.Last >= maxt || others < s.Last+wait && until > max(maxt, others) && maxt < s.Last+wait
+}

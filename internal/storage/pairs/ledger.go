@@ -1,0 +1,250 @@
+package pairs
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+	"unsafe"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs/pairspb"
+)
+
+// A Ledger derives one group's turns from its pulses, which may come in any order. Its zero value is ready to use.
+//
+// A sender is alive until it has had no pulse for Patience and twice its usual pause. The order of those that are
+// alive is looked at with each pulse of any sender.
+type Ledger struct {
+	lanes []*lane // by sender
+	turns Turns
+	// Pulses at or before closed are ignored, if isClosed.
+	closed   int64
+	isClosed bool
+}
+
+// A lane has the pulses of one sender.
+type lane struct {
+	sender Sender
+	pulses pulses
+
+	// These are valid while turns are derived.
+	last, next int64 // its pulses before the time that has been reached, and from that time on
+	until      int64 // the end of its life after last, or 0 if that has not been needed yet
+}
+
+// lives reports whether the pulses up to l.last keep the sender alive at t.
+func (l *lane) lives(t int64) bool {
+	if t <= l.last+Patience {
+		return true
+	}
+	if l.until == 0 {
+		l.until = l.last + Patience + 2*l.pulses.usualPause(l.last)
+	}
+	return t <= l.until
+}
+
+// Turns returns the present turns. Later calls of the Ledger's methods leave them as they are.
+func (l *Ledger) Turns() Turns { return l.turns }
+
+// Senders returns the number of senders whose pulses are kept.
+func (l *Ledger) Senders() int { return len(l.lanes) }
+
+// Has reports whether a sender is among those.
+func (l *Ledger) Has(sender Sender) bool {
+	_, found := l.find(sender)
+	return found
+}
+
+func (l *Ledger) find(sender Sender) (int, bool) {
+	return slices.BinarySearchFunc(l.lanes, sender, func(a *lane, s Sender) int { return cmp.Compare(a.sender, s) })
+}
+
+// Add takes the times of some of a sender's samples, in any order. If the turns have changed, it returns the time from which on.
+func (l *Ledger) Add(sender Sender, times ...int64) (from int64, changed bool) {
+	first := latest
+	for _, t := range times {
+		if l.isClosed && Pulse(t) <= l.closed {
+			continue
+		}
+		place, found := l.find(sender)
+		if !found {
+			l.lanes = slices.Insert(l.lanes, place, &lane{sender: Sender(strings.Clone(string(sender)))})
+		}
+		if l.lanes[place].pulses.add(t) {
+			first = min(first, Pulse(t))
+		}
+	}
+	if first == latest {
+		return 0, false
+	}
+	kept := sort.Search(len(l.turns), func(i int) bool { return l.turns[i].Found >= first })
+	var before Turn
+	if kept > 0 {
+		before = l.turns[kept-1]
+	}
+	old, fresh := l.turns[kept:], l.derive(before, first)
+	if slices.EqualFunc(old, fresh, func(a, b Turn) bool { return a.Found == b.Found && a.readsAs(b) }) {
+		return 0, false
+	}
+	l.turns = slices.Concat(l.turns[:kept], fresh)
+	return firstDifference(old, fresh)
+}
+
+func (t Turn) readsAs(other Turn) bool {
+	return t.From == other.From && slices.Equal(t.Order, other.Order)
+}
+
+// firstDifference may name a time for two lists that differ only in when their turns were found.
+func firstDifference(a, b Turns) (from int64, changed bool) {
+	n := 0
+	for n < len(a) && n < len(b) && a[n].readsAs(b[n]) {
+		n++
+	}
+	from = latest
+	for _, rest := range []Turns{a[n:], b[n:]} {
+		if len(rest) > 0 {
+			from = min(from, rest[0].From)
+		}
+	}
+	return from, from != latest
+}
+
+// derive returns the turns that the pulses from start on show, given the turn that was in force until then.
+func (l *Ledger) derive(before Turn, start int64) (turns Turns) {
+	var alive, next []*lane
+	for _, sender := range before.Order {
+		if place, found := l.find(sender); found {
+			alive = append(alive, l.lanes[place])
+		}
+	}
+	for _, one := range l.lanes {
+		one.last, one.next, one.until = one.pulses.before(start), one.pulses.from(start), 0
+	}
+	for {
+		t := slices.MinFunc(l.lanes, func(a, b *lane) int { return cmp.Compare(a.next, b.next) }).next
+		if t == latest {
+			return turns
+		}
+		next = next[:0]
+		for _, one := range alive {
+			if one.lives(t) {
+				next = append(next, one)
+			}
+		}
+		survivors := len(next)
+		leaderLives := survivors > 0 && next[0].sender == before.Order[0]
+		for _, one := range l.lanes {
+			if one.next != t {
+				continue
+			}
+			if !slices.Contains(next[:survivors], one) {
+				next = append(next, one)
+			}
+			one.last, one.next, one.until = t, one.pulses.from(t+1), 0
+		}
+		if !slices.EqualFunc(next, before.Order, func(a *lane, s Sender) bool { return a.sender == s }) {
+			turn := Turn{From: t, Found: t}
+			for _, one := range next {
+				turn.Order = append(turn.Order, one.sender)
+			}
+			if survivors > 0 && !leaderLives { // The lead passes at the first pulse that is well clear of the old leader's last.
+				turn.From = min(t, next[0].pulses.from(max(l.lastPulse(before.Order[0], t)+Spacing+second, t-turnBack, before.From+1)))
+			}
+			before, turns = turn, append(turns, turn)
+		}
+		alive, next = next, alive
+	}
+}
+
+func (l *Ledger) lastPulse(sender Sender, before int64) int64 {
+	if place, found := l.find(sender); found {
+		return l.lanes[place].pulses.before(before)
+	}
+	return earliest
+}
+
+// Forget frees what is needed only for pulses at or before a sealed time, and ignores such pulses from then on.
+// That changes no turn, then or later.
+func (l *Ledger) Forget(sealed int64) {
+	const longestLife = Patience + 2*lookback
+	// The second that has the sealed time may still get samples.
+	if closed := Pulse(sealed) - 1; !l.isClosed || closed > l.closed {
+		l.closed, l.isClosed = closed, true
+	}
+	l.lanes = slices.DeleteFunc(l.lanes, func(one *lane) bool {
+		one.pulses.forget(l.closed - longestLife - pauseMemory)
+		return len(one.pulses) == 0
+	})
+}
+
+// Expire drops the turns that have ended by a time, before which no sample is kept and no pulse is taken.
+func (l *Ledger) Expire(t int64) {
+	if ended := l.turns.search(t-Foresight-Hindsight) - 1; ended > 0 {
+		l.turns = slices.Clone(l.turns[ended:])
+	}
+}
+
+// Bytes returns about how much memory the Ledger holds. Ledgers with the same State give the same figure.
+func (l *Ledger) Bytes() int64 {
+	size := int(unsafe.Sizeof(*l))
+	for _, one := range l.lanes {
+		size += int(unsafe.Sizeof(*one)) + len(one.sender) + 2*len(one.pulses)*int(unsafe.Sizeof(word{}))
+	}
+	for _, turn := range l.turns {
+		size += int(unsafe.Sizeof(turn))
+		for _, sender := range turn.Order {
+			size += int(unsafe.Sizeof(sender)) + len(sender)
+		}
+	}
+	return int64(size)
+}
+
+// State returns all that the Ledger holds, for a checkpoint.
+func (l *Ledger) State() *pairspb.Ledger {
+	state := &pairspb.Ledger{}
+	if l.isClosed {
+		state.Closed = new(l.closed)
+	}
+	for _, one := range l.lanes {
+		saved := &pairspb.Lane{Sender: string(one.sender)}
+		for _, w := range one.pulses {
+			saved.Indexes, saved.Words = append(saved.Indexes, w.index), append(saved.Words, w.bits)
+		}
+		state.Lanes = append(state.Lanes, saved)
+	}
+	for _, turn := range l.turns {
+		saved := &pairspb.Turn{From: turn.From, Found: turn.Found}
+		for _, sender := range turn.Order {
+			saved.Order = append(saved.Order, string(sender))
+		}
+		state.Turns = append(state.Turns, saved)
+	}
+	return state
+}
+
+// LoadLedger is the inverse of State.
+func LoadLedger(state *pairspb.Ledger) (*Ledger, error) {
+	l := &Ledger{closed: state.GetClosed(), isClosed: state != nil && state.Closed != nil}
+	for _, saved := range state.GetLanes() {
+		if len(saved.Indexes) != len(saved.Words) || slices.Contains(saved.Words, 0) || !slices.IsSorted(saved.Indexes) {
+			return nil, fmt.Errorf("the pulses of the HA sender %s are malformed", saved.Sender)
+		}
+		one := &lane{sender: Sender(saved.Sender)}
+		for i, index := range saved.Indexes {
+			one.pulses = append(one.pulses, word{index, saved.Words[i]})
+		}
+		l.lanes = append(l.lanes, one)
+	}
+	for _, saved := range state.GetTurns() {
+		if len(saved.Order) == 0 {
+			return nil, fmt.Errorf("an HA group's turn at %d has no sender", saved.From)
+		}
+		turn := Turn{From: saved.From, Found: saved.Found}
+		for _, sender := range saved.Order {
+			turn.Order = append(turn.Order, Sender(sender))
+		}
+		l.turns = append(l.turns, turn)
+	}
+	return l, nil
+}
