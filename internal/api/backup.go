@@ -38,11 +38,8 @@ type ShardPoint struct {
 const BackupVersionHeader = "X-Fanout-Cluster-Version"
 
 // checkBackupCommand refuses a command that might leave out of its catalogue what a restore needs. Releases 0.1.0 and 0.2.0
-// state no version, so they cannot be told apart. The first leaves out the splits, and neither leaves out anything else.
-func checkBackupCommand(stated string, cluster version.Cluster, hasSplits bool) error {
-	if stated == "" && (!hasSplits || cluster <= version.V2) {
-		return nil
-	}
+// state no version.
+func checkBackupCommand(stated string, cluster version.Cluster) error {
 	if known, _ := strconv.Atoi(stated); known < int(cluster) {
 		return failure.New(failure.BadData, "this `fanout backup` is older than the cluster, whose version is %d, so its backup might not restore: take backups with the release that the cluster runs", cluster)
 	}
@@ -65,7 +62,7 @@ func (s *server) beginBackup(c *call) error {
 		if err != nil {
 			return query.Stats{}, err
 		}
-		if err := checkBackupCommand(c.Header.Get(BackupVersionHeader), s.Peers.Version().Get(), len(t.Splits) > 0); err != nil {
+		if err := checkBackupCommand(c.Header.Get(BackupVersionHeader), s.Peers.Version().Get()); err != nil {
 			return query.Stats{}, err
 		}
 		view := s.Query.View() // The pin may have children that were born since the read began.

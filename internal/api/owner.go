@@ -9,7 +9,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	tenants "github.com/fanoutdb/fanout/internal/base/tenant"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
@@ -31,8 +30,7 @@ func (s *server) findOwner(ctx context.Context, tenant string, writes bool) (str
 	if len(records) > 0 {
 		imported = records[0].Labels.Get(samples.ImportedTenantLabel)
 	}
-	// Release 0.2.0 gives a writer whatever is stored, and all nodes of a cluster must agree.
-	takesAll := s.Query.Settings().ClusterVersion < version.V3 || s.Query.Settings().HasTenants // in which case it is the heir
+	takesAll := s.Query.Settings().HasTenants // in which case it is the heir
 	switch {
 	case imported == tenant || imported == "" && writes && takesAll:
 		return s.claim(tenant)

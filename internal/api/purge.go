@@ -13,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 )
 
@@ -40,9 +39,7 @@ func (s *server) awaitPurge(c *call) error {
 	deletedAt := max(view.DeletedAt, view.Latest) // A deletion that finds no stored series leaves no stamp.
 	var nodes errgroup.Group
 	for _, node := range s.Topology().Nodes {
-		if node.Name == s.Name || s.Peers.Version().Get() >= version.V3 {
-			nodes.Go(func() error { return s.awaitNode(ctx, node, c.tenants, deletedAt) })
-		}
+		nodes.Go(func() error { return s.awaitNode(ctx, node, c.tenants, deletedAt) })
 	}
 	if err := nodes.Wait(); err != nil {
 		return failure.New(failure.Unavailable, "the purge goes on in the background: %v", err)

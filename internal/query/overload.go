@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -18,7 +17,7 @@ const methodOverloaded = "overloaded"
 // refuses nothing in its first second.
 func (n *Node) askWhyBefore(deadline time.Time, owner *transport.Peer) (stop func() bool) {
 	wait := time.Until(deadline) / 4 * 3
-	if wait <= 0 || n.config.Peers.Version().Get() < version.V3 {
+	if wait <= 0 {
 		return func() bool { return false }
 	}
 	return time.AfterFunc(wait, func() {
@@ -42,10 +41,7 @@ func (n *Node) serveOverloaded(_ context.Context, request []byte) ([]byte, error
 }
 
 // putOff is admit.Queue.PutOff.
-func (n *Node) putOff(ticket scatter.Ticket) bool {
-	if n.config.Peers.Version().Get() < version.V3 {
-		return false
-	}
+func (n *Node) putOff(ticket scatter.Ticket) {
 	for _, store := range n.topology.Load().WithRole(topology.Store) {
 		go func() {
 			if peer := n.config.Peers.Get(store.Name); peer != nil {
@@ -53,5 +49,4 @@ func (n *Node) putOff(ticket scatter.Ticket) bool {
 			}
 		}()
 	}
-	return true
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lastRelease is the commit of 0.2.0.
-const lastRelease = "5d983340"
+// lastRelease is the commit of 0.3.0.
+const lastRelease = "89f18cae"
 
 // LastRelease returns the path of the last release's program, which it builds from the repository's history.
 // Without that history it skips the test, or in CI fails it.

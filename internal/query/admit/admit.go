@@ -32,8 +32,8 @@ import (
 
 // A Queue has a lane for each class of read, one for this node's memory, and two for its cores. It is safe for concurrent use.
 type Queue struct {
-	// PutOff, unless it is nil, tells the stores that nobody waits for a ticket's jobs, or reports that it cannot. It must not block.
-	PutOff func(scatter.Ticket) bool
+	// PutOff, unless it is nil, tells the stores that nobody waits for a ticket's jobs. It must not block.
+	PutOff func(scatter.Ticket)
 
 	crowd         func() int
 	processorTime func() time.Duration // of this process

@@ -50,7 +50,8 @@ func (q *Queue) watchForAbandonment(l *lane, g *group) {
 		defer q.mu.Unlock()
 		switch {
 		case g.fragments == 0, g == l.unwantedRunning:
-		case l.unwantedRunning == nil && !g.forRule && g.isUnwanted() && q.PutOff(scatter.Ticket{Class: l.class, Admitted: g.ticket}):
+		case l.unwantedRunning == nil && !g.forRule && g.isUnwanted():
+			q.PutOff(scatter.Ticket{Class: l.class, Admitted: g.ticket})
 			l.unwantedRunning = g
 			l.running -= g.weight
 			l.release()
