@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -15,8 +16,9 @@ type Receipt struct {
 	Began, Answered time.Time
 	Refused         bool
 	// The request had the samples up to Through of a share's series in one region,
-	// from the position First to Last.
+	// from the position First to Last, but only those of some families.
 	Share       Share
+	Families    []dataset.Family
 	First, Last dataset.Position
 	Through     int64
 }
@@ -41,7 +43,7 @@ func (all *Receipts) Add(r Receipt) {
 func (all *Receipts) Through(s dataset.Series, by time.Time) int64 {
 	list, at := all.bySlot[s.Target.Slot], s.Position()
 	for i := sort.Search(len(list), func(i int) bool { return list[i].Answered.After(by) }) - 1; i >= 0; i-- {
-		if list[i].First <= at && at <= list[i].Last {
+		if list[i].First <= at && at <= list[i].Last && slices.Contains(list[i].Families, s.Family) {
 			return list[i].Through
 		}
 	}

@@ -80,7 +80,7 @@ func TestALaggingSendersReceiptsCount(t *testing.T) {
 	require.NoError(t, err)
 	r := &run{Config: Config{Fleet: fleet, Cold: true}, began: time.UnixMilli(end).Add(2 * time.Minute)}
 	// One request, with the first slot's series, has been acknowledged. No frontier has moved.
-	news := writer.News{Receipts: []ledger.Receipt{{Began: r.began, Answered: r.began.Add(time.Second), Share: ledger.Whole, Last: 1<<48 - 1, Through: end + 60_000}}}
+	news := writer.News{Receipts: []ledger.Receipt{{Began: r.began, Answered: r.began.Add(time.Second), Share: ledger.Whole, Families: dataset.Families, Last: 1<<48 - 1, Through: end + 60_000}}}
 	news.Progress = ledger.Progress{Acknowledged: ledger.At(end), Sent: ledger.At(end + 60_000)}
 	news.RegionLags[2] = 2 * time.Minute
 	r.writes = &writes{snapshots: []snapshot{{Progress: news.Progress}}, ask: func() (writer.News, error) { return news, nil }}

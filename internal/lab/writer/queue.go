@@ -92,7 +92,7 @@ func (q *queue) flush(ctx context.Context, from, to int64) error {
 		samples, request := e.batch.Samples(), e.batch.Take()
 		q.writer.encoders <- e
 		last := pending[len(pending)-len(rest)-1]
-		receipt := ledger.Receipt{Began: time.Now(), Share: q.writer.Share, First: pending[0].Position(), Last: last.Position(), Through: to}
+		receipt := ledger.Receipt{Began: time.Now(), Share: q.writer.Share, Families: q.families, First: pending[0].Position(), Last: last.Position(), Through: to}
 		if err := q.deliver(ctx, request, samples, receipt); err != nil {
 			return err
 		}

@@ -13,6 +13,12 @@ import (
 )
 
 func TestReceiptsTellExactlyWhatAStalledSenderGotThrough(t *testing.T) {
+	t.Run("all families", func(t *testing.T) { checkReceipts(t, Config{}) })
+	t.Run("long families", func(t *testing.T) { checkReceipts(t, Config{LongOnly: true}) })
+	t.Run("floats", func(t *testing.T) { checkReceipts(t, Config{FloatsOnly: true}) })
+}
+
+func checkReceipts(t *testing.T, config Config) {
 	const end, taken = 1_700_000_000_000, 7
 	fleet := newFleet(t, end)
 	r, c := receive(t, func(_ string, request int) int {
@@ -26,7 +32,9 @@ func TestReceiptsTellExactlyWhatAStalledSenderGotThrough(t *testing.T) {
 	defer stop()
 	var urls []string
 	for i := range 2 {
-		w := New(Config{Fleet: fleet, Client: c, From: ledger.Settled(ledger.At(end)), Share: ledger.Share{Index: i, Of: 2}, Until: end + 60_000, Logger: quiet})
+		config.Fleet, config.Client, config.Logger = fleet, c, quiet
+		config.From, config.Until, config.Share = ledger.Settled(ledger.At(end)), end+60_000, ledger.Share{Index: i, Of: 2}
+		w := New(config)
 		go w.Run(ctx)
 		published := httptest.NewServer(w)
 		defer published.Close()
@@ -54,7 +62,7 @@ func TestReceiptsTellExactlyWhatAStalledSenderGotThrough(t *testing.T) {
 	pastFrontier := 0
 	for s := range fleet.Select(end, end+60_000) {
 		promised, _ := s.Append(nil, nil, end+1, max(end, receipts.Through(s, time.Now())))
-		require.Len(t, r.series[s.Labels().String()], len(promised))
+		require.Len(t, r.series[s.Labels().String()], len(promised), s.Labels().String())
 		require.Less(t, receipts.Through(s, began), int64(end))
 		if len(promised) > 0 && news.Acknowledged.Of(s) == end {
 			pastFrontier++
