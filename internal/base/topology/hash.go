@@ -27,13 +27,17 @@ type Hash uint64
 // Add takes in one label. An empty value is the same as no label.
 func (h *Hash) Add(name, value string) { *h += HashName(name).With(value) }
 
-// A NameHash is a label name's part in a Hash. It is 0 for a name that is not Hashed, and for a series' tenant:
+// CopyLabel names the HA sender of a stored series: see package pairs. Like the tenant, it adds nothing to the hash,
+// so all senders' copies of a series are in the shard that has that series without a sender.
+const CopyLabel = "__fanout_copy__"
+
+// A NameHash is a label name's part in a Hash. It is 0 for a name that is not Hashed, for CopyLabel, and for a series' tenant:
 // stores rely on a series that shows no hashed label being in the first shard.
 type NameHash uint64
 
 // HashName lets a caller that meets a name with many values hash it once.
 func HashName(name string) NameHash {
-	if !Hashed(name) || name == tenant.StoredLabel {
+	if !Hashed(name) || name == tenant.StoredLabel || name == CopyLabel {
 		return 0
 	}
 	return NameHash(xxhash.Sum64String(name) | 1)

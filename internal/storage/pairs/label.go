@@ -11,10 +11,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // StoredLabel has the Source of a copy. No query sees it, and it is left out of the hash that picks a shard.
-const StoredLabel = "__fanout_copy__"
+const StoredLabel = topology.CopyLabel
 
 // A Group identifies senders that take turns. It is a hash, so pulses and turns hold none of a series' labels.
 type Group uint64

@@ -119,6 +119,7 @@ func (u *undoList) clone(options *Options) *undoList {
 	c.count.Store(u.count.Load())
 	c.edits.Store(u.edits.Load())
 	c.swept.Store(u.swept.Load())
+	c.turns.Store(u.turns.Load())
 	old := u.pages.Load()
 	pages := &undoPages{first: old.first}
 	for i, p := range old.pages {

@@ -28,9 +28,9 @@ func (v *View) Pin(index uint64) error {
 	if index < u.oldest {
 		return ErrPinLost
 	}
-	v.pinned, v.shown = true, u.count.Load()
+	v.pinned, v.shown, v.turns = true, u.count.Load(), u.turns.Load()
 	if i := sort.Search(len(u.entries), func(i int) bool { return u.entries[i].index > index }); i < len(u.entries) {
-		v.shown = u.entries[i].before
+		v.shown, v.turns = u.entries[i].before, u.entries[i].turns
 	}
 	return nil
 }
@@ -38,7 +38,7 @@ func (v *View) Pin(index uint64) error {
 // Borrow reports whether reading some series in [mint, maxt] now gives the same samples through both views. If so,
 // the caller may use what has been read through the other.
 func (v *View) Borrow(other *View, ids []ID, mint, maxt int64) bool {
-	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.pinned != other.pinned {
+	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.pinned != other.pinned || v.turns != other.turns {
 		return false
 	}
 	after, through := min(v.shown, other.shown), max(v.shown, other.shown)

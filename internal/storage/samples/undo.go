@@ -50,11 +50,12 @@ type undoPages struct {
 	pages []*undoPage
 }
 
-// An undoEntry is a log entry that has added samples.
+// An undoEntry is a log entry that has added samples, or changed the Turns.
 type undoEntry struct {
 	index  uint64
 	before uint64 // how many records there were before its first
 	began  time.Time
+	turns  *Turns // before it
 }
 
 // newestRecords has the number of the newest record of each series in a page of ids, or 0.
@@ -70,6 +71,7 @@ type undoList struct {
 	pages  atomic.Pointer[undoPages]
 	series table[newestRecords]
 	swept  atomic.Uint64 // series may lack the records up to this number
+	turns  atomic.Pointer[Turns]
 
 	mu      sync.Mutex
 	entries []undoEntry // by index
@@ -78,6 +80,7 @@ type undoList struct {
 	// The rest is the writer's.
 	options  *Options
 	entry    undoEntry   // that is being applied; its index is 0 until BeginEntry is called
+	listed   bool        // it is among entries
 	open     *undoRecord // the entry's last record, or nil if it has none
 	openID   ID
 	openEnd  int64 // that series has no sample between the record's end and this time
@@ -107,7 +110,7 @@ func newUndoList(applied uint64, options *Options) *undoList {
 // pinned before it. Indexes must not fall. The writer should call it for entries without samples too.
 func (db *DB) BeginEntry(index uint64) {
 	u, now := db.writer.undo, monotonic.Now()
-	u.entry, u.open = undoEntry{index, u.count.Load(), now}, nil
+	u.entry, u.listed, u.open = undoEntry{index, u.count.Load(), now, u.turns.Load()}, false, nil
 	unpinned := now.Add(-undoMargin - time.Duration(db.pinAge.Load()))
 	u.trim(unpinned)
 	db.former.dropBefore(unpinned)
@@ -129,10 +132,7 @@ func (u *undoList) note(id ID, t, first, last int64) {
 		return
 	}
 	if u.open == nil {
-		u.charge(undoEntryBytes)
-		u.mu.Lock()
-		u.entries = append(u.entries, u.entry)
-		u.mu.Unlock()
+		u.list()
 	}
 	n := u.count.Load() + 1
 	page := u.pages.Load().of(n)
@@ -163,6 +163,17 @@ func (u *undoList) note(id ID, t, first, last int64) {
 	u.count.Store(n)
 	series.newest = n
 	series.of[id%pageIDs].Store(n)
+}
+
+// list adds the current entry to entries, before any reader can see what it does.
+func (u *undoList) list() {
+	if u.listed {
+		return
+	}
+	u.charge(undoEntryBytes)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.entries, u.listed = append(u.entries, u.entry), true
 }
 
 // of returns the page of record n, or nil if there is none yet, or none any more.
@@ -215,6 +226,7 @@ func (u *undoList) trim(before time.Time) {
 			unneeded = e.before
 			break
 		}
+		u.entries[0].turns = nil
 		u.oldest, u.entries = e.index, u.entries[1:]
 		u.charge(-undoEntryBytes)
 	}

@@ -110,6 +110,7 @@ type View struct {
 
 	pinned bool   // see Pin
 	shown  uint64 // if so, the samples of undo records after this number are hidden
+	turns  *Turns
 
 	lease       mapped.Lease
 	indexOnce   sync.Once
@@ -123,7 +124,7 @@ type View struct {
 // View returns a view, which the caller closes.
 func (db *DB) View() *View {
 	l, next := db.acquire()
-	return &View{sharedLayout: l, db: db, next: next, floor: l.floor}
+	return &View{sharedLayout: l, db: db, next: next, floor: l.floor, turns: l.undo.turns.Load()}
 }
 
 // acquire returns the current layout, which the caller releases, and an id beyond all its series.
