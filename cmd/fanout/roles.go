@@ -118,7 +118,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		f.rules.ExternalURL = &url.URL{Scheme: n.gate.Scheme(), Host: self.HTTP}
 	}
 	ruler, err := rules.Start(rules.Config{
-		Options: f.rules, HasTenants: f.access.HasTenants, Name: n.name, Dir: filepath.Join(n.data, "alerts"), Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes,
+		Options: f.rules, HasTenants: f.access.HasTenants, Name: n.name, Dir: filepath.Join(n.data, "alerts"), Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(),
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Timeout: f.timeout, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {
@@ -129,9 +129,9 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	chores.Go(func() {
 		reads.PersistCache(running, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
 	})
-	chores.Go(func() { writes.KeepVersion(running, reads.Watcher, n.current.Load) })
+	chores.Go(func() { writes.Admin().KeepVersion(running, reads.Watcher, n.current.Load) })
 	mux := api.New(api.Config{
-		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Rules: ruler, Metadata: described, Exemplars: traced,
+		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(), Rules: ruler, Metadata: described, Exemplars: traced,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,

@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/spread"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
@@ -37,6 +38,7 @@ type Config struct {
 	Peers     *transport.Peers
 	Query     *query.Node
 	Ingest    *ingest.Router
+	Admin     *admin.Client
 	Metadata  *metadata.Table
 	Exemplars *exemplars.Table
 	Rules     *rules.Ruler

@@ -43,7 +43,7 @@ func (s *server) deleteSeries(c *call) error {
 	defer cancel()
 	metadata := &erasure{selectors: l.Matchers}
 	var began time.Time // once all replicas were in reach
-	series, err := s.Ingest.DeleteSeries(ctx, lookup, func() error {
+	series, err := s.Admin.DeleteSeries(ctx, lookup, func() error {
 		began = monotonic.Now()
 		return s.doubtMetadata(ctx, c, metadata)
 	})

@@ -28,7 +28,7 @@ func (s *server) awaitPurge(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), timeout)
 	defer cancel()
 	c.body.status = http.StatusNoContent
-	if err := s.Ingest.AwaitPurge(ctx); err != nil {
+	if err := s.Admin.AwaitPurge(ctx); err != nil {
 		return err
 	}
 	if err := s.eraseMetadata(ctx, c, &erasure{}); err != nil {

@@ -20,7 +20,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 )
 
 // ConfirmGap is the parameter by which an operator confirms that shards were down for over a day.
@@ -105,7 +105,7 @@ func (s *Settings) addLimits(table settings.LimitTable, asker tenant.Scope) {
 }
 
 // checkForTenants refuses limits that nothing would apply, and a new heir whose own series would then be out of reach.
-func (s *server) checkForTenants(ctx context.Context, change ingest.SettingsChange) error {
+func (s *server) checkForTenants(ctx context.Context, change admin.SettingsChange) error {
 	if len(change.Limits.Values) > 0 && s.Tenants == nil {
 		return failure.New(failure.BadData, "%s has no tenants to limit: start the query nodes with --tenants", s.Name)
 	}
@@ -126,7 +126,7 @@ func (s *server) changeSettings(c *call) error {
 	if err := s.checkForTenants(ctx, change); err != nil {
 		return err
 	}
-	changed, err := s.Ingest.ChangeSettings(ctx, s.Query.Watcher, change)
+	changed, err := s.Admin.ChangeSettings(ctx, s.Query.Watcher, change)
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func parseLimits(text map[string]string) (change settings.LimitsChange, err erro
 	return change, err
 }
 
-func parseChange(text map[string]string) (change ingest.SettingsChange, err error) {
+func parseChange(text map[string]string) (change admin.SettingsChange, err error) {
 	for name := range text {
 		if name == OfTenant || name == OfAllTenants {
 			change.Limits, err = parseLimits(text)

@@ -87,7 +87,7 @@ func (s *server) recordTenants() {
 		defer s.claims.recording.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
 		defer cancel()
-		_ = s.Ingest.RecordTenants(ctx, s.Query.Watcher)
+		_ = s.Admin.RecordTenants(ctx, s.Query.Watcher)
 	}()
 }
 
@@ -123,7 +123,7 @@ func (s *server) claim(candidate string) (string, error) {
 	owner, err, _ := s.claims.flight.Do(candidate, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
 		defer cancel()
-		decided, err := s.Ingest.ClaimTenant(ctx, s.Query.Watcher, candidate)
+		decided, err := s.Admin.ClaimTenant(ctx, s.Query.Watcher, candidate)
 		if err == nil && decided.Tenant != "" {
 			s.claims.decided.Store(&decided)
 			s.Logger.Info("the cluster belongs to one tenant, and refuses all others", "tenant", decided.Tenant)

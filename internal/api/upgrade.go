@@ -44,7 +44,7 @@ func (s *server) finishUpgrade(c *call) error {
 	if nodes.Finished() != nil {
 		ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
 		defer cancel()
-		if err := s.Ingest.RaiseVersion(ctx, s.Query.Watcher, nodes.Target()); err != nil {
+		if err := s.Admin.RaiseVersion(ctx, s.Query.Watcher, nodes.Target()); err != nil {
 			return err
 		}
 		s.Logger.Info("a client has finished an upgrade", "client", c.RemoteAddr, "clusterVersion", nodes.Target())

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -50,7 +51,7 @@ func TestAWriteDoesNotReturnToADeposedLeader(t *testing.T) {
 		defer c.router.Close()
 		began := time.Now()
 		requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli(), 1)))
-		require.Less(t, time.Since(began), 2*patience)
+		require.Less(t, time.Since(began), 2*leader.Patience)
 	})
 }
 
@@ -94,7 +95,7 @@ func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, stri
 	defer throttle.Set(false)
 	for range 2 { // the first ends a read that began before
 		for _, name := range slow {
-			go link(c.router.peers, name).Call(t.Context(), "read", nil)
+			go link(c.router.leaders.Peers, name).Call(t.Context(), "read", nil)
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -152,11 +153,11 @@ func TestAWriteReachesALeaderThatTheTopologyLacks(t *testing.T) {
 			}
 			return conn, err
 		})
-		c.router.peers.SetTopology(&topology.Topology{Nodes: []topology.Node{{Name: "follower", RPC: "follower"}}})
+		c.router.leaders.Peers.SetTopology(&topology.Topology{Nodes: []topology.Node{{Name: "follower", RPC: "follower"}}})
 		unlink()
 		time.Sleep(time.Millisecond)
 		began := time.Now()
 		requireStatus(t, http.StatusNoContent, c.write(point("a", began.UnixMilli()+1, 1)))
-		require.Less(t, time.Since(began), patience)
+		require.Less(t, time.Since(began), leader.Patience)
 	})
 }

@@ -60,7 +60,7 @@ func decoded(t *testing.T, decode func(*decoder, []byte) error, message []byte) 
 				require.NoError(t, err)
 				v = h.Sum
 			}
-			lines = append(lines, line(p.shard, samples.KeyLabels(r.at(series.key)), s.t, v))
+			lines = append(lines, line(p.Shard, samples.KeyLabels(r.at(series.key)), s.t, v))
 		}
 	}
 	slices.Sort(lines)

@@ -14,14 +14,14 @@ import (
 func TestADeletionThatWasHeldUpTakesNothingNewer(t *testing.T) {
 	for name, c := range map[string]struct {
 		write   func(s *realStage, start int64)
-		refusal error
+		refusal string
 		kept    int
 	}{
 		"nothing": {write: func(*realStage, int64) {}},
 		"a series": {func(s *realStage, start int64) {
 			s.send([]prompb.TimeSeries{reading{target: host, series: "new", sender: "a", t: 15 * second, readAt: 1}.timeSeries(start)})
-		}, errBegunSince, 1},
-		"samples that are set aside": {func(s *realStage, start int64) { s.scrapeWithOwn(start, 15*second, 60*second, "new") }, errSetAsideSince, 4},
+		}, "some of its series have begun since it was sent", 1},
+		"samples that are set aside": {func(s *realStage, start int64) { s.scrapeWithOwn(start, 15*second, 60*second, "new") }, "may have been set aside since it was sent", 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -34,10 +34,10 @@ func TestADeletionThatWasHeldUpTakesNothingNewer(t *testing.T) {
 					c.write(s, start)
 					return nil
 				})
-				if c.refusal == nil {
+				if c.refusal == "" {
 					require.NoError(t, err)
 				} else {
-					require.ErrorContains(t, err, c.refusal.Error())
+					require.ErrorContains(t, err, c.refusal)
 				}
 				s.wait(2 * minute)
 				require.Len(t, s.stored()["new@"+host], c.kept)

@@ -43,7 +43,7 @@ func (s *realStage) heldAcross(deletions ...[]string) (status int, seal *heldSea
 func (s *realStage) delete(selectors [][]*labels.Matcher) {
 	var lookup wire.Encoder
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
-	_, err := s.router.DeleteSeries(s.t.Context(), lookup.B)
+	_, err := s.router.admin.DeleteSeries(s.t.Context(), lookup.B)
 	require.NoError(s.t, err)
 }
 

@@ -157,7 +157,7 @@ func (r *request) lastPartFor(series *requestSeries) *part {
 		return &r.parts[open-1]
 	}
 	for i := range slices.Backward(r.parts) { // of an earlier cut
-		if r.parts[i].hashes.Has(series.hash) {
+		if r.parts[i].Hashes.Has(series.hash) {
 			return &r.parts[i]
 		}
 	}

@@ -12,9 +12,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -39,7 +41,7 @@ func (r *Router) startSweepingExemplars() {
 		r.exemplarSweeps.through = map[int]int64{}
 	}
 	go func() {
-		for ; r.ctx.Err() == nil; sleep(r.ctx, sweepEvery) {
+		for ; r.ctx.Err() == nil; sleep.For(r.ctx, sweepEvery) {
 			_ = r.SweepExemplars(r.ctx) // A read or a purge reports it.
 		}
 	}()
@@ -68,9 +70,9 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 	if s.missed.Swap(false) {
 		s.through = nil
 	}
-	generation, layout, due := r.histories.Generation(), r.splits.Layout(), map[int]int64{}
+	generation, layout, due := r.leaders.Histories.Generation(), r.leaders.Splits.Layout(), map[int]int64{}
 	for shard := range layout.All() {
-		at, _, err := r.histories.LastDeletion(ctx, shard, math.MinInt64)
+		at, _, err := r.leaders.Histories.LastDeletion(ctx, shard, math.MinInt64)
 		if err != nil {
 			return err
 		}
@@ -90,11 +92,11 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 		doubted[shard] = append(doubted[shard], series)
 	}
 	var calls errgroup.Group
-	calls.SetLimit(callsAtOnce)
+	calls.SetLimit(leader.CallsAtOnce)
 	for shard, all := range doubted {
 		for series := range slices.Chunk(all, sweptAtOnce) {
 			calls.Go(func() error {
-				serials, err := r.serialsOf(ctx, ownerIn(layout, shard), due[shard], series)
+				serials, err := r.serialsOf(ctx, leader.OwnerIn(layout, shard), due[shard], series)
 				if err == nil {
 					r.exemplars.DropBefore(series, serials)
 				}
@@ -114,17 +116,19 @@ func (r *Router) SweepExemplars(ctx context.Context) error {
 }
 
 // serialsOf asks one replica after another, until one has the deletion with some stamp.
-func (r *Router) serialsOf(ctx context.Context, of owner, deletedAt int64, series []labels.Labels) (serials []write.Date, err error) {
-	census := deletion.Census{Shard: of.shard, Hashes: of.hashes, DeletedAt: deletedAt}
+func (r *Router) serialsOf(ctx context.Context, of leader.Owner, deletedAt int64, series []labels.Labels) (serials []write.Date, err error) {
+	census := deletion.Census{Shard: of.Shard, Hashes: of.Hashes, DeletedAt: deletedAt}
 	for _, ls := range series {
 		census.Series = append(census.Series, samples.DigestOf(samples.AppendKey(nil, ls)))
 	}
-	holders := slices.DeleteFunc(slices.Clone(r.holders(of.shard)), func(name string) bool { return r.histories.Doubts(of.shard, name) })
-	slices.SortStableFunc(holders, func(a, b string) int { return int(r.peers.Apart(a).Health()) - int(r.peers.Apart(b).Health()) })
-	err = fmt.Errorf("no replica of shard %d is in reach", of.shard)
+	holders := slices.DeleteFunc(slices.Clone(r.leaders.Holders(of.Shard)), func(name string) bool { return r.leaders.Histories.Doubts(of.Shard, name) })
+	slices.SortStableFunc(holders, func(a, b string) int {
+		return int(r.leaders.Peers.Apart(a).Health()) - int(r.leaders.Peers.Apart(b).Health())
+	})
+	err = fmt.Errorf("no replica of shard %d is in reach", of.Shard)
 	for _, name := range holders {
-		asking, cancel := context.WithTimeout(ctx, rollCallTimeout)
-		serials, err = deletion.Serials(asking, r.peers.Apart(name), census)
+		asking, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
+		serials, err = deletion.Serials(asking, r.leaders.Peers.Apart(name), census)
 		if cancel(); err == nil {
 			break
 		}

@@ -20,7 +20,7 @@ import (
 func startTracedCluster(t *testing.T) *cluster {
 	c := startWatchedCluster(t)
 	c.router.exemplars = exemplars.NewTable(1 << 20)
-	require.NoError(t, c.router.peers.Version().Raise(version.Newest))
+	require.NoError(t, c.router.leaders.Peers.Version().Raise(version.Newest))
 	return c
 }
 

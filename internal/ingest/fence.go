@@ -12,8 +12,10 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -108,7 +110,7 @@ type pulse struct {
 }
 
 func (p *pulse) run(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, pulseEvery) {
+	for ; ctx.Err() == nil; sleep.For(ctx, pulseEvery) {
 		p.beat()
 	}
 }
@@ -168,7 +170,7 @@ func (l *shardQueue) after(parts []*part) int64 {
 // refusal that has lapsed, up to the stamp of a receipt that has just come.
 func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	clock := clockReading{stamp, monotonic.Now()}
-	deleted, heard, err := l.router.histories.LastDeletion(ctx, l.shard, stamp)
+	deleted, heard, err := l.router.leaders.Histories.LastDeletion(ctx, l.shard, stamp)
 	if err != nil {
 		return err
 	}
@@ -189,9 +191,9 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	if len(doubted) == 0 {
 		return nil
 	}
-	asking, cancel := context.WithTimeout(ctx, rollCallTimeout)
+	asking, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
 	defer cancel()
-	recent, err := deletion.Recent(asking, l.router.peers.Apart(l.leader), l.shard, from, deleted)
+	recent, err := deletion.Recent(asking, l.router.leaders.Peers.Apart(l.leader), l.shard, from, deleted)
 	if err != nil && from <= deleted && l.router.version() < version.V3 {
 		recent, err = l.recentOfFollowers(asking, from, deleted)
 	}
@@ -210,15 +212,15 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 func (l *shardQueue) recentOfFollowers(ctx context.Context, from, through int64) (deletion.Changes, error) {
 	ctx, cancel := context.WithTimeout(ctx, shortestAttempt/2)
 	defer cancel()
-	holders := l.router.holders(l.shard)
+	holders := l.router.leaders.Holders(l.shard)
 	found := make(chan deletion.Changes, len(holders))
 	for _, name := range holders {
 		if name == l.leader {
 			continue
 		}
 		go func() {
-			for ; ctx.Err() == nil; sleep(ctx, briskInterval) {
-				if recent, err := deletion.Recent(ctx, l.router.peers.Apart(name), l.shard, from, through); err == nil {
+			for ; ctx.Err() == nil; sleep.For(ctx, leader.BriskInterval) {
+				if recent, err := deletion.Recent(ctx, l.router.leaders.Peers.Apart(name), l.shard, from, through); err == nil {
 					found <- recent
 					return
 				}
@@ -246,7 +248,7 @@ func (p *part) hasAny(sorted []deletion.Mark) bool {
 	}
 	return slices.ContainsFunc(r.exemplars.list, func(e sentExemplar) bool {
 		series := &r.series[e.series]
-		return p.hashes.Has(series.hash) && has(samples.DigestOf(r.at(series.key)))
+		return p.Hashes.Has(series.hash) && has(samples.DigestOf(r.at(series.key)))
 	})
 }
 

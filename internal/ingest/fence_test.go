@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -39,7 +40,7 @@ func startWatchedCluster(t *testing.T) *cluster {
 	c := startCluster(t)
 	w := c.watch("query-0")
 	c.adjust = func(r *Router) {
-		r.histories = w
+		r.leaders.Histories = w
 		go r.pulse.run(r.ctx)
 	}
 	return c.withRouter()
@@ -49,7 +50,7 @@ func (c *cluster) deleteAll() {
 	var e wire.Encoder
 	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")}
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MaxT: math.MaxInt64 / 2}).Encode(&e)
-	series, err := c.router.DeleteSeries(c.t.Context(), e.B)
+	series, err := c.router.admin.DeleteSeries(c.t.Context(), e.B)
 	require.NoError(c.t, err)
 	require.Positive(c.t, series)
 }
@@ -151,7 +152,7 @@ func TestAnOldWriteStoresNothingThatALimitHasRefusedSince(t *testing.T) {
 		c, now := startWatchedCluster(t), time.Now().UnixMilli()
 		w := c.watch("query-1")
 		limit := func(series int64) {
-			_, err := c.router.ChangeSettings(t.Context(), w, SettingsChange{Values: settings.Values{"max-series": series}})
+			_, err := c.router.admin.ChangeSettings(t.Context(), w, admin.SettingsChange{Values: settings.Values{"max-series": series}})
 			require.NoError(t, err)
 		}
 		limit(1)
@@ -184,7 +185,7 @@ func TestAHandOffThatTheNetworkHasHeldUndoesNoDeletion(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var server *transport.Server
 		p := startPair(t, func(c *Config) { server = c.Server })
-		p.helper.router.histories = p.helper.watch("query-1")
+		p.helper.router.leaders.Histories = p.helper.watch("query-1")
 		go p.helper.router.pulse.run(p.helper.router.ctx)
 		var held atomic.Pointer[[]byte]
 		server.Handle(methodHandOff, func(ctx context.Context, call []byte) ([]byte, error) {

@@ -187,8 +187,8 @@ func (r *Router) learnVersion() error {
 
 // version returns the cluster version that this node goes by.
 func (r *Router) version() version.Cluster {
-	if r.peers == nil {
+	if r.leaders.Peers == nil {
 		return version.Newest
 	}
-	return r.peers.Version().Get()
+	return r.leaders.Peers.Version().Get()
 }

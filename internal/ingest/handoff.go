@@ -15,10 +15,12 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
@@ -123,11 +125,11 @@ func (h *handoff) askPeers(own strain) map[string]strain {
 	var calls sync.WaitGroup
 	strains := map[string]strain{}
 	for _, node := range h.topology().WithRole(topology.Query) {
-		if node.Name == h.name || h.router.peers.Apart(node.Name).Probe() >= transport.Silent {
+		if node.Name == h.name || h.router.leaders.Peers.Apart(node.Name).Probe() >= transport.Silent {
 			continue
 		}
 		calls.Go(func() {
-			reply, err := h.router.peers.Apart(node.Name).Call(ctx, methodStrain, []byte(h.flags))
+			reply, err := h.router.leaders.Peers.Apart(node.Name).Call(ctx, methodStrain, []byte(h.flags))
 			d := wire.NewDecoder(reply)
 			s := strain{time.Duration(d.Varint()), time.Duration(d.Varint())}
 			if began := monotonic.Now().Add(-time.Duration(d.Varint())); err == nil && d.Err() == nil {
@@ -240,13 +242,13 @@ func (h *handoff) pass(helper string, header http.Header, in arrival) (status in
 func (h *handoff) call(helper, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(h.router.ctx, handOffPatience)
 	defer cancel()
-	peer := h.router.peers.Apart(helper)
+	peer := h.router.leaders.Peers.Apart(helper)
 	h.router.away.Add(1)
 	defer h.router.away.Add(-1)
 	go func() {
 		defer cancel()
 		for ctx.Err() == nil && peer.Probe() < transport.Silent {
-			sleep(ctx, probeInterval)
+			sleep.For(ctx, leader.ProbeInterval)
 		}
 	}()
 	return peer.Call(ctx, method, request)

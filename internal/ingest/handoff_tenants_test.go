@@ -26,8 +26,8 @@ func (soleTenant) SenderOf(*http.Request) (tenant.Scope, error) { return tenant.
 func (s soleTenant) LimitsRate(tenant.Scope) bool               { return s.limitsRate }
 
 func (p *pair) setVersion(v version.Cluster) {
-	p.slow.router.peers.Version().Raise(v)
-	p.helper.router.peers.Version().Raise(v)
+	p.slow.router.leaders.Peers.Version().Raise(v)
+	p.helper.router.leaders.Peers.Version().Raise(v)
 }
 
 // count returns how many series of a metric the first store comes to have.

@@ -257,13 +257,13 @@ func TestAHelperThatComesBackUndoesNoDeletion(t *testing.T) {
 				if deaf {
 					time.Sleep(handOffPatience)
 				}
-				deleted, err := p.slow.router.DeleteSeries(t.Context(), lookup.B)
+				deleted, err := p.slow.router.admin.DeleteSeries(t.Context(), lookup.B)
 				require.NoError(t, err)
 				require.EqualValues(t, p.sent, deleted)
 
 				p.helper.cutOff.Store(false)
 				time.Sleep(time.Second)
-				deleted, err = p.slow.router.DeleteSeries(t.Context(), lookup.B)
+				deleted, err = p.slow.router.admin.DeleteSeries(t.Context(), lookup.B)
 				require.NoError(t, err)
 				require.Zero(t, deleted)
 			})

@@ -155,7 +155,7 @@ func (r *Router) take(in arrival) (status int, err error) {
 	}
 	var samples *request
 	err = in.read(in.body, in.account, func() *decoder {
-		samples = newRequest(r.splits.Layout(), in.account)
+		samples = newRequest(r.leaders.Splits.Layout(), in.account)
 		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
 		return &decoder{out: samples, series: series{ha: r.ha, version: r.version(), owner: in.tenant.Stored(), backfill: in.backfill}, metadata: r.metadata}
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -46,7 +47,7 @@ func TestALimitThatGetsRoomFailsNoWriteOfOtherMetrics(t *testing.T) {
 			return series
 		}
 		runAway := func(limit int64, status int) {
-			_, err := c.router.ChangeSettings(t.Context(), w, SettingsChange{Values: settings.Values{"max-series": limit}})
+			_, err := c.router.admin.ChangeSettings(t.Context(), w, admin.SettingsChange{Values: settings.Values{"max-series": limit}})
 			require.NoError(t, err)
 			requireStatus(t, status, c.write(metric("runaway", "abcdefghij")...))
 		}

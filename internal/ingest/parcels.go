@@ -14,9 +14,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -130,14 +132,14 @@ func (r *request) appeal(order *ha.Order, call leaderCall) (decided bool, err er
 // storeParcels stores what is due of some parcels, and returns what the deciding shard needs to hear of those that are done with.
 // It probes for all before it stores any, or one would pass for another sender's sample near the next.
 func (r *Router) storeParcels(ctx context.Context, orders []*ha.Order) (swept []*ha.Order, err error) {
-	call := func(to owner, method string, request proto.Message) (*ha.Reply, error) {
+	call := func(to leader.Owner, method string, request proto.Message) (*ha.Reply, error) {
 		return r.callLeader(ctx, to, method, request)
 	}
 	requests, done := make([]*request, len(orders)), make([]bool, len(orders))
 	problems := make([]error, len(orders))
 	each := func(step func(i int) error) {
 		var steps errgroup.Group
-		steps.SetLimit(callsAtOnce)
+		steps.SetLimit(leader.CallsAtOnce)
 		for i := range orders {
 			if problems[i] == nil {
 				steps.Go(func() error { problems[i] = step(i); return problems[i] })
@@ -146,7 +148,7 @@ func (r *Router) storeParcels(ctx context.Context, orders []*ha.Order) (swept []
 		err = cmp.Or(steps.Wait(), err)
 	}
 	for i := range orders {
-		requests[i] = newRequest(r.splits.Layout(), r.pool.Open())
+		requests[i] = newRequest(r.leaders.Splits.Layout(), r.pool.Open())
 	}
 	each(func(i int) (err error) {
 		done[i], err = requests[i].unpack(orders[i], call)
@@ -188,16 +190,16 @@ func (r *Router) storeFor(tenant string, samples *request) error {
 // It leaves out a shard that does not answer: the seal stands still for that, and afterwards moves up gradually.
 func (r *Router) storeParcelsBefore(ctx context.Context, lateWindow time.Duration) error {
 	const patience = 3 * time.Second
-	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
-		for ; ; sleep(ctx, probeInterval) {
+	return leader.EveryOwner(r.leaders.Splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to leader.Owner) error {
+		for ; ; sleep.For(ctx, leader.ProbeInterval) {
 			try, cancel := context.WithTimeout(ctx, patience)
 			reply, err := r.callLeader(try, to, ha.MethodRule, &ha.Request{LateWindow: lateWindow.Milliseconds()})
 			cancel()
-			switch _, split := errors.AsType[splitError](err); {
+			switch _, split := errors.AsType[leader.SplitError](err); {
 			case split:
 				return err
 			case ctx.Err() != nil:
-				return failure.New(failure.Unavailable, "shard %d may have set aside HA samples that this late window would seal, so nothing was changed: try again", to.shard)
+				return failure.New(failure.Unavailable, "shard %d may have set aside HA samples that this late window would seal, so nothing was changed: try again", to.Shard)
 			case !reply.GetSealsParcels():
 				return nil
 			}

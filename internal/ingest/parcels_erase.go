@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -16,7 +17,7 @@ import (
 var errSetAside = errors.New("an HA sender's samples of them are set aside, and until `fanout upgrade --finish` they must be stored or dropped first")
 
 // eraseSetAside takes the series of a deletion's look-up out of all parcels, and has their targets forgotten.
-// Those that a query node was just storing are stored by the time that it returns. See holdUp.mayErase for allowed.
+// Those that a query node was just storing are stored by the time that it returns. See admin.SetAside for allowed.
 func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, allowed func(samples bool) error) error {
 	f, err := plan.DecodeFragment(lookup)
 	if err != nil {
@@ -25,7 +26,7 @@ func (r *Router) eraseSetAside(ctx context.Context, lookup []byte, allowed func(
 	if err := r.checkSetAside(ctx, f); err != nil {
 		return err
 	}
-	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+	return leader.EveryOwner(r.leaders.Splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to leader.Owner) error {
 		return r.eraseParcels(lookup, f, func(request *ha.Request) (*ha.Reply, error) {
 			if len(request.Erased) > 0 {
 				if err := allowed(request.Deletion == nil); err != nil {
@@ -79,7 +80,7 @@ func (r *Router) erasureOf(order *ha.Order, deletion *plan.Fragment) (*ha.Parcel
 	}
 	account := r.pool.Open()
 	defer account.Close()
-	all := newRequest(r.splits.Layout(), account)
+	all := newRequest(r.leaders.Splits.Layout(), account)
 	defer all.release()
 	if _, err := all.unpack(order, nil); err != nil {
 		return nil, err

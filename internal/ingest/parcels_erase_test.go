@@ -26,7 +26,7 @@ func TestADeletionByAListOfValuesTakesSamplesThatAreSetAside(t *testing.T) {
 				}
 				var lookup wire.Encoder
 				plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MinT: from, MaxT: math.MaxInt64}).Encode(&lookup)
-				_, err := s.nodes[0].router.DeleteSeries(t.Context(), lookup.B)
+				_, err := s.nodes[0].router.admin.DeleteSeries(t.Context(), lookup.B)
 				require.NoError(t, err)
 				s.wait(2 * minute)
 				require.Len(t, s.stored()["kept@"+host], 5)

@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 )
 
 // listParcels passes on one deciding shard's parcels, a few at a time, and reports whether that shard can erase any.
@@ -31,7 +32,7 @@ func listParcels(ask func(*ha.Request) (*ha.Reply, error), take func(*ha.Reply) 
 // SetAside names all parcels, in order. One that it leaves out is later than the call, or its samples have been stored or dropped.
 func (r *Router) SetAside(ctx context.Context) (names []uint64, err error) {
 	var mu sync.Mutex
-	err = everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+	err = leader.EveryOwner(r.leaders.Splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to leader.Owner) error {
 		ask := func(request *ha.Request) (*ha.Reply, error) { return r.callLeader(ctx, to, ha.MethodRule, request) }
 		_, err := listParcels(ask, func(reply *ha.Reply) error {
 			mu.Lock()

@@ -3,23 +3,17 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // Only whole series can be deleted, and a series' shard does not know of its samples that are set aside.
-
-// A setAsideStraddler is the labels of a series of which a deletion's range covers only a part, if those samples count.
-type setAsideStraddler string
-
-func (s setAsideStraddler) Error() string {
-	return fmt.Sprintf("%.2000s, of which an HA sender's samples are set aside", string(s))
-}
 
 // sides has a bit for each of the times before, within and after a deletion's range.
 type sides uint8
@@ -34,7 +28,7 @@ type straddleCheck struct {
 	seen     map[samples.Digest]sides
 }
 
-// checkSetAside returns a setAsideStraddler, if a deletion has one.
+// checkSetAside returns a admin.SetAsideStraddler, if a deletion has one.
 func (r *Router) checkSetAside(ctx context.Context, f *plan.Fragment) error {
 	spans := []*ha.Span{{From: f.Lookup.MinT, Through: f.Lookup.MaxT}}
 	if f.Lookup.MinT > math.MinInt64 {
@@ -46,7 +40,7 @@ func (r *Router) checkSetAside(ctx context.Context, f *plan.Fragment) error {
 	if len(spans) == 1 {
 		return nil
 	}
-	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+	return leader.EveryOwner(r.leaders.Splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to leader.Owner) error {
 		const seenBytes = 64
 		account := r.pool.Open()
 		defer account.Close()
@@ -59,14 +53,14 @@ func (r *Router) checkSetAside(ctx context.Context, f *plan.Fragment) error {
 				return err
 			}
 			hash := func(s selectedSeries) topology.Hash { return s.hash }
-			return byOwner(r.splits.Layout(), fresh, hash, func(to owner, own []selectedSeries) error { return c.probe(ctx, to, own) })
+			return leader.ByOwner(r.leaders.Splits.Layout(), fresh, hash, func(to leader.Owner, own []selectedSeries) error { return c.probe(ctx, to, own) })
 		})
 		return err
 	})
 }
 
 type selectedSeries struct {
-	name   setAsideStraddler
+	name   admin.SetAsideStraddler
 	digest samples.Digest
 	hash   topology.Hash
 }
@@ -77,7 +71,7 @@ func (c straddleCheck) takeIn(orders []*ha.Order) (fresh []selectedSeries, err e
 	one := func(order *ha.Order) error {
 		account := c.pool.Open()
 		defer account.Close()
-		all := newRequest(c.splits.Layout(), account)
+		all := newRequest(c.leaders.Splits.Layout(), account)
 		defer all.release()
 		if _, err := all.unpack(order, nil); err != nil {
 			return err
@@ -87,7 +81,7 @@ func (c straddleCheck) takeIn(orders []*ha.Order) (fresh []selectedSeries, err e
 			if !selects(key) {
 				continue
 			}
-			digest, name := samples.DigestOf(key), setAsideStraddler(c.deletion.Tenants.Show(samples.KeyLabels(key)).String())
+			digest, name := samples.DigestOf(key), admin.SetAsideStraddler(c.deletion.Tenants.Show(samples.KeyLabels(key)).String())
 			if c.seen[digest] == 0 {
 				fresh = append(fresh, selectedSeries{name, digest, all.series[s.series].hash})
 			}
@@ -111,7 +105,7 @@ func (c straddleCheck) takeIn(orders []*ha.Order) (fresh []selectedSeries, err e
 }
 
 // probe asks a shard whether it has any of some series on another side than their parcels do.
-func (c straddleCheck) probe(ctx context.Context, to owner, series []selectedSeries) error {
+func (c straddleCheck) probe(ctx context.Context, to leader.Owner, series []selectedSeries) error {
 	var probe ha.Probe
 	for i := range series {
 		for _, span := range c.spans {

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"runtime"
 
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -18,7 +19,7 @@ const (
 // A part is some of a request's samples that are all for one shard. Each sample becomes one record of
 // a batch.
 type part struct {
-	owner
+	leader.Owner
 	request             *request
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels

@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -83,7 +84,7 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 		open[i] = &doubts[i]
 	}
 	seriesHash := func(d *doubt) topology.Hash { return r.series[r.samples[d.sample].series].hash }
-	if err := byOwner(r.layout, open, seriesHash, func(to owner, own []*doubt) error { return r.weigh(to, own, call) }); err != nil {
+	if err := leader.ByOwner(r.layout, open, seriesHash, func(to leader.Owner, own []*doubt) error { return r.weigh(to, own, call) }); err != nil {
 		return err
 	}
 	// A series that a limit refuses never has proof, and would fill the book. Its shard gets the sample, to refuse it.
@@ -100,7 +101,7 @@ func (r *request) try(doubts []doubt, parcel uint64, call leaderCall) error {
 		return err
 	}
 	groupHash := func(d *doubt) topology.Hash { return d.group }
-	return byOwner(r.layout, open, groupHash, func(to owner, own []*doubt) error { return r.plead(to, own, parcel, call) })
+	return leader.ByOwner(r.layout, open, groupHash, func(to leader.Owner, own []*doubt) error { return r.plead(to, own, parcel, call) })
 }
 
 func (r *request) timeOf(d *doubt) int64 { return r.samples[d.sample].t }
@@ -108,7 +109,7 @@ func (r *request) timeOf(d *doubt) int64 { return r.samples[d.sample].t }
 func (r *request) keyOf(d *doubt) []byte { return r.at(r.series[r.samples[d.sample].series].key) }
 
 // weigh gives some doubts the evidence that their series' shard has.
-func (r *request) weigh(to owner, doubts []*doubt, call leaderCall) error {
+func (r *request) weigh(to leader.Owner, doubts []*doubt, call leaderCall) error {
 	q := inquiry{keyOf: r.keyOf, take: func(d *doubt, from int64, stored *ha.Stored) {
 		d.evidence, d.barred, d.isNew = d.terms.Weigh(d.hash, r.timeOf(d), from, stored), stored.Barred, stored.Newest == 0
 	}}
@@ -126,7 +127,7 @@ type inquiry struct {
 	withKeys bool // only then can the shard tell whether a limit bears on them
 }
 
-func (r *request) inquire(to owner, doubts []*doubt, q inquiry, call leaderCall) error {
+func (r *request) inquire(to leader.Owner, doubts []*doubt, q inquiry, call leaderCall) error {
 	doubtsAtOnce := 2048
 	if q.withKeys {
 		doubtsAtOnce = 256
@@ -154,7 +155,7 @@ func (r *request) inquire(to owner, doubts []*doubt, q inquiry, call leaderCall)
 }
 
 // plead has a shard rule on some doubts of the groups that it decides for.
-func (r *request) plead(to owner, doubts []*doubt, parcel uint64, call leaderCall) error {
+func (r *request) plead(to leader.Owner, doubts []*doubt, parcel uint64, call leaderCall) error {
 	slices.SortStableFunc(doubts, func(a, b *doubt) int {
 		return cmp.Or(a.terms.Compare(b.terms), cmp.Compare(r.timeOf(a), r.timeOf(b)))
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -41,5 +42,5 @@ func (r *request) weighOtherStates(doubts []*doubt, call leaderCall) error {
 	q := inquiry{keyOf: otherKey, take: func(d *doubt, from int64, stored *ha.Stored) {
 		d.terms.WeighOtherState(&d.evidence, ha.SeriesHash(otherKey(d)), r.timeOf(d), from, stored)
 	}}
-	return byOwner(r.layout, alerts, otherHash, func(to owner, own []*doubt) error { return r.inquire(to, own, q, call) })
+	return leader.ByOwner(r.layout, alerts, otherHash, func(to leader.Owner, own []*doubt) error { return r.inquire(to, own, q, call) })
 }

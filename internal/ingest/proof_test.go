@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -220,7 +221,7 @@ func (s *realStage) deleteSeries(name string, from, through int64, first ...func
 	var lookup wire.Encoder
 	selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", name)}}
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selectors, MinT: from, MaxT: through}).Encode(&lookup)
-	_, err := s.nodes[0].router.DeleteSeries(s.t.Context(), lookup.B, first...)
+	_, err := s.nodes[0].router.admin.DeleteSeries(s.t.Context(), lookup.B, first...)
 	return err
 }
 
@@ -263,8 +264,8 @@ func TestAShorterLateWindowSealsNoSampleThatIsSetAside(t *testing.T) {
 		w := s.watch("query-0")
 		takeWrites(second)
 		s.scrapeWithOwn(start, -minute, 0, "own")
-		shorter := SettingsChange{Values: settings.Values{"late-window": int64(30 * time.Second)}}
-		_, err := s.nodes[0].router.ChangeSettings(t.Context(), w, shorter)
+		shorter := admin.SettingsChange{Values: settings.Values{"late-window": int64(30 * time.Second)}}
+		_, err := s.nodes[0].router.admin.ChangeSettings(t.Context(), w, shorter)
 		require.NoError(t, err)
 		takeWrites(2 * minute)
 		require.Greater(t, s.leaderOf(0).Shard(0).Status().Seal, start+minute)
@@ -279,7 +280,7 @@ func TestSamplesThatAreSetAsideDoNotOutliveADeletion(t *testing.T) {
 		s.scrapeWithOwn(s.now(), -minute, 0, "secret", "kept")
 		require.Len(t, s.stored(), 1)
 		require.NoError(t, s.deleteSeries("secret", math.MinInt64, math.MaxInt64))
-		require.NoError(t, s.nodes[0].router.AwaitPurge(t.Context()))
+		require.NoError(t, s.nodes[0].router.admin.AwaitPurge(t.Context()))
 		require.NotZero(t, s.leaderOf(decidingShard("c")).Shard(decidingShard("c")).Status().ErasedThrough, "its log is not purged")
 		s.wait(2 * minute)
 		require.Len(t, s.stored()["kept@"+host], 5)

@@ -2,13 +2,14 @@ package ingest
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -16,7 +17,6 @@ const (
 	maxBatchBytes = 1 << 20
 	// maxBatchSeries bounds the new series in a batch, since each costs a replica as much as a hundred samples. The next batch waits for that.
 	maxBatchSeries = 1000
-	retryPause     = 25 * time.Millisecond
 )
 
 // A shardQueue carries the parts of many requests to one shard, in the order of their tags (see flows), with one
@@ -65,15 +65,15 @@ func (l *shardQueue) run() {
 		if l.failGivenUp(); len(l.batch) == 0 {
 			continue
 		}
-		began, leader := time.Now(), l.leader
+		began, tried := time.Now(), l.leader
 		receipt, err := l.send(deadline)
 		took = time.Since(began)
-		l.noteTime(cmp.Or(leader, l.leader), took, err)
+		l.noteTime(cmp.Or(tried, l.leader), took, err)
 		if l.problem = err; err != nil {
 			l.router.metrics.retries.Inc()
 			l.failures++
 			l.shortenBatch(0)
-			sleep(l.router.ctx, retryPause)
+			sleep.For(l.router.ctx, leader.RetryPause)
 			continue
 		}
 		if receipt.Moved || len(l.batch) == 0 {
@@ -88,9 +88,9 @@ func (l *shardQueue) run() {
 }
 
 // noteTime names some of the leaders that hold up writes. Each of them holds up nearly every request.
-func (l *shardQueue) noteTime(leader string, took time.Duration, err error) {
+func (l *shardQueue) noteTime(store string, took time.Duration, err error) {
 	l.router.metrics.batchSeconds.Observe(took.Seconds())
-	if took < patience || l.backfill {
+	if took < leader.Patience || l.backfill {
 		return
 	}
 	l.router.complainOfDelay.Do(func() {
@@ -98,7 +98,7 @@ func (l *shardQueue) noteTime(leader string, took time.Duration, err error) {
 		for _, p := range l.batch {
 			records, unknown = records+p.records, unknown+p.unknown
 		}
-		l.router.logger.Info("a batch was slow", "shard", l.shard, "leader", leader, "took", took.Round(time.Millisecond), "samples", records, "newSeries", unknown, "failed", err != nil)
+		l.router.logger.Info("a batch was slow", "shard", l.shard, "leader", store, "took", took.Round(time.Millisecond), "samples", records, "newSeries", unknown, "failed", err != nil)
 	})
 }
 
@@ -127,7 +127,7 @@ func (l *shardQueue) awaitTurn(lastTook time.Duration) bool {
 		case <-l.router.ctx.Done():
 		}
 	}
-	sleep(l.router.ctx, wait-time.Since(now))
+	sleep.For(l.router.ctx, wait-time.Since(now))
 	l.inRound = wait > 0 && (wait-turn).Abs() < time.Millisecond
 	return true
 }
@@ -137,13 +137,13 @@ func (l *shardQueue) awaitTurn(lastTook time.Duration) bool {
 func (l *shardQueue) fillBatch() (deadline time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, closed, layout := time.Now(), l.router.ctx.Err(), l.router.splits.Layout()
+	now, closed, layout := time.Now(), l.router.ctx.Err(), l.router.leaders.Splits.Layout()
 	expire := func(p *part) bool {
 		if ended := cmp.Or(closed, p.request.takenBack()); ended != nil || !now.Before(p.request.deadline) {
 			l.finish(p, write.Receipt{}, cmp.Or(ended, l.problem, errBehind))
 			return true
 		}
-		if !p.isIn(layout) {
+		if !p.IsIn(layout) {
 			l.finish(p, write.Receipt{Moved: true}, nil)
 			return true
 		}
@@ -212,14 +212,4 @@ func (l *shardQueue) acknowledge(receipt write.Receipt) {
 		l.finish(p, receipt, nil)
 	}
 	l.batch = slices.Delete(l.batch, 0, len(l.batch))
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

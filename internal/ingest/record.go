@@ -17,7 +17,7 @@ func (r *Router) Record(owner tenant.Scope, message []byte, began time.Time) (co
 	}
 	account := r.pool.Open()
 	defer account.Close()
-	samples := newRequest(r.splits.Layout(), account)
+	samples := newRequest(r.leaders.Splits.Layout(), account)
 	defer samples.release()
 	samples.tenant, samples.sent.arrived = owner, earlier(began, r.pulse.beat())
 	d := &decoder{out: samples, series: series{owner: owner.Stored()}}

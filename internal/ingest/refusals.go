@@ -162,7 +162,7 @@ func (p *part) explainLimit(reason write.Reason, key []byte) string {
 		bound = "two thirds of the room that others leave under " + bound
 	}
 	return fmt.Sprintf("would add a series to shard %d, where the %s series of %s are at their limit, %s: drop a label that has many values, or raise %s %s",
-		p.shard, population, culprit, bound, flag, how)
+		p.Shard, population, culprit, bound, flag, how)
 }
 
 // nameScope says whose series a limit counts, given one of them.

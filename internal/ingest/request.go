@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -314,7 +315,7 @@ func (r *request) split() {
 // openPart returns a part for a shard that has room for more.
 func (r *request) openPart(shard int) *part {
 	if open := r.open[shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
-		r.parts = append(r.parts, part{request: r, owner: ownerIn(r.layout, shard)})
+		r.parts = append(r.parts, part{request: r, Owner: leader.OwnerIn(r.layout, shard)})
 		r.open[shard] = int32(len(r.parts))
 	}
 	return &r.parts[r.open[shard]-1]

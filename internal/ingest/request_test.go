@@ -59,7 +59,7 @@ func BenchmarkRounds(b *testing.B) {
 					r := newRequest(layout, nil)
 					dealOut(b, r, body)
 					for i := range r.parts {
-						l := &queues[r.parts[i].shard]
+						l := &queues[r.parts[i].Shard]
 						l.running = true
 						l.submit(&r.parts[i])
 					}

@@ -29,7 +29,7 @@ func TestABackfillOutlivesALinkThatAnEarlierCutHasKilled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, past := startCluster(t), time.Now().UnixMilli()-day
 		var cuts atomic.Int32
-		c.router.peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		c.router.leaders.Peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := c.Network.Dial(ctx, address)
 			return backedOffConn{conn, &cuts, cuts.Load()}, err
 		}

@@ -27,7 +27,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
@@ -37,21 +39,20 @@ const (
 	// writeTimeout outlasts an election, so that a sender rarely sees one.
 	writeTimeout = 8 * time.Second
 	// backfillTimeout is for each of committing and reaching every replica.
-	backfillTimeout = 12 * time.Second
-	rollCallTimeout = 3 * time.Second
+	backfillTimeout = leader.ReplicasTimeout
 )
 
 // Config is what New needs.
 type Config struct {
-	Shards int    // how many there are, if Splits is nil
-	Splits Splits // may be nil
+	Shards int           // how many there are, if Splits is nil
+	Splits leader.Splits // may be nil
 	// Holders names the stores that were heard to have a shard, or should have it. That is a guess: see topology.Committed.
 	Holders func(shard int) []string
 	// Pending, unless it is nil, returns the shards that were heard to have sweeps or parcels of HA groups.
 	Pending    func() []int
-	Histories  Histories // may be nil
-	Seal       Seal      // may be nil
-	Tenants    Tenants   // may be nil
+	Histories  leader.Histories // may be nil
+	Seal       Seal             // may be nil
+	Tenants    Tenants          // may be nil
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
@@ -74,41 +75,12 @@ type Config struct {
 	Topology func() *topology.Topology
 }
 
-// Histories tells which stores have another history of a shard than the one that takes its writes.
-type Histories interface {
-	// Outvoted names such a store, which Holders leaves out, or returns "".
-	Outvoted(shard int) string
-	// Doubts reports whether a store is one, or it is too early to tell.
-	Doubts(shard int, store string) bool
-	// Contradicted reports whether a history is such another one.
-	Contradicted(shard int, history uint64) bool
-	// Follows reports whether so many entries of an era are of the log that this node goes by. It may wait to hear of a new one.
-	Follows(ctx context.Context, shard int, era, entries uint64) bool
-	// LastDeletion returns the stamp of a shard's last deletion, or 0, and when this node heard of it. It waits to hear the log up to a stamp.
-	LastDeletion(ctx context.Context, shard int, through int64) (stamp int64, heard time.Time, err error)
-	// Generation rises whenever a shard's log is replaced by one that does not continue it.
-	Generation() uint64
-}
-
-type oneHistory struct{}
-
-func (oneHistory) Outvoted(int) string                               { return "" }
-func (oneHistory) Generation() uint64                                { return 0 }
-func (oneHistory) Doubts(int, string) bool                           { return false }
-func (oneHistory) Contradicted(int, uint64) bool                     { return false }
-func (oneHistory) Follows(context.Context, int, uint64, uint64) bool { return true }
-func (oneHistory) LastDeletion(context.Context, int, int64) (int64, time.Time, error) {
-	return 0, time.Time{}, nil
-}
-
 // A Router serves remote write and backfill.
 type Router struct {
-	holders   func(shard int) []string
-	splits    Splits
-	histories Histories
+	leaders   *leader.Client
+	admin     *admin.Client
 	seal      Seal
 	tenants   Tenants
-	peers     *transport.Peers
 	pool      *budget.Pool
 	bodies    *upload.Set
 	logger    *slog.Logger
@@ -146,15 +118,11 @@ type Router struct {
 func New(config Config) *Router {
 	splits := config.Splits
 	if splits == nil {
-		splits = noSplits{topology.FirstLayout(config.Shards)}
+		splits = leader.Fixed(topology.FirstLayout(config.Shards))
 	}
 	r := &Router{
-		holders:   config.Holders,
-		splits:    splits,
-		histories: cmp.Or[Histories](config.Histories, oneHistory{}),
 		seal:      cmp.Or[Seal](config.Seal, noSeal{}),
 		tenants:   cmp.Or[Tenants](config.Tenants, noTenants{}),
-		peers:     config.Peers,
 		pool:      config.Pool,
 		bodies:    upload.NewSet(config.Pool.Size() / 8),
 		logger:    config.Logger,
@@ -174,12 +142,14 @@ func New(config Config) *Router {
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},
 		exemplarSweeps:  exemplarSweeps{turn: make(chan struct{}, 1)},
 	}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.leaders = leader.New(r.ctx, leader.Config{Peers: config.Peers, Holders: config.Holders, Splits: splits, Histories: config.Histories})
+	r.admin = admin.New(r.leaders, admin.SetAside{StoreBefore: r.storeParcelsBefore, Erase: r.eraseSetAside}, config.Logger)
 	r.handoff = newHandoff(r, config)
 	r.metrics = newMetrics(config.Registerer, r.strain.current)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(&r.roster)
 	}
-	r.ctx, r.stop = context.WithCancel(context.Background())
 	if config.Histories != nil { // or else it hears of no deletion
 		go r.pulse.run(r.ctx)
 		if r.exemplars != nil {
@@ -191,6 +161,9 @@ func New(config Config) *Router {
 	}
 	return r
 }
+
+// Admin returns the client for changes that are no samples. It shares the router's way to the shards, and ends with it.
+func (r *Router) Admin() *admin.Client { return r.admin }
 
 // perShard has a value for each shard that has needed one.
 type perShard[T any] struct{ values sync.Map }
@@ -246,10 +219,10 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	r.flows.join(samples)
 	settle := func() {}
 	defer func() { settle() }()
-	for parts := samples.parts; len(parts) > 0; parts = samples.cutAgain(r.splits.Layout()) {
+	for parts := samples.parts; len(parts) > 0; parts = samples.cutAgain(r.leaders.Splits.Layout()) {
 		samples.pending.Add(len(parts))
 		for i := range parts {
-			r.queueOf(parts[i].shard, samples.backfill).submit(&parts[i])
+			r.queueOf(parts[i].Shard, samples.backfill).submit(&parts[i])
 		}
 		samples.pending.Wait()
 		settle()
@@ -260,7 +233,7 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	var cause error
 	for i := range samples.parts {
 		if p := &samples.parts[i]; p.err != nil {
-			failed, cause = append(failed, p.shard), cmp.Or(cause, p.err)
+			failed, cause = append(failed, p.Shard), cmp.Or(cause, p.err)
 		}
 	}
 	r.flows.leave(samples, cause == nil)
@@ -280,24 +253,24 @@ func (r *Router) backfill(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
-	until, shards := time.Now().Add(movePatience), slices.Sorted(maps.Keys(samples.lastEntries(r.splits)))
-	if err := r.outwaitMoves(samples, until, func() error { return r.rollCall("backfill", shards) }); err != nil {
+	until, shards := time.Now().Add(movePatience), slices.Sorted(maps.Keys(samples.lastEntries(r.leaders.Splits)))
+	if err := r.outwaitMoves(samples, until, func() error { return r.leaders.RollCall("backfill", shards) }); err != nil {
 		return err
 	}
 	if err := r.commit(samples, backfillTimeout); err != nil {
 		return err
 	}
-	return r.outwaitMoves(samples, until, func() error { return r.awaitShown("backfill", samples.lastEntries(r.splits)) })
+	return r.outwaitMoves(samples, until, func() error { return r.leaders.AwaitShown("backfill", samples.lastEntries(r.leaders.Splits)) })
 }
 
 // lastEntries returns, for each shard that has a part, the index of the last entry that its receipts name. It also has the splits
 // that led to those shards: a replica that has yet to make one still answers for the child's series, and would lack the backfill.
-func (r *request) lastEntries(splits Splits) map[int]uint64 {
+func (r *request) lastEntries(splits leader.Splits) map[int]uint64 {
 	last := map[int]uint64{}
 	for i := range r.parts {
 		p := &r.parts[i]
-		last[p.shard] = max(last[p.shard], p.receipt.Index)
-		for b, born := r.layout.BirthOf(p.shard); born; b, born = r.layout.BirthOf(b.Parent) {
+		last[p.Shard] = max(last[p.Shard], p.receipt.Index)
+		for b, born := r.layout.BirthOf(p.Shard); born; b, born = r.layout.BirthOf(b.Parent) {
 			last[b.Parent] = max(last[b.Parent], splits.SplitBy(b))
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -221,7 +222,7 @@ func TestWriteGoesAroundAStuckLink(t *testing.T) {
 		askew := *c.Layout
 		askew.Nodes = slices.Clone(askew.Nodes)
 		askew.Nodes[slices.Index(c.Stores, c.leaderOf(0))].RPC = "hole"
-		c.router.peers.SetTopology(&askew)
+		c.router.leaders.Peers.SetTopology(&askew)
 		for i := range 3 {
 			requireStatus(t, http.StatusNoContent, c.write(spread(now+int64(i), 1, want)...))
 		}
@@ -275,7 +276,7 @@ func (forkedOn) Follows(context.Context, int, uint64, uint64) bool { return true
 
 // unreportedFork stands for a feed that has yet to bring the history that a store has just begun.
 type unreportedFork struct {
-	oneHistory
+	leader.OneHistory
 	history uint64
 }
 
@@ -286,7 +287,7 @@ func TestAReceiptFromAnotherHistoryAcknowledgesNothing(t *testing.T) {
 		c, sample := startCluster(t), point("a", time.Now().UnixMilli(), 1)
 		requireStatus(t, http.StatusNoContent, c.write(sample))
 		shard := topology.ShardOf(labels.FromStrings("__name__", "up", "instance", "a"), 3)
-		c.router.histories = unreportedFork{history: c.leaderOf(shard).Shard(shard).Status().History}
+		c.router.leaders.Histories = unreportedFork{history: c.leaderOf(shard).Shard(shard).Status().History}
 		requireStatus(t, http.StatusServiceUnavailable, c.write(sample))
 	})
 }
@@ -295,7 +296,7 @@ func TestNoWriteGoesToALeaderOfAnotherHistory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startCluster(t), time.Now().UnixMilli()
 		requireStatus(t, http.StatusNoContent, c.write(point("a", now, 1))) // so that the router knows the leader
-		c.router.histories = forkedOn{"store-0", "store-1", "store-2"}
+		c.router.leaders.Histories = forkedOn{"store-0", "store-1", "store-2"}
 		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", now+1, 2)))
 		c.requireStored(map[string][]float64{"a": {1}})
 	})
@@ -304,8 +305,8 @@ func TestNoWriteGoesToALeaderOfAnotherHistory(t *testing.T) {
 func TestBackfillDoesNotPassOverAReplicaOfAnotherHistory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		c.router.holders = func(int) []string { return []string{"store-0", "store-1"} }
-		c.router.histories = forkedOn{"store-2"}
+		c.router.leaders.Holders = func(int) []string { return []string{"store-0", "store-1"} }
+		c.router.leaders.Histories = forkedOn{"store-2"}
 		reply := c.backfill(point("old", time.Now().UnixMilli()-day, 1))
 		requireStatus(t, http.StatusServiceUnavailable, reply)
 		require.Contains(t, reply.Body.String(), "store-2 has another history")
@@ -352,7 +353,7 @@ func TestAShardThatHasLostWritesAcknowledgesNoMore(t *testing.T) {
 				peers := c.Peers("query-0")
 				w := feed.Watch("query-0", "", c.Layout, peers, time.Now)
 				t.Cleanup(func() { w.Close(); peers.Close() })
-				c.router.histories = slowToDoubt{w}
+				c.router.leaders.Histories = slowToDoubt{w}
 				restart := func(dir func(i int) string) int {
 					for _, s := range c.Stores {
 						s.Stop()
@@ -386,8 +387,8 @@ func TestAShardThatHasLostWritesAcknowledgesNoMore(t *testing.T) {
 func TestAWriteFindsHoldersThatReturnWhileItWaits(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, back := startCluster(t), time.Now().Add(4*time.Second)
-		all := c.router.holders
-		c.router.holders = func(shard int) []string {
+		all := c.router.leaders.Holders
+		c.router.leaders.Holders = func(shard int) []string {
 			if time.Now().Before(back) {
 				return nil
 			}

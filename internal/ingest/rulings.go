@@ -13,8 +13,10 @@ import (
 	"github.com/prometheus/common/model"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -22,16 +24,13 @@ import (
 const (
 	// One call to a deciding shard has about petitionBytes at most, and one claim scrapesPerClaim timestamps.
 	petitionBytes, scrapesPerClaim = 512 << 10, 4096
-	// callsAtOnce is how many shards one request or one sweep calls at a time.
-	callsAtOnce = 16
 	// sweepPoll is how often a deciding shard is asked for sweeps while it has any pending.
 	sweepPoll = time.Second
 )
 
 // A decider is what this node knows of one shard for the calls of package ha. Nothing is lost with it.
 type decider struct {
-	leader   atomic.Value // a string, which is empty if the leader is unknown
-	sweeping atomic.Bool  // a goroutine is carrying out the shard's sweeps
+	sweeping atomic.Bool // a goroutine is carrying out the shard's sweeps
 }
 
 func (r *Router) deciderOf(shard int) *decider {
@@ -61,7 +60,7 @@ func (r *Router) rule(samples *request) error {
 	// A new sender's request is held while it is put off, and that time does not count towards its timeout.
 	start := time.Now()
 	var held atomic.Int64
-	ask := func(to owner, method string, request proto.Message) (*ha.Reply, error) {
+	ask := func(to leader.Owner, method string, request proto.Message) (*ha.Reply, error) {
 		ctx, cancel := context.WithDeadline(r.ctx, start.Add(writeTimeout+time.Duration(held.Load())*time.Millisecond))
 		defer cancel()
 		return r.callLeader(ctx, to, method, request)
@@ -74,11 +73,11 @@ func (r *Router) rule(samples *request) error {
 			}
 		}()
 	}
-	return samples.settle(func(to owner, method string, request proto.Message) (*ha.Reply, error) {
+	return samples.settle(func(to leader.Owner, method string, request proto.Message) (*ha.Reply, error) {
 		reply, err := ask(to, method, request)
 		for reply.GetAskAgainAfter() > 0 && held.Load() <= ha.LongestHold && !r.crowded() {
 			held.Add(reply.AskAgainAfter)
-			sleep(r.ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
+			sleep.For(r.ctx, time.Duration(reply.AskAgainAfter)*time.Millisecond)
 			reply, err = ask(to, method, request)
 		}
 		if reply.GetSweepsPending() {
@@ -93,7 +92,7 @@ func (r *Router) isFull(samples *request, suspected bool) bool {
 	if _, refused := r.maybeFull.Load(samples.tenant.Stored()); !refused && !suspected {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, rollCallTimeout)
+	ctx, cancel := context.WithTimeout(r.ctx, leader.RollCallTimeout)
 	defer cancel()
 	t := samples.samples[0].t
 	grant, err := r.tenants.GrantSeries(ctx, samples.tenant, []Life{{t, t}})
@@ -107,7 +106,7 @@ func (r *Router) isFull(samples *request, suspected bool) bool {
 }
 
 // A leaderCall makes a call of package ha to a shard's leader.
-type leaderCall func(to owner, method string, request proto.Message) (*ha.Reply, error)
+type leaderCall func(to leader.Owner, method string, request proto.Message) (*ha.Reply, error)
 
 // settle asks for rulings until every piece has its verdicts. In between, it divides, probes and packs the pieces as it is told to.
 func (r *request) settle(call leaderCall) error {
@@ -115,7 +114,7 @@ func (r *request) settle(call leaderCall) error {
 	r.notePartial(pieces)
 	for len(pieces) > 0 {
 		groupHash := func(p *piece) topology.Hash { return r.senders[p.sender-1].groupHash }
-		if err := byOwner(r.layout, pieces, groupHash, func(to owner, own []*piece) error { return r.petition(to, own, call) }); err != nil {
+		if err := leader.ByOwner(r.layout, pieces, groupHash, func(to leader.Owner, own []*piece) error { return r.petition(to, own, call) }); err != nil {
 			return err
 		}
 		pieces = slices.DeleteFunc(pieces, func(p *piece) bool { return p.probe == nil && p.packing != toPack && p.split == nil })
@@ -148,7 +147,7 @@ func (r *request) probe(pieces []*piece, call leaderCall) error {
 		}
 	}
 	held, hash := make([]bool, len(r.series)), func(i int) topology.Hash { return r.series[i].hash }
-	err := byOwner(r.layout, asked, hash, func(to owner, own []int) error {
+	err := leader.ByOwner(r.layout, asked, hash, func(to leader.Owner, own []int) error {
 		for some := range slices.Chunk(own, seriesAtOnce) {
 			var probe ha.Probe
 			for _, i := range some {
@@ -190,7 +189,7 @@ type pieceOfTime struct {
 }
 
 // petition has a shard rule on pieces of the groups that it decides for.
-func (r *request) petition(to owner, pieces []*piece, callLeader leaderCall) error {
+func (r *request) petition(to leader.Owner, pieces []*piece, callLeader leaderCall) error {
 	var call petition
 	send := func() error {
 		reply, err := callLeader(to, ha.MethodRule, &ha.Request{Reports: call.reports, Backfill: r.backfill})
@@ -276,8 +275,8 @@ func (r *request) ruledOut(sample int) write.Reason {
 }
 
 // startSweeping calls sweepFor in the background, unless that is under way. If the shard splits, it goes on for both halves.
-func (r *Router) startSweeping(deciding owner) {
-	sweeping := &r.deciderOf(deciding.shard).sweeping
+func (r *Router) startSweeping(deciding leader.Owner) {
+	sweeping := &r.deciderOf(deciding.Shard).sweeping
 	if !sweeping.CompareAndSwap(false, true) {
 		return
 	}
@@ -285,17 +284,17 @@ func (r *Router) startSweeping(deciding owner) {
 		after := r.sweepFor(deciding)
 		sweeping.Store(false)
 		if after != nil {
-			_ = everyOwner(after, deciding.hashes, func(half owner) error { r.startSweeping(half); return nil })
+			_ = leader.EveryOwner(after, deciding.Hashes, func(half leader.Owner) error { r.startSweeping(half); return nil })
 		}
 	}()
 }
 
 // resumeSweeping sees to the orders of groups whose senders have gone silent, since no write reminds this node of those.
 func (r *Router) resumeSweeping(pending func() []int) {
-	for sleep(r.ctx, 2*sweepPoll); r.ctx.Err() == nil; sleep(r.ctx, 2*sweepPoll) {
+	for sleep.For(r.ctx, 2*sweepPoll); r.ctx.Err() == nil; sleep.For(r.ctx, 2*sweepPoll) {
 		if shards := pending(); len(shards) > 0 {
-			_ = everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
-				if slices.Contains(shards, to.shard) {
+			_ = leader.EveryOwner(r.leaders.Splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to leader.Owner) error {
+				if slices.Contains(shards, to.Shard) {
 					r.startSweeping(to)
 				}
 				return nil
@@ -307,11 +306,11 @@ func (r *Router) resumeSweeping(pending func() []int) {
 // sweepFor carries out the sweeps of a deciding shard until it has none pending. They stay in that shard's
 // log until all shards have done them, so if this node dies, another goes on.
 // If the shard splits first, it returns the layout after that.
-func (r *Router) sweepFor(deciding owner) *topology.Layout {
+func (r *Router) sweepFor(deciding leader.Owner) *topology.Layout {
 	var orders, swept []*ha.Order
 	for r.ctx.Err() == nil {
 		if len(orders) == 0 {
-			sleep(r.ctx, sweepPoll)
+			sleep.For(r.ctx, sweepPoll)
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, backfillTimeout)
 		reply, err := r.callLeader(ctx, deciding, ha.MethodRule, &ha.Request{WantsSweeps: true, Swept: swept, Finished: len(orders) > 0})
@@ -319,8 +318,8 @@ func (r *Router) sweepFor(deciding owner) *topology.Layout {
 			swept, err = r.carryOut(ctx, orders)
 		}
 		cancel()
-		if split, ok := errors.AsType[splitError](err); ok {
-			return split.layout
+		if split, ok := errors.AsType[leader.SplitError](err); ok {
+			return split.Layout
 		}
 		if err != nil {
 			orders = nil
@@ -355,16 +354,16 @@ func (r *Router) carryOut(ctx context.Context, orders []*ha.Order) (swept []*ha.
 
 // sweep has every shard carry out some orders.
 func (r *Router) sweep(ctx context.Context, orders []*ha.Order) error {
-	return everyOwner(r.splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to owner) error {
+	return leader.EveryOwner(r.leaders.Splits.Layout(), topology.Range{Last: math.MaxUint64}, func(to leader.Owner) error {
 		_, err := r.callLeader(ctx, to, ha.MethodSweep, &ha.Orders{Orders: orders})
 		return err
 	})
 }
 
-// callLeader makes a call of package ha, as askLeader does.
-func (r *Router) callLeader(ctx context.Context, to owner, method string, request proto.Message) (*ha.Reply, error) {
+// callLeader makes a call of package ha, as leader.Client.Ask does.
+func (r *Router) callLeader(ctx context.Context, to leader.Owner, method string, request proto.Message) (*ha.Reply, error) {
 	reply := &ha.Reply{}
-	if err := r.askLeader(ctx, to, method, request, reply); err != nil {
+	if err := r.leaders.Ask(ctx, to, method, request, reply); err != nil {
 		return nil, err
 	}
 	return reply, nil

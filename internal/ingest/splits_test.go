@@ -11,12 +11,13 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
 // lateSplits hears of a split only once a shard has declined a call.
 type lateSplits struct {
-	noSplits
+	leader.Splits
 	store  *storetest.Store
 	mu     sync.Mutex
 	layout *topology.Layout
@@ -38,7 +39,7 @@ func (s *lateSplits) AwaitSplit(_ context.Context, shard int, _ topology.Range) 
 // behind returns the same stores behind a router that has heard of no split.
 func (c *cluster) behind() *cluster {
 	c = c.withRouter()
-	c.router.splits = &lateSplits{store: c.Stores[0], layout: topology.FirstLayout(3)}
+	c.router.leaders.Splits = &lateSplits{Splits: leader.Fixed(nil), store: c.Stores[0], layout: topology.FirstLayout(3)}
 	return c
 }
 
@@ -75,29 +76,12 @@ func TestEachGroupKeepsItsSenderAcrossSplits(t *testing.T) {
 	})
 }
 
-func TestASweepReachesEveryPartOfAShardThatHasSplit(t *testing.T) {
-	first := topology.FirstLayout(2)
-	next := first.With(topology.Birth{Parent: 0, Child: 3, Range: topology.Range{First: 100, Last: first.Range(0).Last}})
-	var mu sync.Mutex
-	var reached []int
-	require.NoError(t, everyOwner(first, topology.Range{Last: first.Range(1).Last}, func(to owner) error {
-		if !to.isIn(next) {
-			return splitError{next}
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		reached = append(reached, to.shard)
-		return nil
-	}))
-	require.ElementsMatch(t, []int{0, 1, 3}, reached)
-}
-
 func TestABackfillAwaitsTheSplitsThatLedToItsShard(t *testing.T) {
 	all := topology.FirstRange(0, 1)
-	r := &request{parts: []part{{owner: owner{shard: 2}}}, layout: topology.FirstLayout(1).With(
+	r := &request{parts: []part{{Owner: leader.Owner{Shard: 2}}}, layout: topology.FirstLayout(1).With(
 		topology.Birth{Parent: 0, Child: 1, Range: topology.Range{First: 100, Last: all.Last}, Index: 10},
 		topology.Birth{Parent: 1, Child: 2, Range: topology.Range{First: 200, Last: all.Last}, Index: 20},
 	)}
 	r.parts[0].receipt.Index = 30
-	require.Equal(t, map[int]uint64{0: 10, 1: 20, 2: 30}, r.lastEntries(noSplits{}))
+	require.Equal(t, map[int]uint64{0: 10, 1: 20, 2: 30}, r.lastEntries(leader.Fixed(r.layout)))
 }

@@ -133,7 +133,7 @@ func TestAStandbysHeldUpWriteUndoesNoDeletion(t *testing.T) {
 		var lookup wire.Encoder
 		own := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "series", "own")}}
 		plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: own, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
-		_, err := s.router.DeleteSeries(t.Context(), lookup.B)
+		_, err := s.router.admin.DeleteSeries(t.Context(), lookup.B)
 		require.NoError(t, err)
 		s.wait(2 * second)
 		for _, node := range s.nodes {

@@ -23,6 +23,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -126,7 +127,7 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	return s.storeKept(r)
 }
 
-func (s *quickStage) call(_ owner, _ string, request proto.Message) (*ha.Reply, error) {
+func (s *quickStage) call(_ leader.Owner, _ string, request proto.Message) (*ha.Reply, error) {
 	if probe, ok := request.(*ha.Probe); ok {
 		return s.holds(probe), nil
 	}

@@ -273,7 +273,7 @@ func TestStrangersLoseNothingWhileNodesFailAndShardsSplit(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			s, stores := newStory(seed, interval, 2, fault), newRealStage(t)
 			s.length, stores.shown = 150*second, named("team")
-			stores.adjust = func(r *Router) { r.tenants, r.splits = byHeader{}, plannedSplits(t, stores.Layout, 6) }
+			stores.adjust = func(r *Router) { r.tenants, r.leaders.Splits = byHeader{}, plannedSplits(t, stores.Layout, 6) }
 			stores.nodes = [2]*cluster{stores.withRouter(), stores.withRouter()}
 			troubled := troubledStage{realStage: stores, random: s.random, next: stores.now() + s.random.Int64N(30*second)}
 			s.addStrangers().requireStrangersWhole(t, &splittingStage{troubled, stores.now() + s.random.Int64N(s.length/2)})

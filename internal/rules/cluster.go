@@ -155,7 +155,7 @@ func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration, 
 }
 
 func (n node) callRuleStore(ctx context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
-	return n.config.Ingest.CallRuleStore(ctx, request)
+	return n.config.Admin.CallRuleStore(ctx, request)
 }
 
 func (n node) others() []string { return n.OtherQueryNodes() }

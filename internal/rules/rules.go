@@ -74,6 +74,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/notify"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -101,6 +102,7 @@ type Config struct {
 	Server     *transport.Server
 	Query      *query.Node
 	Ingest     *ingest.Router
+	Admin      *admin.Client
 	Parser     parser.Parser
 	Pool       *budget.Pool
 	Timeout    time.Duration // of one rule's query

@@ -16,7 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
-	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -160,7 +160,7 @@ func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore
 			humanize.IBytes(total), humanize.IBytes(uint64(room)))
 	}
 	if !r.cluster.Settings().StoresRules {
-		if _, err := r.config.Ingest.ChangeSettings(ctx, r.config.Query.Watcher, ingest.SettingsChange{StoreRules: true}); err != nil {
+		if _, err := r.config.Admin.ChangeSettings(ctx, r.config.Query.Watcher, admin.SettingsChange{StoreRules: true}); err != nil {
 			return nil, err
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 )
 
 // throughRouter acts as a new query node.
@@ -41,7 +42,7 @@ func (c *watched) throughRouter(act func(*ingest.Router)) {
 
 func (c *watched) retain(retention time.Duration) (err error) {
 	c.throughRouter(func(r *ingest.Router) {
-		_, err = r.ChangeSettings(c.t.Context(), c.feed, ingest.SettingsChange{Values: settings.Values{"retention": int64(retention)}})
+		_, err = r.Admin().ChangeSettings(c.t.Context(), c.feed, admin.SettingsChange{Values: settings.Values{"retention": int64(retention)}})
 	})
 	c.settle()
 	return err

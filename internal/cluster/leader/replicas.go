@@ -1,4 +1,4 @@
-package ingest
+package leader
 
 import (
 	"context"
@@ -19,9 +19,16 @@ import (
 // Backfills, deletions and purges need every replica. This node only guesses who those are, so the
 // stores that confirm also name the shard's committed holders, and each of those must be among them.
 
-// rollCall fails unless all replicas of some shards are in reach. what names the work that needs them.
-func (r *Router) rollCall(what string, shards []int) error {
-	return r.everyReplica(what, shards, rollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) (topology.Committed, error) {
+const (
+	// RollCallTimeout is how long a replica may take to answer a plain question.
+	RollCallTimeout = 3 * time.Second
+	// ReplicasTimeout is how long all replicas may take to apply an entry.
+	ReplicasTimeout = 12 * time.Second
+)
+
+// RollCall fails unless all replicas of some shards are in reach. what names the work that needs them.
+func (c *Client) RollCall(what string, shards []int) error {
+	return c.EveryReplica(what, shards, RollCallTimeout, func(ctx context.Context, holder *transport.Peer, id int) (topology.Committed, error) {
 		_, err := write.Leader(ctx, holder, id)
 		if err != nil && ctx.Err() == nil { // A link may be given up only after its cut has healed, so a new one has the last word.
 			_, err = write.Leader(ctx, holder, id)
@@ -33,33 +40,33 @@ func (r *Router) rollCall(what string, shards []int) error {
 	})
 }
 
-// awaitShown returns once every query on every node sees some entry of each of some shards.
-func (r *Router) awaitShown(what string, entries map[int]uint64) error {
-	return r.everyReplica(what, slices.Sorted(maps.Keys(entries)), backfillTimeout, func(ctx context.Context, holder *transport.Peer, id int) (topology.Committed, error) {
+// AwaitShown returns once every query on every node sees some entry of each of some shards.
+func (c *Client) AwaitShown(what string, entries map[int]uint64) error {
+	return c.EveryReplica(what, slices.Sorted(maps.Keys(entries)), ReplicasTimeout, func(ctx context.Context, holder *transport.Peer, id int) (topology.Committed, error) {
 		return write.Applied(ctx, holder, id, entries[id])
 	})
 }
 
-// A confirmer asks one store about one shard. It returns the holders that the store names, if it names any.
-type confirmer func(ctx context.Context, holder *transport.Peer, shard int) (topology.Committed, error)
+// A Confirmer asks one store about one shard. It returns the holders that the store names, if it names any.
+type Confirmer func(ctx context.Context, holder *transport.Peer, shard int) (topology.Committed, error)
 
-// everyReplica fails unless all replicas of some shards confirm.
-func (r *Router) everyReplica(what string, shards []int, timeout time.Duration, confirm confirmer) error {
+// EveryReplica fails unless all replicas of some shards confirm.
+func (c *Client) EveryReplica(what string, shards []int, timeout time.Duration, confirm Confirmer) error {
 	confirmed := map[int]confirmations{}
 	for _, id := range shards {
-		if name := r.histories.Outvoted(id); name != "" { // it can confirm nothing, and another query node may still read it
+		if name := c.Histories.Outvoted(id); name != "" { // it can confirm nothing, and another query node may still read it
 			return failure.New(failure.Unavailable, "%s needs all three replicas of shard %d, and %s has another history of it: see `fanout status`", what, id, name)
 		}
 		confirmed[id] = confirmations{}
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, timeout)
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, id := range shards {
-		for _, name := range r.holders(id) {
+		for _, name := range c.Holders(id) {
 			calls.Go(func() error {
-				holders, err := confirm(ctx, r.peers.Apart(name), id)
+				holders, err := confirm(ctx, c.Peers.Apart(name), id)
 				if err != nil {
 					return fmt.Errorf("%s needs all three replicas of shard %d, so send it again when %s can confirm it: %w", what, id, name, err)
 				}

@@ -1,4 +1,4 @@
-package ingest
+package admin
 
 import (
 	"cmp"
@@ -8,9 +8,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
@@ -26,7 +28,7 @@ type SettingsChange struct {
 
 // ChangeSettings changes some of the cluster's settings. It returns once every replica that is
 // in step with its shard goes by them. The others follow when they catch up.
-func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change SettingsChange) (settings.Settings, error) {
+func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change SettingsChange) (settings.Settings, error) {
 	var confirmed int64
 	if change.ConfirmGaps {
 		confirmed = lastGapEnd(w.Stores())
@@ -35,16 +37,16 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		}
 	}
 	if next := w.Settings().With(change.Values); next.LateWindow < w.Settings().LateWindow && next.Validate() == nil {
-		if err := r.storeParcelsBefore(ctx, next.LateWindow); err != nil {
+		if err := c.setAside.StoreBefore(ctx, next.LateWindow); err != nil {
 			return settings.Settings{}, err
 		}
 	}
 	if next := w.Settings().With(change.Values); next.Retention > w.Settings().Retention && next.Validate() == nil {
-		if err := r.checkRaise(ctx, next.Retention); err != nil {
+		if err := c.checkRaise(ctx, next.Retention); err != nil {
 			return settings.Settings{}, err
 		}
 	}
-	return r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	return c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
 		s.TenantLimits = s.TenantLimits.With(change.Limits)
@@ -54,8 +56,8 @@ func (r *Router) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 }
 
 // RaiseVersion is ChangeSettings for the cluster version. The caller has made sure that every node can run v.
-func (r *Router) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cluster) error {
-	_, err := r.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+func (c *Client) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cluster) error {
+	_, err := c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ClusterVersion = max(s.ClusterVersion, v)
 		return s
 	})
@@ -64,15 +66,15 @@ func (r *Router) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cl
 
 // KeepVersion finishes an upgrade again whenever a restore has taken the stores back to before it, since this node cannot
 // follow them there, and a new one would. It returns when ctx ends.
-func (r *Router) KeepVersion(ctx context.Context, w *feed.Watcher, current func() *topology.Topology) {
-	for ; ctx.Err() == nil; sleep(ctx, versionPeriod) {
-		own, s := r.peers.Version().Get(), w.Settings()
+func (c *Client) KeepVersion(ctx context.Context, w *feed.Watcher, current func() *topology.Topology) {
+	for ; ctx.Err() == nil; sleep.For(ctx, versionPeriod) {
+		own, s := c.leaders.Peers.Version().Get(), w.Settings()
 		if s.Version == 0 || own <= max(s.ClusterVersion, version.Oldest) {
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, versionTimeout)
-		if upgrade.Ask(try, r.peers, current().Nodes).CanFinish() == nil && r.RaiseVersion(try, w, own) == nil {
-			r.logger.Warn("the stores had gone back to before an upgrade, which has been finished again", "clusterVersion", own)
+		if upgrade.Ask(try, c.leaders.Peers, current().Nodes).CanFinish() == nil && c.RaiseVersion(try, w, own) == nil {
+			c.logger.Warn("the stores had gone back to before an upgrade, which has been finished again", "clusterVersion", own)
 		}
 		cancel()
 	}
@@ -81,8 +83,8 @@ func (r *Router) KeepVersion(ctx context.Context, w *feed.Watcher, current func(
 const versionPeriod, versionTimeout = 2 * time.Second, 30 * time.Second
 
 // editSettings is decideSettings, and then waits for the shards to adopt the result.
-func (r *Router) editSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {
-	decided, changed, err := r.decideSettings(ctx, w, edit)
+func (c *Client) editSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {
+	decided, changed, err := c.decideSettings(ctx, w, edit)
 	if err != nil {
 		return decided, err
 	}
@@ -90,8 +92,8 @@ func (r *Router) editSettings(ctx context.Context, w *feed.Watcher, edit func(se
 }
 
 // ClaimTenant makes a tenant the cluster's, unless the cluster has one. It returns the settings that then hold.
-func (r *Router) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string) (settings.Settings, error) {
-	decided, _, err := r.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+func (c *Client) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string) (settings.Settings, error) {
+	decided, _, err := c.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.Tenant = cmp.Or(s.Tenant, tenant)
 		return s
 	})
@@ -99,8 +101,8 @@ func (r *Router) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string
 }
 
 // RecordTenants sets HasTenants.
-func (r *Router) RecordTenants(ctx context.Context, w *feed.Watcher) error {
-	_, _, err := r.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+func (c *Client) RecordTenants(ctx context.Context, w *feed.Watcher) error {
+	_, _, err := c.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.HasTenants = true
 		return s
 	})
@@ -111,14 +113,14 @@ func (r *Router) RecordTenants(ctx context.Context, w *feed.Watcher) error {
 //
 // A change is a compare-and-swap on the version. If another change gets in first, the edit
 // is made again on top of it, so neither is lost.
-func (r *Router) decideSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (_ settings.Settings, changed bool, _ error) {
+func (c *Client) decideSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (_ settings.Settings, changed bool, _ error) {
 	if w.Settings().Version == 0 {
 		return settings.Settings{}, false, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
 	}
 	// What this node has heard may be of a history that has just been given up, so it asks. No change has version 1.
 	question := settings.Defaults()
 	question.Version = 1
-	current, err := r.proposeSettings(ctx, question)
+	current, err := c.proposeSettings(ctx, question)
 	if err != nil {
 		return current, false, err
 	}
@@ -132,7 +134,7 @@ func (r *Router) decideSettings(ctx context.Context, w *feed.Watcher, edit func(
 		}
 		// Even settings that seem to be current already are proposed, since only the deciding shard's
 		// log can confirm that.
-		decided, err := r.proposeSettings(ctx, next)
+		decided, err := c.proposeSettings(ctx, next)
 		switch {
 		case err != nil:
 			return decided, false, err
@@ -158,20 +160,22 @@ func lastGapEnd(stores []feed.StoreStatus) (end int64) {
 	return end
 }
 
+const proposalTimeout = 2 * time.Second
+
 // proposeSettings tries until a leader of the deciding shard has committed the proposal.
-func (r *Router) proposeSettings(ctx context.Context, s settings.Settings) (decided settings.Settings, err error) {
-	deciding := link{r, settings.DecidingShard}
+func (c *Client) proposeSettings(ctx context.Context, s settings.Settings) (decided settings.Settings, err error) {
+	deciding := c.leaders.To(settings.DecidingShard)
 	for {
-		var leader string
-		if leader, err = deciding.seekLeader(ctx, ""); err == nil {
-			attempt, cancel := context.WithTimeout(ctx, 2*shortestAttempt)
-			decided, err = write.ProposeSettings(attempt, r.peers.Apart(leader), s)
+		var name string
+		if name, err = deciding.Seek(ctx, ""); err == nil {
+			attempt, cancel := context.WithTimeout(ctx, proposalTimeout)
+			decided, err = write.ProposeSettings(attempt, c.leaders.Peers.Apart(name), s)
 			cancel()
 		}
 		if err == nil {
 			return decided, nil
 		}
-		if sleep(ctx, probeInterval); ctx.Err() != nil {
+		if sleep.For(ctx, leader.ProbeInterval); ctx.Err() != nil {
 			return decided, failure.New(failure.Unavailable, "the settings may or may not have changed, so try again: %w", err)
 		}
 	}
@@ -184,11 +188,11 @@ func awaitAdoption(ctx context.Context, w *feed.Watcher, version uint64, changed
 		behind := shardsBehind(w, version)
 		if len(behind) == 0 {
 			if lately {
-				sleep(ctx, feed.Lease)
+				sleep.For(ctx, feed.Lease)
 			}
 			return nil
 		}
-		if sleep(ctx, probeInterval); ctx.Err() != nil {
+		if sleep.For(ctx, leader.ProbeInterval); ctx.Err() != nil {
 			return failure.New(failure.Unavailable, "the settings have changed, but shards %v will adopt them only when they take writes again", behind)
 		}
 	}

@@ -1,4 +1,4 @@
-package ingest
+package admin
 
 import (
 	"context"
@@ -12,7 +12,9 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -23,13 +25,13 @@ import (
 const expiryTimeout = 2 * time.Second
 
 // checkRaise refuses a retention that would show hours which only restored shards have.
-func (r *Router) checkRaise(ctx context.Context, retention time.Duration) error {
+func (c *Client) checkRaise(ctx context.Context, retention time.Duration) error {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	all := map[int]write.Expiry{}
-	for shard := range r.splits.Layout().All() {
+	for shard := range c.leaders.Splits.Layout().All() {
 		calls.Go(func() {
-			if x, ok := r.awaitExpiry(ctx, shard, expiryTimeout); ok {
+			if x, ok := c.awaitExpiry(ctx, shard, expiryTimeout); ok {
 				mu.Lock()
 				defer mu.Unlock()
 				all[shard] = x
@@ -39,11 +41,11 @@ func (r *Router) checkRaise(ctx context.Context, retention time.Duration) error 
 	calls.Wait()
 
 	// It is asked last, since it may have given its word just now.
-	mustAnswer, patience := r.version() >= version.V3, expiryTimeout
+	mustAnswer, patience := c.version() >= version.V3, expiryTimeout
 	if mustAnswer {
-		patience = writeTimeout
+		patience = electionPatience
 	}
-	deciding, ok := r.awaitExpiry(ctx, settings.DecidingShard, patience)
+	deciding, ok := c.awaitExpiry(ctx, settings.DecidingShard, patience)
 	if !ok && mustAnswer {
 		return failure.New(failure.Unavailable, "shard 0 has the settings, and has no leader in reach, so nothing was changed")
 	} else if !ok { // Its leader may be of release 0.2.0.
@@ -69,11 +71,11 @@ func (r *Router) checkRaise(ctx context.Context, retention time.Duration) error 
 }
 
 // awaitExpiry is expiryOf for a shard that may be electing its leader.
-func (r *Router) awaitExpiry(ctx context.Context, shard int, patience time.Duration) (found write.Expiry, ok bool) {
+func (c *Client) awaitExpiry(ctx context.Context, shard int, patience time.Duration) (found write.Expiry, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for ; ctx.Err() == nil; sleep(ctx, probeInterval) {
-		if found, ok = r.expiryOf(ctx, shard); ok {
+	for ; ctx.Err() == nil; sleep.For(ctx, leader.ProbeInterval) {
+		if found, ok = c.expiryOf(ctx, shard); ok {
 			break
 		}
 	}
@@ -81,14 +83,14 @@ func (r *Router) awaitExpiry(ctx context.Context, shard int, patience time.Durat
 }
 
 // expiryOf asks all of a shard's stores, and returns its leader's answer.
-func (r *Router) expiryOf(ctx context.Context, shard int) (found write.Expiry, ok bool) {
+func (c *Client) expiryOf(ctx context.Context, shard int) (found write.Expiry, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, expiryTimeout)
 	defer cancel()
 	var first sync.Once
 	var calls sync.WaitGroup
-	for _, name := range r.holders(shard) {
+	for _, name := range c.leaders.Holders(shard) {
 		calls.Go(func() {
-			if x, err := write.AskExpiry(ctx, r.peers.Apart(name), shard); err == nil {
+			if x, err := write.AskExpiry(ctx, c.leaders.Peers.Apart(name), shard); err == nil {
 				first.Do(func() { found, ok = x, true })
 				cancel()
 			}

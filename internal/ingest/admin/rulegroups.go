@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
+)
+
+// CallRuleStore makes a request of the deciding shard's leader, again and again until one answers or an election's time is up.
+func (c *Client) CallRuleStore(ctx context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, electionPatience)
+	defer cancel()
+	l, reply := c.leaders.To(settings.DecidingShard), new(rulestore.Reply)
+	for name := ""; ; {
+		err := l.Attempt(ctx, &name, func(ctx context.Context) error {
+			body, err := c.leaders.Peers.Apart(name).Call(ctx, rulestore.Method, wire.Marshal(request))
+			if err = cmp.Or(err, wire.Unmarshal(body, reply)); err != nil {
+				return err
+			}
+			return cmp.Or(l.CheckHistory(name, reply.History), l.CheckEra(ctx, name, reply.Era, reply.InEra))
+		})
+		if err == nil {
+			return reply, nil
+		}
+		if sleep.For(ctx, leader.ProbeInterval); ctx.Err() != nil {
+			return nil, failure.New(failure.Unavailable, "the shard that keeps the rule groups has not answered, so try again: %v", err)
+		}
+	}
+}
