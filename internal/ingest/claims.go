@@ -13,11 +13,12 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // mostLabelNames bounds the names that a piece follows, since each of its series is compared with all of them.
-const mostLabelNames = 2 * maxLabels
+const mostLabelNames = 2 * decode.MaxLabels
 
 // mostInPiece bounds the series of a piece, since its claim has a hash for each.
 const mostInPiece = 16 << 10
@@ -25,7 +26,7 @@ const mostInPiece = 16 << 10
 // A piece is the series of a request that have one HA sender and one family. An up series is a piece by itself.
 type piece struct {
 	sender  int32 // see senderOf
-	kind    seriesKind
+	kind    decode.SeriesKind
 	series  int
 	labels  []pieceLabel     // sorted
 	hashes  []uint64         // of its series
@@ -86,7 +87,7 @@ func (r *request) cut() (pieces []*piece) {
 				continue
 			}
 			if whole != nil && whole.fromRules {
-				series.kind, series.family = ruleSeries, 0
+				series.kind, series.family = decode.RuleSeries, 0
 			}
 			k := key{series.sender, series.family + whole.partOf(r.at(series.key))}
 			if p = byKey[k]; p == nil || len(p.hashes) == mostInPiece || whole != nil && len(p.hashes) >= cmp.Or(whole.mostInPart, mostInPiece) {
@@ -149,7 +150,7 @@ func (p *piece) addSeries(key []byte, hash uint64) {
 			at++
 		}
 	}
-	if p.kind != upSeries {
+	if p.kind != decode.UpSeries {
 		p.hashes = append(p.hashes, hash)
 	}
 }
@@ -188,13 +189,13 @@ func (r *request) isStale(s *sample) bool {
 }
 
 // healthOf returns what a sample shows of its scrape.
-func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
+func (r *request) healthOf(s *sample, kind decode.SeriesKind) ha.Health {
 	isFloat := s.histogram == span{}
 	stale := r.isStale(s)
 	switch {
-	case kind == upSeries && (stale || isFloat && s.f == 0):
+	case kind == decode.UpSeries && (stale || isFloat && s.f == 0):
 		return ha.Health_FAILED
-	case kind == reportSeries || stale:
+	case kind == decode.ReportSeries || stale:
 		return ha.Health_UNCLEAR
 	}
 	return ha.Health_ALIVE
@@ -202,19 +203,19 @@ func (r *request) healthOf(s *sample, kind seriesKind) ha.Health {
 
 // claim asks for verdicts on some of the piece's scrapes. groupLabel names the label of its sender's group.
 func (p *piece) claim(groupLabel string, scrapes []scrape) *ha.Claim {
-	c := &ha.Claim{Up: p.kind == upSeries, Colons: p.kind == colonSeries, Series: p.hashes, Ended: p.ended, Probed: p.probed, Held: p.held}
+	c := &ha.Claim{Up: p.kind == decode.UpSeries, Colons: p.kind == decode.ColonSeries, Series: p.hashes, Ended: p.ended, Probed: p.probed, Held: p.held}
 	c.Packed, c.Samples = p.packing == packed, p.samples
 	namedBy := model.InstanceLabel
-	if p.kind == ruleSeries || p.kind == alertSeries {
+	if p.kind == decode.RuleSeries || p.kind == decode.AlertSeries {
 		namedBy = model.MetricNameLabel
 	}
 	for _, l := range p.labels {
 		switch {
 		case l.name == groupLabel || l.name == model.JobLabel || l.name == namedBy || l.name == tenant.StoredLabel,
-			l.name == model.AlertNameLabel && p.kind == alertSeries:
+			l.name == model.AlertNameLabel && p.kind == decode.AlertSeries:
 			c.Family = samples.AppendLabel(c.Family, l.name, l.value)
 		case l.name == model.MetricNameLabel:
-		case l.varies || l.series < p.series, l.name == alertStateLabel && p.kind == alertSeries:
+		case l.varies || l.series < p.series, l.name == alertStateLabel && p.kind == decode.AlertSeries:
 			c.Varying = append(c.Varying, []byte(l.name))
 		default:
 			c.Labels = samples.AppendLabel(c.Labels, l.name, l.value)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
@@ -81,11 +82,11 @@ func compress(message interface{ Marshal() ([]byte, error) }) []byte {
 }
 
 func (c *cluster) write(series ...prompb.TimeSeries) *httptest.ResponseRecorder {
-	return post(c.router.ServeWrite, mediaType, compress(&prompb.WriteRequest{Timeseries: series}))
+	return post(c.router.ServeWrite, decode.MediaType, compress(&prompb.WriteRequest{Timeseries: series}))
 }
 
 func (c *cluster) backfill(series ...prompb.TimeSeries) *httptest.ResponseRecorder {
-	return post(c.router.ServeBackfill, mediaType, compress(&prompb.WriteRequest{Timeseries: series}))
+	return post(c.router.ServeBackfill, decode.MediaType, compress(&prompb.WriteRequest{Timeseries: series}))
 }
 
 func point(instance string, t int64, v float64) prompb.TimeSeries {

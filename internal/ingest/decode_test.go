@@ -30,6 +30,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/test/known"
@@ -42,10 +43,10 @@ func line(id int, series labels.Labels, t int64, v float64) string {
 }
 
 // decoded lists the records that a message becomes, with a histogram's sum for its value.
-func decoded(t *testing.T, decode func(*decoder, []byte) error, message []byte) ([]string, error) {
+func decoded(t *testing.T, read func(*decode.Decoder, []byte) error, message []byte) ([]string, error) {
 	r := newRequest(topology.FirstLayout(testShards), nil)
 	defer r.release()
-	if err := decode(&decoder{out: r}, message); err != nil {
+	if err := read(decode.New(r, decode.Source{}), message); err != nil {
 		return nil, err
 	}
 	r.split()
@@ -133,10 +134,10 @@ func TestDecodersMatchPrometheus(t *testing.T) {
 		v1, v2 := awkward(random)
 		want := expected(v1)
 		total += len(want)
-		got, err := decoded(t, (*decoder).version1, marshal(t, v1))
+		got, err := decoded(t, (*decode.Decoder).Version1, marshal(t, v1))
 		require.NoError(t, err)
 		require.Equal(t, want, got)
-		got, err = decoded(t, (*decoder).version2, marshal(t, v2))
+		got, err = decoded(t, (*decode.Decoder).Version2, marshal(t, v2))
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 	}
@@ -149,8 +150,8 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(marshal(f, v1))
 	f.Add(marshal(f, v2))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		_, _ = decoded(t, (*decoder).version1, message)
-		_, _ = decoded(t, (*decoder).version2, message)
+		_, _ = decoded(t, (*decode.Decoder).Version1, message)
+		_, _ = decoded(t, (*decode.Decoder).Version2, message)
 	})
 }
 
@@ -160,11 +161,11 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	pool := budget.NewPool("query-0", 8<<20)
 	router := New(Config{Shards: 3, Holders: func(id int) []string { return layout.Shards[id] }, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
-	const version2 = mediaType + ";proto=" + message2
+	const version2 = decode.MediaType + ";proto=" + decode.Message2
 
 	good := marshal(t, &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("a", 1, 1), point("b", 1, 1)}})
 	wide := point("a", 1, 1)
-	for i := range maxLabels {
+	for i := range decode.MaxLabels {
 		wide.Labels = append(wide.Labels, prompb.Label{Name: fmt.Sprint("l", i), Value: "v"})
 	}
 	one := func(refs ...uint32) []writev2.TimeSeries {
@@ -179,22 +180,22 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 		says        string
 	}{
 		"json":             {"application/json", nil, 415, "Content-Type"},
-		"unknown message":  {mediaType + ";proto=other", nil, 415, message2},
-		"no body":          {mediaType, nil, 400, "snappy"},
-		"not compressed":   {mediaType, good, 400, "snappy"},
-		"cut short":        {mediaType, snappy.Encode(nil, good[:len(good)-1]), 400, "protobuf"},
+		"unknown message":  {decode.MediaType + ";proto=other", nil, 415, decode.Message2},
+		"no body":          {decode.MediaType, nil, 400, "snappy"},
+		"not compressed":   {decode.MediaType, good, 400, "snappy"},
+		"cut short":        {decode.MediaType, snappy.Encode(nil, good[:len(good)-1]), 400, "protobuf"},
 		"1.0 sent as 2.0":  {version2, snappy.Encode(nil, good), 400, "is remote write 1.0"},
-		"2.0 sent as 1.0":  {mediaType, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 2)}), 400, "is remote write 2.0"},
-		"lying length":     {mediaType, binary.AppendUvarint(nil, 1<<30), 400, "snappy"},
-		"snappy bomb":      {mediaType, snappy.Encode(nil, make([]byte, 16<<20)), 413, "too large"},
-		"huge body":        {mediaType, make([]byte, 16<<20), 413, "too large"},
+		"2.0 sent as 1.0":  {decode.MediaType, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 2)}), 400, "is remote write 2.0"},
+		"lying length":     {decode.MediaType, binary.AppendUvarint(nil, 1<<30), 400, "snappy"},
+		"snappy bomb":      {decode.MediaType, snappy.Encode(nil, make([]byte, 16<<20)), 413, "too large"},
+		"huge body":        {decode.MediaType, make([]byte, 16<<20), 413, "too large"},
 		"symbol bomb":      {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: slices.Repeat(one(1, 2), 10_000)}), 413, "too large"},
-		"empty symbols":    {version2, snappy.Encode(nil, bytes.Repeat([]byte{byte(v2Symbol), 0}, 1<<20)), 413, "too large"},
+		"empty symbols":    {version2, snappy.Encode(nil, bytes.Repeat([]byte{4<<3 | 2, 0}, 1<<20)), 413, "too large"},
 		"missing symbol":   {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 3)}), 400, "symbol"},
 		"odd references":   {version2, compress(&writev2.Request{Symbols: symbols, Timeseries: one(1, 2, 1)}), 400, "no value"},
-		"too many labels":  {mediaType, compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{wide}}), 400, "at most 4096 labels"},
+		"too many labels":  {decode.MediaType, compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{wide}}), 400, "at most 4096 labels"},
 		"only metadata":    {"", compress(&prompb.WriteRequest{Metadata: []prompb.MetricMetadata{{Help: "help"}}}), 204, ""},
-		"an empty message": {mediaType, compress(&prompb.WriteRequest{}), 204, ""},
+		"an empty message": {decode.MediaType, compress(&prompb.WriteRequest{}), 204, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			reply := post(router.ServeWrite, c.contentType, c.body)
@@ -205,7 +206,7 @@ func TestHostileBodiesAreRefused(t *testing.T) {
 	}
 
 	takeAll(t, pool)
-	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, mediaType, snappy.Encode(nil, good)))
+	requireStatus(t, http.StatusServiceUnavailable, post(router.ServeWrite, decode.MediaType, snappy.Encode(nil, good)))
 }
 
 // Nothing of these messages is kept, but a client that stays could have them read for hours.
@@ -217,7 +218,7 @@ func TestTextsCountAsOftenAsTheyAreReferredTo(t *testing.T) {
 	} {
 		for times, status := range map[int]int{60_000: 204, 70_000: 413} {
 			message := &writev2.Request{Symbols: []string{"", "__name__", "m", strings.Repeat("z", 4000)}, Timeseries: slices.Repeat([]writev2.TimeSeries{series}, times)}
-			require.Equal(t, status, post(router.ServeWrite, mediaType+";proto="+message2, compress(message)).Code, name)
+			require.Equal(t, status, post(router.ServeWrite, decode.MediaType+";proto="+decode.Message2, compress(message)).Code, name)
 		}
 	}
 }
@@ -230,7 +231,7 @@ func TestOnlyALongRequestIsGivenUpWithItsSender(t *testing.T) {
 		leave()
 		for takes, status := range map[time.Duration]int{lastChance / 2: 204, 2 * lastChance: 503} {
 			time.AfterFunc(takes, takeAll(t, pool))
-			requireStatus(t, status, post(func(w http.ResponseWriter, r *http.Request) { router.ServeWrite(w, r.WithContext(left)) }, mediaType, emptySeries(1)))
+			requireStatus(t, status, post(func(w http.ResponseWriter, r *http.Request) { router.ServeWrite(w, r.WithContext(left)) }, decode.MediaType, emptySeries(1)))
 			time.Sleep(takes)
 		}
 		require.Zero(t, pool.Used())
@@ -238,30 +239,30 @@ func TestOnlyALongRequestIsGivenUpWithItsSender(t *testing.T) {
 }
 
 // emptySeries is a small body that stands for n series.
-func emptySeries(n int) []byte { return snappy.Encode(nil, bytes.Repeat([]byte{byte(v1Series), 0}, n)) }
+func emptySeries(n int) []byte { return snappy.Encode(nil, bytes.Repeat([]byte{1<<3 | 2, 0}, n)) }
 
 func TestWhatCanNeverFitGets413WhateverElseIsInFlight(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		pool := budget.NewPool("query-0", 64<<20)
 		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
 		fits, never := emptySeries(500_000), emptySeries(2_000_000)
-		require.Less(t, allocatedBy(func() { requireStatus(t, 413, post(router.ServeWrite, mediaType, never)) }), 32<<20, "it is counted, not kept")
+		require.Less(t, allocatedBy(func() { requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never)) }), 32<<20, "it is counted, not kept")
 
 		others := pool.Open()
 		require.NoError(t, others.Reserve(48<<20))
-		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
-		requireStatus(t, 503, post(router.ServeWrite, mediaType, fits))
+		requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never))
+		requireStatus(t, 503, post(router.ServeWrite, decode.MediaType, fits))
 
 		require.NoError(t, others.Reserve(8<<20)) // now there is no room even for the message
-		time.AfterFunc(memoryPatience/2, func() { others.Release(8 << 20) })
-		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		time.AfterFunc(decode.MemoryPatience/2, func() { others.Release(8 << 20) })
+		requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never))
 		others.Close()
 
 		router.waiting.Store(pool.Size()) // as when a shard is down
-		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
-		requireStatus(t, 503, post(router.ServeWrite, mediaType, fits))
+		requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never))
+		requireStatus(t, 503, post(router.ServeWrite, decode.MediaType, fits))
 		router.waiting.Store(0)
-		requireStatus(t, 204, post(router.ServeWrite, mediaType, fits))
+		requireStatus(t, 204, post(router.ServeWrite, decode.MediaType, fits))
 		require.Zero(t, pool.Used())
 	})
 }
@@ -290,7 +291,7 @@ func TestAMessageThatCanNeverBeReadGets413FromAFullNode(t *testing.T) {
 		send := func(handler http.HandlerFunc, body []byte) int {
 			reply := httptest.NewRecorder()
 			req := httptest.NewRequest(http.MethodPost, "/", io.MultiReader(bytes.NewReader(body))) // of no stated length
-			req.Header.Set("Content-Type", mediaType)
+			req.Header.Set("Content-Type", decode.MediaType)
 			handler(reply, req)
 			return reply.Code
 		}
@@ -321,7 +322,7 @@ func TestAMessageThatCanNeverBeReadGets413FromAFullNode(t *testing.T) {
 func TestHASendersCountTowardsARequestsSize(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		pool := budget.NewPool("query-0", 64<<20)
-		router := New(Config{Shards: 3, Pool: pool, HA: HALabels{{"r", "c"}}, Logger: slog.New(slog.DiscardHandler)})
+		router := New(Config{Shards: 3, Pool: pool, HA: HALabels{{Replica: "r", Cluster: "c"}}, Logger: slog.New(slog.DiscardHandler)})
 		inTurn := func(senders int) []byte {
 			all := make([]prompb.TimeSeries, 100_000)
 			for i := range all {
@@ -330,11 +331,11 @@ func TestHASendersCountTowardsARequestsSize(t *testing.T) {
 			return compress(&prompb.WriteRequest{Timeseries: all})
 		}
 		fits, never := inTurn(20), inTurn(100_000)
-		requireStatus(t, 204, post(router.ServeWrite, mediaType, fits))
-		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		requireStatus(t, 204, post(router.ServeWrite, decode.MediaType, fits))
+		requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never))
 		require.NoError(t, pool.Open().Reserve(48<<20))
-		requireStatus(t, 503, post(router.ServeWrite, mediaType, fits))
-		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		requireStatus(t, 503, post(router.ServeWrite, decode.MediaType, fits))
+		requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never))
 	})
 }
 
@@ -346,7 +347,7 @@ func TestAnIdleNodeWithRulesTakesARequestOrRefusesItForGood(t *testing.T) {
 		require.NoError(t, pool.Lasting().Reserve(pool.Size()/3))
 		statuses := map[int]bool{}
 		for series := 400_000; series < 1_500_000; series += 100_000 {
-			statuses[post(router.ServeWrite, mediaType, emptySeries(series)).Code] = true
+			statuses[post(router.ServeWrite, decode.MediaType, emptySeries(series)).Code] = true
 		}
 		require.Equal(t, map[int]bool{204: true, 413: true}, statuses)
 	})
@@ -362,7 +363,7 @@ func TestTheLargestRequestLeavesRoomForItsBatches(t *testing.T) {
 			message.Timeseries = append(message.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: time.Now().UnixMilli() - i}}})
 		}
 		for refused := false; ; refused = true {
-			reply := post(c.router.ServeWrite, mediaType+";proto="+message2, compress(message))
+			reply := post(c.router.ServeWrite, decode.MediaType+";proto="+decode.Message2, compress(message))
 			if reply.Code != http.StatusRequestEntityTooLarge {
 				requireStatus(t, http.StatusNoContent, reply)
 				require.True(t, refused)
@@ -394,16 +395,16 @@ func TestALargeRequestIsCountedAndThenKeptOnce(t *testing.T) {
 		v2.Timeseries = append(v2.Timeseries, writev2.TimeSeries{LabelsRefs: symbols.SymbolizeLabels(ls, nil), Samples: []writev2.Sample{{Timestamp: 1}}})
 	}
 	v2.Symbols = symbols.Symbols()
-	run := func(decode func(*decoder, []byte) error, message []byte) {
+	run := func(read func(*decode.Decoder, []byte) error, message []byte) {
 		r, passes := newRequest(topology.FirstLayout(testShards), budget.NewPool("query-0", 64<<20).Open()), 0
-		d := &decoder{out: r}
-		require.NoError(t, r.fill(func() error { passes++; return decode(d, message) }))
+		d := decode.New(r, decode.Source{})
+		require.NoError(t, r.Fill(func() error { passes++; return read(d, message) }))
 		require.Equal(t, 2, passes)
 		require.Equal(t, []int{series, series - 3, 3}, []int{len(r.series), len(r.samples), r.counts[invalid]})
 		require.LessOrEqual(t, r.used, r.account.Held())
 	}
-	run((*decoder).version1, marshal(t, v1))
-	run((*decoder).version2, marshal(t, v2))
+	run((*decode.Decoder).Version1, marshal(t, v1))
+	run((*decode.Decoder).Version2, marshal(t, v2))
 }
 
 // BenchmarkDecode reads requests like a Prometheus's: 2,000 series of a sample each.
@@ -427,21 +428,21 @@ func BenchmarkDecode(b *testing.B) {
 		v2.Timeseries = append(v2.Timeseries, writev2.TimeSeries{LabelsRefs: symbols.SymbolizeLabels(series, nil), Samples: []writev2.Sample{{Timestamp: t, Value: v}}})
 	}
 	v2.Symbols = symbols.Symbols()
-	run := func(name string, body []byte, decode func(*decoder, []byte) error) {
+	run := func(name string, body []byte, read func(*decode.Decoder, []byte) error) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				r := newRequest(topology.FirstLayout(300), nil)
-				require.NoError(b, readMessage(bytes.NewReader(body), nil, func(message []byte) error { return decode(&decoder{out: r}, message) }))
+				require.NoError(b, decode.ReadMessage(bytes.NewReader(body), nil, func(message []byte) error { return read(decode.New(r, decode.Source{}), message) }))
 				r.split()
 				r.release()
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/sample")
 		})
 	}
-	run("1.0", compress(v1), (*decoder).version1)
-	run("2.0", compress(v2), (*decoder).version2)
-	run("1.0 generated", compress(v1), func(_ *decoder, message []byte) error {
+	run("1.0", compress(v1), (*decode.Decoder).Version1)
+	run("2.0", compress(v2), (*decode.Decoder).Version2)
+	run("1.0 generated", compress(v1), func(_ *decode.Decoder, message []byte) error {
 		var generated prompb.WriteRequest
 		err := generated.Unmarshal(message)
 		var builder labels.ScratchBuilder
@@ -457,9 +458,9 @@ func TestKnownAFullNodeCannotTellThatAMessageStandsForTooMuch(t *testing.T) {
 		pool := budget.NewPool("query-0", 64<<20)
 		router := New(Config{Shards: 3, Pool: pool, Logger: slog.New(slog.DiscardHandler)})
 		never := emptySeries(2_000_000)
-		requireStatus(t, 413, post(router.ServeWrite, mediaType, never))
+		requireStatus(t, 413, post(router.ServeWrite, decode.MediaType, never))
 		takeAll(t, pool)
-		status := post(router.ServeWrite, mediaType, never).Code
+		status := post(router.ServeWrite, decode.MediaType, never).Code
 		known.Bug(t, "BX1", func(t known.T) { require.Equal(t, 413, status) })
 	})
 }

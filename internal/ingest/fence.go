@@ -13,7 +13,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -194,9 +193,6 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	asking, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
 	defer cancel()
 	recent, err := deletion.Recent(asking, l.router.leaders.Peers.Apart(l.leader), l.shard, from, deleted)
-	if err != nil && from <= deleted && l.router.version() < version.V3 {
-		recent, err = l.recentOfFollowers(asking, from, deleted)
-	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -206,33 +202,6 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 			sent.isHeldUp() && p.mayHaveBeenRefused(recent.Refusals, clock.at(sent.earliest()))
 	}
 	return nil
-}
-
-// recentOfFollowers stands in for a leader of release 0.2.0, which keeps no list. A follower may have yet to apply the deletion.
-func (l *shardQueue) recentOfFollowers(ctx context.Context, from, through int64) (deletion.Changes, error) {
-	ctx, cancel := context.WithTimeout(ctx, shortestAttempt/2)
-	defer cancel()
-	holders := l.router.leaders.Holders(l.shard)
-	found := make(chan deletion.Changes, len(holders))
-	for _, name := range holders {
-		if name == l.leader {
-			continue
-		}
-		go func() {
-			for ; ctx.Err() == nil; sleep.For(ctx, leader.BriskInterval) {
-				if recent, err := deletion.Recent(ctx, l.router.leaders.Peers.Apart(name), l.shard, from, through); err == nil {
-					found <- recent
-					return
-				}
-			}
-		}()
-	}
-	select {
-	case recent := <-found:
-		return recent, nil
-	case <-ctx.Done():
-		return deletion.Changes{}, ctx.Err()
-	}
 }
 
 func (p *part) hasAny(sorted []deletion.Mark) bool {

@@ -130,23 +130,6 @@ func TestADeletionFailsNoWriteOfOtherSeries(t *testing.T) {
 	})
 }
 
-func TestAFollowerSaysWhatWasDeletedIfTheLeaderCannot(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startWatchedCluster(t)
-		requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
-		other := &part{request: &request{sent: sending{arrived: c.router.pulse.beat()}}}
-		time.Sleep(time.Second)
-		c.deleteAll()
-		time.Sleep(2 * time.Second)
-		c.Stores[0].Stop()
-		for _, r := range c.Stores[1].Shards() {
-			queue := &shardQueue{router: c.router, shard: r.ID, leader: "store-0", batch: []*part{other}}
-			require.NoError(t, queue.markOvertaken(t.Context(), r.DeletedAt()))
-			require.False(t, other.overtaken)
-		}
-	})
-}
-
 func TestAnOldWriteStoresNothingThatALimitHasRefusedSince(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, now := startWatchedCluster(t), time.Now().UnixMilli()

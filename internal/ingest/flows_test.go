@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // beforeSlowShard returns a router whose one shard takes so long for each record. If it is forgetful, every series is new to it.
@@ -93,10 +94,10 @@ func TestAFloodDelaysNeitherOtherSendersNorRules(t *testing.T) {
 				defer time.Sleep(2 * writeTimeout) // for the shard's last batch
 				fill := func() {
 					for synctest.Wait(); !c.router.full(); synctest.Wait() { // A batch may end at this very instant.
-						senders.Go(func() { post(c.router.ServeWrite, mediaType, body) })
+						senders.Go(func() { post(c.router.ServeWrite, decode.MediaType, body) })
 						time.Sleep(time.Millisecond)
 					}
-					requireStatus(t, http.StatusServiceUnavailable, post(c.router.ServeWrite, mediaType, body))
+					requireStatus(t, http.StatusServiceUnavailable, post(c.router.ServeWrite, decode.MediaType, body))
 				}
 				fill()
 				began := time.Now()

@@ -11,17 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-var defaultHALabels = HALabels{{"__replica__", "cluster"}, {"prometheus_replica", "prometheus"}}
+var defaultHALabels = HALabels{{Replica: "__replica__", Cluster: "cluster"}, {Replica: "prometheus_replica", Cluster: "prometheus"}}
 
 func TestHALabelsArePairedByPosition(t *testing.T) {
 	for flags, want := range map[[2]string]HALabels{
 		{DefaultReplicaLabels, DefaultClusterLabels}: defaultHALabels,
-		{"replica", DefaultClusterLabels}:            {{"replica", "cluster"}},
-		{DefaultReplicaLabels, "site"}:               {{"__replica__", "site"}},
-		{" a, b ", "c c"}:                            {{"a", "c"}, {"b", "c"}},
+		{"replica", DefaultClusterLabels}:            {{Replica: "replica", Cluster: "cluster"}},
+		{DefaultReplicaLabels, "site"}:               {{Replica: "__replica__", Cluster: "site"}},
+		{" a, b ", "c c"}:                            {{Replica: "a", Cluster: "c"}, {Replica: "b", Cluster: "c"}},
 		{"", DefaultClusterLabels}:                   nil,
 	} {
 		got, err := ParseHALabels(flags[0], flags[1])
@@ -45,18 +46,18 @@ func TestAReplicaLabelIsDroppedOnlyBesideItsGroupsLabel(t *testing.T) {
 		{[]string{"__replica__", "cluster", "prometheus_replica"}, []string{"cluster", "prometheus_replica"}, "cluster"},
 		{[]string{"__replica__", "prometheus"}, []string{"__replica__", "prometheus"}, ""},
 	} {
-		s, want := series{ha: defaultHALabels}, labels.NewBuilder(labels.FromStrings("__name__", "x"))
-		s.add("__name__", "x")
+		s, want := decode.Series{Source: decode.Source{HA: defaultHALabels}}, labels.NewBuilder(labels.FromStrings("__name__", "x"))
+		s.Add("__name__", "x")
 		for _, name := range c.sent {
-			s.add(name, "v")
+			s.Add(name, "v")
 		}
 		for _, name := range c.stored {
 			want.Set(name, "v")
 		}
-		s.finish()
-		require.Equal(t, want.Labels().String(), samples.KeyLabels(s.key).String())
-		require.Equal(t, topology.ShardOf(want.Labels(), 1000), s.hash.Shard(1000))
-		require.Equal(t, c.group, s.groupLabel)
+		s.Finish()
+		require.Equal(t, want.Labels().String(), samples.KeyLabels(s.Key).String())
+		require.Equal(t, topology.ShardOf(want.Labels(), 1000), s.Hash.Shard(1000))
+		require.Equal(t, c.group, s.GroupLabel)
 	}
 }
 

@@ -18,10 +18,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 const (
@@ -163,14 +163,12 @@ func (h *handoff) serveStrain(_ context.Context, flags []byte) ([]byte, error) {
 }
 
 // isPlain reports whether methodHandOff can carry a request.
-func (in arrival) isPlain() bool { return in.tenant.IsZero() && in.translation == "" }
+func (in arrival) isPlain() bool { return in.tenant.IsZero() && in.Translation == "" }
 
 // choose returns the helper for a request, or "" if this node should do the work.
 func (h *handoff) choose(in arrival) string {
 	switch {
 	case h == nil, in.backfill, in.bytes < leastHandOffBytes, in.bytes > mostHandOffBytes, h.router.crowded():
-		return ""
-	case !in.isPlain() && h.router.version() < version.V3:
 		return ""
 	case h.router.tenants.LimitsSeries(in.tenant), h.router.tenants.LimitsRate(in.tenant): // Those are exact only through one node.
 		return ""
@@ -203,7 +201,7 @@ func (h *handoff) pass(helper string, header http.Header, in arrival) (status in
 	if !in.isPlain() {
 		method = methodHandOffAny
 		call.String(in.tenant.Key())
-		call.String(in.translation)
+		call.String(in.Translation)
 		call.String(header.Get("Content-Encoding"))
 	}
 	call.String(h.flags)
@@ -261,7 +259,7 @@ func isFinal(status int) bool {
 
 // serve takes a request that another query node has handed off. It is never handed on.
 func (h *handoff) serve(ctx context.Context, request []byte) ([]byte, error) {
-	return h.serveAs(ctx, wire.NewDecoder(request), tenant.Scope{}, remoteWrite, "")
+	return h.serveAs(ctx, wire.NewDecoder(request), tenant.Scope{}, decode.RemoteWrite, "")
 }
 
 func (h *handoff) serveAny(ctx context.Context, request []byte) ([]byte, error) {
@@ -273,14 +271,14 @@ func (h *handoff) serveAny(ctx context.Context, request []byte) ([]byte, error) 
 	}
 	switch translation {
 	case "":
-		return h.serveAs(ctx, d, sender, remoteWrite, encoding)
-	case h.router.otlp.translation:
-		return h.serveAs(ctx, d, sender, h.router.otlp.protocol, encoding)
+		return h.serveAs(ctx, d, sender, decode.RemoteWrite, encoding)
+	case h.router.otlp.Translation:
+		return h.serveAs(ctx, d, sender, h.router.otlp.Protocol, encoding)
 	}
 	return nil, failure.New(failure.BadData, "%s has other flags for OTLP", h.name)
 }
 
-func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Scope, choose func(http.Header) (protocol, error), encoding string) ([]byte, error) {
+func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Scope, choose func(http.Header) (decode.Protocol, error), encoding string) ([]byte, error) {
 	flags, contentType, address := d.String(), d.String(), d.String()
 	sent := sending{arrived: earlier(h.began.Add(time.Duration(d.Varint())), h.router.pulse.beat())}
 	p, err := choose(http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}})
@@ -292,7 +290,7 @@ func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Sc
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{protocol: p, body: bytes.NewReader(d.B), tenant: sender, address: address, account: account, header: header, sent: sent, handedOff: ctx})
+	status, err := h.router.take(arrival{Protocol: p, body: bytes.NewReader(d.B), tenant: sender, address: address, account: account, header: header, sent: sent, handedOff: ctx})
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
-	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/ingest/otlp/otlptest"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -24,11 +24,6 @@ type soleTenant struct {
 
 func (soleTenant) SenderOf(*http.Request) (tenant.Scope, error) { return tenant.Parse("shop", "heir") }
 func (s soleTenant) LimitsRate(tenant.Scope) bool               { return s.limitsRate }
-
-func (p *pair) setVersion(v version.Cluster) {
-	p.slow.router.leaders.Peers.Version().Raise(v)
-	p.helper.router.leaders.Peers.Version().Raise(v)
-}
 
 // count returns how many series of a metric the first store comes to have.
 func (p *pair) count(t *testing.T, owner tenant.Scope, metric string) (n int) {
@@ -45,14 +40,11 @@ func (p *pair) count(t *testing.T, owner tenant.Scope, metric string) (n int) {
 }
 
 // K60.
-func TestATenantsWritesAreHandedOffFromVersion3(t *testing.T) {
+func TestATenantsWritesAreHandedOff(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		withTenants := func(c *Config) { c.Tenants = soleTenant{} }
 		p := startPairWith(t, withTenants, withTenants)
 		p.slow.coreWait.Store(int64(10 * time.Millisecond))
-		p.run(t, 6*time.Second, p.slow, p.helper)
-		require.Zero(t, p.slow.handedOff("answered"))
-		p.setVersion(version.V3)
 		p.run(t, 6*time.Second, p.slow, p.helper)
 		require.NotZero(t, p.slow.handedOff("answered"))
 		shop, _ := soleTenant{}.SenderOf(nil)
@@ -65,16 +57,15 @@ func TestOTLPIsHandedToANodeThatTranslatesItAlike(t *testing.T) {
 	for _, lookback := range []time.Duration{0, time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
 			p := startPair(t, func(helper *Config) { helper.OTLP.Lookback = lookback })
-			p.setVersion(version.V3)
 			p.strain(t)
 			before := p.slow.handedOff("answered")
 			const requests, each = 5, 100
 			for request := range requests {
 				var points []string
 				for i := range each {
-					points = append(points, otlpPoint(time.Now(), "n", fmt.Sprint(request, i)))
+					points = append(points, otlptest.Point(time.Now(), "n", fmt.Sprint(request, i)))
 				}
-				body := otlpJSON(`{"name": "depth", "gauge": {"dataPoints": [` + strings.Join(points, ",") + `]}}`)
+				body := otlptest.JSON(`{"name": "depth", "gauge": {"dataPoints": [` + strings.Join(points, ",") + `]}}`)
 				reply := post(p.slow.router.ServeOTLP, "application/json", body)
 				requireStatus(t, 200, reply)
 				require.Equal(t, "{}", reply.Body.String())
@@ -90,7 +81,6 @@ func TestKnownTheWritesOfATenantWithALimitAreHandedOff(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		withTenants := func(c *Config) { c.Tenants = soleTenant{limitsRate: true} }
 		p := startPairWith(t, withTenants, withTenants)
-		p.setVersion(version.V3)
 		p.slow.coreWait.Store(int64(10 * time.Millisecond))
 		p.run(t, 12*time.Second, p.slow, p.helper)
 		helped = p.slow.handedOff("answered")

@@ -1,36 +1,24 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"mime"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
-const (
-	mediaType = "application/x-protobuf"
-	message1  = "prometheus.WriteRequest"
-	message2  = "io.prometheus.write.v2.Request"
-
-	maxMessageBytes = 64 << 20  // before or after decompression
-	maxRecordBytes  = 256 << 20 // with every series' labels spelled out
-	maxPooledBytes  = 4 << 20
-
-	// lastChance is how long a request is still decoded once its sender has left. So an ordinary one
-	// is stored all the same, as it is in Prometheus, and a sender may shut its half of the connection.
-	lastChance = 250 * time.Millisecond
-)
+// lastChance is how long a request is still decoded once its sender has left. So an ordinary one
+// is stored all the same, as it is in Prometheus, and a sender may shut its half of the connection.
+const lastChance = 250 * time.Millisecond
 
 // RefusedHeader lists why samples were refused, and how many, as in "conflict=3". The reasons are the metric's.
 const RefusedHeader = "Fanout-Refused"
@@ -41,46 +29,25 @@ const (
 	exemplarsWrittenHeader  = "X-Prometheus-Remote-Write-Exemplars-Written"
 )
 
-var errTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
-
 var errFull = errors.New("too many samples are waiting for their shards, so send these again: if no shard is down, raise --memory-limit")
 
 // ServeWrite serves Prometheus's remote write, 1.0 and 2.0.
 func (r *Router) ServeWrite(w http.ResponseWriter, req *http.Request) {
-	r.tellSeal(r.serve(w, req, remoteWrite, false))
+	r.tellSeal(r.serve(w, req, decode.RemoteWrite, false))
 }
 
 // ServeOTLP serves OTLP over HTTP, under the same rules.
 func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
-	r.tellSeal(r.serve(w, req, r.otlp.protocol, false))
+	r.tellSeal(r.serve(w, req, r.otlp.Protocol, false))
 }
 
 // ServeBackfill serves remote write, for samples of any age inside retention. It is an operator's, so no tenant's limit applies.
 func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
-	_, _ = r.serve(w, req, remoteWrite, true)
-}
-
-// A protocol reads a request's body, and answers one that has succeeded with some status.
-// It calls begin once the body has arrived, since a request's reused lists are not reserved.
-type protocol struct {
-	read        func(body io.Reader, account *budget.Account, begin func() *decoder) error
-	acknowledge func(w http.ResponseWriter, status int)
-	translation string // as in otlpReceiver; empty for remote write
-}
-
-func remoteWrite(header http.Header) (protocol, error) {
-	decode, err := chooseDecoder(header)
-	read := func(body io.Reader, account *budget.Account, begin func() *decoder) error {
-		return readMessage(body, account, func(message []byte) error {
-			d := begin()
-			return d.out.fill(func() error { return decode(d, message) })
-		})
-	}
-	return protocol{read: read, acknowledge: http.ResponseWriter.WriteHeader}, err
+	_, _ = r.serve(w, req, decode.RemoteWrite, true)
 }
 
 // serve answers a request, and returns its status with the cause of any refusal.
-func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (protocol, error), backfill bool) (int, error) {
+func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(http.Header) (decode.Protocol, error), backfill bool) (int, error) {
 	began, status := time.Now(), http.StatusUnsupportedMediaType
 	p, err := choose(req.Header)
 	if err == nil {
@@ -89,7 +56,7 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 	r.metrics.requests.WithLabelValues(strconv.Itoa(status)).Observe(time.Since(began).Seconds())
 	switch {
 	case err == nil:
-		p.acknowledge(w, status)
+		p.Acknowledge(w, status)
 	case status == http.StatusUnsupportedMediaType:
 		r.turnaway.Refuse(w, req, turnaway.ContentType, err.Error())
 	case status == http.StatusRequestEntityTooLarge && turnaway.IsSender(req):
@@ -100,7 +67,7 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 	return status, err
 }
 
-func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, backfill bool) (status int, err error) {
+func (r *Router) handle(w http.ResponseWriter, req *http.Request, p decode.Protocol, backfill bool) (status int, err error) {
 	sent := r.pulse.sendingOf(req.Context())
 	if sent.isAbandoned() {
 		return http.StatusServiceUnavailable, sendersFault{errUnread} // as it may be: a request can be sent behind a slow one
@@ -117,11 +84,11 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 	defer context.AfterFunc(req.Context(), func() { time.AfterFunc(lastChance, giveUp) })()
 	account := r.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
-	if req.ContentLength > min(maxMessageBytes, account.Spare()) {
-		return refuseBody(errTooLarge)
+	if req.ContentLength > min(decode.MaxMessageBytes, account.Spare()) {
+		return refuseBody(decode.ErrTooLarge)
 	}
 	in := arrival{
-		protocol: p, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
+		Protocol: p, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
 		tenant: sender, address: req.RemoteAddr, backfill: backfill, account: account, header: w.Header(), sent: sent,
 	}
 	if helper := r.handoff.choose(in); helper != "" {
@@ -132,7 +99,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p protocol, ba
 
 // An arrival is a request whose body has yet to be read.
 type arrival struct {
-	protocol
+	decode.Protocol
 	body     io.Reader
 	bytes    int64 // of the body, if its sender has told this node
 	tenant   tenant.Scope
@@ -154,10 +121,11 @@ func (r *Router) take(in arrival) (status int, err error) {
 		defer r.noteStrain(-1)
 	}
 	var samples *request
-	err = in.read(in.body, in.account, func() *decoder {
+	err = in.Read(in.body, in.account, func() *decode.Decoder {
 		samples = newRequest(r.leaders.Splits.Layout(), in.account)
 		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
-		return &decoder{out: samples, series: series{ha: r.ha, version: r.version(), owner: in.tenant.Stored(), backfill: in.backfill}, metadata: r.metadata}
+		samples.metadataTable = r.metadata
+		return decode.New(samples, decode.Source{HA: r.ha, Version: r.version(), Owner: in.tenant.Stored(), Backfill: in.backfill})
 	})
 	if samples != nil {
 		defer samples.release()
@@ -196,27 +164,11 @@ func (r *Router) take(in arrival) (status int, err error) {
 	return http.StatusNoContent, nil
 }
 
-func chooseDecoder(header http.Header) (func(*decoder, []byte) error, error) {
-	if encoding := header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
-		return nil, fmt.Errorf("the Content-Encoding is %.100q: remote write uses snappy", encoding)
-	}
-	contentType := cmp.Or(header.Get("Content-Type"), mediaType)
-	if media, parameters, err := mime.ParseMediaType(contentType); err == nil && media == mediaType {
-		switch cmp.Or(parameters["proto"], message1) {
-		case message1:
-			return (*decoder).version1, nil
-		case message2:
-			return (*decoder).version2, nil
-		}
-	}
-	return nil, fmt.Errorf("the Content-Type is %.200q: use %s, with proto=%s or proto=%s", contentType, mediaType, message1, message2)
-}
-
 // refuseBody never chooses 429, on which Prometheus drops the samples.
 func refuseBody(err error) (int, error) {
 	switch failure.KindOf(err) {
 	case failure.Execution:
-		return http.StatusRequestEntityTooLarge, errTooLarge
+		return http.StatusRequestEntityTooLarge, decode.ErrTooLarge
 	case failure.Busy:
 		return http.StatusServiceUnavailable, err
 	case failure.Unavailable, failure.Canceled: // its sender broke off, or left
@@ -249,4 +201,15 @@ func (r *Router) report(header http.Header, samples *request) {
 			r.metrics.refused.WithLabelValues(reasonNames[reason]).Add(float64(count))
 		}
 	}
+}
+
+// An arriving body marks the errors of its connection, after which a request should be sent again.
+type arriving struct{ io.Reader }
+
+func (a arriving) Read(b []byte) (int, error) {
+	n, err := a.Reader.Read(b)
+	if err != nil && err != io.EOF && failure.KindOf(err) != failure.Busy {
+		err = failure.New(failure.Unavailable, "the body did not arrive whole, so send it again: %v", err)
+	}
+	return n, err
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -20,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -49,11 +49,11 @@ func (r *request) pack(pieces []*piece) error {
 			p.samples, p.packing = nil, packed
 			continue
 		}
-		series := encodeSeries(key, s, r.at(s.histogram))
+		series := r.appendSample(nil, s)
 		if err := r.account.Reserve(2 * int64(len(series))); err != nil { // with the slack of a growing slice
 			return err
 		}
-		if p.samples = appendBytesField(p.samples, v1Series, series); len(p.samples) > ha.MostParcelBytes {
+		if p.samples = append(p.samples, series...); len(p.samples) > ha.MostParcelBytes {
 			p.samples, p.packing = nil, packed
 			if len(p.hashes) > 1 {
 				p.split, p.mostInPart = [][]byte{}, (len(p.hashes)+3)/4
@@ -68,35 +68,22 @@ func (r *request) pack(pieces []*piece) error {
 	return nil
 }
 
-// encodeSeries returns a series of remote write 1.0 that has one sample.
-func encodeSeries(key []byte, s *sample, histogram []byte) (series []byte) {
-	for name, value := range samples.KeyPairs(key) {
-		if name == tenant.StoredLabel { // It comes back with the order.
-			continue
-		}
-		label := appendBytesField(nil, labelName, []byte(name))
-		series = appendBytesField(series, v1Label, appendBytesField(label, labelValue, []byte(value)))
-	}
+// appendSample appends one of a request's samples to a message of remote write 1.0. Its tenant comes back with the order.
+func (r *request) appendSample(message []byte, s *sample) []byte {
+	var histogram []byte
 	if s.histogram != (span{}) {
-		return appendBytesField(series, v1Histogram, histogram)
+		histogram = r.at(s.histogram)
 	}
-	point := protowire.AppendFixed64(protowire.AppendVarint(nil, sampleValue), math.Float64bits(s.f))
-	point = protowire.AppendVarint(protowire.AppendVarint(point, sampleTimestamp), uint64(s.t))
-	return appendBytesField(series, seriesSample, point)
-}
-
-func appendBytesField(message []byte, tag uint64, field []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendVarint(message, tag), field)
+	return decode.AppendSample(message, samples.KeyPairs(r.at(r.series[s.series].key)), s.t, s.f, histogram)
 }
 
 func ownerOf(order *ha.Order) string { return samples.KeyValue(order.Labels, tenant.StoredLabel) }
 
 // unpack fills an empty request with what is to be stored of an order's parcel, and reports whether the rest may be forgotten.
 func (r *request) unpack(order *ha.Order, call leaderCall) (done bool, err error) {
-	d, parcel := &decoder{out: r}, order.Parcel
-	d.series.owner = ownerOf(order)
+	d, parcel := decode.New(r, decode.Source{Owner: ownerOf(order)}), order.Parcel
 	r.ruler = true
-	if err := r.fill(func() error { return d.version1(parcel.Samples) }); err != nil {
+	if err := r.Fill(func() error { return d.Version1(parcel.Samples) }); err != nil {
 		return false, err
 	}
 	r.samples = slices.DeleteFunc(r.samples, func(s sample) bool { return !parcel.Keeps(r.at(r.series[s.series].key), s.t) })

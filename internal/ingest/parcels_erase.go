@@ -95,7 +95,7 @@ func (r *Router) erasureOf(order *ha.Order, deletion *plan.Fragment) (*ha.Parcel
 	for i, s := range all.samples {
 		key := all.at(all.series[s.series].key)
 		if hash := ha.SeriesHash(key); stays[hash] {
-			erasure.Samples = appendBytesField(erasure.Samples, v1Series, encodeSeries(key, &all.samples[i], all.at(s.histogram)))
+			erasure.Samples = all.appendSample(erasure.Samples, &all.samples[i])
 		} else {
 			erasure.Series = append(erasure.Series, hash)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -163,9 +164,8 @@ func TestAParcelGivesBackItsTenantsSamples(t *testing.T) {
 	message, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{series}}).Marshal()
 	require.NoError(t, err)
 	sent, got := empty(), empty()
-	d := &decoder{out: sent}
-	d.series.ha, d.series.owner = defaultHALabels, "team"
-	require.NoError(t, sent.fill(func() error { return d.version1(message) }))
+	d := decode.New(sent, decode.Source{HA: defaultHALabels, Owner: "team"})
+	require.NoError(t, sent.Fill(func() error { return d.Version1(message) }))
 
 	pieces := sent.cut()
 	pieces[0].packing = toPack

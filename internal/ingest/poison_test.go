@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // OTLP, backfills and rules all write through these two decoders.
@@ -33,10 +35,10 @@ func TestHistogramsThatNoQueryCanTakeAreRefusedAlone(t *testing.T) {
 			LabelsRefs: []uint32{1, 2},
 			Histograms: []writev2.Histogram{writev2.FromIntHistogram(0, 1, bad), writev2.FromIntHistogram(0, 3, finest)},
 		}}}
-		kept, err := decoded(t, (*decoder).version1, marshal(t, v1))
+		kept, err := decoded(t, (*decode.Decoder).Version1, marshal(t, v1))
 		require.NoError(t, err)
 		require.Len(t, kept, 1, name)
-		keptToo, err := decoded(t, (*decoder).version2, marshal(t, v2))
+		keptToo, err := decoded(t, (*decode.Decoder).Version2, marshal(t, v2))
 		require.NoError(t, err)
 		require.Equal(t, kept, keptToo, name)
 	}

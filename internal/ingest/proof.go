@@ -196,7 +196,7 @@ func (r *request) firstPleas(doubts []*doubt, parcel uint64) (pleas []*ha.Plea) 
 		s, before := &r.samples[d.sample], len(plea.Samples)
 		plea.Add(d.hash, s.t, r.isStale(s), d.evidence)
 		if parcel == 0 {
-			plea.Samples = appendBytesField(plea.Samples, v1Series, encodeSeries(r.keyOf(d), s, r.at(s.histogram)))
+			plea.Samples = r.appendSample(plea.Samples, s)
 		}
 		if left -= int64(listedBytes + len(plea.Samples) - before); left <= 0 {
 			break

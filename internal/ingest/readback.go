@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // This file answers an HA sender that reads its own series back.
@@ -36,7 +38,7 @@ func (h HALabels) Rejoin(selector []*labels.Matcher, found promql.Matrix) promql
 	for _, pair := range h {
 		hasReplica := func(s promql.Series) bool { return s.Metric.Has(pair.Replica) }
 		lacksReplica := func(s promql.Series) bool { return !hasReplica(s) }
-		if pair.replicaIn(selector) == "" || !slices.ContainsFunc(found, hasReplica) || !slices.ContainsFunc(found, lacksReplica) {
+		if replicaIn(pair, selector) == "" || !slices.ContainsFunc(found, hasReplica) || !slices.ContainsFunc(found, lacksReplica) {
 			continue
 		}
 		var joined promql.Matrix
@@ -61,7 +63,7 @@ func (h HALabels) Rejoin(selector []*labels.Matcher, found promql.Matrix) promql
 }
 
 // replicaIn returns the one sender that a selector names by the pair's label, or "".
-func (p HALabelPair) replicaIn(selector []*labels.Matcher) string {
+func replicaIn(p decode.HALabelPair, selector []*labels.Matcher) string {
 	for _, m := range selector {
 		if m.Name == p.Replica && m.Type == labels.MatchEqual {
 			return m.Value

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // Record stores the result of a tenant's rule, given as a remote write 1.0 message that is not compressed.
@@ -20,9 +21,9 @@ func (r *Router) Record(owner tenant.Scope, message []byte, began time.Time) (co
 	samples := newRequest(r.leaders.Splits.Layout(), account)
 	defer samples.release()
 	samples.tenant, samples.sent.arrived = owner, earlier(began, r.pulse.beat())
-	d := &decoder{out: samples, series: series{owner: owner.Stored()}}
-	d.series.ruler, samples.ruler = true, true
-	if err := samples.fill(func() error { return d.version1(message) }); err != nil {
+	samples.ruler = true
+	d := decode.New(samples, decode.Source{Owner: owner.Stored(), Ruler: true})
+	if err := samples.Fill(func() error { return d.Version1(message) }); err != nil {
 		return false, err
 	}
 	if err := r.write(samples); err != nil {

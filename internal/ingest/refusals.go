@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -109,7 +110,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 }
 
 func (r *request) describe(s *sample, problem string) string {
-	return fmt.Sprintf("sample %s at %s %s", quote(r.tenant.Show(samples.KeyLabels(r.at(r.series[s.series].key)))), instant(s.t), problem)
+	return fmt.Sprintf("sample %s at %s %s", decode.Quote(r.tenant.Show(samples.KeyLabels(r.at(r.series[s.series].key)))), instant(s.t), problem)
 }
 
 var tooNew = fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", write.MaxAhead.Minutes())
@@ -167,11 +168,11 @@ func (p *part) explainLimit(reason write.Reason, key []byte) string {
 
 // nameScope says whose series a limit counts, given one of them.
 func nameScope(scope write.Scope, key []byte) string {
-	job := fmt.Sprintf("job %.*q", maxNamedBytes, samples.KeyValue(key, model.JobLabel))
+	job := fmt.Sprintf("job %.*q", decode.MaxNamedBytes, samples.KeyValue(key, model.JobLabel))
 	if job == `job ""` {
 		job = "senders with no job label"
 	}
-	metric := fmt.Sprintf("metric %.*q", maxNamedBytes, samples.KeyValue(key, model.MetricNameLabel))
+	metric := fmt.Sprintf("metric %.*q", decode.MaxNamedBytes, samples.KeyValue(key, model.MetricNameLabel))
 	return [...]string{
 		write.JobMetricScope: metric + " from " + job,
 		write.JobScope:       job,

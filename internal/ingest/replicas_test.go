@@ -31,7 +31,7 @@ func TestWorkThatNeedsAllReplicasFailsOnANodeThatHasHeardOfTwo(t *testing.T) {
 		require.ErrorContains(t, stale.router.leaders.AwaitShown("backfill", map[int]uint64{0: 1}), "yet to hear from store-2")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorContains(t, stale.router.admin.AwaitPurge(ctx), "yet to hear from store-2")
+		require.ErrorContains(t, stale.router.admin.AwaitPurge(ctx), "yet to hear from 1 of them")
 		require.NoError(t, c.router.admin.AwaitPurge(t.Context()))
 		c.requireStored(map[string][]float64{"a": {1}})
 	})

@@ -13,6 +13,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -23,10 +25,10 @@ const (
 	sampleBytes = int64(unsafe.Sizeof(sample{})*5/4 + unsafe.Sizeof(write.Refusal{}))
 	partBytes   = int64(unsafe.Sizeof(part{})) * 5 / 4
 	// sendingBytes is the most that a shardQueue reserves for a batch.
-	sendingBytes = 2 * (maxBatchBytes + maxPartBytes + maxHistogramBytes + maxLabelBytes)
+	sendingBytes = 2 * (maxBatchBytes + maxPartBytes + decode.MaxHistogramBytes + decode.MaxLabelBytes)
 )
 
-// A phase is what a request does with the samples that are decoded into it. See fill.
+// A phase is what a request does with the samples that are decoded into it. See Fill.
 type phase uint8
 
 const (
@@ -35,7 +37,7 @@ const (
 	counting              // it keeps nothing, and only adds up what they would take
 )
 
-// A request is one HTTP request's samples. Its handler owns it, except that
+// A request is one HTTP request's samples, and the decode.Sink for them. Its handler owns it, except that
 // each part, with its samples and their series, is a shardQueue's from submit until it is done.
 type request struct {
 	account        *budget.Account
@@ -65,6 +67,9 @@ type request struct {
 	exemplars sentExemplars
 	metadata  heldMetadata
 
+	metadataTable *metadata.Table // may be nil
+	described     metadata.Entry  // the last that it was given
+
 	onBehalf      write.Sender                     // of the series that name no sender
 	senders       []sender                         // of HA groups
 	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
@@ -85,7 +90,7 @@ type request struct {
 // so the charge is the same in every phase.
 type count struct {
 	series, samples, bytes int         // the lengths that the request's lists need
-	spelled                int         // see spell
+	spelled                int         // see Spell
 	charged                [512]uint64 // see recall
 	inGroup                bool        // the last series is of an HA group
 }
@@ -98,7 +103,7 @@ type requestSeries struct {
 	hash    topology.Hash
 	sender  int32          // see senderOf
 	digest  samples.Digest // set once it has a sample in a part
-	kind    seriesKind
+	kind    decode.SeriesKind
 	unknown bool // to the shard, which must be sent the key
 	grant   grantState
 	family  uint64 // see series
@@ -118,7 +123,7 @@ func newRequest(layout *topology.Layout, account *budget.Account) *request {
 	r := requests.Get().(*request)
 	// The rest of the account's limit is left for a batch of these samples, without which they could never leave.
 	all := account.Spare() + account.Held()
-	r.account, r.limit = account, min(max(all-sendingBytes, all/4), maxRecordBytes)
+	r.account, r.limit = account, min(max(all-sendingBytes, all/4), decode.MaxRecordBytes)
 	r.cutBy(layout)
 	return r
 }
@@ -138,7 +143,7 @@ func (r *request) takenBack() error {
 }
 
 func (r *request) release() {
-	if max(r.used, r.reserved) > maxPooledBytes {
+	if max(r.used, r.reserved) > decode.MaxPooledBytes {
 		return
 	}
 	clear(r.parts[:cap(r.parts)])
@@ -146,18 +151,18 @@ func (r *request) release() {
 	requests.Put(r)
 }
 
-// fill calls decode, which adds a message's series and samples to the request.
+// Fill calls read, which adds a message's series and samples to the request.
 //
 // A request that turns out to be large, or finds memory short, is first counted to its end. So
 // whether it is too large never depends on what else is in flight, and one that is has taken next to
-// nothing. If it fits, its lists are made once, at their final size, and decode is called again.
-func (r *request) fill(decode func() error) error {
+// nothing. If it fits, its lists are made once, at their final size, and read is called again.
+func (r *request) Fill(read func() error) error {
 	refused := r.refusals
 	r.phase = trying
-	err := decode()
+	err := read()
 	counted := r.phase == counting
 	r.phase = keeping
-	if spare := r.reserved - r.used - r.used/4 - reserveStep; spare > 0 { // foresee was wrong
+	if spare := r.reserved - r.used - r.used/4 - reserveStep; spare > 0 { // Foresee was wrong
 		r.account.Release(spare)
 		r.reserved -= spare
 	}
@@ -171,16 +176,16 @@ func (r *request) fill(decode func() error) error {
 	}
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
-	return decode()
+	return read()
 }
 
 // foresightSeries is how many series of a message tell what the rest will need.
 const foresightSeries = 256
 
-// foresee is called after each series, with the bytes of the message that its series have taken, and that are left. It grows the
+// Foresee is called after each series, with the bytes of the message that its series have taken, and that are left. It grows the
 // lists once. Left to append, they would be copied twenty times, into five times their size of fresh memory, and that just when
 // requests pile up and find none to reuse.
-func (r *request) foresee(read, left int) {
+func (r *request) Foresee(read, left int) {
 	if r.phase != trying || len(r.series)%foresightSeries != 0 {
 		return
 	}
@@ -190,7 +195,7 @@ func (r *request) foresee(read, left int) {
 	}
 	ample := func(n int) int { return whole(n + n/8) }
 	need := int64(ample(int(r.used)))
-	if need > min(r.limit, maxPooledBytes) || need > r.reserved && r.account.Reserve(need-r.reserved) != nil {
+	if need > min(r.limit, decode.MaxPooledBytes) || need > r.reserved && r.account.Reserve(need-r.reserved) != nil {
 		return
 	}
 	r.reserved = max(r.reserved, need)
@@ -204,47 +209,51 @@ func growOnce[T any](list []T, whole, ample func(int) int) []T {
 	return append(make([]T, 0, ample(len(list))), list...)
 }
 
-// spell counts n bytes that have been read, whether or not they are kept. A short message can refer to a long
+// Spell counts n bytes that have been read, whether or not they are kept. A short message can refer to a long
 // text many times, so this bounds the work of decoding it. That work also ends here once the sender has left.
-func (r *request) spell(n int) error {
-	if r.counted.spelled += n; r.counted.spelled > maxRecordBytes {
-		return errTooLarge
+func (r *request) Spell(n int) error {
+	if r.counted.spelled += n; r.counted.spelled > decode.MaxRecordBytes {
+		return decode.ErrTooLarge
 	}
 	return r.account.Err()
 }
 
-// startSeries charges for the labels even if no sample follows.
-func (r *request) startSeries(s *series) error {
-	if err := r.spell(s.taken); err != nil {
+// StartSeries charges for the labels even if no sample follows.
+func (r *request) StartSeries(s *decode.Series) error {
+	if err := r.Spell(s.Taken); err != nil {
 		return err
 	}
 	r.counted.series++
-	r.counted.bytes += len(s.key)
-	size := seriesBytes + int64(len(s.key)) + r.counted.chargeHA(s)
+	r.counted.bytes += len(s.Key)
+	size := seriesBytes + int64(len(s.Key)) + r.counted.chargeHA(s)
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	r.series = append(r.series, requestSeries{key: r.keep(s.key), hash: s.hash, sender: r.senderOf(s), kind: s.kind, family: s.family})
+	r.series = append(r.series, requestSeries{key: r.keep(s.Key), hash: s.Hash, sender: r.senderOf(s), kind: s.Kind, family: s.Family})
 	return nil
 }
 
-// add appends a sample to the series last started.
-func (r *request) add(record *write.Record) error {
+func (r *request) Account() *budget.Account { return r.account }
+
+func (r *request) Invalid(describe func() string) { r.refuse(invalid, describe) }
+
+// Add appends a sample to the series last started.
+func (r *request) Add(t int64, f float64, histogram []byte) error {
 	r.counted.samples++
-	r.counted.bytes += len(record.Histogram)
-	size := sampleBytes + int64(len(record.Histogram))
+	r.counted.bytes += len(histogram)
+	size := sampleBytes + int64(len(histogram))
 	if r.counted.inGroup {
 		size += scrapeBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	s := sample{t: record.T, f: record.F, series: int32(len(r.series) - 1)}
-	if record.Histogram != nil {
-		s.histogram = r.keep(record.Histogram)
+	s := sample{t: t, f: f, series: int32(len(r.series) - 1)}
+	if histogram != nil {
+		s.histogram = r.keep(histogram)
 	}
 	r.samples = append(r.samples, s)
 	return nil
@@ -264,9 +273,9 @@ func (r *request) reserve(n int64) error {
 		return nil
 	}
 	if r.used > r.limit {
-		return errTooLarge
+		return decode.ErrTooLarge
 	}
-	if r.phase == trying && r.used > maxPooledBytes {
+	if r.phase == trying && r.used > decode.MaxPooledBytes {
 		r.phase = counting
 	}
 	if r.phase == counting {

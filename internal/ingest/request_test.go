@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 )
 
@@ -35,9 +36,9 @@ func scrapesOfFull(t testing.TB, count int) []byte {
 }
 
 func dealOut(t testing.TB, r *request, body []byte) {
-	require.NoError(t, readMessage(bytes.NewReader(body), nil, func(message []byte) error {
-		d := &decoder{out: r}
-		return r.fill(func() error { return d.version1(message) })
+	require.NoError(t, decode.ReadMessage(bytes.NewReader(body), nil, func(message []byte) error {
+		d := decode.New(r, decode.Source{})
+		return r.Fill(func() error { return d.Version1(message) })
 	}))
 	r.split()
 }
@@ -87,10 +88,10 @@ func TestALargeRequestGrowsItsListsOnce(t *testing.T) {
 	message, err := snappy.Decode(nil, scrapesOfFull(t, 10_000))
 	require.NoError(t, err)
 	account := budget.NewPool("query-0", 64<<20).Open()
-	r := &request{account: account, limit: maxRecordBytes}
+	r := &request{account: account, limit: decode.MaxRecordBytes}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	require.NoError(t, r.fill(func() error { return (&decoder{out: r}).version1(message) }))
+	require.NoError(t, r.Fill(func() error { return decode.New(r, decode.Source{}).Version1(message) }))
 	runtime.ReadMemStats(&after)
 	require.Len(t, r.samples, 10_000)
 	require.Less(t, int64(after.TotalAlloc-before.TotalAlloc), 2*r.used)

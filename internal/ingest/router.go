@@ -32,6 +32,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/internal/ingest/otlp"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
@@ -58,7 +59,7 @@ type Config struct {
 	HA         HALabels
 	Metadata   *metadata.Table
 	Exemplars  *exemplars.Table // may be nil
-	OTLP       OTLPOptions
+	OTLP       otlp.Options
 	TurnedAway *turnaway.Log // may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -85,7 +86,7 @@ type Router struct {
 	bodies    *upload.Set
 	logger    *slog.Logger
 	metrics   *metrics
-	otlp      *otlpReceiver
+	otlp      *otlp.Receiver
 	turnaway  *turnaway.Log
 	ha        HALabels
 	metadata  *metadata.Table
@@ -126,7 +127,7 @@ func New(config Config) *Router {
 		pool:      config.Pool,
 		bodies:    upload.NewSet(config.Pool.Size() / 8),
 		logger:    config.Logger,
-		otlp:      newOTLPReceiver(config.OTLP, newSenderWatch(config.Logger, config.Registerer)),
+		otlp:      otlp.New(config.OTLP, config.Logger, config.Registerer),
 		turnaway:  cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
 		ha:        config.HA,
 		metadata:  config.Metadata,

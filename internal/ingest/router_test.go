@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 const day = int64(24 * 60 * 60 * 1000)
@@ -125,7 +126,7 @@ func TestVersion2CountsWhatItWrote(t *testing.T) {
 			}},
 		})
 		for range 2 {
-			reply := post(c.router.ServeWrite, mediaType+";proto="+message2, body)
+			reply := post(c.router.ServeWrite, decode.MediaType+";proto="+decode.Message2, body)
 			requireStatus(t, http.StatusBadRequest, reply)
 			require.Contains(t, reply.Body.String(), "refused 3 ")
 			for kind, count := range map[string]string{"Samples": "2", "Histograms": "2", "Exemplars": "0"} {

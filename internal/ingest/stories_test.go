@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -59,8 +60,8 @@ func newQuickStage(t *testing.T) *quickStage {
 	return s
 }
 
-func (s *quickStage) blankSeries() series {
-	return series{ha: defaultHALabels, owner: s.owner, version: cmp.Or(s.nodeVersion, s.version)}
+func (s *quickStage) source() decode.Source {
+	return decode.Source{HA: defaultHALabels, Owner: s.owner, Version: cmp.Or(s.nodeVersion, s.version)}
 }
 
 func (s *quickStage) now() int64 { return s.clock }
@@ -120,9 +121,8 @@ func (s *quickStage) send(series []prompb.TimeSeries) (status int) {
 	require.NoError(s.t, err)
 	r := newRequest(topology.FirstLayout(1), budget.NewPool("query-0", s.memory).Open())
 	defer r.release()
-	d := &decoder{out: r}
-	d.series = s.blankSeries()
-	require.NoError(s.t, r.fill(func() error { return d.version1(message) }))
+	d := decode.New(r, s.source())
+	require.NoError(s.t, r.Fill(func() error { return d.Version1(message) }))
 	require.NoError(s.t, r.settle(s.call))
 	return s.storeKept(r)
 }

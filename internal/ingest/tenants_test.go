@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 func named(name string) tenant.Scope {
@@ -34,7 +35,7 @@ func (c *cluster) writeAs(name string, series ...prompb.TimeSeries) *httptest.Re
 	return post(func(w http.ResponseWriter, r *http.Request) {
 		r.Header.Set(tenant.Header, name)
 		c.router.ServeWrite(w, r)
-	}, mediaType, compress(&prompb.WriteRequest{Timeseries: series}))
+	}, decode.MediaType, compress(&prompb.WriteRequest{Timeseries: series}))
 }
 
 // lastValue returns that of a tenant's one series of a metric.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
@@ -283,12 +284,12 @@ func TestALoneSendersFailedTargetIsNotEnded(t *testing.T) {
 
 func TestASenderIsNamedByEachReplicaLabelThatIsDropped(t *testing.T) {
 	for pod, want := range map[string]string{"a": "a", "pod-1": "a/pod-1"} {
-		s := newQuickStage(t).blankSeries()
+		s := decode.Series{Source: newQuickStage(t).source()}
 		for name, value := range map[string]string{"__name__": "x", "__replica__": "a", "cluster": "c", "prometheus": "k8s", "prometheus_replica": pod} {
-			s.add(name, value)
+			s.Add(name, value)
 		}
-		s.finish()
-		require.Equal(t, want, s.sender)
+		s.Finish()
+		require.Equal(t, want, s.Sender)
 	}
 }
 

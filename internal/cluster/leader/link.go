@@ -18,8 +18,8 @@ const (
 	Patience = 300 * time.Millisecond
 	// pingAfter is how long it may take before it is pinged. If it is late with that answer too, the others are asked at once.
 	pingAfter = 50 * time.Millisecond
-	// A search for a leader asks every BriskInterval for as long as an election should take, and then every ProbeInterval.
-	BriskInterval, briskFor = 20 * time.Millisecond, 500 * time.Millisecond
+	// A search for a leader asks every briskInterval for as long as an election should take, and then every ProbeInterval.
+	briskInterval, briskFor = 20 * time.Millisecond, 500 * time.Millisecond
 	ProbeInterval           = 100 * time.Millisecond
 	// RetryPause is the time between a failed attempt and the next.
 	RetryPause = 25 * time.Millisecond
@@ -153,7 +153,7 @@ func (l Link) Seek(ctx context.Context, except string) (string, error) {
 	began := time.Now()
 	interval := func() time.Duration {
 		if time.Since(began) < briskFor && (except == "" || peers.Apart(except).Health() > transport.Prompt) { // or else it is only busy
-			return BriskInterval
+			return briskInterval
 		}
 		return ProbeInterval
 	}

@@ -1,34 +1,41 @@
-package ingest
+// Package otlp turns OTLP's metrics into the series that Prometheus would make of them.
+//
+// Prometheus's translator names them. The samples depend only on the request and the Options, so a resend has the
+// same ones. A point that could never be a sample is refused by itself, before the translator takes memory for it.
+package otlp
 
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/config"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 )
 
-// OTLPOptions say how OTLP becomes series. The zero value gives Prometheus's defaults.
-type OTLPOptions struct {
+// Options say how OTLP becomes series. The zero value gives Prometheus's defaults.
+type Options struct {
 	Naming *config.OTLPConfig // the otlp section of Prometheus's configuration
 	// Lookback is that of queries. Each point must find a sample of target_info within it.
 	Lookback time.Duration
 }
 
-// An otlpReceiver is what all OTLP requests of a node share.
-type otlpReceiver struct {
+// A Receiver is what all OTLP requests of a node share.
+type Receiver struct {
 	naming   config.OTLPConfig
 	settings translator.Settings
 	senders  *senderWatch
-	// translation is equal on nodes that make the same samples of a request.
-	translation string
+	// Translation is equal on nodes that make the same samples of a request.
+	Translation string
 }
 
-func newOTLPReceiver(o OTLPOptions, senders *senderWatch) *otlpReceiver {
+// New returns a receiver, and registers its metrics.
+func New(o Options, logger *slog.Logger, registerer prometheus.Registerer) *Receiver {
 	c := *cmp.Or(o.Naming, &config.DefaultOTLPConfig)
-	return &otlpReceiver{naming: c, senders: senders, translation: fmt.Sprintf("%#v %s", c, o.Lookback), settings: translator.Settings{
+	return &Receiver{naming: c, senders: newSenderWatch(logger, registerer), Translation: fmt.Sprintf("%#v %s", c, o.Lookback), settings: translator.Settings{
 		AddMetricSuffixes:                    c.TranslationStrategy.ShouldAddSuffixes(),
 		AllowUTF8:                            !c.TranslationStrategy.ShouldEscape(),
 		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(c),
@@ -42,7 +49,7 @@ func newOTLPReceiver(o OTLPOptions, senders *senderWatch) *otlpReceiver {
 }
 
 // labelsEverySeries reports whether a resource attribute goes into all of the resource's series, and not only into target_info.
-func (o *otlpReceiver) labelsEverySeries(key string) bool {
+func (o *Receiver) labelsEverySeries(key string) bool {
 	switch {
 	case key == "service.namespace" || key == "service.name" || key == "service.instance.id":
 		return true

@@ -1,15 +1,18 @@
-package ingest
+package otlp
 
 import (
 	"cmp"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/histogram"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // textCopies is what the translator may keep of a name, or of a value that is not a plain string, as
@@ -19,8 +22,8 @@ const textCopies = 8
 // A pruner refuses the parts of an OTLP request that could never be a sample, before the translator sees them.
 // That gives a metric up at its first bad point, takes many times the length of a string, and panics on one of 16 MiB.
 type pruner struct {
-	*otlpReceiver
-	refusals  *refusals
+	*Receiver
+	out       decode.Sink
 	retained  int64 // the bytes that translating the rest may hold
 	targets   []target
 	times     []int64 // of the current resource's points
@@ -28,7 +31,7 @@ type pruner struct {
 }
 
 func (p *pruner) refuse(what, name, flaw string) {
-	p.refusals.refuse(invalid, func() string { return fmt.Sprintf("%s %.100q: %s", what, name, flaw) })
+	p.out.Invalid(func() string { return fmt.Sprintf("%s %.100q: %s", what, name, flaw) })
 }
 
 func (p *pruner) prune(all pmetric.Metrics) {
@@ -62,8 +65,8 @@ func (p *pruner) admitScope(metrics pmetric.ScopeMetrics) (flaw string) {
 		return ""
 	}
 	flaw = p.admit(scope.Attributes())
-	if len(scope.Name())+len(scope.Version())+len(metrics.SchemaUrl()) > maxLabelBytes {
-		flaw = tooLarge
+	if len(scope.Name())+len(scope.Version())+len(metrics.SchemaUrl()) > decode.MaxLabelBytes {
+		flaw = decode.TooLarge
 	}
 	if flaw != "" {
 		scope.SetName("") // The translator then reads nothing of it.
@@ -103,8 +106,8 @@ func (p *pruner) pruneMetric(m pmetric.Metric, flaw string) bool {
 // admitName returns why a metric's name and unit could not name a series, or counts them.
 func (p *pruner) admitName(m pmetric.Metric) (flaw string) {
 	length := len(m.Name()) + len(m.Unit())
-	if length > maxLabelBytes {
-		return tooLarge
+	if length > decode.MaxLabelBytes {
+		return decode.TooLarge
 	}
 	namer := otlptranslator.MetricNamer{WithMetricSuffixes: p.settings.AddMetricSuffixes, UTF8Allowed: p.settings.AllowUTF8}
 	if _, err := namer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
@@ -165,8 +168,8 @@ func (p *pruner) admit(attributes pcommon.Map) (flaw string) {
 			other += leastLength(value)
 		}
 	}
-	if attributes.Len() > maxLabels || plain+other > maxLabelBytes {
-		return tooLarge
+	if attributes.Len() > decode.MaxLabels || plain+other > decode.MaxLabelBytes {
+		return decode.TooLarge
 	}
 	p.retained += int64(plain + textCopies*other)
 	return ""
@@ -190,4 +193,24 @@ func leastLength(v pcommon.Value) int {
 		}
 	}
 	return length
+}
+
+// pruneExemplars removes what the translator would fail a whole metric for, or take much memory to leave out.
+func (p *pruner) pruneExemplars(all pmetric.ExemplarSlice) {
+	const translatedBytes = 256
+	all.RemoveIf(func(e pmetric.Exemplar) bool {
+		if e.ValueType() == pmetric.ExemplarValueTypeEmpty || p.exemplars*translatedBytes >= decode.MaxExemplarBytes {
+			return true
+		}
+		length := 0
+		for key, value := range e.FilteredAttributes().All() {
+			length += len(key) + leastLength(value)
+		}
+		if length > utf8.UTFMax*decode.MaxExemplarRunes {
+			e.FilteredAttributes().Clear()
+		}
+		p.exemplars++
+		p.retained += translatedBytes
+		return false
+	})
 }

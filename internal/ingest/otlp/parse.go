@@ -1,4 +1,4 @@
-package ingest
+package otlp
 
 import (
 	"bytes"
@@ -17,19 +17,20 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // zstdWindow is the largest that HTTP allows (RFC 9659). zstdBytes adds the decoder's buffers.
 const zstdWindow, zstdBytes = 8 << 20, 10 << 20
 
-// protocol reads OTLP over HTTP. Prometheus's translator names the series.
-func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
+// Protocol reads OTLP over HTTP. Prometheus's translator names the series.
+func (o *Receiver) Protocol(header http.Header) (decode.Protocol, error) {
 	media, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
 	encoding := cmp.Or(strings.ToLower(header.Get("Content-Encoding")), "identity")
-	if media != mediaType && media != "application/json" || encoding != "identity" && encoding != "gzip" && encoding != "zstd" {
-		return protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip, zstd or no compression", mediaType)
+	if media != decode.MediaType && media != "application/json" || encoding != "identity" && encoding != "gzip" && encoding != "zstd" {
+		return decode.Protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip, zstd or no compression", decode.MediaType)
 	}
-	read := func(body io.Reader, account *budget.Account, begin func() *decoder) (err error) {
+	read := func(body io.Reader, account *budget.Account, begin func() *decode.Decoder) (err error) {
 		if encoding == "gzip" {
 			if body, err = gzip.NewReader(body); err != nil {
 				return blameCompression(err)
@@ -38,7 +39,7 @@ func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
 		held := account.Scope()
 		defer held.Close()
 		if encoding == "zstd" {
-			if err := awaitMemory(held, zstdBytes); err != nil {
+			if err := decode.AwaitMemory(held, zstdBytes); err != nil {
 				return err
 			}
 			z, err := zstd.NewReader(body, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(zstdWindow))
@@ -48,19 +49,19 @@ func (o *otlpReceiver) protocol(header http.Header) (protocol, error) {
 			defer z.Close()
 			body = z
 		}
-		message, _, err := readBody(body, nil, held, account.Spare(), 0)
+		message, _, err := decode.ReadBody(body, nil, held, account.Spare(), 0)
 		if err != nil {
 			return blameCompression(err)
 		}
-		request, err := parseOTLP(message, media == mediaType, held)
+		request, err := parse(message, media == decode.MediaType, held)
 		if err != nil {
 			return err
 		}
 		return o.translate(begin(), request.Metrics(), held)
 	}
-	return protocol{read: read, translation: o.translation, acknowledge: func(w http.ResponseWriter, _ int) {
+	return decode.Protocol{Read: read, Translation: o.Translation, Acknowledge: func(w http.ResponseWriter, _ int) {
 		// The reply is an empty message. OTLP allows no success but 200, so an HA standby gets that too.
-		if w.Header().Set("Content-Type", media); media != mediaType {
+		if w.Header().Set("Content-Type", media); media != decode.MediaType {
 			_, _ = io.WriteString(w, "{}")
 		}
 	}}, nil
@@ -74,8 +75,8 @@ func blameCompression(err error) error {
 	return err
 }
 
-// parseOTLP reserves what the library will allocate, which can be a hundred times the message.
-func parseOTLP(message []byte, protobuf bool, account *budget.Account) (pmetricotlp.ExportRequest, error) {
+// parse reserves what the library will allocate, which can be a hundred times the message.
+func parse(message []byte, protobuf bool, account *budget.Account) (pmetricotlp.ExportRequest, error) {
 	request := pmetricotlp.NewExportRequest()
 	measure, unmarshal := jsonSize, request.UnmarshalJSON
 	if protobuf {
@@ -83,7 +84,7 @@ func parseOTLP(message []byte, protobuf bool, account *budget.Account) (pmetrico
 	}
 	size, err := measure(message)
 	if err == nil {
-		if err := awaitMemory(account, size); err != nil {
+		if err := decode.AwaitMemory(account, size); err != nil {
 			return request, err
 		}
 		err = unmarshal(message)
@@ -185,23 +186,23 @@ func (shape messageShape) size(message []byte, depth int) (int64, error) {
 	if depth > deepest {
 		return 0, errNested
 	}
-	size, f := int64(largestStruct), fields{message: message}
-	for f.next() {
+	size, f := int64(largestStruct), decode.Fields{Message: message}
+	for f.Next() {
 		size += fieldBytes
-		if f.tag&7 != asBytes {
+		if f.Tag&7 != decode.AsBytes {
 			continue
 		}
-		if inner, ok := shape[f.tag>>3]; ok {
-			innerSize, err := inner.size(f.bytes(), depth+1)
+		if inner, ok := shape[f.Tag>>3]; ok {
+			innerSize, err := inner.size(f.Bytes(), depth+1)
 			if err != nil {
 				return 0, err
 			}
 			size += innerSize
 		} else {
-			size += 2 * int64(f.number)
+			size += 2 * int64(f.Number)
 		}
 	}
-	if f.broken {
+	if f.Broken {
 		return 0, errors.New("it is not protobuf")
 	}
 	return size, nil

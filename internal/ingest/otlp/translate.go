@@ -1,4 +1,4 @@
-package ingest
+package otlp
 
 import (
 	"context"
@@ -12,26 +12,26 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/remotewrite"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 )
 
 // translate adds a request's samples to d. A metric that Prometheus does not take, such as one with deltas, is refused by itself.
-func (o *otlpReceiver) translate(d *decoder, metrics pmetric.Metrics, account *budget.Account) error {
-	p := pruner{otlpReceiver: o, refusals: &d.out.refusals}
+func (o *Receiver) translate(d *decode.Decoder, metrics pmetric.Metrics, account *budget.Account) error {
+	p := pruner{Receiver: o, out: d.Sink()}
 	p.prune(metrics)
-	if err := awaitMemory(account, p.retained); err != nil {
+	if err := decode.AwaitMemory(account, p.retained); err != nil {
 		return err
 	}
-	return d.out.fill(func() error { return o.convert(d, metrics, p.targets) })
+	return d.Sink().Fill(func() error { return o.convert(d, metrics, p.targets) })
 }
 
-func (o *otlpReceiver) convert(d *decoder, metrics pmetric.Metrics, targets []target) error {
+func (o *Receiver) convert(d *decode.Decoder, metrics pmetric.Metrics, targets []target) error {
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	note := func(err error) {
 		if err != nil && ctx.Err() == nil {
-			d.out.refuse(invalid, func() string { return fmt.Sprintf("%.*s", maxNamedBytes, firstOf(err)) })
+			d.Sink().Invalid(func() string { return fmt.Sprintf("%.*s", decode.MaxNamedBytes, firstOf(err)) })
 		}
 	}
 	out, withoutTargets := &translated{decoder: d, stop: stop, watch: o.senders}, o.settings
@@ -74,46 +74,34 @@ func firstOf(err error) error {
 // labelCopies is how often the translator copies a sample's labels, at most.
 const labelCopies = 4
 
-// translated takes the translator's samples, by way of remote write's encoding.
+// translated takes the translator's samples.
 type translated struct {
-	*decoder
+	decoder                     *decode.Decoder
 	storage.AppenderTransaction // never used
 	stop                        context.CancelCauseFunc
 	spelledBytes                uint64 // of the labels so far, also of series that were refused and so hold no memory
-	encoded                     remotewrite.Request
 
 	watch    *senderWatch // may be nil
 	resource uint64       // the hash of the current one's attributes
 }
 
 func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, start, at int64, v float64, h *histogram.Histogram, _ *histogram.FloatHistogram, o storage.AOptions) (storage.SeriesRef, error) {
-	if t.spelledBytes += ls.ByteSize(); t.spelledBytes > maxRecordBytes {
-		t.stop(errTooLarge)
-		return 0, errTooLarge
+	if t.spelledBytes += ls.ByteSize(); t.spelledBytes > decode.MaxRecordBytes {
+		t.stop(decode.ErrTooLarge)
+		return 0, decode.ErrTooLarge
 	}
-	t.out.account.Litter(labelCopies * int64(ls.ByteSize()))
-	t.series.reset()
-	ls.Range(func(l labels.Label) { t.series.add(l.Name, l.Value) })
+	t.decoder.Sink().Account().Litter(labelCopies * int64(ls.ByteSize()))
 	if t.watch != nil {
 		sender := t.resource
 		if o.Metadata.Type != model.MetricTypeGauge { // A gauge's start may change with each point.
 			sender += uint64(start)
 		}
-		t.watch.note(t.series.owner, ls, sender, at)
+		t.watch.note(t.decoder.Owner(), ls, sender, at)
 	}
-	t.encoded.Reset()
-	if h != nil {
-		t.encoded.Histogram(at, h)
-	} else {
-		t.encoded.Float(at, v)
-	}
-	series := fields{message: t.encoded.Bytes()}
-	series.next()
-	err := t.samples(series.bytes(), v1Histogram)
-	if err == nil {
-		t.addTranslated(o.Exemplars, at)
-		err = t.describe(metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit}, true)
-	}
+	err := t.decoder.Add(&decode.Sample{
+		Labels: ls, T: at, F: v, H: h, Exemplars: o.Exemplars,
+		Metadata: metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit},
+	})
 	if err != nil {
 		t.stop(err)
 	}

@@ -1,4 +1,4 @@
-package ingest
+package otlp
 
 import (
 	"log/slog"
@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"golang.org/x/time/rate"
+
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 const (
@@ -47,14 +49,14 @@ func newSenderWatch(logger *slog.Logger, registerer prometheus.Registerer) *send
 
 // note takes in one sample of a tenant.
 func (w *senderWatch) note(owner string, series labels.Labels, sender uint64, at int64) {
-	hash := series.Hash() + uint64(ownerHash.With(owner))
+	hash := series.Hash() + uint64(decode.OwnerHash.With(owner))
 	if !w.slots[hash%watchedSeries].cameBack(hash, sender, at) {
 		return
 	}
 	w.noticed.Inc()
 	w.throttle.Do(func() {
 		w.logger.Warn("two senders seem to write the same series by OTLP, so its rates and counts are wrong: give each its own service.instance.id, "+
-			"or name an attribute that tells them apart in --otlp.promote-resource-attributes", "series", quote(series))
+			"or name an attribute that tells them apart in --otlp.promote-resource-attributes", "series", decode.Quote(series))
 	})
 }
 

@@ -1,0 +1,99 @@
+// Package decode reads the body of a write, checks its series, and hands their samples to a Sink.
+//
+// Each series leaves in one canonical form, whatever protocol brought it. A bad series or sample is refused by
+// itself, and an error means that the whole message is unusable. Memory is reserved before it is taken.
+package decode
+
+import (
+	"github.com/prometheus/prometheus/model/exemplar"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/remotewrite"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+)
+
+// A Sink takes what one request holds. The strings and bytes that it is given point into the message, so it copies what it keeps.
+// Its errors end the decoding.
+type Sink interface {
+	// Account is charged for the memory that decoding takes.
+	Account() *budget.Account
+	// Fill calls decode, which reads the whole message, once or twice. Only the last time counts.
+	Fill(decode func() error) error
+	// Spell counts n bytes that have been read, whether or not they are kept.
+	Spell(n int) error
+	// Foresee is called after each series, with the bytes of the message that its series have taken, and that are left.
+	Foresee(read, left int)
+
+	// StartSeries begins the series to which the samples and exemplars that follow belong. One with a Flaw gets none.
+	StartSeries(*Series) error
+	// Add takes a float or, unless that is nil, a histogram in remote write's encoding.
+	Add(t int64, f float64, histogram []byte) error
+	// Invalid counts a sample that can never be stored.
+	Invalid(describe func() string)
+	// TakesExemplars reports whether AddExemplar may be called now.
+	TakesExemplars() bool
+	AddExemplar(exemplars.Exemplar)
+	// Describe takes the metadata of the last series, or that which a message has by itself.
+	Describe(_ metadata.Entry, ofSeries bool)
+}
+
+// A Source says whose series a request has, and by which rules they are named.
+type Source struct {
+	HA       []HALabelPair
+	Version  version.Cluster
+	Owner    string // the value of tenant.StoredLabel that each series gets, if any
+	Backfill bool   // the request is one, and so an admin's
+	Ruler    bool   // the request is this node's ruler's
+}
+
+// A Decoder reads one request into a Sink.
+type Decoder struct {
+	out     Sink
+	symbols []string
+	series  Series
+
+	exemplarLabels exemplarLabels
+	encoded        remotewrite.Request // see Add
+}
+
+// New returns a decoder for one request.
+func New(out Sink, from Source) *Decoder { return &Decoder{out: out, series: Series{Source: from}} }
+
+// Sink returns where the decoder's samples go.
+func (d *Decoder) Sink() Sink { return d.out }
+
+// Owner returns Source.Owner.
+func (d *Decoder) Owner() string { return d.series.Owner }
+
+// A Sample is one that has been translated from another protocol.
+type Sample struct {
+	Labels    labels.Labels
+	T         int64
+	F         float64
+	H         *histogram.Histogram // nil for a float
+	Exemplars []exemplar.Exemplar
+	Metadata  metadata.Entry
+}
+
+// Add takes such a sample by way of remote write's encoding, so that it passes the same checks.
+func (d *Decoder) Add(s *Sample) error {
+	d.series.reset()
+	s.Labels.Range(func(l labels.Label) { d.series.Add(l.Name, l.Value) })
+	d.encoded.Reset()
+	if s.H != nil {
+		d.encoded.Histogram(s.T, s.H)
+	} else {
+		d.encoded.Float(s.T, s.F)
+	}
+	series := Fields{Message: d.encoded.Bytes()}
+	series.Next()
+	if err := d.samples(series.Bytes(), v1Histogram); err != nil {
+		return err
+	}
+	d.addTranslated(s.Exemplars, s.T)
+	return d.describe(s.Metadata, true)
+}
