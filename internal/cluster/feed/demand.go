@@ -34,7 +34,7 @@ type Demand struct {
 func (d Demand) MetBy(p Progress) bool {
 	// End is by the client's clock, which may side with the wall clocks or with the shard's.
 	recent := p.Lag <= maxLag.Milliseconds() || p.Lag <= MostBehind.Milliseconds() && p.SafeTime-p.Ahead+maxLag.Milliseconds() >= d.End
-	return p.Serving && (recent && p.SafeTime >= d.SafeTime || p.Seal >= d.MaxT)
+	return p.Serving && (recent && p.SafeTime >= d.SafeTime || p.Final() >= d.MaxT)
 }
 
 // Shortfall says why a replica does not meet a demand.

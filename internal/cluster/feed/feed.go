@@ -48,7 +48,9 @@ type Progress struct {
 	Lag      int64 // how far the shard's clock is past SafeTime
 	Ahead    int64 // how far the shard's clock is past the store's wall clock, if at all
 
-	// Settled is Seal, or less: every remote write at or before this sample time is older than SettleTime.
+	// Hindsight is how long before the seal a remote write can still change what a read sees. It is 0 unless the shard has HA senders' copies.
+	Hindsight int64
+	// Settled is Final, or less: every remote write that can change a read at or before this sample time is older than SettleTime.
 	Settled int64
 
 	HiddenBefore int64 // earlier samples had expired by SafeTime

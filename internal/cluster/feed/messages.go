@@ -102,7 +102,7 @@ func (r *Replica) proto() *feedpb.Replica {
 		Problem: []byte(r.Problem), Risk: []byte(r.Risk), SyncMillis: r.SyncTime.Milliseconds(), Stalls: r.Stalls, Stuck: r.Stuck,
 		HaPending: r.HAPending, ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd, Children: uint32(r.Children),
 		Progress: &feedpb.Progress{
-			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
+			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Hindsight: r.Hindsight, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
 			HiddenBefore: r.HiddenBefore, Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
 		},
 		Uptime: &feedpb.Uptime{Through: r.Uptime.Through, Began: r.Uptime.Began, Ended: r.Uptime.Ended, Since: r.Uptime.Since},
@@ -140,7 +140,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		Problem: string(m.Problem), Risk: string(m.Risk), SyncTime: time.Duration(m.SyncMillis) * time.Millisecond, Stalls: m.Stalls, Stuck: m.Stuck,
 		HAPending: m.HaPending, ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd, Children: int(m.Children),
 		Progress: Progress{
-			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
+			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Hindsight: p.Hindsight, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
 			HiddenBefore: p.HiddenBefore, Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,
 		},
 		Uptime: Uptime{Through: u.Through, Began: u.Began, Ended: u.Ended, Since: u.Since},

@@ -17,21 +17,27 @@ const SettleTime = MostBehind + Lease + maxSkew
 // oldSealLag is how far a replica may lag before its seal, with SettleTime and the age of a report, is over the promised 40 s late.
 const oldSealLag = 3 * time.Second
 
+// Final returns the sample time through which remote write can no longer change what the replica answers.
+func (p Progress) Final() int64 { return p.Seal - p.Hindsight }
+
 // commonSeal returns the seal that all fit holders have reached, and the two best live ones unless a
 // follower is fit. holders are sorted best first. The leader's own seal is always ahead of its
 // followers'. If clients were told that one, then a follower that was left alone would soon refuse a window that
 // they know to be sealed. A fit follower's seal is on the leader too, even if this node cannot reach that.
-func commonSeal(holders []Holder, now time.Time) int64 {
-	seal, counted, followed := int64(math.MaxInt64), 0, false
+// final is the same for Progress.Final.
+func commonSeal(holders []Holder, now time.Time) (seal, final int64) {
+	seal, final = math.MaxInt64, math.MaxInt64
+	counted, followed := 0, false
 	for _, h := range holders {
 		if h.Fit || !followed && counted < 2 && h.Serving && now.Before(h.leased) {
-			seal, counted, followed = min(seal, h.Seal), counted+1, followed || h.Fit && !h.leads
+			seal, final = min(seal, h.Seal), min(final, h.Final())
+			counted, followed = counted+1, followed || h.Fit && !h.leads
 		}
 	}
 	if counted == 0 {
-		return math.MinInt64
+		return math.MinInt64, math.MinInt64
 	}
-	return seal
+	return seal, final
 }
 
 // sealIsOld reports whether a shard's commonSeal goes by a replica that is too far behind to keep it in step with the clock.

@@ -11,6 +11,7 @@ type shardRecord struct {
 
 	best   Progress // the furthest that any replica has been heard to get
 	seal   int64    // the highest seal that its replicas have had in common
+	final  int64    // likewise, for Progress.Final
 	clock  clockCopy
 	pinned position // the furthest that a view has pinned
 
@@ -45,7 +46,8 @@ func (w *Watcher) makeRecords(n int) {
 
 func (r *shardRecord) forgetProgress() {
 	r.pinned = position{}
-	r.best, r.seal = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64, Settled: math.MinInt64}, math.MinInt64
+	r.best = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64, Settled: math.MinInt64}
+	r.seal, r.final = math.MinInt64, math.MinInt64
 }
 
 // ofEachShard returns one field of every record, by shard.

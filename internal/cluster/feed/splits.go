@@ -120,7 +120,7 @@ func (w *Watcher) SplitBy(b topology.Birth) uint64 {
 
 // inherit begins a child's record. All that has been heard of the parent is from before the split, and so holds for the child.
 func (r *shardRecord) inherit(parent *shardRecord) {
-	r.best, r.seal, r.clock, r.pinned = parent.best, parent.seal, parent.clock, parent.pinned
+	r.best, r.seal, r.final, r.clock, r.pinned = parent.best, parent.seal, parent.final, parent.clock, parent.pinned
 	r.timeline, r.root = parent.timeline, parent.root
 	r.splitAt, r.splitting = parent.splitAt, parent.splitting
 }

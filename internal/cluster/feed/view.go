@@ -23,9 +23,11 @@ type View struct {
 	// Latest is the greatest safe time of any shard. No pin that has come from a view has a later write.
 	Latest int64
 	// Seal is one that every shard's fit replicas have reached: they refuse remote writes at or before it.
-	// SealedThrough is what clients are told. It is Seal, but stops short of any write that is younger
+	// SealedThrough is what clients are told. It is Seal less any Progress.Hindsight, but stops short of any write that is younger
 	// than SettleTime. Neither moves back.
 	Seal, SealedThrough int64
+	// Hindsight is the greatest of any shard: see Progress.
+	Hindsight int64
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
 	// Due is the stamp before which a timely write may have been acknowledged so long ago that it must show. Unlike
@@ -208,12 +210,13 @@ func (w *Watcher) build(now time.Time) *View {
 		slices.SortStableFunc(holders, func(a, b Holder) int {
 			return cmp.Or(cmp.Compare(b.merit(), a.merit()), cmp.Compare(a.rank, b.rank))
 		})
-		w.shards[shard].seal = max(w.shards[shard].seal, commonSeal(holders, now))
+		seal, final := commonSeal(holders, now)
+		w.shards[shard].seal, w.shards[shard].final = max(w.shards[shard].seal, seal), max(w.shards[shard].final, final)
 		if sealIsOld(holders, now) {
 			v.oldSeals = append(v.oldSeals, shard)
 		}
-		v.Seal = min(v.Seal, w.shards[shard].seal)
-		v.SealedThrough = min(v.SealedThrough, v.Seal, w.shards[shard].best.Settled)
+		v.Seal, v.Hindsight = min(v.Seal, w.shards[shard].seal), max(v.Hindsight, w.shards[shard].seal-w.shards[shard].final)
+		v.SealedThrough = min(v.SealedThrough, w.shards[shard].final, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
 		v.Due = min(v.Due, dueOf(holders, now))
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)

@@ -17,7 +17,7 @@ const (
 	Standby                     // another sender of its HA group has its target at that time
 	TakeoverWaits               // it would depose a sender that may be about to return: send it again
 	NoMemory                    // only cluster version 1 gave this: it had none for another series of an HA group just then
-	HALimit                     // there is no memory for more of the state of HA groups
+	HALimit                     // its HA group has too many senders, or there is no memory for another
 	firstLimit                  // and those that follow: one series too many; see LimitReason
 
 	// Reasons is one more than the last.
@@ -115,6 +115,8 @@ type Receipt struct {
 	Again bool
 	// NextSerial is beyond those of all series that the shard had after the entry. It is 0 before cluster version 3.
 	NextSerial Serial
+	// LacksPulses means that the shard has left out some of the batch's pulses, and may take them later.
+	LacksPulses bool
 }
 
 func (r *Receipt) Encode(e *wire.Encoder) {
@@ -143,6 +145,9 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	if r.NextSerial != 0 {
 		e.Uvarint(uint64(r.NextSerial))
 	}
+	if r.LacksPulses { // only from cluster version 4, which has serials
+		e.Bool(true)
+	}
 }
 
 // decodeReceipt reads what Encode wrote.
@@ -164,5 +169,6 @@ func decodeReceipt(d *wire.Decoder) Receipt {
 	if len(d.B) > 0 {
 		r.NextSerial = Serial(d.Uvarint())
 	}
+	r.LacksPulses = len(d.B) > 0 && d.Bool()
 	return r
 }

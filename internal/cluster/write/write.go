@@ -42,6 +42,8 @@ type Origin struct {
 	// Range has the hashes of all the batch's series. A shard that lacks any of it stores nothing: see Receipt.Moved.
 	// The zero value stands for the range of a shard that has had no part in a split.
 	Range topology.Range
+	// Pulses are those of HA senders, for every shard. They take effect before the batch's records.
+	Pulses []*Pulses
 }
 
 const (
@@ -49,6 +51,7 @@ const (
 	againFlag
 	rangeFlag
 	inRoundFlag
+	pulsesFlag
 )
 
 func (o Origin) Encode(e *wire.Encoder) {
@@ -65,10 +68,19 @@ func (o Origin) Encode(e *wire.Encoder) {
 	if o.InRound {
 		flags |= inRoundFlag
 	}
+	if len(o.Pulses) > 0 {
+		flags |= pulsesFlag
+	}
 	e.Byte(flags)
 	e.Varint(o.After)
 	if flags&rangeFlag != 0 {
 		o.Range.Encode(e)
+	}
+	if flags&pulsesFlag != 0 {
+		e.Count(len(o.Pulses))
+		for _, p := range o.Pulses {
+			e.Message(p)
+		}
 	}
 }
 
@@ -78,6 +90,13 @@ func DecodeOrigin(d *wire.Decoder) Origin {
 	o := Origin{Backfill: flags&backfillFlag != 0, Again: flags&againFlag != 0, InRound: flags&inRoundFlag != 0, After: d.Varint()}
 	if flags&rangeFlag != 0 {
 		o.Range = topology.DecodeRange(d)
+	}
+	if flags&pulsesFlag != 0 {
+		for range d.Count() {
+			p := new(Pulses)
+			d.Message(p)
+			o.Pulses = append(o.Pulses, p)
+		}
 	}
 	return o
 }

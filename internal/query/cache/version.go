@@ -93,7 +93,7 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	switch {
 	case r.hasPin(v.pin):
 		return stale
-	case c.Backfill || c.MinT <= r.View.Seal: // these show at once
+	case c.Backfill || c.MinT+r.View.Hindsight <= r.View.Seal: // these show at once
 		return expired
 	case r.Role != plan.Alone || v.watermark < r.Watermark:
 		return expired

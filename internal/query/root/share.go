@@ -80,7 +80,7 @@ func (r *root) sharedOrApart(t *steps.Table, err error) (*steps.Table, error) {
 // steps that writes still touch are kept apart from the many that they do not, and from the series that have ended.
 func (r *root) openFrom(step int64) int64 {
 	const stride = 32 // steps by which it moves
-	seal := max(r.from.Reader.View.Seal, 0)
+	seal := max(r.from.Reader.View.Seal, r.from.Reader.View.Hindsight) - r.from.Reader.View.Hindsight
 	return seal / step / stride * stride * step
 }
 

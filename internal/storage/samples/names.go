@@ -39,6 +39,9 @@ func (n *Names) index() index.Index {
 // Label is View.Label.
 func (n *Names) Label(name string) func(ID) string { return n.index().Label(name) }
 
+// AppendKey appends a series' labels as they are stored.
+func (n *Names) AppendKey(dst []byte, id ID) []byte { return n.index().AppendKey(dst, id) }
+
 // Shared returns the labels that all of some series have, with the same values.
 func (n *Names) Shared(ids []ID) labels.Labels { return index.KeyLabels(n.index().SharedKey(ids)) }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 )
@@ -39,6 +40,7 @@ type entryWriter struct {
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric
 
+	barred    []pairs.Source // the senders whose pulses are refused
 	electing  elections.Entry
 	sampleSum uint64 // see hashSample
 
@@ -58,6 +60,7 @@ type outcome struct {
 }
 
 func (a *entryWriter) run(encoded []byte) error {
+	a.takePulses()
 	reader := write.NewRecordReader(encoded)
 	defer reader.Release()
 	defer a.closeNames()
@@ -122,6 +125,8 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	case r.T > a.After+a.maxAhead, a.After <= a.lapsed:
 		a.receipt.Again = true
 		return write.Accepted, nil
+	case len(a.barred) > 0 && a.isBarred():
+		return a.refuseUnlessStored(r, write.HALimit)
 	case r.Sender != 0 && r.Sender != write.SomeSender:
 		return a.storeFromGroup(r)
 	}
@@ -188,6 +193,14 @@ func (a *entryWriter) seriesKey() []byte {
 	return view.AppendKey(nil, a.id)
 }
 
+// currentKey is seriesKey for a series that may have no id yet.
+func (a *entryWriter) currentKey() []byte {
+	if a.key != nil {
+		return a.key
+	}
+	return a.seriesKey()
+}
+
 // resolve reports whether the current record's series has an id, which it looks up if need be.
 func (a *entryWriter) resolve() bool {
 	if a.key == nil {
@@ -206,6 +219,9 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 	var o jobMetric
 	if activate && a.limiter.tally(samples.ActiveSeries) != nil || create && a.limiter.tally(samples.StoredSeries) != nil {
 		o = a.jobMetric() // which only a tally needs
+		if activate && a.limiter.hasCopies {
+			o.identity = identityOf(a.currentKey())
+		}
 	}
 	reason := write.Accepted
 	if activate {

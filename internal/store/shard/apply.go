@@ -98,9 +98,10 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		}
 		m.makeRoom()
 	}
+	m.tidyGroups()
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
 	err := a.advanceHA()
-	a.receipt.Moved = len(d.B) > 0 && !m.owned.Takes(a.Range)
+	a.receipt.Moved = len(d.B)+len(a.Pulses) > 0 && !m.owned.Takes(a.Range)
 	if err == nil && !a.receipt.Moved {
 		err = commands[a.kind](&a, d.B)
 	}

@@ -48,6 +48,7 @@ func (h header) encode(e *wire.Encoder) {
 		Hash:         h.hash.proto(),
 		StoredRoom:   h.storedRoom,
 		Range:        rangeProto(h.Range),
+		Pulses:       h.Pulses,
 	})
 }
 
@@ -69,7 +70,7 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{
 		version:  v,
 		kind:     k,
-		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range)},
+		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses},
 		offered:  offered,
 		sealNews: sealNews{p.Writable, p.TurnedAway, p.ClockTrusted},
 		proposer: p.Proposer,

@@ -70,6 +70,8 @@ type Machine struct {
 	leads     leads
 	changes   changeLog
 	written   atomic.Uint64 // see Replica.Written
+	groups    haGroups
+	reachBack atomic.Pointer[reach] // follows groups
 	book      ha.Book
 	docket    docket
 	ungrouped ungrouped

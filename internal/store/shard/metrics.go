@@ -16,6 +16,7 @@ type Metrics struct {
 	stored, duplicates, refused     prometheus.Counter
 	standby, takeovers, interleaved prometheus.Counter
 	rulings, scrapes, disagreements prometheus.Counter
+	pulsesWithoutGroup              prometheus.Counter
 	warnDisagreement                rate.Sometimes
 	warnInterleaved                 rate.Sometimes
 }
@@ -43,6 +44,10 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		rulings: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_ruling_waits_total",
 			Help: "Calls about HA groups that had to wait for a log entry of a shard that this store leads. A steady pair needs none.",
+		}),
+		pulsesWithoutGroup: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "fanout_shard_ha_writes_without_turns_total",
+			Help: "Writes of HA senders whose groups get no turns, since their tenant has too many groups or the store lacks the memory. Those senders rank by name.",
 		}),
 		interleaved: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_interleaved_series_total",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -32,9 +33,10 @@ func Of(group *replica.Group) *Replica {
 // A Status is the Raft group's, the seal, the time, the policy and the hashes.
 type Status struct {
 	replica.Status
-	Seal    int64 // math.MinInt64 until the shard's first tick
-	Settled int64 // see feed.Progress
-	Now     int64 // the shard's clock
+	Seal      int64 // math.MinInt64 until the shard's first tick
+	Hindsight int64 // see feed.Progress
+	Settled   int64 // likewise
+	Now       int64 // the shard's clock
 	Policy
 	Hashes
 }
@@ -98,7 +100,15 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 // ChangesSince covers every sample added by an entry stamped stamp or later, up
 // to the safe time of any Status taken before the call. If the replica no longer
 // remembers that far back, one change covers all of time.
-func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changes.since(stamp) }
+func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changesSince(stamp) }
+
+func (m *Machine) changesSince(stamp int64) []Change {
+	changes, reach := m.changes.since(stamp), m.reachBack.Load()
+	for i, c := range changes {
+		changes[i] = reach.widen(c)
+	}
+	return changes
+}
 
 // Written returns the index of an entry after which none has added a sample that was visible before the call.
 func (r *Replica) Written() uint64 { return r.machine.written.Load() }
@@ -131,6 +141,9 @@ func (r *Replica) ClockTrusted() bool { return r.machine.news.get().clockTrusted
 func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) (write.Receipt, error) {
 	if !r.machine.shown.Load().owned.Takes(origin.Range) { // Apply checks again
 		return write.Receipt{Moved: true}, nil
+	}
+	if len(origin.Pulses) > 0 && r.machine.Version() < version.V4 {
+		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d has yet to move to cluster version %d", r.ID, version.V4)
 	}
 	prepared := r.group.Preparing()
 	entry, unknown, err := r.machine.prepare(batch, origin)

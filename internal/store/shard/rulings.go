@@ -189,7 +189,8 @@ func (a *entryWriter) applyRulings(body []byte) error {
 func (m *Machine) reserveHA() {
 	share := m.config.HA
 	elected, besides := m.elections.Memory()
-	more := m.book.Bytes() + elected + besides - m.reserved
+	besides += m.limiter.bytes()
+	more := m.groups.bytes + m.book.Bytes() + elected + besides - m.reserved
 	if more < 0 {
 		share.Release(-more)
 	}

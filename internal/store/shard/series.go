@@ -82,6 +82,8 @@ type limiter struct {
 	limits  [samples.Populations]limits
 	tallies [samples.Populations]*tally // nil while the limits are distant
 	changed bool                        // since the last publish
+	// hasCopies has the tally of active series count each only once: see identities.
+	hasCopies bool
 
 	usage atomic.Pointer[[]Usage]
 	full  [samples.Populations]fullScopes
@@ -97,9 +99,28 @@ func (l *limiter) reset(p samples.Population, s settings.Settings) {
 func (l *limiter) tally(p samples.Population) *tally {
 	if l.tallies[p] == nil && !l.limits[p].distant(l.db.Count(p)) {
 		l.tallies[p] = new(tally)
+		if l.hasCopies && p == samples.ActiveSeries {
+			l.tallies[p].identities = &identities{counted: map[identity]struct{}{}}
+		}
 		l.count(l.tallies[p], l.db.Members(p), 1)
 	}
 	return l.tallies[p]
+}
+
+// total returns the size of a population, as its limits count it. While those are distant, it counts every copy.
+func (l *limiter) total(p samples.Population) int64 {
+	if t := l.tallies[p]; t != nil && t.identities != nil {
+		return l.db.Count(p) - t.identities.repeats
+	}
+	return l.db.Count(p)
+}
+
+// bytes returns the memory that grows with the number of series.
+func (l *limiter) bytes() int64 {
+	if t := l.tallies[samples.ActiveSeries]; t != nil && t.identities != nil {
+		return int64(len(t.identities.counted)) * identityBytes
+	}
+	return 0
 }
 
 // count adds some series to a tally if sign is 1, or removes them if it is -1. Series mostly
@@ -118,8 +139,14 @@ func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 		}
 		clear(gathered)
 	}
+	var key []byte
 	for id := range ids {
 		const mostGathered = 1024
+		if t.identities != nil {
+			if key = names.AppendKey(key[:0], id); !t.identities.add(identityOf(key)) {
+				continue
+			}
+		}
 		o := jobMetricOf(id)
 		if g := gathered[o.hashes[write.JobMetricScope]]; g != nil {
 			g.series += sign
@@ -147,8 +174,8 @@ func (t *tally) hasRoomForState(o jobMetric, share int64) bool {
 // check returns why a population has no room for another series of that job and metric, or
 // write.Accepted.
 func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
-	t, limits, total := l.tally(p), l.limits[p], l.db.Count(p)
-	if t == nil {
+	t, limits, total := l.tally(p), l.limits[p], l.total(p)
+	if t == nil || t.identities.has(o.identity) {
 		return write.Accepted
 	}
 	if o.metric == samples.RuleState && t.hasRoomForState(o, limits.allow(write.ShardScope, 0)/ruleStateShare) {
@@ -177,7 +204,7 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 
 // added notes that a series has joined a population.
 func (l *limiter) added(p samples.Population, o jobMetric) {
-	if l.changed = true; l.tallies[p] != nil {
+	if l.changed = true; l.tallies[p] != nil && l.tallies[p].identities.add(o.identity) {
 		l.tallies[p].add(o, 1)
 	}
 }
@@ -201,7 +228,7 @@ func (l *limiter) publish() {
 	}
 	var all []Usage
 	for p := range samples.Populations {
-		t, total := l.tally(p), l.db.Count(p)
+		t, total := l.tally(p), l.total(p)
 		add := func(u Usage) {
 			if u.Population, u.Limit = p, l.limits[p].allow(u.Scope, total-u.Series); u.Limit < math.MaxInt64 {
 				all = append(all, u)

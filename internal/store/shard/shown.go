@@ -7,12 +7,13 @@ import (
 
 // A shownEntry is the last entry whose samples are all visible, with the seal as that entry left it. It is never modified.
 type shownEntry struct {
-	index         uint64
-	stamp         int64
-	recovery      uint64
-	seal, settled int64
-	owned         Hashes
-	clockTrusted  bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
+	index        uint64
+	stamp        int64
+	recovery     uint64
+	seal, final  int64 // see feed.Progress
+	settled      int64
+	owned        Hashes
+	clockTrusted bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
 
 	// While the DB has these contents, the entry before is shown in this one's place: see showEntryWith.
 	until  *samples.Contents
@@ -20,7 +21,11 @@ type shownEntry struct {
 }
 
 func (m *Machine) lastEntry(clockTrusted bool) *shownEntry {
-	return &shownEntry{index: m.applied, stamp: m.stamp, recovery: m.recovery, seal: m.seal.through, settled: m.settling.settled(m.seal.through), owned: m.owned, clockTrusted: clockTrusted}
+	reach := m.reachBack.Load()
+	return &shownEntry{
+		index: m.applied, stamp: m.stamp, recovery: m.recovery, owned: m.owned, clockTrusted: clockTrusted,
+		seal: m.seal.through, final: reach.final(m.seal.through), settled: reach.final(m.settling.settled(m.seal.through)),
+	}
 }
 
 func (m *Machine) showEntry(clockTrusted bool) { m.shown.Store(m.lastEntry(clockTrusted)) }
@@ -48,5 +53,5 @@ func (m *Machine) status(group replica.Status) Status {
 	if group.Serving && shown.index > group.Applied {
 		group.Applied, group.SafeTime = shown.index, shown.stamp
 	}
-	return Status{Status: group, Seal: shown.seal, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
+	return Status{Status: group, Seal: shown.seal, Hindsight: shown.seal - shown.final, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
 }

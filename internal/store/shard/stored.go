@@ -16,6 +16,8 @@ const (
 	replacementsPerDay = 3
 	// leastStoredPerActive was the whole rule in cluster version 1.
 	leastStoredPerActive = 5
+	// storedCopies is how many times a series may be stored in a shard that has HA senders' copies, memory allowing.
+	storedCopies = 2
 )
 
 // storedPerActive returns how many series a shard may store for each that may be active.
@@ -47,7 +49,11 @@ func (m *Machine) storedRoom() int64 {
 
 // limitStored sets the limit on stored series for an entry, and returns it.
 func (m *Machine) limitStored(h header) write.StoredLimit {
-	limit := storedLimit(h.version, m.settings, h.storedRoom)
+	allowed := m.settings
+	if m.limiter.hasCopies {
+		allowed.MaxSeries *= storedCopies
+	}
+	limit := storedLimit(h.version, allowed, h.storedRoom)
 	if m.limiter.setStored(limit.Series) && h.version >= version.V2 {
 		m.lapsed = m.limitedAt // as in makeRoom
 	}

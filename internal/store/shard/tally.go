@@ -17,12 +17,13 @@ import (
 type jobMetric struct {
 	job, metric string
 	hashes      [write.ShardScope]uint64
-	tenant      uint64 // a hash, or 0 for none
+	tenant      uint64   // a hash, or 0 for none
+	identity    identity // set only for a tally that has identities
 }
 
 func newOwner(job, metric string) jobMetric {
 	j, m := xxhash.Sum64String(job), xxhash.Sum64String(metric)
-	return jobMetric{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}, 0}
+	return jobMetric{job, metric, [...]uint64{write.JobMetricScope: combine(j, m), write.JobScope: j, write.MetricScope: m}, 0, 0}
 }
 
 // of returns o as a job and a metric of one tenant, which no other tenant's of the same names count against.
@@ -56,6 +57,7 @@ type tally struct {
 	largest  [write.ShardScope]Usage // for people; no decision reads it
 
 	largestHash [write.ShardScope]uint64
+	identities  *identities // nil unless series may have several copies
 }
 
 func (t *tally) count(scope write.Scope, o jobMetric) int64 {

@@ -609,6 +609,7 @@ type Progress struct {
 	Serving       bool                   `protobuf:"varint,1,opt,name=serving,proto3" json:"serving,omitempty"`
 	SafeTime      int64                  `protobuf:"varint,2,opt,name=safe_time,json=safeTime,proto3" json:"safe_time,omitempty"`
 	Seal          int64                  `protobuf:"varint,3,opt,name=seal,proto3" json:"seal,omitempty"`
+	Hindsight     int64                  `protobuf:"varint,21,opt,name=hindsight,proto3" json:"hindsight,omitempty"`
 	Settled       int64                  `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	Lag           int64                  `protobuf:"varint,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	Ahead         int64                  `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`
@@ -667,6 +668,13 @@ func (x *Progress) GetSafeTime() int64 {
 func (x *Progress) GetSeal() int64 {
 	if x != nil {
 		return x.Seal
+	}
+	return 0
+}
+
+func (x *Progress) GetHindsight() int64 {
+	if x != nil {
+		return x.Hindsight
 	}
 	return 0
 }
@@ -1245,11 +1253,12 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\x8f\x02\n" +
+	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\xad\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1b\n" +
 	"\tsafe_time\x18\x02 \x01(\x03R\bsafeTime\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\x03R\x04seal\x12\x18\n" +
+	"\x04seal\x18\x03 \x01(\x03R\x04seal\x12\x1c\n" +
+	"\thindsight\x18\x15 \x01(\x03R\thindsight\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x03R\asettled\x12\x10\n" +
 	"\x03lag\x18\x05 \x01(\x03R\x03lag\x12\x14\n" +
 	"\x05ahead\x18\x06 \x01(\x03R\x05ahead\x12#\n" +

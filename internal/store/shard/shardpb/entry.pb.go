@@ -8,6 +8,7 @@ package shardpb
 
 import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
+	write "github.com/fanoutdb/fanout/internal/cluster/write"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -38,7 +39,8 @@ type Header struct {
 	Offered       *settingspb.Settings   `protobuf:"bytes,8,opt,name=offered,proto3" json:"offered,omitempty"`
 	Ids           *Numbering             `protobuf:"bytes,9,opt,name=ids,proto3" json:"ids,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
-	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"` // that the body was made for, if its sender named one
+	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`   // that the body was made for, if its sender named one
+	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"` // from cluster version 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *Header) GetHash() *ApplyHash {
 func (x *Header) GetRange() *Range {
 	if x != nil {
 		return x.Range
+	}
+	return nil
+}
+
+func (x *Header) GetPulses() []*write.Pulses {
+	if x != nil {
+		return x.Pulses
 	}
 	return nil
 }
@@ -448,7 +457,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\"\xe0\x03\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a#internal/cluster/write/pulses.proto\"\x8e\x04\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -467,7 +476,8 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\x03ids\x18\t \x01(\v2\x17.fanout.shard.NumberingR\x03ids\x12+\n" +
 	"\x04hash\x18\x0f \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12)\n" +
 	"\x05range\x18\n" +
-	" \x01(\v2\x13.fanout.shard.RangeR\x05range\"1\n" +
+	" \x01(\v2\x13.fanout.shard.RangeR\x05range\x12,\n" +
+	"\x06pulses\x18\x15 \x03(\v2\x14.fanout.write.PulsesR\x06pulses\"1\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +
@@ -506,17 +516,19 @@ var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*SplitComing)(nil),         // 4: fanout.shard.SplitComing
 	(*Deletion)(nil),            // 5: fanout.shard.Deletion
 	(*settingspb.Settings)(nil), // 6: fanout.settings.Settings
+	(*write.Pulses)(nil),        // 7: fanout.write.Pulses
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
 	6, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
 	2, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
 	3, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
 	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 4: fanout.shard.Header.pulses:type_name -> fanout.write.Pulses
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_entry_proto_init() }

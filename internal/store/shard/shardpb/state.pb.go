@@ -10,6 +10,7 @@ import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	ha "github.com/fanoutdb/fanout/internal/cluster/ha"
 	rulestore "github.com/fanoutdb/fanout/internal/cluster/rulestore"
+	pairspb "github.com/fanoutdb/fanout/internal/storage/pairs/pairspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -46,6 +47,7 @@ type State struct {
 	Changes       *ChangeLog             `protobuf:"bytes,14,opt,name=changes,proto3" json:"changes,omitempty"`
 	ElectionsV1   []byte                 `protobuf:"bytes,15,opt,name=elections_v1,json=electionsV1,proto3" json:"elections_v1,omitempty"`
 	Rulings       *ha.State              `protobuf:"bytes,20,opt,name=rulings,proto3" json:"rulings,omitempty"`
+	Copies        *Copies                `protobuf:"bytes,21,opt,name=copies,proto3" json:"copies,omitempty"`                           // from the first pulse of an HA sender on
 	RuleGroups    *rulestore.State       `protobuf:"bytes,70,opt,name=rule_groups,json=ruleGroups,proto3" json:"rule_groups,omitempty"` // only in the shard that decides the settings
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
@@ -210,6 +212,13 @@ func (x *State) GetElectionsV1() []byte {
 func (x *State) GetRulings() *ha.State {
 	if x != nil {
 		return x.Rulings
+	}
+	return nil
+}
+
+func (x *State) GetCopies() *Copies {
+	if x != nil {
+		return x.Copies
 	}
 	return nil
 }
@@ -1320,11 +1329,156 @@ func (x *IdPage) GetWords() []uint64 {
 	return nil
 }
 
+// Copies is what a shard needs to merge the copies of HA senders. See turns.go and reach.go.
+type Copies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Floor         int64                  `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	TidiedAt      int64                  `protobuf:"varint,2,opt,name=tidied_at,json=tidiedAt,proto3" json:"tidied_at,omitempty"`
+	ReplicaLabels []string               `protobuf:"bytes,3,rep,name=replica_labels,json=replicaLabels,proto3" json:"replica_labels,omitempty"`
+	Groups        []*HAGroup             `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copies) Reset() {
+	*x = Copies{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copies) ProtoMessage() {}
+
+func (x *Copies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copies.ProtoReflect.Descriptor instead.
+func (*Copies) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Copies) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Copies) GetTidiedAt() int64 {
+	if x != nil {
+		return x.TidiedAt
+	}
+	return 0
+}
+
+func (x *Copies) GetReplicaLabels() []string {
+	if x != nil {
+		return x.ReplicaLabels
+	}
+	return nil
+}
+
+func (x *Copies) GetGroups() []*HAGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type HAGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant        uint64                 `protobuf:"fixed64,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	HeardAt       int64                  `protobuf:"varint,4,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Ledger        *pairspb.Ledger        `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HAGroup) Reset() {
+	*x = HAGroup{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HAGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HAGroup) ProtoMessage() {}
+
+func (x *HAGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
+func (*HAGroup) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HAGroup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HAGroup) GetTenant() uint64 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *HAGroup) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *HAGroup) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
+func (x *HAGroup) GetLedger() *pairspb.Ledger {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xae\b\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xdc\b\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1345,7 +1499,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06expiry\x18\r \x01(\v2\x14.fanout.shard.ExpiryR\x06expiry\x121\n" +
 	"\achanges\x18\x0e \x01(\v2\x17.fanout.shard.ChangeLogR\achanges\x12!\n" +
 	"\felections_v1\x18\x0f \x01(\fR\velectionsV1\x12*\n" +
-	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x128\n" +
+	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x12,\n" +
+	"\x06copies\x18\x15 \x01(\v2\x14.fanout.shard.CopiesR\x06copies\x128\n" +
 	"\vrule_groups\x18F \x01(\v2\x17.fanout.rulestore.StateR\n" +
 	"ruleGroups\x12/\n" +
 	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
@@ -1439,7 +1594,18 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06IdPage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x03R\x06newest\x12\x14\n" +
-	"\x05words\x18\x03 \x03(\x04R\x05wordsB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
+	"\x05words\x18\x03 \x03(\x04R\x05words\"\x91\x01\n" +
+	"\x06Copies\x12\x14\n" +
+	"\x05floor\x18\x01 \x01(\x03R\x05floor\x12\x1b\n" +
+	"\ttidied_at\x18\x02 \x01(\x03R\btidiedAt\x12%\n" +
+	"\x0ereplica_labels\x18\x03 \x03(\tR\rreplicaLabels\x12-\n" +
+	"\x06groups\x18\x04 \x03(\v2\x15.fanout.shard.HAGroupR\x06groups\"\x94\x01\n" +
+	"\aHAGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\x06R\x06tenant\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x19\n" +
+	"\bheard_at\x18\x04 \x01(\x03R\aheardAt\x12,\n" +
+	"\x06ledger\x18\x05 \x01(\v2\x14.fanout.pairs.LedgerR\x06ledgerB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_store_shard_shardpb_state_proto_rawDescOnce sync.Once
@@ -1453,7 +1619,7 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
 	(*Milestone)(nil),           // 1: fanout.shard.Milestone
@@ -1472,12 +1638,15 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Label)(nil),               // 14: fanout.shard.Label
 	(*Lineage)(nil),             // 15: fanout.shard.Lineage
 	(*IdPage)(nil),              // 16: fanout.shard.IdPage
-	(*settingspb.Settings)(nil), // 17: fanout.settings.Settings
-	(*ha.State)(nil),            // 18: fanout.ha.State
-	(*rulestore.State)(nil),     // 19: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 20: fanout.shard.ApplyHash
-	(*Range)(nil),               // 21: fanout.shard.Range
-	(*Numbering)(nil),           // 22: fanout.shard.Numbering
+	(*Copies)(nil),              // 17: fanout.shard.Copies
+	(*HAGroup)(nil),             // 18: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 19: fanout.settings.Settings
+	(*ha.State)(nil),            // 20: fanout.ha.State
+	(*rulestore.State)(nil),     // 21: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 22: fanout.shard.ApplyHash
+	(*Range)(nil),               // 23: fanout.shard.Range
+	(*Numbering)(nil),           // 24: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 25: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	4,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -1485,29 +1654,32 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	6,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
 	7,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
 	9,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	17, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	19, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
 	10, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
 	12, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	18, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	19, // 9: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	15, // 10: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	20, // 11: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	3,  // 12: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	2,  // 13: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	16, // 14: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
-	1,  // 15: fanout.shard.State.milestones:type_name -> fanout.shard.Milestone
-	21, // 16: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	8,  // 17: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	11, // 18: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	13, // 19: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	14, // 20: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	22, // 21: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	22, // 22: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	17, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	21, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	15, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	22, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	3,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	2,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	16, // 15: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
+	1,  // 16: fanout.shard.State.milestones:type_name -> fanout.shard.Milestone
+	23, // 17: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	8,  // 18: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	11, // 19: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	13, // 20: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	14, // 21: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	24, // 22: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	24, // 23: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	18, // 24: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	25, // 25: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1522,7 +1694,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"context"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// The limits that users set count a series once, however many senders have a copy of it.
+
+// identityBytes is what an entry of identities takes, with the slack of a map.
+const identityBytes = 24
+
+// identities has the series that a tally has counted, as queries see them.
+type identities struct {
+	counted map[identity]struct{}
+	repeats int64 // the members of the population that have added none
+}
+
+// An identity is a hash of a series' labels that all its copies share. It is 0 for a stand-in, which is no series to users.
+type identity uint64
+
+func identityOf(key []byte) identity {
+	if pairs.ParseSource(samples.KeyValue(key, pairs.StoredLabel)).StandIn {
+		return 0
+	}
+	var sum xxhash.Digest
+	sum.Reset()
+	for name, value := range index.KeyPairs(key) {
+		if name == model.BucketLabel {
+			value = strings.TrimSuffix(value, ".0")
+		}
+		if name != pairs.StoredLabel {
+			for _, text := range [...]string{name, "\xff", value, "\xff"} {
+				_, _ = sum.WriteString(text)
+			}
+		}
+	}
+	return identity(sum.Sum64() | 1)
+}
+
+// has reports whether a series would add nothing to the count. c may be nil.
+func (c *identities) has(id identity) bool {
+	if c == nil {
+		return false
+	}
+	_, counted := c.counted[id]
+	return counted || id == 0
+}
+
+// add takes in a member of the population, and reports whether it counts. c may be nil.
+func (c *identities) add(id identity) bool {
+	switch {
+	case c == nil:
+	case c.has(id):
+		c.repeats++
+		return false
+	default:
+		c.counted[id] = struct{}{}
+	}
+	return true
+}
+
+// sendersAsked bounds the senders whose copies KnownCopies looks for. It takes the latest.
+const sendersAsked = 8
+
+// KnownCopies says of each of some copies whether the shard has its series already, from another sender or from none.
+func (r *Replica) KnownCopies(ctx context.Context, question *write.CopyQuestion) (_ *write.CopyAnswer, err error) {
+	if slices.ContainsFunc(question.Keys, func(key []byte) bool { return !samples.ValidKey(key) }) {
+		return nil, failure.New(failure.BadData, "shard %d: %w", r.ID, samples.ErrBadKey)
+	}
+	if _, err := r.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	view := r.machine.db.View()
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	answer, sources := new(write.CopyAnswer), map[pairs.Group][]string{}
+	for _, key := range question.Keys {
+		group := pairs.ParseSource(samples.KeyValue(key, pairs.StoredLabel)).Group
+		if sources[group] == nil {
+			sources[group] = latestSources(group, view.Turns().Of(group))
+		}
+		hasAny := func(key []byte) bool {
+			return slices.ContainsFunc(sources[group], func(source string) bool {
+				_, known := view.Lookup(new(samples.DigestOf(withSource(slices.Clone(key), source))))
+				return known
+			})
+		}
+		bound, respelled := pairs.OtherSpelling(samples.KeyValue(key, model.BucketLabel))
+		answer.Known = append(answer.Known, hasAny(key) || respelled && hasAny(samples.SetLabel(slices.Clone(key), model.BucketLabel, bound)))
+	}
+	return answer, view.Verify()
+}
+
+// latestSources returns the values of the copies' label that a group's series are likely to have.
+func latestSources(group pairs.Group, turns pairs.Turns) []string {
+	sources := []string{""}
+	for _, turn := range slices.Backward(turns) {
+		for _, sender := range turn.Order {
+			if source := (pairs.Source{Group: group, Sender: sender}).Value(); !slices.Contains(sources, source) {
+				sources = append(sources, source)
+			}
+			if len(sources) > sendersAsked {
+				return sources
+			}
+		}
+	}
+	return sources
+}
+
+// withSource changes a key in place.
+func withSource(key []byte, source string) []byte {
+	if source == "" {
+		return index.DeleteLabel(key, pairs.StoredLabel)
+	}
+	return index.SetLabel(key, pairs.StoredLabel, source)
+}

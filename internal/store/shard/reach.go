@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"math"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// A reach says how far from its own time a sample can change what reads see, in a shard that has copies: a late
+// sample may make a standby's earlier ones show, or its later ones not. That goes for samples without a sender too.
+// In any other shard the reach is nil, and a sample changes only its own time.
+type reach struct {
+	// floor is where the seal stood before the first copy. No copy has a sample that early, so none can be chosen there.
+	floor int64
+}
+
+// final returns the last time at which reads see no change from samples after t. It never falls as t rises, nor when copies begin.
+func (r *reach) final(t int64) int64 {
+	if r == nil || t <= r.floor {
+		return t
+	}
+	return max(r.floor, t-pairs.Hindsight)
+}
+
+// widen turns a change to the stored samples into one to what reads see.
+func (r *reach) widen(c Change) Change {
+	if r == nil {
+		return c
+	}
+	if c.MinT > r.floor {
+		c.MinT = r.final(c.MinT-1) + 1
+	}
+	c.MaxT = min(c.MaxT, math.MaxInt64-pairs.Foresight) + pairs.Foresight
+	if !c.Shared.IsEmpty() { // A series also changes the one that spells its bound in the other way.
+		c.Shared = labels.NewBuilder(c.Shared).Del(pairs.StoredLabel, model.BucketLabel, model.QuantileLabel).Labels()
+	}
+	return c
+}

@@ -1,0 +1,281 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
+)
+
+// Every shard gets the pulses of every HA sender, in the entry that has that sender's samples or in an earlier one.
+// So all shards derive the same turns, whichever of a group's series they have, and none needs to ask another.
+
+const (
+	// A tenant's further groups have no turns, so their senders rank by name.
+	mostGroupsOfTenant = 10_000
+	// A group's further senders are refused.
+	mostSendersOfGroup = 256
+	// tidyMillis is how far the seal moves between two passes over all groups.
+	tidyMillis = 60_000
+)
+
+// haGroups has the pulses and the turns of the HA groups.
+type haGroups struct {
+	byID     map[pairs.Group]*haGroup
+	ofTenant map[uint64]int
+	bytes    int64
+	tidiedAt int64 // the seal at the last pass
+
+	turns *samples.Turns // as the DB has them; nil until the shard's first pulse
+}
+
+type haGroup struct {
+	pairs.Ledger
+	tenant uint64
+	// heardAt is the seal at the last pass that found pulses. Once they are forgotten, the group has no later sample.
+	heardAt int64
+	// deleted says that the group's last series in this shard has been deleted, and that it has had no pulse since.
+	deleted bool
+	bytes   int64
+}
+
+// takePulses applies those of an entry.
+func (a *entryWriter) takePulses() {
+	g := &a.groups
+	if len(a.Pulses) == 0 {
+		return
+	}
+	if g.turns == nil {
+		a.beginCopies()
+	}
+	var changed []pairs.Group
+	replicaLabels := g.turns.ReplicaLabels
+	for _, p := range a.Pulses {
+		id, sender := pairs.Group(p.Group), pairs.Sender(p.Sender)
+		times := slices.DeleteFunc(p.Times(), func(t int64) bool {
+			early := t > a.stamp+a.maxAhead
+			a.receipt.LacksPulses = a.receipt.LacksPulses || early
+			return early || t < pairs.Pulse(a.seal.through+1)
+		})
+		if len(times) == 0 {
+			continue
+		}
+		group := g.byID[id]
+		if group == nil || !group.Has(sender) {
+			replicaLabels = withNames(replicaLabels, sender.Labels())
+			if group = a.admitSender(p); group == nil {
+				continue
+			}
+		}
+		group.deleted = false
+		if from, differ := group.Add(sender, times...); differ {
+			changed = append(changed, id)
+			a.changes.add(Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64}) // A turn may be dated back, as reach allows for.
+		}
+		g.weigh(group)
+	}
+	if len(changed) > 0 || len(replicaLabels) > len(g.turns.ReplicaLabels) {
+		a.showTurns(replicaLabels, changed)
+	}
+}
+
+// admitSender returns the group of a sender that is new to it, or nil if its pulses are not to be kept.
+func (a *entryWriter) admitSender(p *write.Pulses) *haGroup {
+	g, id := &a.groups, pairs.Group(p.Group)
+	group, hasRoom := g.byID[id], g.bytes+a.book.Bytes() < a.header.room.bytes
+	switch {
+	case group != nil && group.Senders() < mostSendersOfGroup && hasRoom:
+		a.lapsed = a.limitedAt // It may have been refused before: see entryWriter.
+		return group
+	case group != nil:
+		a.barred = append(a.barred, pairs.Source{Group: id, Sender: pairs.Sender(p.Sender)})
+		a.receipt.LacksPulses, a.limitedAt = true, a.stamp
+		return nil
+	case g.ofTenant[p.Tenant] >= mostGroupsOfTenant || !hasRoom:
+		a.config.Metrics.pulsesWithoutGroup.Inc()
+		return nil
+	}
+	group = &haGroup{tenant: p.Tenant}
+	g.add(id, group)
+	return group
+}
+
+// isBarred reports whether the current record is from a sender whose pulses this entry has refused.
+func (a *entryWriter) isBarred() bool {
+	source := pairs.ParseSource(samples.KeyValue(a.currentKey(), pairs.StoredLabel))
+	source.StandIn = false
+	return slices.Contains(a.barred, source)
+}
+
+// withNames returns a sorted list of names with those of some labels. It leaves the list as it is.
+func withNames(names []string, of labels.Labels) []string {
+	of.Range(func(l labels.Label) {
+		if place, found := slices.BinarySearch(names, l.Name); !found {
+			names = slices.Insert(slices.Clone(names), place, l.Name)
+		}
+	})
+	return names
+}
+
+// beginCopies comes before the shard's first pulse and its first copy.
+func (a *entryWriter) beginCopies() {
+	a.reachBack.Store(&reach{floor: a.seal.through})
+	a.groups.turns, a.groups.tidiedAt = &samples.Turns{}, a.seal.through
+	a.db.SetTurns(a.groups.turns)
+	a.limiter.hasCopies = true
+	a.makeRoom()
+}
+
+// showTurns gives reads the turns of some groups, which may be gone.
+func (m *Machine) showTurns(replicaLabels []string, changed []pairs.Group) {
+	g := &m.groups
+	next := &samples.Turns{Groups: make(map[pairs.Group]pairs.Turns, len(g.byID)), ReplicaLabels: replicaLabels}
+	maps.Copy(next.Groups, g.turns.Groups)
+	for _, id := range changed {
+		if group := g.byID[id]; group != nil {
+			next.Groups[id] = group.Turns()
+		} else {
+			delete(next.Groups, id)
+		}
+	}
+	g.turns = next
+	m.db.SetTurns(next)
+}
+
+// tidyGroups drops sealed pulses, expired turns, and the groups that have nothing left. No read can tell.
+func (m *Machine) tidyGroups() {
+	g := &m.groups
+	if g.turns == nil || m.seal.through < g.tidiedAt+tidyMillis {
+		return
+	}
+	g.tidiedAt = m.seal.through
+	var changed []pairs.Group
+	for id, group := range g.byID {
+		before := len(group.Turns())
+		if group.Senders() > 0 {
+			group.heardAt = m.seal.through
+		}
+		group.Forget(m.seal.through)
+		group.Expire(max(m.expiry.deleted, math.MinInt64/2)) // It is the least int64 until something has expired.
+		g.weigh(group)
+		if group.Senders() == 0 && (group.deleted || group.heardAt < m.expiry.deleted) {
+			g.remove(id)
+		}
+		if g.byID[id] == nil || len(group.Turns()) != before {
+			changed = append(changed, id)
+		}
+	}
+	if len(changed) > 0 {
+		m.showTurns(g.turns.ReplicaLabels, changed)
+	}
+}
+
+func (g *haGroups) add(id pairs.Group, group *haGroup) {
+	g.byID[id] = group
+	g.ofTenant[group.tenant]++
+	g.weigh(group)
+}
+
+func (g *haGroups) remove(id pairs.Group) {
+	group := g.byID[id]
+	g.bytes -= group.bytes
+	delete(g.byID, id)
+	if g.ofTenant[group.tenant]--; g.ofTenant[group.tenant] == 0 {
+		delete(g.ofTenant, group.tenant)
+	}
+}
+
+// weigh follows a change to a group.
+func (g *haGroups) weigh(group *haGroup) {
+	const entryBytes = 200 // in the maps, and beside the ledger
+	bytes := group.Bytes() + entryBytes
+	g.bytes, group.bytes = g.bytes+bytes-group.bytes, bytes
+}
+
+// turnsPart goes whole to both halves of a split, since either may get any group's series.
+type turnsPart struct {
+	sameInBothHalves
+	outlivesBackups
+}
+
+func (turnsPart) reset(m *Machine) {
+	m.groups = haGroups{byID: map[pairs.Group]*haGroup{}, ofTenant: map[uint64]int{}}
+	m.reachBack.Store(nil)
+	m.limiter.hasCopies = false
+}
+
+func (turnsPart) save(m *Machine, s *shardpb.State) {
+	g := &m.groups
+	if g.turns == nil {
+		return
+	}
+	s.Copies = &shardpb.Copies{Floor: m.reachBack.Load().floor, TidiedAt: g.tidiedAt, ReplicaLabels: g.turns.ReplicaLabels}
+	for _, id := range slices.Sorted(maps.Keys(g.byID)) {
+		group := g.byID[id]
+		s.Copies.Groups = append(s.Copies.Groups, &shardpb.HAGroup{Id: uint64(id), Tenant: group.tenant, Deleted: group.deleted, HeardAt: group.heardAt, Ledger: group.State()})
+	}
+}
+
+func (p turnsPart) load(m *Machine, s *shardpb.State) error {
+	p.reset(m)
+	if s.Copies == nil {
+		return nil
+	}
+	g := &m.groups
+	for _, saved := range s.Copies.Groups {
+		ledger, err := pairs.LoadLedger(saved.Ledger)
+		if err != nil {
+			return fmt.Errorf("HA group %016x: %w", saved.Id, err)
+		}
+		g.add(pairs.Group(saved.Id), &haGroup{Ledger: *ledger, tenant: saved.Tenant, deleted: saved.Deleted, heardAt: saved.HeardAt})
+	}
+	m.reachBack.Store(&reach{floor: s.Copies.Floor})
+	m.limiter.hasCopies = true
+	g.turns, g.tidiedAt = &samples.Turns{}, s.Copies.TidiedAt
+	m.showTurns(s.Copies.ReplicaLabels, slices.Collect(maps.Keys(g.byID)))
+	return nil
+}
+
+// erase drops the sealed turns of each group whose last series in this shard go. Other shards may still have some, and all
+// must agree on who leads. So the rest stays until the group's pulses are sealed too. It has no label of any series.
+func (turnsPart) erase(a *entryWriter, ids *index.Set) {
+	g := &a.groups
+	if len(g.byID) == 0 {
+		return
+	}
+	names := a.db.Names()
+	defer names.Close()
+	sourceOf, emptied := names.Label(pairs.StoredLabel), map[pairs.Group]bool{}
+	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
+		if group := pairs.ParseSource(sourceOf(id)).Group; g.byID[group] != nil {
+			emptied[group] = true
+		}
+	}
+	for id := range a.db.Members(samples.StoredSeries) {
+		if len(emptied) == 0 {
+			return
+		}
+		if !ids.Has(id) {
+			delete(emptied, pairs.ParseSource(sourceOf(id)).Group)
+		}
+	}
+	for id := range emptied {
+		group := g.byID[id]
+		group.deleted = true
+		group.Expire(a.seal.through)
+		if g.weigh(group); group.Senders() == 0 {
+			g.remove(id)
+		}
+	}
+	if len(emptied) > 0 {
+		a.showTurns(g.turns.ReplicaLabels, slices.Collect(maps.Keys(emptied)))
+	}
+}
