@@ -319,6 +319,7 @@ Add a line here for each new entry; a test checks that.
 | [640](640-time-rules-without-the-race-detector.md) | Time the rules' catching up without the race detector |
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
+| [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 
 ## What the bugs taught
 
@@ -708,7 +709,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [T10](bug-T10-reads-beside-a-full-machine-are-slow.md) | Reads beside a full machine are slow on some seeds |
 | [TX5](bug-TX5-a-very-slow-disk-beside-a-dead-store.md) | A very slow disk beside a dead store kept changing the leader (mended in part) |
 | [UW3](bug-UW3-import-of-deleted-series.md) | An import of deleted series from the standby stores nothing, and says that it is finished |
-| [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted (partly open) |
+| [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
 | [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 (partly open) |
 | [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
 | [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) | After a scrape that was stored in part, a state counted beside its successor (partly open) |

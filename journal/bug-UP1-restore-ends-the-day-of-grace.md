@@ -14,4 +14,4 @@ By either release's rules that shows the hidden samples, and the next entry, whi
 
 **Cost:** Expired samples stay on disk for up to a day longer after a restore or a recovery. A shard whose first leader still runs 0.2.0 has that release's bug.
 
-**Test:** `TestARestoredDecidingShardBeginsItsDayOfGraceAgain` and `TestARestoredShardOfVersion2BeginsItsDayOfGraceAgain` in `internal/store/shard`, and `TestTheAgeOfABackupOfVersion2EndsNoDayOfGrace` in `internal/store`.
+**Test:** `TestARestoredDecidingShardBeginsItsDayOfGraceAgain` and `TestARestoredShardOfVersion2BeginsItsDayOfGraceAgain` in `internal/store/shard`, and `TestTheAgeOfABackupOfTheLastReleaseEndsNoDayOfGrace` in `internal/store`.

@@ -1,4 +1,6 @@
-# UW4: a restored shard 0 shows hours that the others have deleted (partly open)
+# UW4: a restored shard 0 shows hours that the others have deleted
+
+The check below has been replaced, and the rest fixed, by [770](770-read-as-far-back-as-every-shard-is-whole.md).
 
 **Found by** a model that tested upgrades and restores. A query got 200 with 292 of 600 series.
 

@@ -1,4 +1,6 @@
-# XL4: a raise of retention while the restored stores are stopped goes unchecked (open)
+# XL4: a raise of retention while the restored stores are stopped goes unchecked
+
+Fixed since, by [770](770-read-as-far-back-as-every-shard-is-whole.md).
 
 - **Found by** a model that tested the fix of [WT1](bug-WT1-a-raise-in-an-unfinished-upgrade.md). 0.2.0 does not have it.
 - **Showed.** Three of six stores were restored with hours that the others had deleted. Retention was raised before they were started. A query then got 308 of 600 series.

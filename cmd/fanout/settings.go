@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/url"
 	"os"
+	"strconv"
 
 	"github.com/alecthomas/kingpin/v2"
 
@@ -20,6 +21,8 @@ func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var limits limitFlags
 	values := addSettingFlags(cmd, "")
 	confirm := cmd.Flag(api.ConfirmGap, "Confirm that the clocks are right, and that shards really were down for over a day, so that this time counts towards retention.").Bool()
+	var partialIsGiven bool
+	partial := cmd.Flag(settings.AcceptPartial, "Show the hours that only some shards have, as after a restore of those, although answers then lack the other shards' series. --no-"+settings.AcceptPartial+" hides them again.").IsSetByUser(&partialIsGiven).Bool()
 	var heir string
 	cmd.Flag(api.SingleTenant, "Rename the cluster's tenant. Requests with this name then see all series that were written without --tenants.").PlaceHolder("NAME").SetValue(parsed(&heir, settings.ParseTenant))
 	limits.add(cmd, values)
@@ -27,6 +30,9 @@ func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		params := settingParams(values)
 		if *confirm {
 			params.Set(api.ConfirmGap, "true")
+		}
+		if partialIsGiven {
+			params.Set(settings.AcceptPartial, strconv.FormatBool(*partial))
 		}
 		if heir != "" {
 			params.Set(api.SingleTenant, heir)

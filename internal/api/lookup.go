@@ -81,9 +81,9 @@ func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*
 		if err != nil {
 			return read.Stats(), err
 		}
-		var warnings []string
+		warnings := read.View.Warnings(l.MinT)
 		if found.Truncated {
-			warnings = []string{truncatedWarning}
+			warnings = append(warnings, truncatedWarning)
 		}
 		c.setSealed(read.SealedThrough())
 		return read.Stats(), c.reply(func(e *encoder) { list(e, found.Rows, func(row steps.Row) { write(e, row) }) }, warnings, nil)

@@ -48,6 +48,10 @@ type Settings struct {
 	Behind []string `json:"behind,omitempty"`
 	// UnconfirmedGapSeconds is the longest downtime that any shard leaves out of its samples' age.
 	UnconfirmedGapSeconds int64 `json:"unconfirmedGapSeconds,omitempty"`
+	// Uneven says which hours are hidden since only some shards have them.
+	Uneven string `json:"uneven,omitempty"`
+	// PartialBefore is the time before which an operator has accepted answers from only some shards.
+	PartialBefore time.Time `json:"partialBefore,omitzero"`
 }
 
 func (s *server) settings() Settings {
@@ -56,6 +60,12 @@ func (s *server) settings() Settings {
 		return Settings{}
 	}
 	shown := Settings{Version: known.Version, Values: known.Values().Text(), Tenant: known.Tenant}
+	if uneven := s.Query.View().Uneven; uneven != nil {
+		shown.Uneven = uneven.String()
+	}
+	if known.PartialBefore != 0 {
+		shown.PartialBefore = time.UnixMilli(known.PartialBefore).UTC()
+	}
 	for _, store := range s.Query.Stores() {
 		if slices.ContainsFunc(store.Shards, func(r feed.Replica) bool { return r.SettingsVersion < known.Version }) {
 			shown.Behind = append(shown.Behind, store.Name)
@@ -206,6 +216,20 @@ func parseLimits(text map[string]string) (change settings.LimitsChange, err erro
 	return change, err
 }
 
+// takeSwitch removes a parameter that is true or false. It returns nil if that is not given.
+func takeSwitch(text map[string]string, name string) (*bool, error) {
+	value, given := text[name]
+	if !given {
+		return nil, nil
+	}
+	delete(text, name)
+	on, err := strconv.ParseBool(value)
+	if err != nil {
+		return nil, fmt.Errorf("%s is %q: use true or false", name, value)
+	}
+	return &on, nil
+}
+
 func parseChange(text map[string]string) (change admin.SettingsChange, err error) {
 	for name := range text {
 		if name == OfTenant || name == OfAllTenants {
@@ -213,17 +237,19 @@ func parseChange(text map[string]string) (change admin.SettingsChange, err error
 			return change, err
 		}
 	}
-	if value, given := text[ConfirmGap]; given {
-		if change.ConfirmGaps, err = strconv.ParseBool(value); err != nil {
-			return change, fmt.Errorf("%s is %q: use true or false", ConfirmGap, value)
-		}
+	confirm, err := takeSwitch(text, ConfirmGap)
+	if err != nil {
+		return change, err
+	}
+	change.ConfirmGaps = confirm != nil && *confirm
+	if change.AcceptPartial, err = takeSwitch(text, settings.AcceptPartial); err != nil {
+		return change, err
 	}
 	if value, given := text[SingleTenant]; given {
 		if change.Tenant, err = settings.ParseTenant(value); err != nil || change.Tenant == FirstTenant {
 			return change, cmp.Or(err, errors.New("--single-tenant needs the tenant's new name"))
 		}
 	}
-	delete(text, ConfirmGap)
 	delete(text, SingleTenant)
 	change.Values, err = settings.ParseValues(text)
 	return change, err

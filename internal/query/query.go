@@ -22,6 +22,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -311,7 +312,12 @@ func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pi
 	if !p.Instant && !r.Renewal {
 		n.took.WithLabelValues(sourceOf(stats)).Observe(time.Since(how.arrived).Seconds())
 	}
-	return &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}, nil
+	answer := &Result{Result: *result, SealedThrough: q.read.SealedThrough(), Stats: stats}
+	if view := q.read.View; view.Uneven != nil {
+		mint, _ := p.Window()
+		answer.Warnings = slices.Concat(answer.Warnings, view.Warnings(mint))
+	}
+	return answer, nil
 }
 
 // withPatience ends a request that has waited too long in an overload, however many computations on however many

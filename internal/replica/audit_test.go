@@ -212,13 +212,12 @@ func (m *simMachine) Wipe() error {
 	return nil
 }
 
-func (m *simMachine) Durable() uint64            { return m.process.store.disk.machines[m.shard].index }
-func (m *simMachine) Checkpoint() error          { return m.save(m.simState) }
-func (m *simMachine) Reuse(string, string) bool  { return false }
-func (m *simMachine) Clear() error               { return m.save(simState{}) }
-func (m *simMachine) Tick() []byte               { return nil }
-func (*simMachine) Preface(uint64) (int64, bool) { return 0, false }
-func (m *simMachine) Close() error               { return nil }
+func (m *simMachine) Durable() uint64           { return m.process.store.disk.machines[m.shard].index }
+func (m *simMachine) Checkpoint() error         { return m.save(m.simState) }
+func (m *simMachine) Reuse(string, string) bool { return false }
+func (m *simMachine) Clear() error              { return m.save(simState{}) }
+func (m *simMachine) Tick() []byte              { return nil }
+func (m *simMachine) Close() error              { return nil }
 
 // audit checks what each replica claims, whenever a query could read it.
 func (p *process) audit() {

@@ -12,7 +12,6 @@ type callers struct {
 	nextID     uint64
 	lastStamp  int64    // the greatest in the log, while leading
 	proposedAt int      // ticks
-	proposedIn uint64   // the term of the last proposal
 	ledTo      position // the last term in which this replica led, and how far it committed then
 	proposals  proposals
 	unflushed  bool // a caller has proposed since the last flush

@@ -77,24 +77,13 @@ func (g *Group) append(data []byte) bool {
 	if !g.leadsThisTerm() || !g.clock.set() || g.log.configuration().identity == 0 {
 		return false
 	}
-	if g.proposedIn != g.leaderTerm {
-		if wall, wanted := g.machine.Preface(g.log.configuration().fork.term); wanted {
-			p := g.stamp()
-			if p.wallOffset = min(p.wallOffset, wall-p.stamp); !g.appendAs(p, g.machine.Tick()) {
-				return false
-			}
-		}
-	}
-	return g.appendAs(g.stamp(), data)
-}
-
-func (g *Group) appendAs(p proposal, data []byte) bool {
+	p := g.stamp()
 	g.nextID++
 	p.id, p.recovery, p.data, g.proposedAt = g.nextID, g.log.configuration().fork.term, data, g.core.ticks
 	if g.raft.Propose(p.encode()) != nil {
 		return false
 	}
-	g.lastStamp, g.proposedIn = p.stamp, g.leaderTerm
+	g.lastStamp = p.stamp
 	return true
 }
 

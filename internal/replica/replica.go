@@ -90,7 +90,7 @@ type Entry struct {
 	// Previous is the Stamp of the entry before. It is given only if this is the first entry since the machine's state was
 	// loaded, and is 0 otherwise. Apply must fail with ErrDiverged if that state ends at another stamp.
 	Previous int64
-	// Wall is the median of the voters' wall clocks at that moment, but see Machine.Preface. It may jump either way.
+	// Wall is the median of the voters' wall clocks at that moment. It may jump either way.
 	Wall int64
 	// AppliedByAll is an index that every replica which may serve had applied by then. Only leaders of cluster version 1 set it.
 	AppliedByAll uint64
@@ -100,7 +100,7 @@ type Entry struct {
 	Data     []byte // read only
 }
 
-// A Machine is one shard's state. Durable, Reuse, Tick, Preface, Trace, TraceOf and Shows may be called at any time;
+// A Machine is one shard's state. Durable, Reuse, Tick, Trace, TraceOf and Shows may be called at any time;
 // the other methods are called one at a time.
 type Machine interface {
 	// Apply must be deterministic. After a start or a Restore, entries begin just
@@ -130,8 +130,6 @@ type Machine interface {
 	Reload() error
 	// Tick returns the data of the entry that an idle leader proposes.
 	Tick() []byte
-	// Preface says whether a leader's first entry with some Recovery is to be a Tick with a Wall of the machine's choice.
-	Preface(recovery uint64) (wall int64, wanted bool)
 	// Trace names the entries that have been applied, for another replica's LeadsTo.
 	Trace() []byte
 	// LeadsTo reports whether a trace shows that its machine has applied every entry that this one has.

@@ -568,7 +568,6 @@ func (searchMachine) TraceOf(string) []byte             { return nil }
 func (searchMachine) Shows([]byte, uint64, uint64) bool { return true }
 func (searchMachine) Unloaded() bool                    { return false }
 func (searchMachine) Tick() []byte                      { return nil }
-func (searchMachine) Preface(uint64) (int64, bool)      { return 0, false }
 func (m searchMachine) Restore(string) error            { *m.present = true; return nil }
 func (m searchMachine) Snapshot(string) (uint64, error) { return m.Durable(), nil }
 func (m searchMachine) Clear() error                    { return m.Wipe() }

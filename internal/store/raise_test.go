@@ -7,13 +7,11 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -75,13 +73,10 @@ func (c *watched) stopFor(d time.Duration) {
 	c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
 }
 
-// writeAndHide gives the shards from some id on samples that then expire, and are ten hours from being deleted.
-func (c *watched) writeAndHide(from int) {
+// writeAndHide gives every shard samples that then expire, and are ten hours from being deleted.
+func (c *watched) writeAndHide() {
 	var old prompb.WriteRequest
 	for i := range 30 {
-		if topology.ShardOf(labels.FromStrings("__name__", "old", "instance", fmt.Sprint(i)), len(c.Layout.Shards)) < from {
-			continue
-		}
 		names := []prompb.Label{{Name: "__name__", Value: "old"}, {Name: "instance", Value: fmt.Sprint(i)}}
 		old.Timeseries = append(old.Timeseries, prompb.TimeSeries{Labels: names, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}})
 	}
@@ -94,62 +89,80 @@ func (c *watched) writeAndHide(from int) {
 		require.Equal(c.t, http.StatusNoContent, reply.Code, reply.Body.String())
 	})
 	c.shortenRetention()
-	require.Equal(c.t, []bool{from <= 0, from <= 1, from <= 2}, c.showsSamples())
+	require.Equal(c.t, []bool{true, true, true}, c.showsSamples())
 	c.stopFor(5 * time.Hour)
 	c.stopFor(15 * time.Hour)
 }
 
-// Shard 0 has none of the samples, and no leader when the raise comes.
-func TestARaiseShowsNoHoursThatOnlyAShardRestoredWithTheDecidingOneHas(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startEmptyWatched(t)
-		c.settle()
-		c.writeAndHide(1)
-		early, fillEarly := c.Stores[0].BackUp(t)
-		c.stopFor(10 * time.Hour)
-		late, fillLate := c.Stores[0].BackUp(t)
-		fills := []func(int, string) error{fillEarly, fillEarly, fillLate}
-		c.replaceAll(c.restorer([][]byte{early[0], early[1], late[2]}, func(shard int, dir string) error { return fills[shard](shard, dir) }))
-		require.ErrorContains(t, c.retain(month), "shard 1 has samples")
+// hiddenOn returns the shards that keep reads from some time which retention covers, or "" if they may read it.
+func (c *watched) hiddenOn(at int64) string {
+	view, demand, err := c.feed.Cover(c.t.Context(), at, at, at)
+	require.NoError(c.t, err)
+	require.Equal(c.t, demand.HiddenBefore > at, view.Warnings(at) != nil, "a warning for what is hidden, and for nothing else")
+	if view.Warnings(at) == nil {
+		return ""
+	}
+	require.Empty(c.t, view.Warnings(demand.HiddenBefore))
+	return view.Uneven.Lacking.String()
+}
 
-		for _, s := range c.Stores {
-			s.Stop()
-		}
-		for i, s := range c.Stores {
-			c.Restart(t, i, s.Dir())
-		}
-		require.ErrorContains(t, c.retain(month), "nothing was changed")
-		require.Equal(t, make([]bool, 3), c.showsSamples())
+func (c *watched) acceptPartial(accept bool) {
+	c.throughRouter(func(r *ingest.Router) {
+		_, err := r.Admin().ChangeSettings(c.t.Context(), c.feed, admin.SettingsChange{AcceptPartial: &accept})
+		require.NoError(c.t, err)
 	})
 }
 
-func TestARaiseShowsNoHoursThatOnlyARestoredDecidingShardHas(t *testing.T) {
+func TestReadsGoBackOnlyAsFarAsEveryShardIsWhole(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, all, none := startWatched(t), slices.Repeat([]bool{true}, 3), make([]bool, 3)
-		c.writeAndHide(0)
+		c, at := startWatched(t), time.Now().UnixMilli()
+		c.writeAndHide()
 		early, fillEarly := c.Stores[0].BackUp(t) // which has the samples, hidden
 		c.stopFor(10 * time.Hour)
-		bases, fillLate := c.Stores[0].BackUp(t)
-		bases[settings.DecidingShard] = early[settings.DecidingShard]
-		fills := []func(int, string) error{fillEarly, fillLate, fillLate}
-		onlyTheFirst := c.restorer(bases, func(shard int, dir string) error { return fills[shard](shard, dir) })
+		late, fillLate := c.Stores[0].BackUp(t)
+		restoreBelow := func(shards int) {
+			c.replaceAll(c.restorer(slices.Concat(early[:shards], late[shards:]), func(shard int, dir string) error {
+				if shard < shards {
+					return fillEarly(shard, dir)
+				}
+				return fillLate(shard, dir)
+			}))
+			require.NoError(t, c.retain(month))
+			require.Equal(t, []bool{0 < shards, 1 < shards, 2 < shards}, c.showsSamples())
+		}
 
-		c.replaceAll(onlyTheFirst)
-		err := c.retain(month)
-		require.Equal(t, none, c.showsSamples())
-		require.ErrorContains(t, err, "restore the other shards too")
-		most, err := model.ParseDuration(regexp.MustCompile(`at most (\S+)`).FindStringSubmatch(err.Error())[1])
-		require.NoError(t, err)
-		require.Equal(t, 28*time.Hour, time.Duration(most), "it reaches all that the others have")
-		require.NoError(t, c.retain(time.Duration(most)))
-		require.Equal(t, none, c.showsSamples())
+		restoreBelow(1)
+		require.Equal(t, topology.SetOf(1, 2).String(), c.hiddenOn(at))
 		c.stopFor(13 * time.Hour)
-		c.stopFor(12 * time.Hour)
-		require.NoError(t, c.retain(month), "the day is over")
-		require.Equal(t, none, c.showsSamples())
+		c.stopFor(13 * time.Hour)
+		require.Equal(t, topology.SetOf(1, 2).String(), c.hiddenOn(at), "neither restarts nor time end it")
+		c.acceptPartial(true)
+		require.Empty(t, c.hiddenOn(at))
+		c.acceptPartial(false)
+		require.NotEmpty(t, c.hiddenOn(at))
 
-		c.replaceAll(c.restorer(early, fillEarly))
-		require.NoError(t, c.retain(month), "all shards are restored")
-		require.Equal(t, all, c.showsSamples())
+		restoreBelow(2)
+		require.Equal(t, "2", c.hiddenOn(at))
+		restoreBelow(3)
+		require.Empty(t, c.hiddenOn(at), "all shards have those hours")
+		restoreBelow(0)
+		require.Empty(t, c.hiddenOn(at), "no shard has them, so a backfill must show")
+	})
+}
+
+// No check at the time of a raise could tell: the restored shard comes back only afterwards.
+func TestAShardThatIsRestoredAfterARaiseShowsNoHoursThatTheOthersLack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, at := startWatched(t), time.Now().UnixMilli()
+		c.writeAndHide()
+		early, fillEarly := c.Stores[0].BackUp(t)
+		c.stopFor(10 * time.Hour)
+		require.NoError(t, c.retain(month))
+		require.Empty(t, c.hiddenOn(at))
+		late, fillLate := c.Stores[0].BackUp(t)
+		fills := []func(int, string) error{fillLate, fillEarly, fillLate}
+		c.replaceAll(c.restorer([][]byte{late[0], early[1], late[2]}, func(shard int, dir string) error { return fills[shard](shard, dir) }))
+		require.Equal(t, []bool{false, true, false}, c.showsSamples())
+		require.Equal(t, topology.SetOf(0, 2).String(), c.hiddenOn(at))
 	})
 }

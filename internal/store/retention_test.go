@@ -29,14 +29,14 @@ func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
 	})
 }
 
-func TestTheAgeOfABackupOfVersion2EndsNoDayOfGrace(t *testing.T) {
+func TestTheAgeOfABackupOfTheLastReleaseEndsNoDayOfGrace(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startWatched(t)
 		c.returnWith([2]string{store.InitOldest(t, c.Layout, "store-0"), store.InitOldest(t, c.Layout, "store-1")})
 		c.Restart(t, 2, store.InitOldest(t, c.Layout, "store-2"))
 		c.acceptTheLoss()
 		c.settle()
-		require.Equal(t, version.V2, c.feed.Settings().ClusterVersion)
+		require.Equal(t, version.Oldest, c.feed.Settings().ClusterVersion)
 		stopFor := func(d time.Duration) {
 			c.feed.Close()
 			for _, s := range c.Stores {

@@ -1,14 +1,20 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/api"
@@ -34,6 +40,70 @@ func (a archived) splitTo(shards int) {
 	}, harness.Patience, 50*time.Millisecond)
 }
 
+func saveCatalogue(t *testing.T, to string, c *backup.Catalogue) {
+	text, err := json.Marshal(c)
+	require.NoError(t, err)
+	file := fmt.Appendf(nil, `{"Catalogue":%s,"SHA256":"%x"}`, text, sha256.Sum256(text))
+	require.NoError(t, os.WriteFile(filepath.Join(to, "backups", c.Name()+".json"), file, 0o600))
+}
+
+func TestHoursThatOnlyARestoredShardHasAreHiddenUntilAccepted(t *testing.T) {
+	t.Parallel()
+	c, to := smallShifted(t), t.TempDir()
+	h := backfillHistory(t, c)
+	backUp := func() *backup.Catalogue {
+		taken, err := backup.Load(t.Context(), place.Folder(to), archived{Cluster: c, t: t}.backUp(to))
+		require.NoError(t, err)
+		return taken
+	}
+	early := backUp()
+	changeSettings(t, c.Client, "--retention", "3h")
+	leap(t, c, 23*time.Hour)
+	leap(t, c, 25*time.Hour)
+	changeSettings(t, c.Client, "--retention", "30d")
+	mixed := backUp()
+	mixed.Shards[1] = early.Shards[1]
+	saveCatalogue(t, to, mixed)
+	kill(t, c, c.Shards[0]...)
+	for _, name := range c.Shards[0] {
+		require.NoError(t, os.RemoveAll(c.Node(name).Data))
+		harness.MustRun(t, fanout("restore", "--from", to, "--dir", c.Node(name).Data, "--name", name, "--topology", filepath.Join(c.Dir, launch.TopologyFile))...)
+	}
+	c.Restart(c.Shards[0]...)
+	harness.Eventually(t, func() error { return settled(c) })
+
+	const warning = "not from shard 1,"
+	requireSeries := func(want int) {
+		t.Helper()
+		h.requireCount(c.Client, 39*want)
+		var series []map[string]string
+		listed := c.Get("/api/v1/series", "match[]", "past")
+		listed.Data(&series)
+		require.Len(t, series, want)
+		request, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: h.end.UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "past"}}}}}).Marshal()
+		require.NoError(t, err)
+		read, err := snappy.Decode(nil, []byte(c.Do("POST", "/api/v1/read", snappy.Encode(nil, request)).OK().Body))
+		require.NoError(t, err)
+		require.Equal(t, want, bytes.Count(read, []byte("past")))
+		status, _ := harness.Run(t, fanout("status", "--url", c.URL)...)
+		for _, text := range []string{listed.Body, c.Query("past", h.end).Body, status} {
+			require.Equal(t, want == 0, strings.Contains(text, warning), text)
+		}
+	}
+	requireSeries(0)
+	require.NotContains(t, c.Query("present", time.Now().Add(25*time.Hour)).OK().Body, warning)
+	changeSettings(t, c.Client, "--accept-partial-history")
+	onTheShard := 0
+	for i := range 30 {
+		if topology.ShardOf(labels.FromStrings("__name__", "past", "n", strconv.Itoa(i)), len(c.Shards)) == 1 {
+			onTheShard++
+		}
+	}
+	requireSeries(onTheShard)
+	changeSettings(t, c.Client, "--no-accept-partial-history")
+	requireSeries(0)
+}
+
 // The command of release 0.1.0 writes such a catalogue.
 func TestACatalogueThatLacksItsSplitsRestores(t *testing.T) {
 	t.Parallel()
@@ -43,10 +113,7 @@ func TestACatalogueThatLacksItsSplitsRestores(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, c.Splits, 2)
 	c.Splits, c.Format, c.Prerelease = nil, 2, 0
-	text, err := json.Marshal(c)
-	require.NoError(t, err)
-	file := fmt.Appendf(nil, `{"Catalogue":%s,"SHA256":"%x"}`, text, sha256.Sum256(text))
-	require.NoError(t, os.WriteFile(filepath.Join(to, "backups", c.Name()+".json"), file, 0o600))
+	saveCatalogue(t, to, c)
 	require.Equal(t, a.history(a.Client), a.history(restored(t, to).Client))
 }
 

@@ -13,6 +13,7 @@ func (s Settings) Proto() *settingspb.Settings {
 	return &settingspb.Settings{
 		Version:              s.Version,
 		ConfirmedThrough:     s.ConfirmedThrough,
+		PartialBefore:        s.PartialBefore,
 		RetentionNanos:       int64(s.Retention),
 		LateWindowNanos:      int64(s.LateWindow),
 		MaxSeries:            s.MaxSeries,
@@ -34,6 +35,7 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 	s := Settings{
 		Version:            p.GetVersion(),
 		ConfirmedThrough:   p.GetConfirmedThrough(),
+		PartialBefore:      p.GetPartialBefore(),
 		Retention:          time.Duration(p.GetRetentionNanos()),
 		LateWindow:         time.Duration(p.GetLateWindowNanos()),
 		MaxSeries:          p.GetMaxSeries(),

@@ -9,7 +9,7 @@ import (
 )
 
 func TestEveryFieldIsEncoded(t *testing.T) {
-	s := Settings{Version: 3, ConfirmedThrough: 4, ClusterVersion: 5}
+	s := Settings{Version: 3, ConfirmedThrough: 4, ClusterVersion: 5, PartialBefore: 6}
 	for i, f := range Fields {
 		*f.in(&s) = f.Default + int64(i) + 1
 	}

@@ -30,6 +30,8 @@ const (
 	// MinLateWindow is the shortest late window. It equals the promised freshness, so a window is then
 	// sealed as soon as it is sure to be complete.
 	MinLateWindow = 30 * time.Second
+	// AcceptPartial names the flag, and the HTTP parameter, that sets PartialBefore.
+	AcceptPartial = "accept-partial-history"
 )
 
 // Settings are one version of a cluster's settings.
@@ -56,6 +58,10 @@ type Settings struct {
 	// ConfirmedThrough is a time in Unix milliseconds. An operator has confirmed
 	// that the gaps in the shards' logs which had ended by then were real.
 	ConfirmedThrough int64
+
+	// PartialBefore is a time in Unix milliseconds. An operator has accepted that only
+	// some shards have earlier samples: see feed.Unevenness. It needs cluster version 4.
+	PartialBefore int64
 
 	// Floors move on within one Version, and only the deciding shard moves them. They are empty before cluster version 3.
 	Floors Floors

@@ -25,10 +25,17 @@ func PrintSettings(w io.Writer, s api.Settings) {
 	if len(s.Behind) > 0 {
 		fmt.Fprintf(table, "These stores will adopt the settings when they have caught up: %s\n", oneLine(strings.Join(s.Behind, " ")))
 	}
-	printGap(table, s)
+	if !s.PartialBefore.IsZero() {
+		fmt.Fprintf(table, "Answers from before %s may lack some shards' series, as --%s has allowed.\n", s.PartialBefore.Format(time.RFC3339), settings.AcceptPartial)
+	}
+	printDecisions(table, s)
 }
 
-func printGap(w io.Writer, s api.Settings) {
+// printDecisions writes what waits for an operator's word.
+func printDecisions(w io.Writer, s api.Settings) {
+	if s.Uneven != "" {
+		fmt.Fprintf(w, "Warning: %s.\n", oneLine(s.Uneven))
+	}
 	if s.UnconfirmedGapSeconds > 0 {
 		fmt.Fprintf(w, "By the stores' clocks, shards were down for %s, or the clocks have jumped that far. That time expires nothing until you check the clocks and run `fanout settings --%s`.\n",
 			model.Duration(time.Duration(s.UnconfirmedGapSeconds)*time.Second), api.ConfirmGap)

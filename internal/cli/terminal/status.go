@@ -41,7 +41,7 @@ func printStatus(w io.Writer, c api.ClusterStatus, most int) (healthy bool) {
 	fmt.Fprintln(table)
 	printSome(table, most, func(w io.Writer) { printProblems(w, c.Stores) })
 	printAlertProblems(table, c.AlertProblems)
-	printGap(table, c.Settings)
+	printDecisions(table, c.Settings)
 	report := func(shards []int, what string) {
 		if len(shards) > 0 {
 			named := fmt.Sprint(shards[:min(len(shards), most)])

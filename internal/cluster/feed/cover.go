@@ -188,11 +188,14 @@ func electing(holders []Holder, d Demand, now time.Time) bool {
 // Lost returns the error for shards that no replica vouches for. reasons are
 // those of the first shard's replicas.
 func Lost(shards topology.ShardSet, reasons []string) error {
-	noun := "shards"
+	return failure.New(failure.Unavailable, "no reachable replica can vouch for %s (%s)", nameShards(shards), strings.Join(reasons, "; "))
+}
+
+func nameShards(shards topology.ShardSet) string {
 	if shards.Len() == 1 {
-		noun = "shard"
+		return "shard " + shards.String()
 	}
-	return failure.New(failure.Unavailable, "no reachable replica can vouch for %s %s (%s)", noun, shards, strings.Join(reasons, "; "))
+	return "shards " + shards.String()
 }
 
 func (h Holder) reason(now time.Time) string {

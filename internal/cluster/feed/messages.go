@@ -103,7 +103,7 @@ func (r *Replica) proto() *feedpb.Replica {
 		HaPending: r.HAPending, ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd, Children: uint32(r.Children),
 		Progress: &feedpb.Progress{
 			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Hindsight: r.Hindsight, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
-			HiddenBefore: r.HiddenBefore, Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
+			HiddenBefore: r.HiddenBefore, LacksBefore: r.LacksBefore, Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
 		},
 		Uptime: &feedpb.Uptime{Through: r.Uptime.Through, Began: r.Uptime.Began, Ended: r.Uptime.Ended, Since: r.Uptime.Since},
 	}
@@ -141,7 +141,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		HAPending: m.HaPending, ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd, Children: int(m.Children),
 		Progress: Progress{
 			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Hindsight: p.Hindsight, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
-			HiddenBefore: p.HiddenBefore, Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,
+			HiddenBefore: p.HiddenBefore, LacksBefore: p.LacksBefore, Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,
 		},
 		Uptime: Uptime{Through: u.Through, Began: u.Began, Ended: u.Ended, Since: u.Since},
 	}

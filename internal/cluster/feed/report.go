@@ -83,7 +83,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 		best := &w.shards[replica.Shard].best
 		resum = resum || best.SafeTime == w.heard && replica.SafeTime > w.heard || w.shards[replica.Shard].clock.trusted != w.trustsClocks.Load()
 		if replica.SafeTime >= best.SafeTime {
-			best.HiddenBefore = replica.HiddenBefore
+			best.HiddenBefore, best.LacksBefore = replica.HiddenBefore, replica.LacksBefore
 		}
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
 		if replica.DeletedAt > best.DeletedAt {

@@ -37,8 +37,9 @@ type View struct {
 	Ahead int64
 	// DeletedAt is the latest stamp at which any shard has deleted series, or 0.
 	DeletedAt int64
-	// HiddenBefore is the latest time before which any shard has expired samples.
+	// HiddenBefore is the latest time before which any shard has expired samples, or Uneven's if that is set.
 	HiddenBefore int64
+	Uneven       *Unevenness
 	Uptime       Uptime
 	// Disputed is Uptime.Through at this node's last write, if no sender has agreed with the clocks since the whole cluster started; or 0.
 	Disputed int64
@@ -222,6 +223,9 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
 		v.DeletedAt = max(v.DeletedAt, w.shards[shard].best.DeletedAt)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
+	}
+	if v.Uneven = w.unevenness(v); v.Uneven != nil {
+		v.HiddenBefore = v.Uneven.Before
 	}
 	w.reviewSplits(v)
 	w.pinView(v, now)

@@ -19,11 +19,12 @@ import (
 
 // A SettingsChange is what an operator asks for. What it leaves empty stays as it is.
 type SettingsChange struct {
-	Values      settings.Values
-	ConfirmGaps bool // those that the shards report
-	Tenant      string
-	StoreRules  bool
-	Limits      settings.LimitsChange
+	Values        settings.Values
+	ConfirmGaps   bool  // those that the shards report
+	AcceptPartial *bool // whether reads show the hours that only some shards have now
+	Tenant        string
+	StoreRules    bool
+	Limits        settings.LimitsChange
 }
 
 // ChangeSettings changes some of the cluster's settings. It returns once every replica that is
@@ -41,13 +42,16 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 			return settings.Settings{}, err
 		}
 	}
-	if next := w.Settings().With(change.Values); next.Retention > w.Settings().Retention && next.Validate() == nil {
-		if err := c.checkRaise(ctx, next.Retention); err != nil {
-			return settings.Settings{}, err
-		}
-	}
+	uneven := w.View().Uneven
 	return c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
+		switch {
+		case change.AcceptPartial == nil:
+		case !*change.AcceptPartial:
+			s.PartialBefore = 0
+		case uneven != nil:
+			s.PartialBefore = max(s.PartialBefore, uneven.Before)
+		}
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
 		s.TenantLimits = s.TenantLimits.With(change.Limits)
 		s.StoresRules = s.StoresRules || change.StoreRules

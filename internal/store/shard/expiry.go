@@ -46,6 +46,8 @@ type expiry struct {
 	claimed, confirmed int64
 
 	deleted int64 // samples before this time are deleted. It moves back with retention, which brings none of them back
+	// lacksBefore is the most that deleted has ever been. Query nodes compare it between shards: see feed.Unevenness.
+	lacksBefore int64
 	// pending lists the samples that are hidden and not yet deleted, in rising order of both fields.
 	pending []hiddenRange
 	// restored says that the shard has had no news of the deciding one since its restore or recovery.
@@ -76,7 +78,7 @@ func (g Gap) byWallClocks(now, offset int64) Gap {
 // value.
 type hiddenRange struct{ before, since int64 }
 
-func newExpiry() expiry { return expiry{deleted: math.MinInt64} }
+func newExpiry() expiry { return expiry{deleted: math.MinInt64, lacksBefore: math.MinInt64} }
 
 // advance is age for a shard that decides by itself what to delete.
 func (x *expiry) advance(stamp, wall int64, s settings.Settings) {
@@ -110,7 +112,7 @@ func (x *expiry) restartDay() {
 }
 
 func (x *expiry) deleteBefore(t int64) {
-	x.deleted = max(x.deleted, t)
+	x.deleted, x.lacksBefore = max(x.deleted, t), max(x.lacksBefore, t)
 	for len(x.pending) > 0 && x.pending[0].before <= t {
 		x.pending = x.pending[1:]
 	}
@@ -174,7 +176,7 @@ func (x *expiry) hide(before int64) {
 func (x *expiry) proto() *shardpb.Expiry {
 	p := &shardpb.Expiry{
 		LastStamp: x.lastStamp, Uptime: x.uptime, GapMillis: x.gap.Millis, GapEnd: x.gap.End, Deleted: x.deleted,
-		Behind: x.behind, Claimed: x.claimed, Confirmed: x.confirmed, Restored: x.restored,
+		Behind: x.behind, Claimed: x.claimed, Confirmed: x.confirmed, Restored: x.restored, LacksBefore: new(x.lacksBefore),
 	}
 	for _, h := range x.pending {
 		p.Pending = append(p.Pending, &shardpb.HiddenRange{Before: h.before, Since: h.since})
@@ -185,7 +187,7 @@ func (x *expiry) proto() *shardpb.Expiry {
 func expiryOf(p *shardpb.Expiry) expiry {
 	x := expiry{
 		lastStamp: p.GetLastStamp(), uptime: p.GetUptime(), gap: Gap{p.GetGapMillis(), p.GetGapEnd()}, deleted: p.GetDeleted(),
-		behind: p.GetBehind(), claimed: p.GetClaimed(), confirmed: p.GetConfirmed(), restored: p.GetRestored(),
+		behind: p.GetBehind(), claimed: p.GetClaimed(), confirmed: p.GetConfirmed(), restored: p.GetRestored(), lacksBefore: p.GetLacksBefore(),
 	}
 	for _, h := range p.GetPending() {
 		x.pending = append(x.pending, hiddenRange{h.Before, h.Since})

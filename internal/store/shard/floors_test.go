@@ -11,7 +11,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // twoShards returns the deciding shard and another, with the same samples.
@@ -90,16 +89,28 @@ func TestARestoredDecidingShardBeginsItsDayOfGraceAgain(t *testing.T) {
 }
 
 func TestARestoredDecidingShardReturnsToTheOthersClusterVersion(t *testing.T) {
-	_, other := twoShards(t)
+	deciding, other := twoShards(t)
+	deciding.change(func(s *settings.Settings) { s.ClusterVersion = version.Newest })
+	other.follow(deciding)
 	restored, _ := withHistory(t)
-	require.Equal(t, version.V2, restored.Version())
+	require.Equal(t, version.Oldest, restored.Version())
 	for range 3 { // so that its settings pass for the later ones
 		restored.retain(500 * time.Hour)
 	}
 	require.True(t, restored.settings.WentBackFrom(other.settings))
 	restored.commit(restored.tickOffering(restored.settings.Succeeding(other.settings)))
-	require.Equal(t, version.V3, restored.Version())
+	require.Equal(t, version.Newest, restored.Version())
 	require.False(t, restored.settings.WentBackFrom(other.settings))
+}
+
+// becomeVersion2 gives the shard the state that a backup of release 0.2.0 would have, which knew no floors.
+func (l *leader) becomeVersion2() {
+	state := l.state()
+	state.Version, state.Settings.ClusterVersion = uint32(version.V2), uint32(version.V2)
+	state.Settings.Floors, state.Expiry.LacksBefore = nil, nil
+	require.NoError(l.t, l.setState(l.encode(state)))
+	l.showVersion()
+	l.showPolicy()
 }
 
 func TestARestoredShardOfVersion2BeginsItsDayOfGraceAgain(t *testing.T) {
@@ -111,31 +122,24 @@ func TestARestoredShardOfVersion2BeginsItsDayOfGraceAgain(t *testing.T) {
 		l.idle(23)
 		l.now += hour - second
 		l.commit(l.Tick())
-		_, wanted := l.Preface(0)
-		require.False(t, wanted)
+		l.becomeVersion2()
 
 		l.now += 20 * hour
-		apply := func(wall int64, data []byte) {
-			_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: wall, Recovery: 7, Data: data})
+		apply := func(data []byte) {
+			_, err := l.Apply(replica.Entry{Index: l.applied + 1, Stamp: l.now, Wall: l.now, Recovery: 7, Data: data})
 			require.NoError(t, err)
 		}
-		wall, wanted := l.Preface(7)
-		require.True(t, wanted)
 		deleted := l.expiry.deleted
-		apply(wall, l.Tick())
-		apply(l.now, l.Tick())
+		apply(l.Tick())
 		require.Equal(t, deleted, l.expiry.deleted)
 		require.Empty(t, contents(t, l.Machine))
-		_, wanted = l.Preface(7)
-		require.False(t, wanted)
 		for range hours {
 			l.now += hour
-			apply(l.now, l.Tick())
+			apply(l.Tick())
 		}
 		later := l.settings
 		later.Retention = 1000 * time.Hour
-		apply(l.now, l.tickOffering(l.settings.Succeeding(later)))
-		require.Equal(t, version.V2, l.Version())
+		apply(l.tickOffering(l.settings.Succeeding(later)))
 		require.Equal(t, kept, slices.Equal(history, contents(t, l.Machine)), "raised after %d hours", hours)
 	}
 }
@@ -153,10 +157,31 @@ func restoredBehindAFloor(t *testing.T) (restored, other *leader) {
 	return restored, other
 }
 
-func TestKnownARestoredDecidingShardShowsNoHoursThatTheOthersHaveDeleted(t *testing.T) {
+// Query nodes hide such hours: see store.TestReadsGoBackOnlyAsFarAsEveryShardIsWhole.
+func TestShardsSayWhichHoursTheyLackThoughRetentionCoversThem(t *testing.T) {
 	restored, other := restoredBehindAFloor(t)
-	own, others := contents(t, restored.Machine), contents(t, other.Machine)
-	known.Bug(t, "UW4", func(t known.T) { require.Equal(t, others, own) })
+	require.NotEqual(t, contents(t, other.Machine), contents(t, restored.Machine))
+	p := *other.shownPolicy.Load()
+	require.Greater(t, p.LacksBefore, p.HiddenBefore)
+	require.Less(t, restored.shownPolicy.Load().LacksBefore, p.LacksBefore)
+}
+
+func TestABackfillDoesNotChangeWhichHoursAShardLacks(t *testing.T) {
+	deciding, other := twoShards(t)
+	deciding.retain(30 * time.Hour)
+	deciding.idle(26)
+	deciding.retain(1000 * time.Hour)
+	other.follow(deciding)
+	require.NoError(t, other.reopen())
+	require.Less(t, other.db.Deleted(), deciding.db.Deleted())
+	for _, byRelease3 := range []bool{false, true} {
+		state := other.state()
+		if byRelease3 {
+			state.Expiry.LacksBefore = nil
+		}
+		require.NoError(t, other.setState(other.encode(state)))
+		require.Equal(t, deciding.expiry.lacksBefore, other.expiry.lacksBefore)
+	}
 }
 
 func TestRestoringShardAfterShardUndoesATooShortRetention(t *testing.T) {
@@ -173,8 +198,7 @@ func TestARestoredShardObeysNoOldFloorInsideRetention(t *testing.T) {
 		for retention, kept := range map[time.Duration]bool{30: false, 31: false, 1000: true} {
 			deciding, restored := twoShards(t)
 			if backedUpAt == version.V2 {
-				restored, _ = withHistory(t)
-				restored.config.Shard = 1
+				restored.becomeVersion2()
 			}
 			history := contents(t, restored.Machine)
 			deciding.retain(30 * time.Hour)
@@ -186,7 +210,7 @@ func TestARestoredShardObeysNoOldFloorInsideRetention(t *testing.T) {
 			}
 			apply(restored.Tick())
 			restored.expiry = expiryOf(restored.expiry.proto()) // as in a restart
-			require.Equal(t, backedUpAt == version.V3, restored.shownPolicy.Load().awaitsFloor)
+			require.True(t, restored.shownPolicy.Load().awaitsFloor)
 			apply(restored.tickOffering(deciding.settings))
 			deciding.retain(2000 * time.Hour)
 			apply(restored.tickOffering(deciding.settings))

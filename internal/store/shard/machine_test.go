@@ -79,7 +79,9 @@ func (l *leader) change(edit func(*settings.Settings)) {
 	next := l.settings
 	next.Version++
 	edit(&next)
-	require.Equal(l.t, next, l.commit(l.tickOffering(next)).inForce)
+	inForce := l.commit(l.tickOffering(next)).inForce
+	next.Floors = inForce.Floors // which the same entry may have moved
+	require.Equal(l.t, next, inForce)
 }
 
 // idle lets hours pass, in strides that are too short to count as a gap.

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"context"
-	"math"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -32,15 +29,6 @@ func (m *Machine) expire(e replica.Entry) {
 		m.expiry.age(e.Stamp, e.Wall, m.settings)
 	}
 	m.expireSamples()
-}
-
-// Preface begins the day of grace again after a restore or a recovery, where the entries are of cluster version 2, whose
-// rules cannot change. By those, wall clocks that go back show samples again, and the next entry hides them anew.
-// So it returns the time at which nothing had expired that the shard still has.
-func (m *Machine) Preface(recovery uint64) (wall int64, wanted bool) {
-	p := m.shownPolicy.Load()
-	wanted = m.Version() < version.V3 && recovery != m.shown.Load().recovery && p.HiddenBefore > p.DeletedBefore
-	return max(0, p.DeletedBefore+m.shownSettings.Load().Retention.Milliseconds()), wanted
 }
 
 func (m *Machine) noteRestore(e replica.Entry) {
@@ -85,35 +73,6 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 // A restored one may have, and must hear of that before retention is raised.
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
 
-// Expiry answers write.MethodExpiry.
-func (r *Replica) Expiry(ctx context.Context) (x write.Expiry, err error) {
-	if _, err := r.ReadIndex(ctx); err != nil {
-		return x, err
-	}
-	p := r.machine.shownPolicy.Load()
-	x = write.Expiry{
-		SettingsVersion: p.SettingsVersion, Retention: r.Settings().Retention.Milliseconds(),
-		HiddenBefore: p.HiddenBefore, DeletedBefore: p.DeletedBefore, Floor: math.MinInt64, Oldest: math.MaxInt64,
-	}
-	for _, f := range r.Settings().Floors {
-		if f.Version > 0 {
-			x.Floor = max(x.Floor, f.Before)
-		}
-	}
-	if r.machine.shown.Load().recovery == 0 {
-		return x, nil
-	}
-	view := r.machine.db.View()
-	defer view.Close()
-	defer view.Catch(debug.SetPanicOnFault(true), &err)
-	for id := range view.Generation().Next {
-		if first, last, exists := view.Span(id); exists && last >= p.DeletedBefore {
-			x.Oldest = min(x.Oldest, max(first, p.DeletedBefore))
-		}
-	}
-	return x, view.Verify()
-}
-
 func (m *Machine) expireSamples() {
 	stored := m.db.Count(samples.StoredSeries)
 	m.limiter.beforeExpiry(m.expiry.deleted)
@@ -121,6 +80,18 @@ func (m *Machine) expireSamples() {
 	if m.db.Count(samples.StoredSeries) < stored {
 		m.makeRoom()
 	}
+}
+
+// inferLacksBefore stands in for expiry.lacksBefore in a checkpoint of release 0.3.0 or earlier. The DB's own bound is the
+// same, unless a backfill has moved it back. The floors then still tell, but a restored shard may have known some without obeying them.
+func (m *Machine) inferLacksBefore() int64 {
+	before := max(m.expiry.deleted, m.db.Deleted())
+	for _, f := range m.settings.Floors {
+		if f.Version > 0 && (m.recovery == 0 || m.config.Shard == settings.DecidingShard) {
+			before = max(before, f.Before)
+		}
+	}
+	return before
 }
 
 // reopen has the DB take samples of times that it had deleted, now that retention reaches back to them again. It holds
@@ -153,6 +124,7 @@ type Policy struct {
 	SettingsVersion uint64
 	HiddenBefore    int64 // earlier samples have expired
 	DeletedBefore   int64 // and these cannot be brought back
+	LacksBefore     int64 // see expiry
 	Gap             Gap
 	confirmed       int64 // see expiry
 	awaitsFloor     bool
@@ -162,7 +134,7 @@ func (m *Machine) showPolicy() {
 	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
 		m.shownSettings.Store(new(m.settings))
 	}
-	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.gap, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.lacksBefore, m.expiry.gap, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

@@ -89,5 +89,8 @@ func (m *Machine) setState(meta []byte) error {
 	for _, p := range parts {
 		err = cmp.Or(err, p.load(m, s))
 	}
+	if s.Expiry == nil || s.Expiry.LacksBefore == nil {
+		m.expiry.lacksBefore = m.inferLacksBefore()
+	}
 	return err
 }

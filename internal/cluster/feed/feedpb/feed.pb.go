@@ -616,6 +616,7 @@ type Progress struct {
 	HiddenBefore  int64                  `protobuf:"varint,7,opt,name=hidden_before,json=hiddenBefore,proto3" json:"hidden_before,omitempty"`
 	Applied       uint64                 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	Written       uint64                 `protobuf:"varint,9,opt,name=written,proto3" json:"written,omitempty"`
+	LacksBefore   int64                  `protobuf:"varint,14,opt,name=lacks_before,json=lacksBefore,proto3" json:"lacks_before,omitempty"`
 	DeletedAt     int64                  `protobuf:"varint,15,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -717,6 +718,13 @@ func (x *Progress) GetApplied() uint64 {
 func (x *Progress) GetWritten() uint64 {
 	if x != nil {
 		return x.Written
+	}
+	return 0
+}
+
+func (x *Progress) GetLacksBefore() int64 {
+	if x != nil {
+		return x.LacksBefore
 	}
 	return 0
 }
@@ -1253,7 +1261,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\xad\x02\n" +
+	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\xd0\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1b\n" +
 	"\tsafe_time\x18\x02 \x01(\x03R\bsafeTime\x12\x12\n" +
@@ -1264,7 +1272,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05ahead\x18\x06 \x01(\x03R\x05ahead\x12#\n" +
 	"\rhidden_before\x18\a \x01(\x03R\fhiddenBefore\x12\x18\n" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x18\n" +
-	"\awritten\x18\t \x01(\x04R\awritten\x12\x1d\n" +
+	"\awritten\x18\t \x01(\x04R\awritten\x12!\n" +
+	"\flacks_before\x18\x0e \x01(\x03R\vlacksBefore\x12\x1d\n" +
 	"\n" +
 	"deleted_at\x18\x0f \x01(\x03R\tdeletedAt\"d\n" +
 	"\x06Uptime\x12\x18\n" +

@@ -872,6 +872,7 @@ type Expiry struct {
 	Confirmed     int64                  `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Pending       []*HiddenRange         `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
 	Restored      bool                   `protobuf:"varint,10,opt,name=restored,proto3" json:"restored,omitempty"`
+	LacksBefore   *int64                 `protobuf:"varint,11,opt,name=lacks_before,json=lacksBefore,proto3,oneof" json:"lacks_before,omitempty"` // release 0.3.0 neither writes nor needs it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +975,13 @@ func (x *Expiry) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *Expiry) GetLacksBefore() int64 {
+	if x != nil && x.LacksBefore != nil {
+		return *x.LacksBefore
+	}
+	return 0
 }
 
 type HiddenRange struct {
@@ -1557,7 +1565,7 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x18\n" +
-	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\"\xb2\x02\n" +
+	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\"\xeb\x02\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"last_stamp\x18\x01 \x01(\x03R\tlastStamp\x12\x16\n" +
@@ -1571,7 +1579,9 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\tconfirmed\x18\b \x01(\x03R\tconfirmed\x123\n" +
 	"\apending\x18\t \x03(\v2\x19.fanout.shard.HiddenRangeR\apending\x12\x1a\n" +
 	"\brestored\x18\n" +
-	" \x01(\bR\brestored\";\n" +
+	" \x01(\bR\brestored\x12&\n" +
+	"\flacks_before\x18\v \x01(\x03H\x00R\vlacksBefore\x88\x01\x01B\x0f\n" +
+	"\r_lacks_before\";\n" +
 	"\vHiddenRange\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"S\n" +
@@ -1688,6 +1698,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 		return
 	}
 	file_internal_store_shard_shardpb_entry_proto_init()
+	file_internal_store_shard_shardpb_state_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
