@@ -16,7 +16,7 @@ dist:
 demo: build
 	@exec scripts/demo.sh
 
-# Runs every test. TESTFLAGS='-run REGEXP' picks some, and -thorough adds the race detector and all the faults.
+# Runs the quick tests. TESTFLAGS=-slow runs all, '-run REGEXP' picks from all, and -thorough adds the race detector and all the faults.
 test:
 	go run ./test/run $(TESTFLAGS)
 

@@ -10,7 +10,7 @@ import (
 )
 
 // costsFile has a line for each slow test and each cluster: its name, its seconds, and the cores that it used on average.
-// It decides only the order of the tests, and how many run at once.
+// It decides the order of the tests, how many run at once, and which a quick run leaves out.
 const costsFile = "test/run/costs.txt"
 
 const slowSeconds = 10
@@ -19,6 +19,12 @@ type cost struct{ seconds, cores float64 }
 
 // unknownCluster is what a cluster is taken to cost until it has been measured.
 var unknownCluster = cost{seconds: 120, cores: 1.5}
+
+// isSlow reports whether a quick run leaves the job out. It keeps the faults, of which it has only a few brief ones,
+// and the test that builds the programs before any cluster runs.
+func (j *job) isSlow() bool {
+	return j.expected.seconds >= slowSeconds && !strings.HasPrefix(j.test, faultsTest) && j.pkg != "test/harness"
+}
 
 func readCosts() (map[string]cost, error) {
 	text, err := os.ReadFile(costsFile)
@@ -39,7 +45,7 @@ func loadCosts(jobs []*job) error {
 	for _, j := range jobs {
 		// The file is from a thorough run, which costs more than a plain one.
 		j.expected = cmp.Or(costs[j.String()], costs[j.String()+"(race)"])
-		if j.cluster && j.expected == (cost{}) {
+		if j.startsCluster() && j.expected == (cost{}) {
 			j.expected = unknownCluster
 		}
 	}
@@ -56,7 +62,7 @@ func saveCosts(jobs []*job) error {
 		clear(costs)
 	}
 	for _, j := range jobs {
-		if j.cluster || j.spent.seconds >= slowSeconds {
+		if j.startsCluster() || j.spent.seconds >= slowSeconds {
 			costs[j.String()] = j.spent
 		}
 	}

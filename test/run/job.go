@@ -17,8 +17,8 @@ type job struct {
 	pkg, test string
 	flags     []string
 	race      bool
-	cluster   bool // it holds real processes to deadlines
-	alone     bool // it saturates the cores that it has, or needs prompt ones
+	stage     stage
+	least     int  // the fewest cores that it needs, whatever it uses on average
 	mustPass  bool // a skip is a failure
 	expected  cost
 
@@ -27,6 +27,17 @@ type job struct {
 	output  string
 	spent   cost
 }
+
+// A stage is a part of a run, and says how its jobs get cores. One ends before the next begins.
+type stage int
+
+const (
+	computing stage = iota // they have no deadlines, and fill the machine
+	sharing                // their processes mostly wait, so they share a machine that is not full
+	apart                  // they hold real processes to deadlines under load, so each has cores of its own
+)
+
+func (j *job) startsCluster() bool { return j.stage != computing }
 
 type outcome string
 
@@ -45,7 +56,7 @@ func (j *job) command(ctx context.Context, programs *builder) (*exec.Cmd, error)
 	cmd := exec.CommandContext(ctx, binary, append([]string{"-test.v", "-test.paniconexit0", "-test.timeout=20m", "-test.run=" + exactly}, j.flags...)...)
 	cmd.Dir = j.pkg
 	cmd.Env = append(cmd.Environ(), overlay.SharedFolder+"="+programs.folder(j.race))
-	if !j.cluster {
+	if !j.startsCluster() {
 		cmd.Env = append(cmd.Env, "GORACE=atexit_sleep_ms=50 "+os.Getenv("GORACE")) // The default is a second, for each test.
 	}
 	cmd.WaitDelay = 10 * time.Second

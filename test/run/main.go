@@ -1,7 +1,7 @@
-// Command run is `make test`. It runs every test as a process of its own, as many at a time as the machine has cores for.
+// Command run is `make test`. It runs each test as a process of its own, as many at a time as the machine has cores for.
 //
 // Nodes judge each other by silence, so a starved cluster looks like a faulty one. Tests that only compute therefore come first
-// and fill the machine. Tests of real clusters follow, and each is given more cores than it uses.
+// and fill the machine. Tests of real clusters follow, with room to spare, and last the faults, each on cores of its own.
 package main
 
 import (
@@ -17,6 +17,7 @@ import (
 )
 
 var (
+	slow     = flag.Bool("slow", false, "also run the slow tests, as -run and -thorough do")
 	thorough = flag.Bool("thorough", false, "use the race detector, and deal every fault for its full time, as CI does")
 	only     = flag.String("run", "", "run only the tests that match this regular expression, such as 'e2e.*Backup'")
 	record   = flag.Bool("record", false, "write what the slow tests cost to "+costsFile)
@@ -56,14 +57,18 @@ func run(ctx context.Context) error {
 	if len(jobs) == 0 {
 		return fmt.Errorf("no test matches %q", *only)
 	}
+	if all := len(jobs); !*slow && !*thorough && *only == "" {
+		jobs = slices.DeleteFunc(jobs, (*job).isSlow)
+		progress.say("leaving out %d slow tests, which TESTFLAGS=-slow adds", all-len(jobs))
+	}
 	if err := compile(ctx, jobs); err != nil {
 		return err
 	}
 	progress.total = len(jobs)
 	left := new(theft).left
-	for _, clusters := range []bool{false, true} {
-		stage := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.cluster != clusters })
-		schedule(ctx, usableCores(), left, stage, func(j *job, cores []int) {
+	for _, now := range []stage{computing, sharing, apart} {
+		due := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.stage != now })
+		schedule(ctx, usableCores(), left, due, func(j *job, cores []int) {
 			j.run(ctx, programs, cores)
 			progress.ended(j)
 		})

@@ -20,6 +20,9 @@ var (
 	// startsClusters has the tests that hold real nodes to deadlines, or weigh them.
 	startsClusters = regexp.MustCompile(`^(test/(e2e|faults|release|upgrade)/|cmd/fanout/scaled?_)`)
 
+	// dealsFaults has those of them that run the fault checker, other than faultsTest.
+	dealsFaults = regexp.MustCompile(`^test/upgrade/rolling_test\.go Test(\w+FailsNoRequest|PlantedFlawsAreCaught)$`)
+
 	// deterministic has the simulations, the pure computations and the lab's tools. The race detector would make them up to ten times
 	// as slow. The tests of real clusters run the product's part of that code under it.
 	deterministic = regexp.MustCompile(strings.Join([]string{
@@ -47,8 +50,15 @@ var (
 // faultsTest is the one test whose subtests are jobs.
 const faultsTest = "TestPromisesHold"
 
-// timesAReplay is the fault that holds a store's replay of its log to a deadline. On shared cores that would time the other tests.
-const timesAReplay = "restart-in-outage"
+// A fault has faultCores, since its eight nodes often start or catch up together. A test that does not
+// call t.Parallel saturates the cores that it has, or needs prompt ones, and has aloneCores.
+const faultCores, aloneCores = 4, 6
+
+// floods has the cores for faults that work their nodes as hard as they can for a while, so that their average says little.
+// Rules do that while they catch up, and stores while they replay their logs.
+var floods = map[string]int{
+	"series-burst": 14, "huge-samples": 8, "hogged-connections": 8, "runaway": 7, "rules": 9, "rules-behind": 7, "restart-in-outage": 6,
+}
 
 // timesRules has the faults whose rules get longer to catch up under the race detector. A thorough run repeats them without it.
 var timesRules = []string{"rules", "rules-behind"}
@@ -85,8 +95,16 @@ func jobsIn(file string, syntax *ast.File, thorough bool) (jobs []*job) {
 			continue
 		}
 		id := file + " " + f.Name.Name
-		j := job{pkg: path.Dir(file), test: f.Name.Name, cluster: startsClusters.MatchString(id)}
-		j.alone = j.cluster && !isParallel(f)
+		j := job{pkg: path.Dir(file), test: f.Name.Name}
+		switch {
+		case !startsClusters.MatchString(id):
+		case dealsFaults.MatchString(id):
+			j.stage, j.least = apart, faultCores
+		case !isParallel(f):
+			j.stage, j.least = apart, aloneCores
+		default:
+			j.stage = sharing
+		}
 		if thorough && alsoPlain.MatchString(id) {
 			plain := j
 			plain.mustPass = true
@@ -106,7 +124,7 @@ func isParallel(f *ast.FuncDecl) bool {
 }
 
 func eachFault(ctx context.Context, programs *builder, all job) (jobs []*job, err error) {
-	all.alone, all.flags = false, []string{fmt.Sprint("-all=", *thorough)}
+	all.flags = []string{fmt.Sprint("-all=", *thorough)}
 	cmd, err := all.command(ctx, programs)
 	if err != nil {
 		return nil, err
@@ -116,10 +134,10 @@ func eachFault(ctx context.Context, programs *builder, all job) (jobs []*job, er
 	for _, name := range regexp.MustCompile(`(?m)^fault (\S+)$`).FindAllSubmatch(output, -1) {
 		one := all
 		one.test += "/" + string(name[1])
-		one.alone = *thorough && string(name[1]) == timesAReplay
+		one.least = max(faultCores, floods[string(name[1])])
 		if one.race && slices.Contains(timesRules, string(name[1])) {
 			plain := one
-			plain.race, plain.mustPass = false, true
+			plain.race, plain.mustPass, plain.least = false, true, faultCores
 			jobs = append(jobs, &plain)
 		}
 		jobs = append(jobs, &one)

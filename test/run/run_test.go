@@ -29,7 +29,7 @@ func TestEveryTestOfAFileBecomesAJob(t *testing.T) {
 	require.NoError(t, err)
 	jobs := jobsIn("test/e2e/a_test.go", syntax, true)
 	require.Equal(t, "[test/e2e.TestHeavy(race) test/e2e.TestRequestsHold test/e2e.TestRequestsHold(race) test/e2e.FuzzInput(race)]", fmt.Sprint(jobs))
-	require.True(t, jobs[0].alone && !jobs[1].alone && jobs[1].mustPass)
+	require.True(t, jobs[0].stage == apart && jobs[1].stage == sharing && jobs[1].mustPass)
 
 	for file, race := range map[string]bool{"search_test.go": false, "node_test.go": true, "wal/wal_test.go": true} {
 		require.Equal(t, race, jobsIn("internal/replica/"+file, syntax, true)[0].race, file)
@@ -52,41 +52,48 @@ func TestOnlyATestThatSaysSoHasPassed(t *testing.T) {
 
 func TestNoClusterIsStarved(t *testing.T) {
 	for _, size := range []int{1, 2, 8, 32} {
-		bubble.Test(t, func(t *testing.T) {
-			var cores []int
-			for core := range size {
-				cores = append(cores, core)
+		for _, now := range []stage{sharing, apart} {
+			for _, stolen := range []int{0, size / 4} {
+				bubble.Test(t, func(t *testing.T) { scheduleClusters(t, now, size, stolen) })
 			}
-			var jobs []*job
-			for i := range 60 {
-				jobs = append(jobs, &job{cluster: true, alone: i%9 == 0, expected: cost{float64(1 + i%7), float64(i % 4)}})
-			}
-			var mu sync.Mutex
-			running, most := map[*job][]int{}, 0
-			schedule(t.Context(), cores, func(all int) int { return all }, jobs, func(j *job, own []int) {
-				mu.Lock()
-				taken := j.share()
-				for other, theirs := range running {
-					if slices.ContainsFunc(own, func(core int) bool { return slices.Contains(theirs, core) }) {
-						taken += other.share()
-						assert.False(t, j.alone || other.alone)
-						assert.LessOrEqual(t, taken, float64(len(own)))
-					}
-				}
-				running[j], most = own, max(most, len(running)+1)
-				mu.Unlock()
-				time.Sleep(time.Duration(j.expected.seconds) * time.Second)
-				mu.Lock()
-				defer mu.Unlock()
-				delete(running, j)
-				j.output += "ran"
-			})
-			for _, j := range jobs {
-				require.Equal(t, "ran", j.output)
-			}
-			require.GreaterOrEqual(t, most, size/4)
-		})
+		}
 	}
+}
+
+func scheduleClusters(t *testing.T, now stage, size, stolen int) {
+	var cores []int
+	for core := range size {
+		cores = append(cores, core)
+	}
+	var jobs []*job
+	for i := range 60 {
+		jobs = append(jobs, &job{stage: now, least: i % 9 / 8 * 6, expected: cost{float64(1 + i%7), float64(i % 4)}})
+	}
+	var mu sync.Mutex
+	running, most := map[*job][]int{}, 0
+	schedule(t.Context(), cores, func(all int) int { return all - stolen }, slices.Clone(jobs), func(j *job, own []int) {
+		mu.Lock()
+		taken := j.share()
+		assert.GreaterOrEqual(t, float64(len(own)), min(taken, float64(size)))
+		for other, theirs := range running {
+			if slices.ContainsFunc(own, func(core int) bool { return slices.Contains(theirs, core) }) {
+				taken += other.share()
+				assert.Equal(t, sharing, now)
+				assert.LessOrEqual(t, taken, float64(size-stolen))
+			}
+		}
+		running[j], most = own, max(most, len(running)+1)
+		mu.Unlock()
+		time.Sleep(time.Duration(j.expected.seconds) * time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		delete(running, j)
+		j.output += "ran"
+	})
+	for _, j := range jobs {
+		require.Equal(t, "ran", j.output)
+	}
+	require.GreaterOrEqual(t, most, (size-stolen)/4)
 }
 
 func TestAJobPassesTheFirstOnlyIfItWillNotDelayIt(t *testing.T) {
