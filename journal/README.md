@@ -17,6 +17,7 @@ Add a line here for each new entry; a test checks that.
 | [166](166-check-answers-by-receipts.md) | Check answers by each write's receipt |
 | [167](167-time-builds-on-the-slice.md) | Time builds on the slice |
 | [175](175-keep-one-set-of-figures.md) | Keep one set of figures, and the earlier runs here |
+| [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [176](176-compare-builds-with-the-same-seeds.md) | Compare builds with the same seeds |
 
 | | Keeping samples |
