@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
 // portPatience covers a predecessor that was just killed. It keeps its ports until its memory has been freed.
@@ -42,4 +44,16 @@ func hiddenByOwnName(t *topology.Topology, address string, listener net.Addr) bo
 	host := hostOf(address)
 	return net.ParseIP(host) == nil && host != "localhost" && isLoopback(listener.String()) &&
 		slices.ContainsFunc(t.Nodes, func(n topology.Node) bool { return hostOf(n.RPC) != host })
+}
+
+// loopbackAddress parses an address that only this machine can reach. Without a host it is on 127.0.0.1.
+func loopbackAddress(text string) (string, error) {
+	address, err := typed.ListenAddress(text)
+	if strings.HasPrefix(address, ":") {
+		address = "127.0.0.1" + address
+	}
+	if err == nil && !isLoopback(address) {
+		err = fmt.Errorf("%s is not on loopback: to let other machines change the settings, give --enable-settings, and passwords with --web.config.file", address)
+	}
+	return address, err
 }

@@ -76,6 +76,7 @@ type nodeFlags struct {
 	join              []string
 	enableTopology    bool // on a query node
 	listen, rpcListen string
+	adminListen       string // on a query node; may be empty
 	webConfig         string
 	externalPath      string // of a query node's --web.external-url
 	users             api.Users
@@ -166,6 +167,13 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 		return err
 	}
 	defer rpc.Close()
+	var admin net.Listener
+	if f.adminListen != "" {
+		if admin, err = listen("--admin-listen", f.adminListen); err != nil {
+			return err
+		}
+		defer admin.Close()
+	}
 	lock, err := f.lockData()
 	if err != nil {
 		return err
@@ -197,7 +205,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	if f.insecure {
 		n.log.Warn("--insecure: whoever reaches the RPC port can read, change and destroy all data")
 	}
-	return n.serve(ctx, web, rpc, open)
+	return n.serve(ctx, web, admin, rpc, open)
 }
 
 // leastMemory leaves room for the program's fixed costs.
@@ -250,13 +258,20 @@ func (n *node) limitResources(role topology.Role) error {
 // drainTimeout is how long running requests may go on after SIGTERM.
 const drainTimeout = 20 * time.Second
 
-func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node) (*service, error)) error {
+// serve takes a nil admin if there is no --admin-listen.
+func (n *node) serve(ctx context.Context, web, admin, rpc net.Listener, open func(*node) (*service, error)) error {
 	// HTTP comes first, so that a node that is reading its disk counts as alive.
-	broken := make(chan error, 2)
-	server := n.newHTTPServer()
-	defer server.Close()
-	web = n.gate.Listen(api.LimitConnections(server, web, n.connections))
-	go func() { broken <- server.Serve(web) }()
+	broken := make(chan error, 3)
+	servers := map[net.Listener]*http.Server{web: n.newHTTPServer()}
+	if admin != nil {
+		servers[admin] = n.newHTTPServer()
+		servers[admin].BaseContext = func(net.Listener) context.Context { return api.AtAdminPort(context.Background()) }
+	}
+	for l, server := range servers {
+		defer server.Close()
+		l = n.gate.Listen(api.LimitConnections(server, l, n.connections))
+		go func() { broken <- server.Serve(l) }()
+	}
 	s, err := open(n)
 	if err != nil {
 		return err
@@ -284,9 +299,15 @@ func (n *node) serve(ctx context.Context, web, rpc net.Listener, open func(*node
 	keeper.Wait()
 	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
-	if server.Shutdown(drain) != nil {
-		n.log.Warn("cutting off the requests that are still running")
-		server.Close()
+	var drains sync.WaitGroup
+	for _, server := range servers {
+		drains.Go(func() {
+			if server.Shutdown(drain) != nil {
+				n.log.Warn("cutting off the requests that are still running")
+				server.Close()
+			}
+		})
 	}
+	drains.Wait()
 	return errors.Join(err, s.close())
 }

@@ -62,6 +62,7 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").BoolVar(&f.backfill)
 	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them.").BoolVar(&f.changeSettings)
 	cmd.Flag("enable-topology", "Let clients hand a new topology to a cluster without credentials. With credentials, its signature is what lets them.").BoolVar(&base.enableTopology)
+	cmd.Flag("admin-listen", "A second HTTP address, on loopback, at which the settings can be changed without --enable-settings.").PlaceHolder("[HOST]:PORT").SetValue(optional(&base.adminListen, loopbackAddress))
 	return func(ctx context.Context) error {
 		if err := f.check(); err != nil {
 			return err

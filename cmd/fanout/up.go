@@ -30,6 +30,10 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("listen", "The first query node's address. Port 0 is any free port.").Default("127.0.0.1:9090").SetValue(parsed(&cfg.Listen, typed.ListenAddress))
 	cmd.Flag("memory-limit", "The memory of each node.").Default("1GiB").SetValue(&memory)
 	cmd.Flag("query-memory-limit", "The memory of each query node, if not --memory-limit.").PlaceHolder("SIZE").SetValue(&queryMemory)
+	exposed := &relay{cmd: cmd}
+	const evenIfExposed = ", even if --listen is not on loopback. Whoever reaches it can then destroy all data."
+	exposed.Flag("enable-settings", "Let clients change the settings"+evenIfExposed).Bool()
+	exposed.Flag("enable-topology", "Let clients hand over a topology"+evenIfExposed).Bool()
 
 	var (
 		common  commonFlags
@@ -57,8 +61,9 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		queryMemory = cmp.Or(queryMemory, memory)
 		cfg.Flags = map[topology.Role][]string{
 			topology.Store: slices.Concat([]string{"--memory-limit", memory.String()}, toStores.args(), toAll.args()),
-			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill", "--enable-settings", "--enable-topology"}, toQueries.args(), toAll.args()),
+			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill"}, toQueries.args(), toAll.args()),
 		}
+		cfg.LocalFlags, cfg.ExposedFlags = []string{"--enable-settings", "--enable-topology"}, exposed.args()
 		cfg.Logger = common.logger()
 		cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }
 		return launch.Up(ctx, cfg)
@@ -75,7 +80,7 @@ func checkNewCluster(dir string, values settings.Values) error {
 
 // configure finishes any upgrade of a cluster that has just started, and changes its settings.
 func configure(ctx context.Context, query *launch.Node, values settings.Values, log *slog.Logger) error {
-	c := query.Client()
+	c := query.AdminClient()
 	err := patiently(log, "still finishing the upgrade", func() error { return c.Post(ctx, finishUpgradePath, nil) })
 	if err != nil || len(values) == 0 {
 		return err

@@ -155,7 +155,7 @@ func (s *server) routes() {
 	s.handle(Anybody, reading, "/api/v1/status/flags", s.serve(s.flags), get)
 	s.handle(Anybody, reading, "/api/v1/status/cluster", s.serve(s.clusterStatus), get)
 	s.handle(Anybody, reading, "/api/v1/settings", s.serve(s.showSettings), get)
-	s.handle(Operators, administering, "/api/v1/settings", only(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
+	s.handle(Operators, administering, "/api/v1/settings", onlyOrAtAdminPort(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
 	s.handle(Anybody, reading, "/api/v1/upgrade", s.serve(s.showUpgrade), get)
 	s.handle(Operators, administering, "/api/v1/upgrade/finish", takingOnly(withoutBody(s.serve(s.finishUpgrade))), post)
 	s.handle(Operators, administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)

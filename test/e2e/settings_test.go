@@ -200,11 +200,16 @@ func TestRacingOperatorsBothGetTheirWay(t *testing.T) {
 	n := c.Node("query-0")
 	kill(t, c, n.Name)
 	n.Argv = slices.DeleteFunc(n.Argv, func(arg string) bool { return arg == "--enable-settings" })
+	admin := harness.FreeAddress(t)
+	n.Argv = append(n.Argv, "--admin-listen", strings.TrimPrefix(admin, "127.0.0.1"))
 	c.Restart(n.Name)
 	out, err := harness.Run(t, fanout("settings", "--url", c.URL, "--retention", "3d")...)
 	require.Error(t, err)
 	require.Contains(t, out, "--enable-settings")
 	require.Subset(t, settingsOf(c.Client).Values, want)
+	harness.MustRun(t, fanout("settings", "--url", "http://"+admin, "--retention", "3d")...)
+	require.Equal(t, "3d", settingsOf(c.Client).Values["retention"])
+	failsWith(t, "not on loopback", fanout("query", "--admin-listen", "0.0.0.0:9091")...)
 }
 
 // leap restarts every node with its clock ahead, and waits until all shards take writes.

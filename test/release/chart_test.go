@@ -151,6 +151,22 @@ func TestTheChartPutsRuleFilesIntoTheirTenantsFolders(t *testing.T) {
 	require.Equal(t, map[string]string{"/tenants/a/api.yaml": "first", "/tenants/Team_B/api.yaml": "second"}, files)
 }
 
+func TestTheChartOpensTheSettingsOnlyToAdminsOrOnRequest(t *testing.T) {
+	t.Parallel()
+	topology := topologyFile(t, "--kubernetes", helmRelease)
+	for values, open := range map[string]bool{
+		"founding=false":            false,
+		"http.serverSecret=web":     false, // It may have only TLS.
+		"query.enableSettings=true": true,
+		"http.serverSecret=web,query.extraArgs={--admins=ann}":                            true,
+		"http.serverSecret=web,query.extraArgs={--admins,ann}":                            true,
+		"http.serverSecret=web,query.extraArgs={--admins=ann},query.enableSettings=false": false,
+	} {
+		args := every[*apps.StatefulSet](render(t, topology, "--set", values))["metrics-query"].Spec.Template.Spec.Containers[0].Args
+		require.Equal(t, open, slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, "enable-") }), values)
+	}
+}
+
 func TestTheChartRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	good := topologyFile(t, "--kubernetes", helmRelease)

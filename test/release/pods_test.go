@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +47,9 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 		})
 	}
 	requireRecorded()
+	require.Equal(t, http.StatusForbidden, client.Do(http.MethodPatch, "/api/v1/settings?retention=2h", nil).Code)
+	inPod := []string{"settings", "--url", "http://" + k.addresses["metrics-query-0"] + ":9091", "--retention", "90d"}
+	require.Contains(t, harness.MustRun(t, k.image.command(nil, inPod)...), "90d")
 
 	upgraded := render(t, topology, "--set-file", rules, "--set", "image.tag=next")
 	require.Equal(t, []string{"metrics-store-a-0", "metrics-query-0", "metrics-query-1", "metrics-store-b-0", "metrics-store-c-0"}, k.rollOut(upgraded))

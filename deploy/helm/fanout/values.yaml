@@ -38,7 +38,9 @@ query:
   nodeSelector: {}
   tolerations: []
   podAnnotations: {}
-  enableSettings: true # for `fanout settings`
+  # Whether clients of the Service may change the settings, and so cut retention. If it is not set, they may only if extraArgs
+  # has --admins, which needs passwords. `fanout settings` always works inside a pod: see docs/kubernetes.md.
+  enableSettings: null
   enableBackfill: false # for `fanout import`
 
 rules:

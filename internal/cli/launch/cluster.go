@@ -13,6 +13,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,14 +45,15 @@ type Cluster struct {
 
 // Node is one process of a Cluster. Its paths are absolute.
 type Node struct {
-	Name string        `json:"name"`
-	Role topology.Role `json:"role"`
-	Zone string        `json:"zone"`
-	PID  int           `json:"pid"`
-	HTTP string        `json:"http"`
-	RPC  string        `json:"rpc"`
-	Data string        `json:"data"`
-	Log  string        `json:"log"`
+	Name  string        `json:"name"`
+	Role  topology.Role `json:"role"`
+	Zone  string        `json:"zone"`
+	PID   int           `json:"pid"`
+	HTTP  string        `json:"http"`
+	RPC   string        `json:"rpc"`
+	Admin string        `json:"admin,omitempty"` // its --admin-listen
+	Data  string        `json:"data"`
+	Log   string        `json:"log"`
 	// Argv starts the node again, whatever is or is not in its data folder.
 	Argv []string `json:"argv"`
 
@@ -125,6 +127,13 @@ func (n *Node) URL() string { return "http://" + n.HTTP }
 // Client calls a query node.
 func (n *Node) Client() *client.Client {
 	return &client.Client{URL: &url.URL{Scheme: "http", Host: n.HTTP}, HTTP: &http.Client{Transport: probes.Transport}}
+}
+
+// AdminClient calls a query node at an address that may change the settings.
+func (n *Node) AdminClient() *client.Client {
+	c := n.Client()
+	c.URL.Host = cmp.Or(n.Admin, n.HTTP)
+	return c
 }
 
 // Signal sends sig to the node's process.

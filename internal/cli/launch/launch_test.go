@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -108,5 +109,24 @@ func TestCrashesAreFoundInALog(t *testing.T) {
 	for _, crash := range []string{"", "WARNING: DATA RACE\n", "panic: no\n", "panic serving 127.0.0.1\n", "fatal error: no\n"} {
 		require.NoError(t, os.WriteFile(log, []byte("level=info msg=ready\n"+crash), 0o600))
 		require.Equal(t, crash, Crash(log))
+	}
+}
+
+func TestAQueryNodeThatOthersCanReachGetsAnAdminPortAndNoLocalFlags(t *testing.T) {
+	for listen, exposed := range map[string]bool{"127.0.0.1:0": false, "localhost:9090": false, "[::1]:9090": false, "0.0.0.0:9090": true, ":9090": true, "[::]:0": true, "192.0.2.1:9090": true} {
+		f, err := Create(t.TempDir(), 3, func(string, *topology.Topology, string) error { return nil })
+		require.NoError(t, err)
+		defer f.Close()
+		ports := NewPorts(f.Path)
+		defer ports.Release()
+		c, err := f.prepare(Config{Listen: listen, LocalFlags: []string{"--local"}, ExposedFlags: []string{"--exposed"}}, ports)
+		require.NoError(t, err)
+		first, second := c.Node("query-0"), c.Node("query-1")
+		require.Contains(t, second.Argv, "--local")
+		require.Equal(t, []bool{!exposed, exposed}, []bool{slices.Contains(first.Argv, "--local"), slices.Contains(first.Argv, "--exposed")}, listen)
+		if exposed {
+			require.Equal(t, []string{"--admin-listen", first.AdminClient().URL.Host}, first.Argv[len(first.Argv)-2:])
+			require.Regexp(t, `^127\.0\.0\.1:`, first.Admin)
+		}
 	}
 }

@@ -38,13 +38,30 @@ func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 		if i == len(stores) {
 			listen, n.HTTP = frontDoor(cfg.Listen, n.HTTP)
 		}
-		c.Nodes = append(c.Nodes, f.describe(cfg, *n, listen))
+		node := f.describe(cfg, *n, listen)
+		if n.Role == topology.Query {
+			if err := node.allow(cfg, listen, ports); err != nil {
+				return nil, err
+			}
+		}
+		c.Nodes = append(c.Nodes, node)
 	}
 	if slices.Equal(nodes, t.Nodes) {
 		return c, nil
 	}
 	f.Topology = t.WithNodes(nodes)
 	return c, f.Topology.Save(f.topologyPath())
+}
+
+// allow gives a query node the flags that depend on who can reach it, since it has no passwords.
+func (n *Node) allow(cfg Config, listen string, ports *Ports) (err error) {
+	if at, err := net.ResolveTCPAddr("tcp", listen); err == nil && at.IP.IsLoopback() {
+		n.Argv = append(n.Argv, cfg.LocalFlags...)
+		return nil
+	}
+	n.Admin, err = ports.Claim()
+	n.Argv = slices.Concat(n.Argv, cfg.ExposedFlags, []string{"--admin-listen", n.Admin})
+	return err
 }
 
 // checkIdle finds a node that somebody started by hand, and left running.

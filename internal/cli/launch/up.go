@@ -22,7 +22,9 @@ type Config struct {
 	Listen          string // the first query node's address; port 0 is any free port
 	// Flags follow each node's own name, paths and addresses.
 	Flags map[topology.Role][]string
-	Init  InitFunc
+	// A query node on loopback also gets LocalFlags. One that other machines can reach gets ExposedFlags, and an admin port.
+	LocalFlags, ExposedFlags []string
+	Init                     InitFunc
 	// Configure, unless it is nil, is given a query node once all nodes are ready,
 	// and before the cluster is published.
 	Configure func(context.Context, *Node) error
@@ -70,6 +72,9 @@ func Up(ctx context.Context, cfg Config) error {
 		return err
 	}
 	r.log.Info("the cluster is ready", "url", c.Role(topology.Query)[0].URL(), "nodes", published)
+	if admin := c.Role(topology.Query)[0].Admin; admin != "" {
+		r.log.Info("other machines can reach --listen, so give `fanout settings` the address on loopback", "url", "http://"+admin)
+	}
 	for i, p := range r.processes {
 		go r.watch(ctx, c.Nodes[i], p)
 	}

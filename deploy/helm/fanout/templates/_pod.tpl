@@ -140,7 +140,10 @@ env:
   {{- fail "rules.tenants needs --tenants in query.extraArgs" }}
 {{- end -}}
 - --rule-files={{ ternary "/tenants/*" "/rules" $hasTenants }}/*.y*ml
-{{- if .Values.query.enableSettings }}
+- --admin-listen=:9091
+{{- $hasAdmins := false }}
+{{- range .Values.query.extraArgs }}{{ if regexMatch "^--admins(=|$)" . }}{{ $hasAdmins = true }}{{ end }}{{ end }}
+{{- if kindIs "bool" .Values.query.enableSettings | ternary .Values.query.enableSettings $hasAdmins }}
 - --enable-settings
 {{- end }}
 {{- if .Values.query.enableBackfill }}
