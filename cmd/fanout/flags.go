@@ -124,5 +124,8 @@ func (f *queryFlags) check() (err error) {
 	if f.ha, err = ingest.ParseHALabels(f.replicaLabels, f.clusterLabels); err != nil {
 		return err
 	}
+	for _, pair := range f.ha {
+		f.plan.ReplicaLabels = append(f.plan.ReplicaLabels, pair.Replica)
+	}
 	return nil
 }

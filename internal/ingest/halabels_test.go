@@ -63,7 +63,7 @@ func TestAReplicaLabelIsDroppedOnlyBesideItsGroupsLabel(t *testing.T) {
 
 func TestASelectorOfAReplicaAlsoFindsItsGroup(t *testing.T) {
 	selectors := func(m *labels.Matcher) string { return fmt.Sprint(defaultHALabels.Selectors([]*labels.Matcher{m})) }
-	require.Equal(t, `[[__replica__="a"] [cluster!="" __replica__=""]]`, selectors(labels.MustNewMatcher(labels.MatchEqual, "__replica__", "a")))
+	require.Equal(t, `[[__replica__="a"] [cluster!="" __replica__="" __fanout_copy__=""]]`, selectors(labels.MustNewMatcher(labels.MatchEqual, "__replica__", "a")))
 	require.Equal(t, `[[__replica__!="a"]]`, selectors(labels.MustNewMatcher(labels.MatchNotEqual, "__replica__", "a")))
 }
 

@@ -9,13 +9,16 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // This file answers an HA sender that reads its own series back.
 
 // Selectors returns selectors that together find what a sender means by one. Prometheus adds its external labels
-// to each remote read, and so asks for a replica label that was dropped from its series.
+// to each remote read, and so asks for its replica label. That finds its own copies. The other selectors find the series of its group
+// that have no sender, such as imported ones, but never a twin's copies.
 func (h HALabels) Selectors(selector []*labels.Matcher) [][]*labels.Matcher {
 	all := [][]*labels.Matcher{selector}
 	for _, pair := range h {
@@ -24,7 +27,7 @@ func (h HALabels) Selectors(selector []*labels.Matcher) [][]*labels.Matcher {
 			if slices.ContainsFunc(s, needsReplica) {
 				inGroup := labels.MustNewMatcher(labels.MatchNotEqual, pair.Cluster, "")
 				dropped := labels.MustNewMatcher(labels.MatchEqual, pair.Replica, "")
-				all = append(all, append(slices.DeleteFunc(slices.Clone(s), needsReplica), inGroup, dropped))
+				all = append(all, append(slices.DeleteFunc(slices.Clone(s), needsReplica), inGroup, dropped, samples.Senderless))
 			}
 		}
 	}

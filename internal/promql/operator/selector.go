@@ -14,7 +14,6 @@ import (
 
 // A Batch is some units of one shard.
 type Batch struct {
-	View     *samples.View
 	Selected []Selected // for each distinct selector of the fragment
 	// Unlabelled is the unit whose series have no hashed label, or -1 if that is not in the batch.
 	Unlabelled int32
@@ -22,6 +21,7 @@ type Batch struct {
 
 // Selected is the series of a batch that one selector matches, in the order of their units.
 type Selected struct {
+	View    *samples.View // through which they are read
 	IDs     []samples.ID
 	Units   []int32
 	Classes []int32
@@ -46,11 +46,12 @@ type selector struct {
 
 	// These are the latest batch's series, and a row for each, without labels. They are reusable
 	// if they came from the kernel alone, so that nothing was raised.
-	ids      []samples.ID
-	rows     []row
-	reusable bool
-	mostRows int // of any batch
-	keptRows int // whose memory is reserved
+	ids       []samples.ID
+	rows      []row
+	reusable  bool
+	mostRows  int         // of any batch
+	keptRows  int         // whose memory is reserved
+	stretches []stepRange // see readByStretches
 	// twin is an equal selector that runs before this one on the same goroutine, if there is any.
 	twin *selector
 }
@@ -119,17 +120,17 @@ func (s *selector) eval(b *Batch) ([]row, error) {
 
 // rowsOf begins a batch, and returns a row for each of its series. They have no labels, may be empty, and may be a twin's.
 func (s *selector) rowsOf(b *Batch) ([]row, error) {
-	ids := b.Selected[s.index].IDs
+	view, ids := b.Selected[s.index].View, b.Selected[s.index].IDs
 	if s.node.Calls("start_timestamp") { // none is stored
 		return nil, nil
 	}
 	s.begin()
 	s.reusable, s.mostRows = false, max(s.mostRows, len(ids))
 	s.out = slices.Grow(s.out, len(ids))
-	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && b.View.Borrow(t.view, ids, s.mint, s.maxt) {
+	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && view.Borrow(t.view, ids, s.mint, s.maxt) {
 		return t.rows, nil
 	}
-	err := s.read(b.View, ids)
+	err := s.read(view, ids)
 	return s.rows, err
 }
 
@@ -146,7 +147,7 @@ func (s *selector) label(b *Batch, i int, unlabelled *row) error {
 		r.Labels, r.class = selected.Labels[selected.Classes[i]], selected.Classes[i]
 		return nil
 	}
-	r.Labels, r.class = b.View.Labels(selected.IDs[i]), noClass
+	r.Labels, r.class = selected.View.Labels(selected.IDs[i]), noClass
 	return s.hold(int(r.Labels.ByteSize()))
 }
 
@@ -202,11 +203,16 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 
 // readFloats sets a row's span and floats, and leaves the series in the reader.
 func (s *selector) readFloats(id samples.ID, r *row) error {
+	if s.view.Merges() {
+		if done, err := s.readByStretches(id, r); done || err != nil {
+			return err
+		}
+	}
 	if err := s.reader.ReadCells(id, s.reach); err != nil {
 		return err
 	}
 	floats := &s.reader.Series
-	if err := s.runKernel(r, floats, s.samplesPerWindow(floats)); err != nil || len(floats.Tables) == 0 || floats.Tables[0].MinT >= floats.Floor {
+	if err := s.runKernel(r, floats, s.samplesPerWindow(&s.reader)); err != nil || len(floats.Tables) == 0 || floats.Tables[0].MinT >= floats.Floor {
 		return err
 	}
 	// Nothing hides a table's samples, so the windows that may have had hidden ones are done again from the chunks.
@@ -215,7 +221,7 @@ func (s *selector) readFloats(id samples.ID, r *row) error {
 		return nil
 	}
 	s.part = s.at.Slice(r.from, visible)
-	if err := s.reader.ReadThrough(id, s.part.End()); err != nil {
+	if err := s.reader.ReadBetween(id, s.mint, s.part.End()); err != nil {
 		return err
 	}
 	s.kernel(&s.kernels, floats, &s.part, r.Floats[r.from:visible])
@@ -225,14 +231,14 @@ func (s *selector) readFloats(id samples.ID, r *row) error {
 // samplesPerWindow weighs the samples that the kernel may read anew for each window of a series. Most kernels
 // share their work between windows, and would be slower if they were given a few at a time. But they fall back
 // on reading each one, or each of its resets, at a few nanoseconds a sample.
-func (s *selector) samplesPerWindow(floats *chunk.Series) int {
+func (s *selector) samplesPerWindow(floats *samples.Reader) int {
 	const quicker = 8
 	switch {
 	case s.overlap == 0:
 		return 0
 	case s.rereads:
 		return floats.MostWithin(s.at.Width)
-	case int64(s.reader.MostFloats())*s.overlap/quicker <= int64(s.thresholds.KernelSamples):
+	case int64(floats.MostFloats())*s.overlap/quicker <= int64(s.thresholds.KernelSamples):
 		return 0
 	}
 	return floats.MostWithin(s.at.Width) / quicker

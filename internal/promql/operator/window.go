@@ -185,6 +185,11 @@ func (w *window) reserveScratch(size int) error {
 // runKernel sets r's span and floats, from floats of which no window has more than so many. The caller then reserves the scratch.
 func (w *window) runKernel(r *row, floats *chunk.Series, windowSamples int) error {
 	r.from, r.to = w.at.Span(floats)
+	return w.runKernelOver(r, floats, windowSamples)
+}
+
+// runKernelOver is runKernel for a row that has its span.
+func (w *window) runKernelOver(r *row, floats *chunk.Series, windowSamples int) error {
 	if windowSamples == 0 && w.uniform && r.from < r.to {
 		w.part.Grid = w.at.Grid.Slice(r.from, r.to)
 		w.kernel(&w.kernels, floats, &w.part, r.Floats[r.from:r.to])

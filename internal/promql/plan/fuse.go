@@ -63,7 +63,7 @@ func (v Variant) Fuse(values []string) (*Plan, error) {
 	}
 	f := fuser{Variant: v, matcher: matcher}
 	expr := f.aggregation()
-	p := &Plan{Text: expr.String(), Grid: v.plan.Grid, Instant: true, Lookback: v.plan.Lookback, Tenants: v.plan.Tenants, approximable: f.approximable}
+	p := &Plan{Text: expr.String(), Grid: v.plan.Grid, Instant: true, Lookback: v.plan.Lookback, Tenants: v.plan.Tenants, options: v.plan.options, approximable: f.approximable}
 	p.mint, p.maxt = window(expr, SpanOf(p.Grid), p.Lookback)
 	p.Root = p.build(expr, SpanOf(p.Grid))
 	return p, nil

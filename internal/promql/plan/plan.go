@@ -41,6 +41,8 @@ type Options struct {
 	Features Features
 	Finer    Finer
 	Tenants  tenant.Scope
+	// ReplicaLabels name the senders of HA groups. A matcher of one is no mere filter: see samples.View.For.
+	ReplicaLabels []string
 }
 
 // Finer is what a request's times have beyond whole milliseconds. Only step() and range() see that.

@@ -3,7 +3,6 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -55,7 +54,7 @@ func (p *Plan) Subtotals(n *Node, anyExcluded bool) *Subtotals {
 			if hasMatcher(wider.Selector.LabelMatchers, m) {
 				continue
 			}
-			if strings.HasPrefix(m.Name, model.ReservedLabelPrefix) || !model.LegacyValidation.IsValidLabelName(m.Name) {
+			if !p.filters(m) || !model.LegacyValidation.IsValidLabelName(m.Name) {
 				return nil
 			}
 			total.Matchers, finer.Grouping = append(total.Matchers, m), append(finer.Grouping, m.Name)

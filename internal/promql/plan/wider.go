@@ -14,7 +14,7 @@ import (
 )
 
 // A Widening is a Scan without some of its matchers. A Scan makes each row from series that have that row's labels, the
-// reserved ones aside. So its rows are those of the wider Scan that satisfy the matchers which were left out.
+// reserved ones and those of HA senders aside. So its rows are those of the wider Scan that satisfy the matchers which were left out.
 type Widening struct {
 	// Series is equal for widenings that select the same series, and Rows for those that also make the same rows.
 	// They are hashes, so no answer may depend on them.
@@ -23,6 +23,11 @@ type Widening struct {
 	plan    *Plan
 	scan    *Node
 	dropped uint64 // a bit for each matcher
+}
+
+// filters reports whether the rows that a Scan has with a matcher are those that it has without it, and that satisfy it.
+func (p *Plan) filters(m *labels.Matcher) bool {
+	return !strings.HasPrefix(m.Name, model.ReservedLabelPrefix) && !slices.Contains(p.options.ReplicaLabels, m.Name)
 }
 
 // mostChoices bounds the matchers that are tried both kept and left out.
@@ -39,7 +44,7 @@ func (p *Plan) Widenings(scan *Node) []Widening {
 	var choices []int
 	for i, m := range matchers {
 		switch {
-		case strings.HasPrefix(m.Name, model.ReservedLabelPrefix):
+		case !p.filters(m):
 		case picksValues(m) && len(choices) < mostChoices:
 			choices = append(choices, i)
 		case !picksValues(m):

@@ -65,8 +65,8 @@ type tableHeader struct {
 	// notWhole unless the table can be read as Rises.
 	steepest            uint32
 	dropCount, lowCount uint16
-	decimals, twos      uint8 // as in a run
-	_                   uint16
+	decimals, twos      uint8  // as in a run
+	evensAt             uint16 // from the header to a list that follows the columns, or 0: see AppendEvens
 	columns             [columnCount]patched
 }
 

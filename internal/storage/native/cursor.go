@@ -67,7 +67,7 @@ func (c *Cursor) seekRun(i int) {
 }
 
 // decodeRow decodes a row of a run that is in no series. The result is valid until the next call.
-func (c *Cursor) decodeRow(r *Run, i int32) *histogram.FloatHistogram {
+func (c *Cursor) decodeRow(r *Run, i int16) *histogram.FloatHistogram {
 	c.open(r)
 	c.readExact(int(i), &c.scratch)
 	return &c.scratch

@@ -45,13 +45,17 @@ const FloatCounts histogram.CounterResetHint = 1 << 4
 type Run struct {
 	MinT, MaxT int64
 	Data       []byte // immutable
-	from, to   int32
+	from, to   int16
+	detached   bool
 }
 
 // NewRun returns all the rows of data, whose first and last timestamps are given.
 func NewRun(data []byte, mint, maxt int64) Run {
-	return Run{MinT: mint, MaxT: maxt, Data: data, to: int32(data[0])}
+	return Run{MinT: mint, MaxT: maxt, Data: data, to: int16(data[0])}
 }
+
+// Detach says that the run will follow histograms of another series. What it knows of the one before its first then does not hold.
+func (r *Run) Detach() { r.detached = true }
 
 // Len returns the number of histograms.
 func (r *Run) Len() int { return int(r.to - r.from) }
@@ -139,7 +143,7 @@ func (r Run) Clip(mint, maxt int64) Run {
 	if from == to {
 		return Run{}
 	}
-	return Run{MinT: t.timeAt(from), MaxT: t.timeAt(to - 1), Data: r.Data, from: int32(from), to: int32(to)}
+	return Run{MinT: t.timeAt(from), MaxT: t.timeAt(to - 1), Data: r.Data, from: int16(from), to: int16(to), detached: r.detached}
 }
 
 // Sort puts runs in time order, in place. It cuts those that overlap, as after a late write, into

@@ -60,7 +60,7 @@ func (s *Series) Reset(runs []Run) {
 		if r.from > 0 {
 			continued = t.timeAt(int(r.from) - 1)
 		}
-		if k > 0 && continued != runs[k-1].MaxT {
+		if k > 0 && (continued != runs[k-1].MaxT || r.detached) {
 			s.compare(&runs[k-1], r, start)
 		}
 	}

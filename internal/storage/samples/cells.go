@@ -57,16 +57,21 @@ func (r *Reader) tablesAreApart() bool {
 	return true
 }
 
-// ReadThrough is Read for the part of the window that is not after maxt.
-func (r *Reader) ReadThrough(id ID, maxt int64) error {
-	defer func(whole int64) { r.MaxT = whole }(r.MaxT)
-	r.MaxT = min(r.MaxT, maxt)
+// ReadBetween is Read for a part of the window.
+func (r *Reader) ReadBetween(id ID, mint, maxt int64) error {
+	defer func(from, to int64) { r.MinT, r.MaxT = from, to }(r.MinT, r.MaxT)
+	r.MinT, r.MaxT = max(r.MinT, mint), min(r.MaxT, maxt)
 	return r.Read(id)
 }
 
 // PrefetchCells is Prefetch for ReadCells.
 func (r *Reader) PrefetchCells(ids []ID, reach chunk.Reach) {
 	defer r.view.Catch(debug.SetPanicOnFault(true), new(error)) // the view remembers it
+	if r.merges {
+		if ids = r.prefetchMerged(ids, reach); len(ids) == 0 {
+			return
+		}
+	}
 	r.prefetch(ids, reach)
 }
 

@@ -16,6 +16,9 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	if r.refusal != nil {
 		return r.refusal
 	}
+	if r.merges && r.skipMerged(ids, e) {
+		return nil
+	}
 	mint, maxt := e.Bounds()
 	// A long window needs only the ends and the resets of the blocks in its middle, which their tables have.
 	reach, cells := chunk.NoTable, r.cells[:0]

@@ -64,7 +64,7 @@ func (r *Reader) Size() int {
 	if r == nil {
 		return 0
 	}
-	return floatBytes*(cap(r.T)+cap(r.decodedT)+cap(r.hidden)) + 40*(cap(r.Tables)+cap(r.tables)) + 24*(cap(r.soles)+cap(r.untabled)) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size()
+	return floatBytes*(cap(r.T)+cap(r.decodedT)+cap(r.hidden)) + 40*(cap(r.Tables)+cap(r.tables)) + 24*(cap(r.soles)+cap(r.untabled)) + native.RunBytes/2*cap(r.runs) + int(r.series.Size()) + r.wider.Size() + r.merger.size()
 }
 
 // encode returns the run in which a head keeps a series' histogram. Only the writer calls it.

@@ -38,25 +38,24 @@ func (v *View) Pin(index uint64) error {
 // Borrow reports whether reading some series in [mint, maxt] now gives the same samples through both views. If so,
 // the caller may use what has been read through the other.
 func (v *View) Borrow(other *View, ids []ID, mint, maxt int64) bool {
-	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.pinned != other.pinned || v.turns != other.turns {
+	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.pinned != other.pinned || v.turns != other.turns || v.showing != other.showing {
 		return false
 	}
 	after, through := min(v.shown, other.shown), max(v.shown, other.shown)
-	window := timeRange{min(mint, native.HintsFrom(mint)), maxt}
+	var window timeRange
+	window.from, window.to = v.Around(min(mint, native.HintsFrom(mint)), maxt)
 	if after == through || !v.undo.touches(after, through, window) {
 		return true
 	}
-	return !slices.ContainsFunc(ids, func(id ID) bool {
+	written := func(id ID) bool {
 		between, err := v.undo.appendAdded(nil, id, after, through, window)
 		return len(between) > 0 || err != nil
-	})
-}
-
-// A timeRange is the sample times from one to another, both included.
-type timeRange struct{ from, to int64 }
-
-func (i timeRange) overlaps(other timeRange) bool {
-	return max(i.from, other.from) <= min(i.to, other.to)
+	}
+	later := v // whose kin has every copy that has a sample at either pin
+	if other.shown > v.shown {
+		later = other
+	}
+	return !slices.ContainsFunc(ids, func(id ID) bool { return written(id) || later.anyRelative(id, written) })
 }
 
 // allRecords is beyond the number of any record.

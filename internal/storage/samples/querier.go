@@ -32,10 +32,11 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	if hints != nil {
 		mint, maxt = hints.Start, hints.End
 	}
-	ids, err := q.view.Search([][]*labels.Matcher{ms}, mint, maxt, nil).Candidates(ctx)
+	search := q.view.For(ms).Search([][]*labels.Matcher{ms}, mint, maxt, nil)
+	ids, err := search.Candidates(ctx)
 	set := &seriesSet{SeriesSet: storage.ErrSeriesSet(err)}
 	for _, id := range ids {
-		set.rest = append(set.rest, q.view.Series(id, mint, maxt))
+		set.rest = append(set.rest, search.View().Series(id, mint, maxt))
 	}
 	slices.SortFunc(set.rest, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	return set

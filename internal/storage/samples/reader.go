@@ -38,6 +38,9 @@ type Reader struct {
 	decodedV  []float64
 	unsorted  bool // T is several runs that interleave
 
+	merges bool    // the view is Joined
+	merger *merger // made on demand
+
 	cells       []cellCursor // made on demand
 	hasCells    bool
 	cellsWithin timeRange // see addCellCursors
@@ -86,6 +89,10 @@ func (r *Reader) ReserveFrom(account *budget.Account) {
 	if r.account, r.reserved = account, 0; r.wider != nil {
 		r.wider.ReserveFrom(account)
 	}
+	if m := r.merger; m != nil {
+		m.any.ReserveFrom(account)
+		m.leader.ReserveFrom(account)
+	}
 }
 
 // MostFloats bounds the floats of Series.
@@ -96,13 +103,20 @@ func (r *Reader) CopyBytes() int {
 	if r == nil {
 		return 0
 	}
-	return int(r.copyBytes) + r.wider.CopyBytes()
+	size := int(r.copyBytes) + r.wider.CopyBytes()
+	if m := r.merger; m != nil {
+		size += int(m.reservedBytes()) + m.any.CopyBytes() + m.leader.CopyBytes()
+	}
+	return size
 }
 
 // reserve comes before the series' samples are unpacked, or so many more bytes are copied.
 func (r *Reader) reserve(more int) error {
 	const floatCopies = 3 // in a list that grows, or in a kernel's columns
 	need := r.copyBytes + int64(more)
+	if r.merges {
+		need += r.merger.reservedBytes()
+	}
 	if r.floatBytes+r.histogramBytes > ordinaryBytes {
 		need += floatCopies*r.floatBytes + r.histogramBytes
 	}
@@ -179,11 +193,14 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 	}
 	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
 	r.whole, r.touched, r.checkedEdits = timeRange{mint, maxt}, false, 0
+	if len(v.kin.ids) > 0 {
+		r.aimMerger(v)
+	}
 }
 
 func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
-	r.prefetched, r.refusal, r.hasCells = r.prefetched[:0], nil, false
+	r.prefetched, r.refusal, r.hasCells, r.merges = r.prefetched[:0], nil, false, false
 	r.clear()
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
@@ -201,7 +218,9 @@ func (r *Reader) read(id ID, reach chunk.Reach) (err error) {
 	if r.refusal != nil {
 		return r.refusal
 	}
-	r.clear()
+	if r.clear(); r.merges && r.isMerged(id) {
+		return r.readMerged(r.worthStretches())
+	}
 	if err := r.readFiles(id, reach); err != nil {
 		return err
 	}

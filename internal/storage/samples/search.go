@@ -72,6 +72,7 @@ type Search struct {
 	AsStored  bool // its selectors are of stored labels, and must themselves say whose series they mean
 
 	view          *View
+	window        timeRange // in which a series may have a sample, to be a match
 	selectors     [][]*labels.Matcher
 	account       *budget.Account
 	reader        Reader
@@ -79,6 +80,10 @@ type Search struct {
 	inWindow      *index.Set // what present returns, once it has been called
 	seen, checkAt int        // series looked at
 	err           error      // the first; after it no series has a sample
+
+	// These are for a view that Merges: see joinFor.
+	candidates, joinedApart int
+	joinedAll               bool
 }
 
 // Search starts a search of [mint, maxt]. No selectors means every series. What
@@ -88,16 +93,28 @@ func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *
 		selectors = [][]*labels.Matcher{nil}
 	}
 	s := &Search{view: v, selectors: selectors, account: account}
+	s.window.from, s.window.to = v.Around(mint, maxt)
 	s.reader.ReserveFrom(account)
 	s.reader.Reset(v, mint, maxt)
 	return s
 }
 
 // Candidates returns, in order, the matching series that may have a sample in
-// the window, as View.Within judges that. It reads no samples.
-func (s *Search) Candidates(ctx context.Context) (all []ID, err error) {
+// the window, as View.Within judges that. It reads no samples. They must be read through the search's View.
+func (s *Search) Candidates(ctx context.Context) ([]ID, error) {
+	ids, err := s.matches(ctx, s.selectors)
+	if err != nil || !s.view.Merges() {
+		return ids, err
+	}
+	return s.join(ctx, ids)
+}
+
+// View returns the view that can read the Candidates, once those have been found.
+func (s *Search) View() *View { return s.view }
+
+// matches is Candidates for some selectors, but gives every copy of a merged series.
+func (s *Search) matches(ctx context.Context, selectors [][]*labels.Matcher) (all []ID, err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
-	selectors := s.selectors
 	if len(selectors) == 0 {
 		selectors = [][]*labels.Matcher{nil}
 	}
@@ -128,14 +145,17 @@ func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
 	if !s.RuleState {
 		ms = withoutHidden(ms)
 	}
-	if !s.AsStored {
-		ms = s.view.tenants.Select(ms)
+	var ids []ID
+	var err error
+	if x, in := s.view.index(), (index.Bounds{To: s.view.next, Wanted: s.present}); s.AsStored {
+		ids, err = x.Select(ms, in, scope)
+	} else {
+		ids, err = s.view.selectIn(x, ms, in, scope)
 	}
-	ids, err := s.view.index().Select(ms, index.Bounds{To: s.view.next, Wanted: s.present}, scope)
 	if err = cmp.Or(err, s.err); err != nil {
 		return nil, err
 	}
-	ids = s.view.Within(ids[:0], ids, s.reader.MinT, s.reader.MaxT)
+	ids = s.view.Within(ids[:0], ids, s.window.from, s.window.to)
 	if all, err = budget.Grow(s.account, all, len(ids)); err != nil {
 		return nil, err
 	}
@@ -184,6 +204,9 @@ func (s *Search) CountLabels(ctx context.Context, visit func(name, value string,
 		if name == tenant.StoredLabel {
 			return nil
 		}
+		if s.hides(name) {
+			return s.view.shownFor(value).Validate(func(l labels.Label) error { return visit(l.Name, l.Value, series) })
+		}
 		return cmp.Or(visit(s.view.tenants.ShownName(name), value, series), s.count(ctx, 1))
 	})
 }
@@ -203,7 +226,7 @@ func (s *Search) present() *index.Set {
 	if s.err = cmp.Or(s.err, s.account.Reserve(index.SetBytes(s.view.next))); s.err != nil {
 		return seriesIn(nil, nil, 0, 0, 0)
 	}
-	s.inWindow = s.view.present(s.reader.MinT, s.reader.MaxT)
+	s.inWindow = s.view.present(max(s.window.from, s.view.floor), s.window.to)
 	return s.inWindow
 }
 
@@ -213,7 +236,7 @@ func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err 
 	tenants := s.view.tenants
 	c := s.collector(ctx, func(name string) error {
 		switch {
-		case name == tenant.StoredLabel:
+		case name == tenant.StoredLabel, s.hides(name):
 			return nil
 		case tenants.Several(): // The heir's series show that label too.
 			return cmp.Or(visit(tenant.ShownLabel), visit(tenants.ShownName(name)))
@@ -223,7 +246,11 @@ func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err 
 	if len(s.selectors) == 0 {
 		s.view.index().Names(s.present(), c)
 	} else {
-		s.inBatches(ctx, func(ids []ID) { s.view.index().NamesOf(ids, c) })
+		ofSenders := s.senderCollector(ctx, func(l labels.Label) error { return visit(l.Name) })
+		s.inBatches(ctx, func(ids []ID) {
+			s.view.index().NamesOf(ids, c)
+			ofSenders(ids)
+		})
 	}
 	return s.err
 }
@@ -235,10 +262,20 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 	switch name := s.view.tenants.StoredName(name); {
 	case name == tenant.StoredLabel:
 		s.collectOwners(ctx, c)
+	case s.hides(name):
 	case len(s.selectors) == 0:
 		s.view.index().Values(name, s.present(), c)
 	default:
-		s.inBatches(ctx, func(ids []ID) { s.view.index().ValuesOf(name, ids, c) })
+		ofSenders := s.senderCollector(ctx, func(l labels.Label) error {
+			if l.Name != name {
+				return nil
+			}
+			return visit(l.Value)
+		})
+		s.inBatches(ctx, func(ids []ID) {
+			s.view.index().ValuesOf(name, ids, c)
+			ofSenders(ids)
+		})
 	}
 	return s.err
 }
@@ -275,7 +312,8 @@ func (s *Search) collector(ctx context.Context, visit func(string) error) *index
 // costs what it selects, however many other series the shard has.
 func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 	var ids []ID
-	ids, s.err = s.Candidates(ctx)
+	ids, s.err = s.matches(ctx, s.selectors)
+	s.candidates = len(ids)
 	for batch := range slices.Chunk(ids, 4096) {
 		if s.err == nil {
 			s.err = s.count(ctx, len(batch))
@@ -289,6 +327,11 @@ func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 
 func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	r := &s.reader
+	if s.view.Merges() {
+		if has, isMerged := s.hasMergedSample(ctx, id); isMerged {
+			return has
+		}
+	}
 	first, last, alive := s.view.spans.get(id)
 	if s.err == nil {
 		s.err = s.count(ctx, 1)

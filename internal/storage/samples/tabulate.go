@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -123,6 +124,12 @@ func writeCells(ctx context.Context, dir string, blocks []*block, segments []*in
 			leased = append(leased, b.read(&lease))
 		}
 		w := newCellWriter(files.newPath(dir, cellsSuffix), leased, scratch)
+		read := readSegments(segments, &lease)
+		var names index.Index
+		for _, s := range read {
+			names = append(names, s)
+		}
+		w.sourceOf = names.Label(pairs.StoredLabel)
 		defer func() {
 			if f == nil {
 				w.Abort()
@@ -130,7 +137,7 @@ func writeCells(ctx context.Context, dir string, blocks []*block, segments []*in
 		}()
 		const fetchSeries = 128 // which the disk is asked for together
 		var batch []ID
-		for id := range pace.over(index.ByMetric(readSegments(segments, &lease), seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next))) {
+		for id := range pace.over(index.ByMetric(read, seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next))) {
 			if batch = append(batch, id); len(batch) < fetchSeries {
 				continue
 			}
@@ -155,6 +162,9 @@ type cellWriter struct {
 	reader  Reader
 	encoder chunk.TableEncoder
 	table   []byte
+	// A copy's table also lists where it is even: see stretches.go.
+	sourceOf func(ID) string
+	evenness chunk.Evenness
 
 	scratch *mapped.Scratch // holds ids, entries and the directory
 	ids     []ID
@@ -164,7 +174,7 @@ type cellWriter struct {
 }
 
 func newCellWriter(path string, blocks []*leasedBlock, scratch *mapped.Scratch) *cellWriter {
-	w := &cellWriter{Writer: mapped.Create(path, cellsFormat), scratch: scratch, seed: maphash.MakeSeed()}
+	w := &cellWriter{Writer: mapped.Create(path, cellsFormat), scratch: scratch, seed: maphash.MakeSeed(), sourceOf: func(ID) string { return "" }}
 	for _, b := range blocks {
 		w.blocks = append(w.blocks, b.block)
 	}
@@ -187,10 +197,10 @@ func (w *cellWriter) add(ids []ID) error {
 		origin := w.blocks[0].day
 		e := cellEntry{first: uint16((mint - origin) / chunk.CellMillis), last: uint16((maxt - origin) / chunk.CellMillis)}
 		if start := w.Append(nil) / tableUnit; floats && worthTables(mint, maxt) && start <= math.MaxUint32 {
-			if err := w.reader.decodeInSlices(id, func() { w.encoder.Add(w.reader.T, w.reader.V) }); err != nil {
+			var err error
+			if e.reach, err = w.encode(id); err != nil {
 				return err
 			}
-			w.table, e.reach = w.encoder.Finish(w.table[:0])
 			w.table = append(w.table, make([]byte, -len(w.table)&(tableUnit-1))...)
 			e.start, e.size, e.sum = uint32(start), uint16(len(w.table)/tableUnit), mapped.Sum(w.table)
 			w.Append(w.table)
@@ -199,6 +209,21 @@ func (w *cellWriter) add(ids []ID) error {
 		w.sum += w.hash(id, e)
 	}
 	return w.Err()
+}
+
+// encode sets w.table.
+func (w *cellWriter) encode(id ID) (reach chunk.Reach, err error) {
+	isCopy := w.sourceOf(id) != ""
+	w.evenness.Reset(math.MinInt64, math.MaxInt64)
+	err = w.reader.decodeInSlices(id, func() {
+		if w.encoder.Add(w.reader.T, w.reader.V); isCopy {
+			w.evenness.AddSamples(w.reader.T, w.reader.V)
+		}
+	})
+	if w.table, reach = w.encoder.Finish(w.table[:0]); isCopy && reach != chunk.NoTable {
+		w.table = chunk.AppendEvens(w.table, &w.evenness)
+	}
+	return reach, err
 }
 
 // spanInBlocks returns the first and the last time of a series that r's blocks have, and whether those are all floats.

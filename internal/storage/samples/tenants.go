@@ -2,10 +2,12 @@ package samples
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -31,7 +33,9 @@ func (v *View) Labels(id ID) labels.Labels {
 // AppendKey appends the key of a series' labels.
 func (v *View) AppendKey(dst []byte, id ID) []byte {
 	start := len(dst)
-	dst = v.index().AppendKey(dst, id)
+	if dst = v.index().AppendKey(dst, id); v.showing != asStored {
+		dst = append(dst[:start], v.showKey(dst[start:])...)
+	}
 	switch {
 	case v.tenants.IsZero():
 		return dst
@@ -43,7 +47,9 @@ func (v *View) AppendKey(dst []byte, id ID) []byte {
 
 // Label returns a function, for one goroutine, that gives a series' value of one label, or "". Whoever keeps a value should clone it.
 func (v *View) Label(name string) func(ID) string {
-	name = v.tenants.StoredName(name)
+	if name = v.tenants.StoredName(name); v.derives(name) {
+		return v.derivedLabel(name)
+	}
 	value := v.index().Label(name)
 	if name != tenant.StoredLabel {
 		return value
@@ -60,6 +66,9 @@ func Tabulate[T any](dst []T, v *View, ids []ID, names []string, f func(ID) T) [
 			stored[i] = v.tenants.StoredName(name)
 		}
 		names = stored
+	}
+	if slices.ContainsFunc(names, v.derives) {
+		names = append(slices.Clip(names), pairs.StoredLabel)
 	}
 	return index.Tabulate(dst, v.index(), ids, names, f)
 }

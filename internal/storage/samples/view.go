@@ -98,6 +98,13 @@ func (db *DB) publish(change func(*layout)) {
 // It gives only verified bytes, but see Verify. Those of its methods that return no error
 // panic on damage, so they must be called under Catch.
 type View struct {
+	*viewState
+	showing showing // see For
+	kin     kin     // see Joined
+}
+
+// A viewState is what a view shares with those that For and Joined derive from it.
+type viewState struct {
 	*sharedLayout
 	db    *DB
 	next  ID           // later series may be in heads that this view lacks
@@ -124,7 +131,12 @@ type View struct {
 // View returns a view, which the caller closes.
 func (db *DB) View() *View {
 	l, next := db.acquire()
-	return &View{sharedLayout: l, db: db, next: next, floor: l.floor, turns: l.undo.turns.Load()}
+	v := &struct { // one allocation
+		View
+		state viewState
+	}{state: viewState{sharedLayout: l, db: db, next: next, floor: l.floor, turns: l.undo.turns.Load()}}
+	v.viewState = &v.state
+	return &v.View
 }
 
 // acquire returns the current layout, which the caller releases, and an id beyond all its series.
@@ -230,13 +242,20 @@ func (v *View) Close() {
 // A Generation tells whether a selection that was made in another view is still valid. It is while
 // Epoch is the same, except that it lacks the series from that view's Next on. It may also have series
 // that have since been forgotten, which have no samples and no labels. Epochs are unique in the
-// process, and views of different tenants have different ones.
+// process, and views of different tenants have different ones. So have views that show copies differently.
 type Generation struct {
 	Epoch uint64
 	Next  ID
 }
 
-func (v *View) Generation() Generation { return Generation{v.epoch + v.tenantsHash, v.next} }
+func (v *View) Generation() Generation {
+	const spread = 0x9e3779b97f4a7c15
+	way := uint64(v.showing)
+	if v.showing == asSent {
+		way += uint64(len(v.turns.ReplicaLabels))
+	}
+	return Generation{v.epoch + v.tenantsHash + way*spread, v.next}
+}
 
 // Lookup finds a series by the digest of its key.
 func (v *View) Lookup(d *Digest) (ID, bool) {
@@ -268,10 +287,10 @@ func (l *layout) segmentsFrom(id ID) []*index.SegmentFile {
 
 // Select returns, in order, the series from the given id on that satisfy every
 // matcher. It ignores time, so that its result can be kept. The list stays
-// reserved in account.
+// reserved in account. A view that Merges gives every copy.
 func (v *View) Select(ms []*labels.Matcher, from ID, account *budget.Account) (ids []ID, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
-	ids, err = v.indexFrom(from).Select(v.tenants.Select(withoutHidden(ms)), index.Bounds{From: from, To: v.next}, account)
+	ids, err = v.selectIn(v.indexFrom(from), withoutHidden(ms), index.Bounds{From: from, To: v.next}, account)
 	return slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.alive(id) }), err
 }
 
@@ -287,7 +306,7 @@ func (v *View) SelectRuleState(m *labels.Matcher, account *budget.Account) (ids 
 func (v *View) SkipUnmatched(ms []*labels.Matcher, from ID) ID {
 	var wanted index.Signature
 	for _, m := range ms {
-		if v.tenants.StoredName(m.Name) == m.Name {
+		if v.tenants.StoredName(m.Name) == m.Name && !v.derives(m.Name) {
 			wanted.Require(m)
 		}
 	}
@@ -299,13 +318,15 @@ func (v *View) SkipUnmatched(ms []*labels.Matcher, from ID) ID {
 
 // SelectWithin is Select and then Within, but costs only by the series that the window has.
 func (v *View) SelectWithin(ms []*labels.Matcher, mint, maxt int64, account *budget.Account) ([]ID, error) {
-	return v.Search([][]*labels.Matcher{ms}, mint, maxt, account).Candidates(context.Background())
+	s := v.Search([][]*labels.Matcher{ms}, mint, maxt, account)
+	s.window = timeRange{mint, maxt}
+	return s.matches(context.Background(), s.selectors)
 }
 
 // MostMatches bounds the series on disk that Select would look at, so that a caller
 // can price a selection before it makes it.
 func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
-	ms = v.tenants.Select(ms)
+	ms = v.forIndex(ms)
 	for _, p := range v.index() {
 		if s, ok := p.(*index.Segment); ok && s.Last() >= from {
 			most += s.MostMatches(ms)
@@ -316,7 +337,7 @@ func (v *View) MostMatches(ms []*labels.Matcher, from ID) (most int) {
 
 // MostStrings is MostMatches, and also bounds the values on disk that it takes to select those series, and to list one label of theirs.
 func (v *View) MostStrings(ms []*labels.Matcher, label string) (series, tested, listed int) {
-	ms, label = v.tenants.Select(ms), v.tenants.StoredName(label)
+	ms, label = v.forIndex(ms), v.tenants.StoredName(label)
 	for _, p := range v.index() {
 		if s, ok := p.(*index.Segment); ok {
 			rows, tests := s.MostWork(ms)
@@ -329,13 +350,14 @@ func (v *View) MostStrings(ms []*labels.Matcher, label string) (series, tested, 
 // Overlaps reports whether a series began before the end of [mint, maxt] and ended after its start.
 // Unlike Within, it does not depend on how the samples are laid out, so replicas agree on it.
 func (v *View) Overlaps(id ID, mint, maxt int64) bool {
-	return v.spans.overlaps(id, max(mint, v.floor), maxt)
+	span, alive := v.spanOf(id)
+	return alive && span.overlaps(timeRange{max(mint, v.floor), maxt})
 }
 
 // Lifetime returns how many milliseconds of [mint, maxt] lie between a series' first and last samples.
 func (v *View) Lifetime(id ID, mint, maxt int64) float64 {
-	if first, last, alive := v.spans.get(id); alive {
-		return max(float64(min(last, maxt))-float64(max(first, mint))+1, 0)
+	if span, alive := v.spanOf(id); alive {
+		return span.clip(timeRange{mint, maxt}).millis()
 	}
 	return 0
 }

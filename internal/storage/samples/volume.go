@@ -41,7 +41,7 @@ func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int
 	looked := min(len(ids), looks(float64(len(ids)), mint, maxt))
 	chosen := make([]ID, 0, 16)
 	for i := range looked {
-		chosen = append(chosen, ids[(2*i+1)*len(ids)/(2*looked)])
+		chosen = append(chosen, v.longestIn(ids[(2*i+1)*len(ids)/(2*looked)], timeRange{mint, maxt}))
 	}
 	probes := v.probe(make([]probe, 0, 16), chosen, mint, maxt)
 	for _, id := range chosen {

@@ -35,10 +35,12 @@ func (s *Scan) count() (cardinality.Answer, error) {
 		countOnce := func(n *plan.Node, matchers []*labels.Matcher, mint, maxt int64) error {
 			scope := s.account.Scope()
 			defer scope.Close()
-			ids, err := view.SelectWithin(matchers, mint, maxt, scope)
+			search := view.For(matchers).Search([][]*labels.Matcher{matchers}, mint, maxt, scope)
+			ids, err := search.Candidates(s.ctx)
 			if err != nil {
 				return err
 			}
+			view := search.View()
 			ids = slices.DeleteFunc(ids, func(id samples.ID) bool { return !view.Overlaps(id, mint, maxt) })
 			r, load := reading{selector: newSelector(&s.space.text, matchers, plan.Grouping{}, plan.Grouping{}), mint: mint, maxt: maxt}, loads[n]
 			load.Series, load.Classes = load.Series+float64(len(ids)), load.Classes+float64(len(ids)) // as if no two were alike
@@ -109,7 +111,7 @@ func (s *Scan) excessCandidates() (series int64) {
 func (s *Scan) keepsFew(most int64) bool {
 	for i, p := range s.parts {
 		for _, l := range s.leaves {
-			kept := s.shards[i].Selections.get(s.readings[l.reading].key.in(p.view))
+			kept := s.shards[i].Selections.get(s.readings[l.reading].key.in(p.view.For(s.readings[l.reading].matchers)))
 			if kept == nil {
 				return false
 			}
@@ -159,7 +161,7 @@ func (s *Scan) countGroups(c *cardinality.Count, shard Shard, view *samples.View
 		c.Uncounted += series
 		return nil
 	}
-	sel, err := shard.Selections.find(view, &reading{selector: newSelector(&s.space.text, r.matchers, plan.Unhashed, f.Root.Grouping()), mint: r.mint, maxt: r.maxt}, &s.space.numbers, scope)
+	sel, err := shard.Selections.findShown(view, &reading{selector: newSelector(&s.space.text, r.matchers, plan.Unhashed, f.Root.Grouping()), mint: r.mint, maxt: r.maxt}, &s.space.numbers, scope)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -64,9 +65,21 @@ func (l *lookup) Close() {
 }
 
 func lookUpShard(ctx context.Context, f *plan.Fragment, shard int, view *samples.View, out *partial.Partial, account *budget.Account) error {
+	if f.Output == plan.SendCensus { // It covers all that each HA sender has sent, so it holds for any selector.
+		return lookUp(ctx, f, shard, view.AsSent(), f.Lookup.Matchers, out, account)
+	}
+	for view, selectors := range view.ForEach(f.Lookup.Matchers) {
+		if err := lookUp(ctx, f, shard, view, selectors, out, account); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func lookUp(ctx context.Context, f *plan.Fragment, shard int, view *samples.View, selectors [][]*labels.Matcher, out *partial.Partial, account *budget.Account) error {
 	scope := account.Scope()
 	defer scope.Close()
-	search := view.Search(f.Lookup.Matchers, f.Lookup.MinT, f.Lookup.MaxT, scope)
+	search := view.Search(selectors, f.Lookup.MinT, f.Lookup.MaxT, scope)
 	search.RuleState = f.Lookup.RuleState
 	switch f.Output {
 	case plan.SendLabelNames:
@@ -102,7 +115,7 @@ func lookUpShard(ctx context.Context, f *plan.Fragment, shard int, view *samples
 		return addSignatures(f, view, ids, out)
 	}
 	out.Series += int64(len(ids))
-	return addSamples(ctx, f, view, ids, out, scope)
+	return addSamples(ctx, f, search.View(), ids, out, scope)
 }
 
 // addSignatures adds a record of hashes, or an empty one if there are too many.

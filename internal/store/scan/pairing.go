@@ -55,7 +55,7 @@ func identityOf(key []byte) (id identity) {
 func (c *Selections) pair(v *samples.View, readings []reading, selections []finding, account *budget.Account) (p pairing, _ error) {
 	keys := make([]identity, 0, 4)
 	for i := range readings {
-		keys = append(keys, readings[i].key)
+		keys = append(keys, readings[i].key.in(selections[i].view))
 	}
 	key := identify(mapped.Cast[byte](keys)).in(v)
 	if kept := c.get(key); kept != nil {
@@ -103,7 +103,7 @@ func (p *pairing) renewed(v *samples.View, selections []finding) pairing {
 				unitOf[i][place] = unclassed
 				continue
 			default:
-				key = v.AppendKey(key[:0], id)
+				key = selections[i].view.AppendKey(key[:0], id)
 				own = identityOf(key)
 			}
 			unit, ok := numbers[own]

@@ -25,7 +25,7 @@ const (
 func (s *Scan) mostMatches(selectors [][]*labels.Matcher) (most int) {
 	for _, p := range s.parts {
 		for _, matchers := range selectors {
-			most += p.view.MostMatches(matchers, 0)
+			most += p.view.For(matchers).MostMatches(matchers, 0)
 		}
 	}
 	return most
@@ -52,7 +52,7 @@ func (s *Scan) priceLookup() {
 	price, matches := operator.FragmentTime, 0
 	for _, p := range s.parts {
 		for _, matchers := range selectors {
-			series, tested, listed := p.view.MostStrings(matchers, l.Name)
+			series, tested, listed := p.view.For(matchers).MostStrings(matchers, l.Name)
 			matches += series
 			price += time.Duration(series)*each + time.Duration(tested)*testValue + time.Duration(listed)*listValue
 		}
@@ -81,7 +81,7 @@ func (s *Scan) priceSamples(series float64) float64 {
 	defer scope.Close()
 	var lived float64
 	for _, p := range s.parts {
-		ids, err := p.view.SelectWithin(l.Matchers[0], l.MinT, l.MaxT, scope)
+		ids, err := p.view.For(l.Matchers[0]).SelectWithin(l.Matchers[0], l.MinT, l.MaxT, scope)
 		if err != nil {
 			return most // The look-up itself will say what is wrong.
 		}

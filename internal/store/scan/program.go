@@ -126,7 +126,7 @@ func (s *Scan) addLeaf(n *plan.Node, g steps.Grid, sel selector) {
 func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 	selections, mixed, series := make([]finding, 0, 2), false, 0
 	for i := range s.readings {
-		found, err := shard.Selections.find(p.view, &s.readings[i], &s.space.numbers, s.selected)
+		found, err := shard.Selections.findShown(p.view, &s.readings[i], &s.space.numbers, s.selected)
 		if err == errTooManySeries {
 			s.price.Series = float64(len(found.live) * len(s.shards)) // The other shards have about as many.
 		}
@@ -136,7 +136,10 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 		selections = append(selections, found)
 		mixed, p.size, series = mixed || found.mixed, len(found.ids), series+len(found.ids)
 	}
-	p.all = operator.Batch{View: p.view, Selected: s.space.selected.take(len(selections)), Unlabelled: -1}
+	p.all = operator.Batch{Selected: s.space.selected.take(len(selections)), Unlabelled: -1}
+	for i := range selections {
+		p.all.Selected[i].View = selections[i].view
+	}
 	if series == 0 && shard.ID != 0 {
 		return nil
 	}
@@ -160,7 +163,7 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 // alive returns those of a finding's live series that are in the fragment's partition, in the finding's own
 // lists. Without unitOf, a series' unit is its place in the selection.
 func (s *Scan) alive(r *reading, sel *finding, unitOf []int32) (out operator.Selected, err error) {
-	out.IDs, out.Units = sel.live, sel.places
+	out.View, out.IDs, out.Units = sel.view, sel.live, sel.places
 	if partition := &s.fragment.Partition; partition.Count > 0 {
 		out.IDs, out.Units = out.IDs[:0], out.Units[:0]
 		for i, place := range sel.places {
@@ -171,7 +174,7 @@ func (s *Scan) alive(r *reading, sel *finding, unitOf []int32) (out operator.Sel
 	}
 	ids := out.IDs
 	if len(ids) == 0 {
-		return operator.Selected{}, nil
+		return operator.Selected{View: sel.view}, nil
 	}
 	if err := s.selected.Reserve(12 * int64(len(ids))); err != nil { // with room to sort them
 		return out, err
@@ -311,7 +314,7 @@ func (w *worker) run(from, to, end int) error {
 // seek moves the cursors to a unit of a part.
 func (w *worker) seek(p *part, unit, end int) {
 	continues := w.part == p && w.next == p.first+unit
-	w.part, w.batch.View = p, p.view
+	w.part = p
 	for i := range w.cursors {
 		c, units := &w.cursors[i], p.all.Selected[i].Units
 		if !continues {
@@ -344,7 +347,7 @@ func (w *worker) cut(first, last int32) int {
 		if c.at > c.fetched {
 			// A fetch replaces the last, so it must have all of this batch. It is best used up by whole batches.
 			upTo := max(c.at, min(from+(fetchSeries+most-1)/most*most, c.end))
-			w.Prefetch(all.View, i, selected.IDs[from:upTo])
+			w.Prefetch(selected.View, i, selected.IDs[from:upTo])
 			c.fetched = upTo
 		}
 		b := &w.batch.Selected[i]

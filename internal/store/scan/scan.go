@@ -14,8 +14,9 @@
 //	volume.go     about how many samples it will read
 //	program.go    cuts the units of a program into batches for package operator
 //	selection.go  the series that each selector matches
+//	copies.go     which of those are copies of one series, from the senders of an HA group
 //	pairing.go    which of those are one unit
-//	kept.go       how a store keeps both
+//	kept.go       how a store keeps these
 //	arena.go      memory that one scan leaves to the next
 //	lookup.go     look-ups of series, labels and raw samples
 //	count.go      the size of a fragment that is over its cap

@@ -106,6 +106,7 @@ var _ [unsafe.Sizeof("")]byte = [unsafe.Sizeof(labels.Labels{})]byte{}
 // A finding is a selection, and those of its series that may have a sample in one window. They all have their classes.
 type finding struct {
 	selection
+	view   *samples.View // through which its series are read
 	live   []samples.ID
 	places []int32 // beside live: in the selection
 }
@@ -113,6 +114,7 @@ type finding struct {
 // find returns a selection that has all of a view's series in a reading's window, and perhaps others.
 // It reserves the selection's size too, since the cache may drop it while it is in use.
 func (c *Selections) find(v *samples.View, r *reading, numbers *arena[int32], account *budget.Account) (f finding, err error) {
+	f.view = v
 	if kept := c.get(r.key.in(v)); kept != nil {
 		f.selection = kept.selection()
 	}

@@ -76,7 +76,7 @@ func (s *Scan) lookKey(l leaf, length int64) identity {
 func (s *Scan) lookAt(l leaf, series float64, mint, maxt int64) (v samples.Volume) {
 	if samples.QuickLooks(series, mint, maxt) > len(s.parts) {
 		for i, p := range s.parts {
-			v.Add(p.view.QuickVolume(s.seriesOf(l, i), mint, maxt), 1)
+			v.Add(p.all.Selected[l.reading].View.QuickVolume(s.seriesOf(l, i), mint, maxt), 1)
 		}
 		return v
 	}
@@ -87,6 +87,6 @@ func (s *Scan) lookAt(l leaf, series float64, mint, maxt int64) (v samples.Volum
 		}
 	}
 	ids := s.seriesOf(l, largest)
-	v.Add(s.parts[largest].view.QuickVolume(ids, mint, maxt), series/float64(len(ids)))
+	v.Add(s.parts[largest].all.Selected[l.reading].View.QuickVolume(ids, mint, maxt), series/float64(len(ids)))
 	return v
 }

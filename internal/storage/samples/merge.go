@@ -1,0 +1,263 @@
+package samples
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"unsafe"
+
+	promvalue "github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/native"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// A merger is the part of a Reader that reads the copies of a series as one. This file has the plain way, which
+// decodes them all and asks package pairs about each sample. stretches.go finds where there is no need for that.
+type merger struct {
+	stored View   // the Reader's, but as stored
+	any    Reader // of any copy, around the window
+	leader Reader // of the copies that lead, in the order in which they were prefetched
+
+	// These are of the series being read.
+	place     int // in the view's kin
+	kind      pairs.Kind
+	relatives []relative
+	leads     []lead
+	stretches []stretch
+	evenness  chunk.Evenness
+
+	rule    pairs.Merger
+	copies  []pairs.Copy
+	decoded []decodedCopy // beside copies, and perhaps more
+	picks   []pairs.Pick
+
+	plainIDs, leaderIDs []ID // of a batch
+
+	mostSamples, mostRunBytes int // that one series has needed, and are reserved for
+	runBytes                  int // of this series
+}
+
+// A decodedCopy has the samples of a copy in some times. A histogram has the value 1.
+type decodedCopy struct {
+	ts      []int64
+	vs      []float64
+	isFloat []bool // beside ts, or empty if all are
+	runs    []native.Run
+}
+
+// mergedSampleBytes is the memory for a sample in a decodedCopy, in the rule and in the result, with room for their lists to grow.
+const mergedSampleBytes = 2 * (17 + 24 + 16 + 16)
+
+func (m *merger) reservedBytes() int64 {
+	if m == nil {
+		return 0
+	}
+	return int64(mergedSampleBytes*m.mostSamples + m.mostRunBytes)
+}
+
+// aimMerger is the part of Reset for a Joined view.
+func (r *Reader) aimMerger(v *View) {
+	if r.merger == nil {
+		r.merger = &merger{any: Reader{account: r.account, wantsRuns: true}, leader: Reader{account: r.account, wantsRuns: true}}
+	}
+	m := r.merger
+	r.merges = true
+	m.stored, m.place = View{viewState: v.viewState}, 0
+	m.any.view, m.leader.view = nil, nil
+}
+
+// readerOf returns one of the merger's two, with its window narrowed to some times. Most reads need only one, so each is aimed on demand.
+func (r *Reader) readerOf(which *Reader, times timeRange) *Reader {
+	if which.view == nil {
+		around := r.whole.widened(pairs.Foresight, pairs.Hindsight)
+		if which == &r.merger.leader {
+			around = r.whole.widened(evenBefore, evenAfter)
+		}
+		which.Reset(&r.merger.stored, around.from, around.to)
+	}
+	times = times.clip(which.whole)
+	which.MinT, which.MaxT = times.from, times.to
+	return which
+}
+
+// isMerged reports whether a series of a Joined view has copies, and if so makes it the one that the merger reads.
+func (r *Reader) isMerged(id ID) bool {
+	m, v := r.merger, r.view
+	at := v.kin.place(id, m.place)
+	if at < 0 {
+		return false
+	}
+	m.place, m.kind, m.relatives = at, v.kin.members[at].kind, m.relatives[:0]
+	around, isCopied := r.whole.widened(pairs.Foresight, pairs.Hindsight), false
+	for one := range v.relatives(at) {
+		if one.span.overlaps(around) {
+			m.relatives, isCopied = append(m.relatives, one), isCopied || one.id != id || one.Sender != ""
+		}
+	}
+	return isCopied
+}
+
+// readMerged is read for the merger's series.
+func (r *Reader) readMerged(byStretches bool) error {
+	m := r.merger
+	m.stretches, m.runBytes = m.stretches[:0], 0
+	window := timeRange{r.MinT, r.MaxT}.clip(r.view.lifeOf(m.place))
+	if byStretches {
+		if whole, err := r.listStretches(window); whole || err != nil {
+			return err
+		}
+	}
+	for _, s := range m.stretches {
+		if err := r.mergeByRule(timeRange{window.from, s.from - 1}); err != nil {
+			return err
+		}
+		if err := r.takeStretch(s); err != nil {
+			return err
+		}
+		window.from = s.to + 1
+	}
+	if err := r.mergeByRule(window); err != nil || len(r.runs) == 0 {
+		return err
+	}
+	return r.sortRuns()
+}
+
+// mergeByRule appends the samples that the merger's series has in some times.
+func (r *Reader) mergeByRule(times timeRange) error {
+	const atOnce = 12 * hourMillis // which bounds the memory
+	m := r.merger
+	for ; !times.isEmpty(); times.from += atOnce {
+		part := timeRange{times.from, times.from}.widened(0, atOnce-1).clip(times)
+		around, samples := part.widened(pairs.Foresight, pairs.Hindsight), len(r.T)
+		m.copies = m.copies[:0]
+		for _, one := range m.relatives {
+			if !one.span.overlaps(around) {
+				continue
+			}
+			d, err := r.decodeCopy(one.id, around, len(m.copies), samples)
+			if err != nil {
+				return err
+			}
+			m.copies, samples = append(m.copies, pairs.Copy{Source: one.Source, Turns: r.view.turns.Of(one.Group), T: d.ts, V: d.vs}), samples+len(d.ts)
+		}
+		m.picks = m.rule.Merge(m.picks[:0], m.copies, m.kind, part.from, part.to)
+		if r.takePicks(); part.to == times.to {
+			break
+		}
+	}
+	return r.account.Err()
+}
+
+// decodeCopy reads some times of a stored series into number n of the merger's decoded. So many samples are in use beside them.
+func (r *Reader) decodeCopy(id ID, times timeRange, n, beside int) (*decodedCopy, error) {
+	m := r.merger
+	from := r.readerOf(&m.any, times)
+	if err := from.Read(id); err != nil {
+		return nil, err
+	}
+	if n == len(m.decoded) {
+		m.decoded = append(m.decoded, decodedCopy{})
+	}
+	d := &m.decoded[n]
+	if err := r.decode(d, from, beside); err != nil {
+		return nil, err
+	}
+	// The next read overwrites the runs.
+	for _, run := range from.runs {
+		m.runBytes += len(run.Data) + chunk.Slack + native.RunBytes
+	}
+	m.mostRunBytes = max(m.mostRunBytes, m.runBytes)
+	if err := r.reserve(0); err != nil {
+		return nil, err
+	}
+	for _, run := range from.runs {
+		run.Data = append(make([]byte, 0, len(run.Data)+chunk.Slack), run.Data...)
+		d.runs = append(d.runs, run)
+	}
+	return d, nil
+}
+
+// decode gives d the times and the values that a reader has just read, and no runs.
+func (r *Reader) decode(d *decodedCopy, from *Reader, beside int) error {
+	from.decodeFrom(0)
+	var histograms []int64
+	if len(from.runs) > 0 {
+		histograms = from.histograms().T
+	}
+	r.merger.mostSamples = max(r.merger.mostSamples, beside+len(from.T)+len(histograms))
+	if err := r.reserve(0); err != nil {
+		return err
+	}
+	clear(d.runs)
+	d.ts, d.vs, d.isFloat, d.runs = d.ts[:0], d.vs[:0], d.isFloat[:0], d.runs[:0]
+	if len(histograms) == 0 {
+		d.ts, d.vs = append(d.ts, from.T...), append(d.vs, from.V...)
+		return nil
+	}
+	for i := 0; i < len(from.T) || len(histograms) > 0; {
+		if len(histograms) == 0 || i < len(from.T) && from.T[i] < histograms[0] {
+			d.ts, d.vs, d.isFloat = append(d.ts, from.T[i]), append(d.vs, from.V[i]), append(d.isFloat, true)
+			i++
+		} else {
+			d.ts, d.vs, d.isFloat = append(d.ts, histograms[0]), append(d.vs, 1), append(d.isFloat, false)
+			histograms = histograms[1:]
+		}
+	}
+	return nil
+}
+
+// takePicks appends the samples that the rule has picked.
+func (r *Reader) takePicks() {
+	m := r.merger
+	for picks := m.picks; len(picks) > 0; {
+		first, n := picks[0], 1
+		if first.Copy == pairs.Made {
+			r.T, r.V, picks = append(r.T, first.T), append(r.V, math.Float64frombits(promvalue.StaleNaN)), picks[1:]
+			continue
+		}
+		for n < len(picks) && picks[n].Copy == first.Copy && picks[n].Index == first.Index+int32(n) {
+			n++
+		}
+		r.take(&m.decoded[first.Copy], int(first.Index), int(first.Index)+n)
+		picks = picks[n:]
+	}
+}
+
+// take appends the samples of a copy from one up to another.
+func (r *Reader) take(d *decodedCopy, from, to int) {
+	switch {
+	case from == to:
+		return
+	case len(d.isFloat) == 0:
+		r.T, r.V = append(r.T, d.ts[from:to]...), append(r.V, d.vs[from:to]...)
+		return
+	}
+	for i := from; i < to; i++ {
+		if d.isFloat[i] {
+			r.T, r.V = append(r.T, d.ts[i]), append(r.V, d.vs[i])
+		}
+	}
+	mint, maxt, start := d.ts[from], d.ts[to-1], len(r.runs)
+	first, _ := slices.BinarySearchFunc(d.runs, mint, func(run native.Run, t int64) int { return cmp.Compare(run.MaxT, t) })
+	for _, run := range d.runs[first:] {
+		if run.MinT > maxt {
+			break
+		}
+		if run = run.Clip(mint, maxt); run.Len() > 0 {
+			r.runs = append(r.runs, run)
+		}
+	}
+	if start < len(r.runs) {
+		r.runs[start].Detach()
+	}
+}
+
+// size returns roughly the bytes that m keeps from one series to the next, besides those that it has reserved.
+func (m *merger) size() int {
+	if m == nil {
+		return 0
+	}
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches))
+}

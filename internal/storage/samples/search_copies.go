@@ -1,0 +1,127 @@
+package samples
+
+import (
+	"context"
+	"runtime/debug"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// This file is what a Search does about copies.
+
+// hides reports whether a stored label is that of copies, and the view does not show it.
+func (s *Search) hides(name string) bool { return name == pairs.StoredLabel && s.view.derives(name) }
+
+// senderCollector returns a function that visits the replica labels which the view shows for some series, if those have a sample in the window.
+func (s *Search) senderCollector(ctx context.Context, visit func(labels.Label) error) func([]ID) {
+	if s.view.showing != asSent {
+		return func([]ID) {}
+	}
+	c := s.collector(ctx, func(source string) error { return s.view.shownFor(source).Validate(visit) })
+	return func(ids []ID) { s.view.index().ValuesOf(pairs.StoredLabel, ids, c) }
+}
+
+// join takes all matches, and has the search's view join their families. It returns one for each merged series.
+func (s *Search) join(ctx context.Context, ids []ID) (_ []ID, err error) {
+	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
+	var selectors [][]*labels.Matcher
+	for _, ms := range s.selectors {
+		if rivals := Rivals(ms); rivals != nil {
+			selectors = append(selectors, rivals)
+		}
+	}
+	var rivals []ID
+	if len(selectors) > 0 {
+		if rivals, err = s.matches(ctx, selectors); err != nil {
+			return nil, err
+		}
+	}
+	k, err := Kinship(nil).With(s.view, ids, s.account)
+	if err == nil {
+		k, err = k.With(s.view, rivals, s.account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.aim(k)
+	s.joinedAll = true
+	kept := ids[:0]
+	if err := s.account.Reserve(s.view.DistinctBytes()); err != nil {
+		return nil, err
+	}
+	for i := range s.view.Distinct(ids, s.reader.MinT, s.reader.MaxT) {
+		kept = append(kept, ids[i])
+	}
+	return kept, nil
+}
+
+func (s *Search) aim(k Kinship) {
+	s.view = s.view.Joined(k)
+	s.reader.Reset(s.view, s.reader.MinT, s.reader.MaxT)
+}
+
+// joinFor has the search's view join the family of a series. A look-up of labels asks about few of its
+// candidates, so their families are selected one by one, until that has cost as much as joining all would.
+func (s *Search) joinFor(ctx context.Context, id ID) error {
+	const joinedForOne = 32
+	if len(s.selectors) == 0 && s.candidates == 0 {
+		s.candidates = s.present().Len()
+	}
+	if s.joinedApart++; s.joinedApart > s.candidates/joinedForOne {
+		_, err := s.Candidates(ctx)
+		return err
+	}
+	var ms []*labels.Matcher
+	s.view.index().Labels(id).Range(func(l labels.Label) {
+		_, isRespelled := pairs.OtherSpelling(l.Value)
+		if l.Name != pairs.StoredLabel && !(l.Name == labels.BucketLabel && isRespelled) {
+			ms = append(ms, &labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: l.Value})
+		}
+	})
+	scope := s.account.Scope()
+	defer scope.Close()
+	family := Search{RuleState: true, AsStored: true, view: s.view, window: s.window, account: scope, inWindow: s.present()}
+	ids, err := family.matches(ctx, [][]*labels.Matcher{ms})
+	if err != nil {
+		return err
+	}
+	k, err := Kinship(nil).With(s.view, ids, scope)
+	s.aim(k)
+	return err
+}
+
+// hasMergedSample is hasSample for the merged series that a stored one is a copy of, if it is.
+func (s *Search) hasMergedSample(ctx context.Context, id ID) (has, isMerged bool) {
+	if s.err == nil && !s.view.spans.overlaps(id, s.window.from, s.window.to) {
+		return false, true
+	}
+	if s.err == nil && !s.joinedAll {
+		s.err = s.joinFor(ctx, id)
+	}
+	if s.err != nil {
+		return false, true
+	}
+	r := &s.reader
+	if !r.merges || !r.isMerged(id) {
+		return false, false
+	}
+	k := &s.view.kin
+	if k.sources[k.members[r.merger.place].source].standIn {
+		return false, true
+	}
+	// Most series have a sample in the first few minutes that are tried.
+	rest := timeRange{r.MinT, r.MaxT}.clip(s.view.lifeOf(r.merger.place))
+	for length := int64(60_000); !rest.isEmpty(); length = min(8*length, dayMillis) {
+		part := timeRange{rest.from, rest.from}.widened(0, length).clip(rest)
+		if s.err = s.count(ctx, 1); s.err == nil {
+			s.err = r.ReadBetween(id, part.from, part.to)
+		}
+		if r.decodeFrom(0); s.err != nil || len(r.T) > 0 || r.Histograms || part.to == rest.to {
+			return s.err == nil && (len(r.T) > 0 || r.Histograms), true
+		}
+		rest.from = part.to + 1
+	}
+	return false, true
+}

@@ -1,0 +1,239 @@
+package samples
+
+import (
+	"cmp"
+	"math"
+	"runtime/debug"
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// While the leader's copy of a series has a sample at even intervals, no other copy can show (see pairs.Stretch). Nearly all
+// of a series is such stretches. They are found from the headers of the leader's chunks and tables, and read like any other series.
+
+// A stretch is some times in which a merged series has just the samples of one copy.
+type stretch struct {
+	timeRange
+	id ID
+}
+
+// A lead is some times for which the sender of one of the merger's relatives leads its group.
+type lead struct {
+	relative    int
+	from, until int64
+}
+
+// The leader's copy is read so far beyond a window, which shows whether it is even at the window's ends if it is scraped at least once a minute.
+const evenBefore, evenAfter = 200_000, 90_000
+
+// findLeads sets the merger's leads in a window. Those of one copy are together.
+func (r *Reader) findLeads(window timeRange) {
+	m := r.merger
+	m.leads = m.leads[:0]
+	for i := range m.relatives {
+		one := &m.relatives[i]
+		if one.Sender == "" || one.StandIn {
+			continue
+		}
+		turns, times := r.view.turns.Of(one.Group), window.clip(one.span.widened(0, evenAfter))
+		for !times.isEmpty() {
+			sender, from, until := turns.Leader(times.from)
+			if sender == one.Sender {
+				m.leads = append(m.leads, lead{i, from, until})
+			}
+			if until <= times.from {
+				break
+			}
+			times.from = until
+		}
+	}
+}
+
+// eachStretch visits the stretches of the merger's series in a window, in no order, with the reader that has just read that copy.
+func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(stretch, *Reader) error) error {
+	m := r.merger
+	r.findLeads(window)
+	for i, l := range m.leads {
+		from, id := r.readerOf(&m.leader, timeRange{r.MinT, r.MaxT}.widened(evenBefore, evenAfter)), m.relatives[l.relative].id
+		if i == 0 || m.leads[i-1].relative != l.relative {
+			if err := r.readEvenness(from, id, reach); err != nil {
+				return err
+			}
+		}
+		for _, even := range m.evenness.Found {
+			alone := m.aloneIn(even, l, window)
+			for !alone.isEmpty() {
+				var clear timeRange
+				if clear, alone = m.cutAtStrangers(alone, l); clear.isEmpty() {
+					continue
+				}
+				if err := visit(stretch{clear, id}, from); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// readEvenness reads a copy, and finds where it is even.
+func (r *Reader) readEvenness(from *Reader, id ID, reach chunk.Reach) error {
+	m := r.merger
+	if m.kind == pairs.Up { // which must be decoded, since its zeros count as markers
+		reach = chunk.NoTable
+	}
+	if err := from.ReadCells(id, reach); err != nil {
+		return err
+	}
+	m.evenness.Reset(from.MinT, from.MaxT)
+	if m.kind != pairs.Up && !from.Histograms {
+		m.evenness.AddSeries(&from.Series)
+		return nil
+	}
+	if len(m.decoded) == 0 {
+		m.decoded = append(m.decoded, decodedCopy{})
+	}
+	d := &m.decoded[0]
+	if err := r.decode(d, from, 0); err != nil {
+		return err
+	}
+	start := 0
+	for i, v := range d.vs {
+		if v == 0 && m.kind == pairs.Up {
+			m.evenness.AddSamples(d.ts[start:i], d.vs[start:i])
+			m.evenness.Break()
+			start = i + 1
+		}
+	}
+	m.evenness.AddSamples(d.ts[start:], d.vs[start:])
+	return nil
+}
+
+// aloneIn returns the times of a window in which an even part of the leader's copy hides the other copies of its group.
+func (m *merger) aloneIn(even chunk.Even, l lead, window timeRange) timeRange {
+	others := int64(math.MinInt64)
+	for i, one := range m.relatives {
+		if i != l.relative || one.span.to > even.Last {
+			others = max(others, one.span.to)
+		}
+	}
+	s := pairs.Stretch(even)
+	times := window.clip(timeRange{max(s.First, l.from+s.MaxGap) + pairs.Lead(s.MaxGap), l.until - s.MaxGap - 1})
+	if times.to > s.Last && !s.Alone(times.from, times.to, l.from, l.until, others) {
+		times.to = s.Last
+	}
+	if times.isEmpty() || !s.Alone(times.from, times.to, l.from, l.until, others) {
+		return timeRange{1, 0}
+	}
+	return times
+}
+
+// cutAtStrangers returns the first part of some times that no relative can change but the leader's standbys, and what is left to look at. Either may be empty.
+func (m *merger) cutAtStrangers(times timeRange, l lead) (clear, rest timeRange) {
+	leader := &m.relatives[l.relative]
+	clear, rest = times, timeRange{1, 0}
+	for i := range m.relatives {
+		one := &m.relatives[i]
+		isStandby := one.Sender != "" && one.Sender != leader.Sender && one.Group == leader.Group
+		if reach := one.span.widened(pairs.Hindsight, pairs.Foresight); i != l.relative && !isStandby && reach.overlaps(clear) {
+			clear.to, rest = max(reach.from, clear.from)-1, timeRange{min(reach.to, times.to) + 1, times.to}
+		}
+	}
+	return clear, rest
+}
+
+// worthStretches is false for a short part of the window: that is read because it is in no stretch.
+func (r *Reader) worthStretches() bool {
+	times := timeRange{r.MinT, r.MaxT}
+	return times == r.whole || times.millis() > pairs.Foresight
+}
+
+// listStretches sets the merger's stretches, in order. If one is the whole window and has only floats, it gives r those, and reports that.
+func (r *Reader) listStretches(window timeRange) (whole bool, err error) {
+	m := r.merger
+	err = r.eachStretch(window, chunk.NoTable, func(s stretch, from *Reader) error {
+		if m.stretches = append(m.stretches, s); s.timeRange == window && window == (timeRange{r.MinT, r.MaxT}) && !from.Histograms {
+			r.borrowFloats(from)
+			whole = true
+		}
+		return nil
+	})
+	slices.SortFunc(m.stretches, func(a, b stretch) int { return cmp.Compare(a.from, b.from) })
+	return whole, err
+}
+
+// borrowFloats gives r those that another reader has of its window. The chunks are not copied.
+func (r *Reader) borrowFloats(from *Reader) {
+	for _, c := range from.Chunks {
+		if c.MinT <= r.MaxT && r.MinT <= c.MaxT {
+			r.Chunks = append(r.Chunks, c)
+		}
+	}
+	first, _ := slices.BinarySearch(from.T, r.MinT)
+	end, _ := slices.BinarySearch(from.T, r.MaxT+1)
+	r.T, r.V, r.floatBytes = append(r.T, from.T[first:end]...), append(r.V, from.V[first:end]...), from.floatBytes
+}
+
+// takeStretch appends its samples.
+func (r *Reader) takeStretch(s stretch) error {
+	d, err := r.decodeCopy(s.id, s.timeRange, 0, len(r.T))
+	if err == nil {
+		r.take(d, 0, len(d.ts))
+	}
+	return err
+}
+
+// Stretches is for a reader of many windows that need a reach. It reports whether a series has copies, and if so visits
+// its stretches, in no order: times in which it has just the samples that from has. The reader from may have more, outside those times,
+// and is valid only during the visit. ReadBetween gives all other times.
+func (r *Reader) Stretches(id ID, reach chunk.Reach, visit func(mint, maxt int64, from *Reader) error) (isMerged bool, err error) {
+	if !r.merges {
+		return false, nil
+	}
+	defer r.view.Catch(debug.SetPanicOnFault(true), &err)
+	if r.refusal != nil || !r.isMerged(id) {
+		return false, r.refusal
+	}
+	return true, r.eachStretch(timeRange{r.MinT, r.MaxT}, reach, func(s stretch, from *Reader) error { return visit(s.from, s.to, from) })
+}
+
+// prefetchMerged prefetches the leading copies of those of a batch that have copies, and returns the other series.
+func (r *Reader) prefetchMerged(ids []ID, reach chunk.Reach) (plain []ID) {
+	m, window := r.merger, timeRange{r.MinT, r.MaxT}
+	m.plainIDs, m.leaderIDs = m.plainIDs[:0], m.leaderIDs[:0]
+	for _, id := range ids {
+		if !r.isMerged(id) {
+			m.plainIDs = append(m.plainIDs, id)
+			continue
+		}
+		r.findLeads(window)
+		for i, l := range m.leads {
+			if i == 0 || m.leads[i-1].relative != l.relative {
+				m.leaderIDs = append(m.leaderIDs, m.relatives[l.relative].id)
+			}
+		}
+		if m.kind == pairs.Up {
+			reach = chunk.NoTable
+		}
+	}
+	if len(m.leaderIDs) > 0 {
+		r.readerOf(&m.leader, window.widened(evenBefore, evenAfter)).prefetch(m.leaderIDs, reach)
+	}
+	return m.plainIDs
+}
+
+// skipMerged leaves those of a batch that have copies to Stretches, and reports whether that is all of them.
+func (r *Reader) skipMerged(ids []ID, e *chunk.Ends) (all bool) {
+	plain := r.prefetchMerged(ids, chunk.NoTable)
+	all = len(plain) == 0
+	for i, id := range ids {
+		if len(plain) > 0 && plain[0] == id {
+			plain = plain[1:]
+		} else {
+			e.Skip(i)
+		}
+	}
+	return all
+}
