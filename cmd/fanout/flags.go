@@ -63,6 +63,7 @@ type queryFlags struct {
 	limits           budget.Limits
 	clientHeader     string
 	ha               ingest.HALabels
+	haSites          []string
 	cancel, rulesAPI bool
 	externalLabels   []string // as typed
 	adminAPI         bool
@@ -82,8 +83,9 @@ func (f *queryFlags) add(cmd flagger) {
 	f.addLimits(cmd)
 	f.addRules(cmd)
 	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, X-Dashboard-Uid, the HTTP user or the address does.").Default("X-Grafana-User").SetValue(optional(&f.clientHeader, typed.HeaderName))
-	cmd.Flag("ha-replica-label", "The labels that tell the senders of an HA group apart, with commas between them. Such a label is dropped, and one sender's scrapes are kept.").Default(ingest.DefaultReplicaLabels).StringVar(&f.replicaLabels)
+	cmd.Flag("ha-replica-label", "The labels that tell the senders of an HA group apart, with commas between them. Queries see the group as one sender, without that label.").Default(ingest.DefaultReplicaLabels).StringVar(&f.replicaLabels)
 	cmd.Flag("ha-cluster-label", "For each label of --ha-replica-label in turn, the label that names the HA group.").Default(ingest.DefaultClusterLabels).StringVar(&f.clusterLabels)
+	cmd.Flag("ha-site-labels", "External labels that tell apart the sites of senders with one --ha-cluster-label. Each site is then an HA group of its own.").PlaceHolder("NAME,...").SetValue(list(&f.haSites, typed.List(typed.LabelName)))
 	cmd.Flag("spool-limit", "Disk for large responses that wait for their clients.").Default("8GiB").SetValue(&f.spoolLimit)
 	cmd.Flag("enable-feature", "Experimental PromQL, by Prometheus's names for it.").PlaceHolder("NAME,...").StringsVar(&f.features)
 	f.access.add(cmd)
@@ -127,5 +129,5 @@ func (f *queryFlags) check() (err error) {
 	for _, pair := range f.ha {
 		f.plan.ReplicaLabels = append(f.plan.ReplicaLabels, pair.Replica)
 	}
-	return nil
+	return f.ha.CheckSites(f.haSites)
 }

@@ -77,7 +77,8 @@ func (l *shardQueue) encode(parts []*part) []byte {
 			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 		}
 	}
-	batch := write.NewBatch(l.shard, write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes}, size)
+	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts)}
+	batch := write.NewBatch(l.shard, origin, size)
 	for some := range slices.Chunk(parts, prefetchedParts) {
 		prefetch(some)
 		for _, p := range some {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
@@ -39,6 +40,9 @@ func startCluster(t *testing.T) *cluster {
 // withRouter returns the same stores behind a new router, as on another query node.
 func (c cluster) withRouter() *cluster {
 	t, peers := c.t, c.Peers("query-0")
+	if version.CopiesOn {
+		require.NoError(t, peers.Version().Raise(version.V4))
+	}
 	c.pool = budget.NewPool("query-0", 64<<20)
 	c.router = New(Config{
 		Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool,

@@ -44,3 +44,13 @@ func ParseHALabels(replicaLabels, clusterLabels string) (HALabels, error) {
 	}
 	return pairs, nil
 }
+
+// CheckSites refuses the names of --ha-site-labels that would put the senders of a pair into different groups.
+func (h HALabels) CheckSites(sites []string) error {
+	for _, pair := range h {
+		if slices.Contains(sites, pair.Replica) {
+			return fmt.Errorf("the label %q is in both --ha-replica-label and --ha-site-labels", pair.Replica)
+		}
+	}
+	return nil
+}

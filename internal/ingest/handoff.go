@@ -73,6 +73,9 @@ func newHandoff(r *Router, config Config) *handoff {
 		router: r, name: config.Name, topology: config.Topology, flags: fmt.Sprint("dated ", config.HA),
 		began: monotonic.Now(), beganBy: map[string]time.Time{}, shunned: map[string]time.Time{},
 	}
+	if len(config.HASites) > 0 {
+		h.flags += fmt.Sprint(" at sites ", config.HASites)
+	}
 	if config.Tenants != nil {
 		h.flags += " with tenants"
 	}

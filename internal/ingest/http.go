@@ -125,10 +125,13 @@ func (r *Router) take(in arrival) (status int, err error) {
 		samples = newRequest(r.leaders.Splits.Layout(), in.account)
 		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
 		samples.metadataTable = r.metadata
-		return decode.New(samples, decode.Source{HA: r.ha, Version: r.version(), Owner: in.tenant.Stored(), Backfill: in.backfill})
+		return decode.New(samples, decode.Source{HA: r.ha, HASites: r.haSites, Version: r.version(), Owner: in.tenant.Stored(), Backfill: in.backfill})
 	})
 	if samples != nil {
 		defer samples.release()
+	}
+	if err == nil {
+		err = samples.completeCopies()
 	}
 	if err != nil {
 		return refuseBody(err)
@@ -187,7 +190,7 @@ func (r *Router) report(header http.Header, samples *request) {
 		floats, histograms = floats+f, histograms+h
 	}
 	if !samples.backfill {
-		r.roster.note(samples.tenant.String(), samples.senders)
+		r.roster.note(samples.tenant.String(), samples.senderReports(time.Now()))
 	}
 	r.keepMetadata(samples)
 	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats))

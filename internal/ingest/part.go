@@ -24,6 +24,7 @@ type part struct {
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
+	standIns            int  // among records
 	unknown             int  // series that the shard has said it lacks
 	held                bool // nothing of it is committed, since some of its series need a grant
 	overtaken           bool // the shard may have deleted some of its series since it was sent
@@ -46,6 +47,9 @@ func (p *part) link(i int32) {
 		r.samples[p.last].next = i
 	}
 	p.last, p.records, p.bytes = i, p.records+1, p.bytes+recordBytes
+	if int(i) >= r.sentSamples() {
+		p.standIns++
+	}
 	if s.histogram != (span{}) {
 		p.histograms, p.bytes = p.histograms+1, p.bytes+len(r.at(s.histogram))
 	}

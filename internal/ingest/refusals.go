@@ -62,7 +62,7 @@ func (r *refusals) err() error {
 // tally adds a finished part's refusals to its request's, and returns how many
 // of its floats and histograms are stored.
 func (p *part) tally() (floats, histograms int) {
-	floats, histograms = p.records-p.histograms, p.histograms
+	floats, histograms = p.records-p.histograms-p.standIns, p.histograms
 	if len(p.receipt.Refusals) == 0 {
 		return floats, histograms
 	}
@@ -71,9 +71,11 @@ func (p *part) tally() (floats, histograms int) {
 		if len(rest) == 0 || rest[0].Record != n {
 			continue
 		}
-		if s.histogram == (span{}) {
+		switch {
+		case r.series[s.series].standIn:
+		case s.histogram == span{}:
 			floats--
-		} else {
+		default:
 			histograms--
 		}
 		r.leaveOut(s, rest[0].Reason, p)
@@ -84,6 +86,12 @@ func (p *part) tally() (floats, histograms int) {
 
 // leaveOut notes a sample that is not stored. Its part is empty if it was never sent to a shard.
 func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
+	if r.series[s.series].standIn { // Its sender knows nothing of it.
+		return
+	}
+	if n := r.series[s.series].copier; n != 0 {
+		r.copiers[n-1].refused++
+	}
 	if n := r.series[s.series].sender; n != 0 {
 		if reason == write.Conflict && r.pieceOf[s.series].contested {
 			reason = write.Standby
@@ -110,7 +118,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 }
 
 func (r *request) describe(s *sample, problem string) string {
-	return fmt.Sprintf("sample %s at %s %s", decode.Quote(r.tenant.Show(samples.KeyLabels(r.at(r.series[s.series].key)))), instant(s.t), problem)
+	return fmt.Sprintf("sample %s at %s %s", decode.Quote(r.asSent(&r.series[s.series])), instant(s.t), problem)
 }
 
 var tooNew = fmt.Sprintf("is too far in the future, over %.0f minutes ahead of the clock: check the sender's clock", write.MaxAhead.Minutes())
@@ -126,7 +134,7 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 	case write.Standby:
 		return "is from an HA group, and its target has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.HALimit:
-		return "is from a new sender of an HA group, and the shard that decides for that group has no memory for more senders: give each sender a replica label that does not change, or raise the stores' --memory-limit"
+		return "is from a new sender of an HA group that has too many, or for which the stores lack the memory: give each sender a replica label that does not change, name the group by a label that only its senders share, or raise the stores' --memory-limit"
 	case overTenantLimit:
 		return "would add a series, but " + p.request.overLimit
 	case write.Expired:

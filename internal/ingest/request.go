@@ -70,6 +70,13 @@ type request struct {
 	metadataTable *metadata.Table // may be nil
 	described     metadata.Entry  // the last that it was given
 
+	copiers        []copier
+	copierNumbers  map[string]uint16 // by label, 1 + the index in copiers
+	pulses         []*write.Pulses   // which every part carries
+	pulseBytes     int               // of those
+	standsFor      []int32           // beside the last series, which are stand-ins
+	standInSamples int               // they are the last
+
 	onBehalf      write.Sender                     // of the series that name no sender
 	senders       []sender                         // of HA groups
 	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
@@ -92,6 +99,7 @@ type count struct {
 	series, samples, bytes int         // the lengths that the request's lists need
 	spelled                int         // see Spell
 	charged                [512]uint64 // see recall
+	isCopy                 bool        // the last series is one
 	inGroup                bool        // the last series is of an HA group
 }
 
@@ -106,6 +114,8 @@ type requestSeries struct {
 	kind    decode.SeriesKind
 	unknown bool // to the shard, which must be sent the key
 	grant   grantState
+	standIn bool   // see addStandIn
+	copier  uint16 // see copierOf
 	family  uint64 // see series
 }
 
@@ -176,6 +186,7 @@ func (r *request) Fill(read func() error) error {
 	}
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
+	r.copiers, r.copierNumbers = nil, nil
 	return read()
 }
 
@@ -225,15 +236,16 @@ func (r *request) StartSeries(s *decode.Series) error {
 	}
 	r.counted.series++
 	r.counted.bytes += len(s.Key)
-	size := seriesBytes + int64(len(s.Key)) + r.counted.chargeHA(s)
+	size := seriesBytes + int64(len(s.Key)) + r.counted.chargeHA(s) + r.counted.chargeCopy(s)
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	r.series = append(r.series, requestSeries{key: r.keep(s.Key), hash: s.Hash, sender: r.senderOf(s), kind: s.Kind, family: s.Family})
-	return nil
+	copier, err := r.copierOf(s)
+	r.series = append(r.series, requestSeries{key: r.keep(s.Key), hash: s.Hash, copier: copier, sender: r.senderOf(s), kind: s.Kind, family: s.Family})
+	return err
 }
 
 func (r *request) Account() *budget.Account { return r.account }
@@ -245,6 +257,9 @@ func (r *request) Add(t int64, f float64, histogram []byte) error {
 	r.counted.samples++
 	r.counted.bytes += len(histogram)
 	size := sampleBytes + int64(len(histogram))
+	if r.counted.isCopy {
+		size += pulseBytes
+	}
 	if r.counted.inGroup {
 		size += scrapeBytes
 	}
@@ -324,7 +339,7 @@ func (r *request) split() {
 // openPart returns a part for a shard that has room for more.
 func (r *request) openPart(shard int) *part {
 	if open := r.open[shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
-		r.parts = append(r.parts, part{request: r, Owner: leader.OwnerIn(r.layout, shard)})
+		r.parts = append(r.parts, part{request: r, Owner: leader.OwnerIn(r.layout, shard), bytes: r.pulseBytes})
 		r.open[shard] = int32(len(r.parts))
 	}
 	return &r.parts[r.open[shard]-1]

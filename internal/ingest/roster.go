@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -9,7 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 const (
@@ -29,6 +34,8 @@ type SenderReport struct {
 	// Collided is when it sent a series that an unrelated sender of its group has too.
 	Collided time.Time
 	Tenant   string `json:",omitempty"`
+	// Source is the value of pairs.StoredLabel in the sender's copies. It is empty before cluster version 4.
+	Source string `json:",omitempty"`
 }
 
 // Merge adds what another request, or another node, tells of the same sender.
@@ -41,7 +48,7 @@ func (r *SenderReport) Merge(other SenderReport) {
 	}
 	r.Heard, r.Stored = later(r.Heard, other.Heard), later(r.Stored, other.Stored)
 	r.Dropped, r.Mixed = later(r.Dropped, other.Dropped), later(r.Mixed, other.Mixed)
-	r.Collided = later(r.Collided, other.Collided)
+	r.Collided, r.Source = later(r.Collided, other.Collided), cmp.Or(r.Source, other.Source)
 }
 
 // A roster lists the senders of HA groups that have written through this node. It decides nothing.
@@ -52,36 +59,52 @@ type roster struct {
 	swept   time.Time
 }
 
-// note takes in the senders of a request that has been tallied.
-func (r *roster) note(tenant string, senders []sender) {
+// note takes in the senders of a request that has been tallied. Their reports lack only what the list of them tells.
+func (r *roster) note(tenant string, senders []SenderReport) {
 	if len(senders) == 0 {
 		return
 	}
-	now, groups := time.Now(), map[string]int{}
-	collides := map[write.Sender]bool{}
+	groups := map[string]int{}
 	for _, s := range senders {
-		groups[s.name]++
+		groups[s.Name]++
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sweep(senders[0].Heard)
+	for _, s := range senders {
+		key := [3]string{tenant, s.Group, s.Name}
+		if before, known := r.reports[key]; known || r.takeRoom(tenant) {
+			s.Tenant, s.Mixed = tenant, timeIf(groups[s.Name] > 1, s.Heard)
+			s.Merge(before)
+			r.reports[key] = s
+		}
+	}
+}
+
+func timeIf(happened bool, at time.Time) time.Time {
+	if happened {
+		return at
+	}
+	return time.Time{}
+}
+
+// senderReports is for a request that has been tallied.
+func (r *request) senderReports(now time.Time) (reports []SenderReport) {
+	for _, c := range r.copiers {
+		reports = append(reports, SenderReport{Group: c.GroupName, Name: c.Name, Source: c.Label, Heard: now, Stored: timeIf(c.refused < c.samples, now)})
+	}
+	collides := map[write.Sender]bool{}
+	for _, s := range r.senders {
 		if s.collidesWith != 0 { // The other may have had its ruling before this one was heard.
 			collides[s.id], collides[s.collidesWith] = true, true
 		}
 	}
-	nowIf := func(happened bool) time.Time {
-		if happened {
-			return now
-		}
-		return time.Time{}
+	for _, s := range r.senders {
+		reports = append(reports, SenderReport{
+			Group: s.group, Name: s.name, Heard: now, Stored: timeIf(s.stored > 0, now), Dropped: timeIf(s.dropped > 0, now), Collided: timeIf(collides[s.id], now),
+		})
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.sweep(now)
-	for _, s := range senders {
-		key := [3]string{tenant, s.group, s.name}
-		if before, known := r.reports[key]; known || r.takeRoom(tenant) {
-			report := SenderReport{s.group, s.name, now, nowIf(s.stored > 0), nowIf(s.dropped > 0), nowIf(groups[s.name] > 1), nowIf(collides[s.id]), tenant}
-			report.Merge(before)
-			r.reports[key] = report
-		}
-	}
+	return reports
 }
 
 // takeRoom reports whether one more sender may be listed. A tenant must leave as much room as it has. The caller holds mu.
@@ -115,6 +138,28 @@ func (r *roster) list() []SenderReport {
 // Senders returns the members of some tenants' HA groups that have written through this node in the last hour, in no order.
 func (r *Router) Senders(of tenant.Scope) []SenderReport {
 	return slices.DeleteFunc(r.roster.list(), func(s SenderReport) bool { return !of.Includes(s.Tenant) })
+}
+
+// LeadingSenders returns the sender that leads each of some groups now. It has none for a group without turns.
+func (r *Router) LeadingSenders(ctx context.Context, groups []pairs.Group) (map[pairs.Group]pairs.Sender, error) {
+	ctx, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
+	defer cancel()
+	leads := map[pairs.Group]pairs.Sender{}
+	anyShard := func(pairs.Group) topology.Hash { return 0 }
+	return leads, leader.ByOwner(r.leaders.Splits.Layout(), groups, anyShard, func(to leader.Owner, groups []pairs.Group) error {
+		var question write.LeadQuestion
+		var answer write.LeadAnswer
+		for _, group := range groups {
+			question.Groups = append(question.Groups, uint64(group))
+		}
+		if err := r.leaders.Ask(ctx, to, write.MethodLeads, &question, &answer); err != nil {
+			return err
+		}
+		for i, sender := range answer.Senders[:min(len(answer.Senders), len(groups))] {
+			leads[groups[i]] = pairs.Sender(sender)
+		}
+		return nil
+	})
 }
 
 func describeSenders(name, condition string) *prometheus.Desc {

@@ -57,6 +57,7 @@ type Config struct {
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
+	HASites    []string // see decode.Source
 	Metadata   *metadata.Table
 	Exemplars  *exemplars.Table // may be nil
 	OTLP       otlp.Options
@@ -89,6 +90,7 @@ type Router struct {
 	otlp      *otlp.Receiver
 	turnaway  *turnaway.Log
 	ha        HALabels
+	haSites   []string
 	metadata  *metadata.Table
 	parked    atomic.Int64 // bytes of the backfills in outwaitMoves
 	exemplars *exemplars.Table
@@ -100,6 +102,7 @@ type Router struct {
 	writeQueues, backfillQueues perShard[shardQueue]
 	pacer                       *pacer
 	pulse                       pulse
+	knownPulses                 knownPulses
 	exemplarSweeps              exemplarSweeps
 	steadiness                  steadiness
 	flows                       flows
@@ -130,6 +133,7 @@ func New(config Config) *Router {
 		otlp:      otlp.New(config.OTLP, config.Logger, config.Registerer),
 		turnaway:  cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
 		ha:        config.HA,
+		haSites:   config.HASites,
 		metadata:  config.Metadata,
 		exemplars: config.Exemplars,
 		roster:    roster{reports: map[[3]string]SenderReport{}},
@@ -200,6 +204,9 @@ func (r *Router) hasRoomFor(samples *request) bool {
 }
 
 func (r *Router) write(samples *request) error {
+	if len(samples.copiers) > 0 {
+		return r.writeCopies(samples)
+	}
 	if err := r.prepare(samples); err != nil {
 		return err
 	}

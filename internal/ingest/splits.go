@@ -22,6 +22,7 @@ func (r *request) cutAgain(layout *topology.Layout) []part {
 			r.dealAgain(layout, i)
 			i = next
 		}
+		r.openPartsForPulses(p.Hashes)
 	}
 	r.openPartsForExemplars()
 	return r.parts[done:]

@@ -60,13 +60,13 @@ func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int)
 
 // deliverWithinLimits is deliver, under the limits of the request's tenant.
 func (r *Router) deliverWithinLimits(header http.Header, req *request) error {
-	if err := r.admitRate(header, req.tenant, len(req.samples)); err != nil {
+	if err := r.admitRate(header, req.tenant, req.sentSamples()); err != nil {
 		return err
 	}
 	req.needsGrants = r.tenants.LimitsSeries(req.tenant)
 	err := r.deliver(req)
 	if err != nil {
-		r.tenants.RefundSamples(req.tenant, len(req.samples))
+		r.tenants.RefundSamples(req.tenant, req.sentSamples())
 	}
 	return err
 }
@@ -93,27 +93,16 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 	if !slices.ContainsFunc(req.parts, func(p part) bool { return p.held }) {
 		return func() {}
 	}
-	var lives []Life
-	places := map[samples.Digest]int{} // A message may name a series many times.
-	for _, s := range req.samples {
-		if series := &req.series[s.series]; series.grant == wanted {
-			if place, seen := places[series.digest]; seen {
-				lives[place] = Life{min(lives[place].First, s.t), max(lives[place].Last, s.t)}
-			} else {
-				places[series.digest], lives = len(lives), append(lives, Life{s.t, s.t})
-			}
-		}
-	}
 	ctx, cancel := context.WithDeadline(r.ctx, req.deadline)
 	defer cancel()
-	grant, err := r.tenants.GrantSeries(ctx, req.tenant, lives)
+	grant, err := r.decideGrants(ctx, req)
 	if err != nil {
 		err = fmt.Errorf("the tenant's series could not be counted: %w", err)
 	} else if req.sent.isGivenUp() { // Its resend may have been refused before there was room.
-		grant.Settle()
 		err = errOvertaken
 	}
 	if err != nil {
+		grant.Settle()
 		for i := range req.parts {
 			if p := &req.parts[i]; p.held {
 				p.held, p.err = false, err
@@ -127,17 +116,44 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 			r.maybeFull.Store(req.tenant.Stored(), true)
 		}
 	}
-	for i := range req.series {
-		series := &req.series[i]
-		switch place, hasSamples := places[series.digest]; {
-		case series.grant != wanted:
-		case hasSamples && !grant.Denied[place]:
-			series.grant, series.unknown = granted, true
-		default:
-			series.grant = denied
+	return grant.Settle
+}
+
+// decideGrants grants or denies each series that wants a grant. The result needs settling even after an error.
+func (r *Router) decideGrants(ctx context.Context, req *request) (Grant, error) {
+	none := Grant{Settle: func() {}}
+	if err := r.grantKnownCopies(ctx, req, wanted); err != nil {
+		return none, err
+	}
+	var lives []Life
+	places := map[samples.Digest]int{} // A message may name a series many times.
+	for _, s := range req.samples[:req.sentSamples()] {
+		if series := &req.series[s.series]; series.grant == wanted {
+			digest := req.countedAs(series)
+			if place, seen := places[digest]; seen {
+				lives[place] = Life{min(lives[place].First, s.t), max(lives[place].Last, s.t)}
+			} else {
+				places[digest], lives = len(lives), append(lives, Life{s.t, s.t})
+			}
 		}
 	}
-	return grant.Settle
+	grant, err := none, error(nil)
+	if len(lives) > 0 {
+		if grant, err = r.tenants.GrantSeries(ctx, req.tenant, lives); err != nil {
+			return none, err
+		}
+	}
+	for i := range req.series {
+		if series := &req.series[i]; series.grant == wanted && !series.standIn {
+			series.grant = denied
+			if place, hasSamples := places[req.countedAs(series)]; hasSamples && !grant.Denied[place] {
+				series.grant, series.unknown = granted, true
+			}
+		}
+	}
+	err = r.grantKnownCopies(ctx, req, denied) // Another sender may just have taken the last room for the same series.
+	req.grantStandIns()
+	return grant, err
 }
 
 // A grantState is how far a series of a tenant with a limit has got.

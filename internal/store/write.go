@@ -32,13 +32,13 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodApplied, n.handleApplied)
 	n.config.Server.Handle(write.MethodExpiry, write.ServeExpiry)
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
-	n.config.Server.Handle(write.MethodKnown, n.handleKnown)
+	n.serveCopies()
 	n.config.Server.Handle(ha.MethodRule, n.handleRule)
 	n.config.Server.Handle(ha.MethodSweep, n.handleSweep)
 	n.config.Server.Handle(ha.MethodProbe, n.handleProbe)
 	n.config.Server.Share(ha.MethodRule, ha.MethodSweep, ha.MethodProbe)
 	n.serveDeletions()
-	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodKnown, write.MethodSettings, write.MethodExpiry)
+	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings, write.MethodExpiry)
 }
 
 func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) {
@@ -61,25 +61,8 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 	return e.B, nil
 }
 
-func (n *Node) handleKnown(ctx context.Context, body []byte) ([]byte, error) {
-	var question write.CopyQuestion
-	var answer *write.CopyAnswer
-	from, err := n.whileLeading(body, &question, func(r *shard.Replica, _ topology.Range) (err error) {
-		answer, err = r.KnownCopies(ctx, &question)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if from.moved {
-		return wire.Marshal(&write.CopyAnswer{Moved: true}), nil
-	}
-	answer.History, answer.Era, answer.InEra = from.history, from.era.ID, from.era.Entries
-	return wire.Marshal(answer), nil
-}
-
 // relayed are the methods that a follower passes on. Others may be for stores alone.
-var relayed = []string{write.MethodCommit, write.MethodKnown, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
+var relayed = []string{write.MethodCommit, write.MethodKnown, write.MethodLeads, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
 
 func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)

@@ -2,8 +2,8 @@ package write
 
 import "time"
 
-// MethodKnown asks a shard's leader a CopyQuestion.
-const MethodKnown = "known-copies"
+// These ask a shard's leader a CopyQuestion and a LeadQuestion, from cluster version 4 on.
+const MethodKnown, MethodLeads = "known-copies", "leading-senders"
 
 const secondMillis = int64(time.Second / time.Millisecond)
 

@@ -212,6 +212,127 @@ func (x *CopyAnswer) GetInEra() uint64 {
 	return 0
 }
 
+// A LeadQuestion asks a shard which senders lead some groups now.
+type LeadQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint64               `protobuf:"fixed64,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeadQuestion) Reset() {
+	*x = LeadQuestion{}
+	mi := &file_internal_cluster_write_pulses_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadQuestion) ProtoMessage() {}
+
+func (x *LeadQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_write_pulses_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadQuestion.ProtoReflect.Descriptor instead.
+func (*LeadQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_write_pulses_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeadQuestion) GetGroups() []uint64 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type LeadAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Senders       []string               `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"` // beside groups; empty for one that has no turns
+	Moved         bool                   `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
+	History       uint64                 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	Era           uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
+	InEra         uint64                 `protobuf:"varint,5,opt,name=in_era,json=inEra,proto3" json:"in_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeadAnswer) Reset() {
+	*x = LeadAnswer{}
+	mi := &file_internal_cluster_write_pulses_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadAnswer) ProtoMessage() {}
+
+func (x *LeadAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_write_pulses_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadAnswer.ProtoReflect.Descriptor instead.
+func (*LeadAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_write_pulses_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeadAnswer) GetSenders() []string {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
+}
+
+func (x *LeadAnswer) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
+func (x *LeadAnswer) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *LeadAnswer) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *LeadAnswer) GetInEra() uint64 {
+	if x != nil {
+		return x.InEra
+	}
+	return 0
+}
+
 var File_internal_cluster_write_pulses_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_write_pulses_proto_rawDesc = "" +
@@ -230,6 +351,15 @@ const file_internal_cluster_write_pulses_proto_rawDesc = "" +
 	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x06R\x03era\x12\x15\n" +
+	"\x06in_era\x18\x05 \x01(\x04R\x05inEra\"&\n" +
+	"\fLeadQuestion\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\x06R\x06groups\"\x7f\n" +
+	"\n" +
+	"LeadAnswer\x12\x18\n" +
+	"\asenders\x18\x01 \x03(\tR\asenders\x12\x14\n" +
+	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x06R\x03era\x12\x15\n" +
 	"\x06in_era\x18\x05 \x01(\x04R\x05inEraB3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
 
 var (
@@ -244,11 +374,13 @@ func file_internal_cluster_write_pulses_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_write_pulses_proto_rawDescData
 }
 
-var file_internal_cluster_write_pulses_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_write_pulses_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_write_pulses_proto_goTypes = []any{
 	(*Pulses)(nil),       // 0: fanout.write.Pulses
 	(*CopyQuestion)(nil), // 1: fanout.write.CopyQuestion
 	(*CopyAnswer)(nil),   // 2: fanout.write.CopyAnswer
+	(*LeadQuestion)(nil), // 3: fanout.write.LeadQuestion
+	(*LeadAnswer)(nil),   // 4: fanout.write.LeadAnswer
 }
 var file_internal_cluster_write_pulses_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -269,7 +401,7 @@ func file_internal_cluster_write_pulses_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_write_pulses_proto_rawDesc), len(file_internal_cluster_write_pulses_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,7 @@ type Sink interface {
 // A Source says whose series a request has, and by which rules they are named.
 type Source struct {
 	HA       []HALabelPair
+	HASites  []string // more labels that name an HA group, where a series has them
 	Version  version.Cluster
 	Owner    string // the value of tenant.StoredLabel that each series gets, if any
 	Backfill bool   // the request is one, and so an admin's

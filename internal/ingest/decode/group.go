@@ -56,12 +56,10 @@ const (
 // OwnerHash puts a tenant into the hashes of its HA groups. That of a series has none.
 var OwnerHash = topology.HashName(tenant.ShownLabel)
 
-// joinGroup is the part of Finish for a series with a replica label. It works out the series' HA group,
-// if it has one, and puts back into its key each replica label that lacks the label of its group.
+// joinGroup is the part of Finish for a series that has both labels of some pairs. It works out the series' HA group.
 func (s *Series) joinGroup(pairs pairSet) {
 	own, first := s.labels[:s.count], pairs&-pairs
 	var hashes [roles]uint64
-	keeps := false
 	s.FormerName = ""
 	for i := range own {
 		l := &own[i]
@@ -72,18 +70,9 @@ func (s *Series) joinGroup(pairs pairSet) {
 		case l.replicaOf&first != 0:
 			s.Sender, s.SenderHash = l.value, uint64(l.hash)
 		}
-		keeps = keeps || l.replicaOf != 0 && l.replicaOf&pairs == 0
 	}
 	if pairs != first {
 		s.nameByAll(pairs)
-	}
-	if keeps {
-		s.Key, s.Hash = s.Key[:0], 0
-		for i := range own {
-			if l := &own[i]; l.replicaOf&pairs == 0 {
-				s.Key, s.Hash = append(s.Key, l.key...), s.Hash+l.hash
-			}
-		}
 	}
 	s.GroupHash += OwnerHash.With(s.Owner)
 	s.SenderHash += uint64(s.GroupHash)

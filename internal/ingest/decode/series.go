@@ -39,9 +39,13 @@ type Series struct {
 	Flaw   string // why the series is refused, if it is
 
 	// Set by Finish.
-	metric string
-	Key    []byte
-	Hash   topology.Hash
+	metric  string
+	Key     []byte
+	Hash    topology.Hash
+	CopyOf  *Sender // nil unless it is stored as a copy
+	senders senderCache
+
+	// Before cluster version 4, a deciding shard rules on the series of HA groups.
 	Sender string // its name in an HA group, or empty; the fields below are set only if there is one
 
 	GroupLabel, Group  string
@@ -69,6 +73,7 @@ type label struct {
 type meaning struct {
 	role                 role
 	replicaOf, clusterOf pairSet
+	site                 bool // it is among Source.HASites
 }
 
 // A role is what a label means to the write path.
@@ -102,7 +107,7 @@ func (s *Series) Add(name, value string) {
 	}
 	if l := &s.labels[s.count]; l.name != name {
 		s.sorted = min(s.sorted, s.count)
-		l.setName(name, s.HA)
+		l.setName(name, &s.Source)
 		l.setValue(value)
 	} else if l.value != value {
 		l.setValue(value)
@@ -136,8 +141,8 @@ func (s *Series) repeatFields(encoded string) (n int) {
 	return n
 }
 
-func (l *label) setName(name string, ha []HALabelPair) {
-	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name) && name != tenant.StoredLabel, topology.HashName(name), plainRole
+func (l *label) setName(name string, from *Source) {
+	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name) && name != tenant.StoredLabel && name != topology.CopyLabel, topology.HashName(name), plainRole
 	switch name {
 	case model.MetricNameLabel:
 		l.named.role = metricRole
@@ -146,7 +151,8 @@ func (l *label) setName(name string, ha []HALabelPair) {
 	case model.InstanceLabel:
 		l.named.role = instanceRole
 	}
-	l.named.replicaOf, l.named.clusterOf = pairsOf(ha, name)
+	l.named.replicaOf, l.named.clusterOf = pairsOf(from.HA, name)
+	l.named.site = slices.Contains(from.HASites, name)
 }
 
 func (l *label) setValue(value string) {
@@ -181,14 +187,20 @@ func (s *Series) Finish() {
 		}
 		valid, replicaOf, clusterOf = valid && l.valid, replicaOf|l.replicaOf, clusterOf|l.clusterOf
 	}
-	s.Key, s.Hash, s.metric, s.Sender = key, hash, metric, ""
-	if replicaOf != 0 {
-		s.joinGroup(replicaOf & clusterOf)
+	s.Key, s.Hash, s.metric, s.Sender, s.CopyOf = key, hash, metric, "", nil
+	paired := replicaOf & clusterOf
+	if replicaOf&^paired != 0 {
+		s.keepUnpaired(paired)
+	}
+	if paired != 0 && !s.Version.StoresCopies() {
+		s.joinGroup(paired)
 	}
 	switch {
 	case s.Flaw != "":
 	case !valid && slices.ContainsFunc(own, func(l label) bool { return l.name == tenant.StoredLabel }):
 		s.Flaw = "the label " + tenant.StoredLabel + " is reserved: a header names the tenant"
+	case !valid && slices.ContainsFunc(own, func(l label) bool { return l.name == topology.CopyLabel }):
+		s.Flaw = "the label " + topology.CopyLabel + " is reserved: a replica label names the sender"
 	case !valid:
 		s.Flaw = "a label is not valid UTF-8"
 	case s.metric == "":
@@ -201,6 +213,19 @@ func (s *Series) Finish() {
 		s.Flaw = fmt.Sprintf("the label %s and the replica label of an HA group may have at most %d bytes each", s.GroupLabel, MaxNameBytes)
 	case s.Owner != "":
 		s.Key = samples.SetLabel(s.Key, tenant.StoredLabel, s.Owner)
+	}
+	if paired != 0 && s.Version.StoresCopies() {
+		s.makeCopy(paired)
+	}
+}
+
+// keepUnpaired puts back into the key each replica label that lacks the label of its group.
+func (s *Series) keepUnpaired(paired pairSet) {
+	s.Key, s.Hash = s.Key[:0], 0
+	for i := range s.labels[:s.count] {
+		if l := &s.labels[i]; l.replicaOf&paired == 0 {
+			s.Key, s.Hash = append(s.Key, l.key...), s.Hash+l.hash
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -75,8 +74,8 @@ func (c *identities) add(id identity) bool {
 const sendersAsked = 8
 
 // KnownCopies says of each of some copies whether the shard has its series already, from another sender or from none.
-func (r *Replica) KnownCopies(ctx context.Context, question *write.CopyQuestion) (_ *write.CopyAnswer, err error) {
-	if slices.ContainsFunc(question.Keys, func(key []byte) bool { return !samples.ValidKey(key) }) {
+func (r *Replica) KnownCopies(ctx context.Context, keys [][]byte) (known []bool, err error) {
+	if slices.ContainsFunc(keys, func(key []byte) bool { return !samples.ValidKey(key) }) {
 		return nil, failure.New(failure.BadData, "shard %d: %w", r.ID, samples.ErrBadKey)
 	}
 	if _, err := r.ReadIndex(ctx); err != nil {
@@ -85,22 +84,22 @@ func (r *Replica) KnownCopies(ctx context.Context, question *write.CopyQuestion)
 	view := r.machine.db.View()
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
-	answer, sources := new(write.CopyAnswer), map[pairs.Group][]string{}
-	for _, key := range question.Keys {
+	sources := map[pairs.Group][]string{}
+	for _, key := range keys {
 		group := pairs.ParseSource(samples.KeyValue(key, pairs.StoredLabel)).Group
 		if sources[group] == nil {
 			sources[group] = latestSources(group, view.Turns().Of(group))
 		}
 		hasAny := func(key []byte) bool {
 			return slices.ContainsFunc(sources[group], func(source string) bool {
-				_, known := view.Lookup(new(samples.DigestOf(withSource(slices.Clone(key), source))))
-				return known
+				_, found := view.Lookup(new(samples.DigestOf(withSource(slices.Clone(key), source))))
+				return found
 			})
 		}
 		bound, respelled := pairs.OtherSpelling(samples.KeyValue(key, model.BucketLabel))
-		answer.Known = append(answer.Known, hasAny(key) || respelled && hasAny(samples.SetLabel(slices.Clone(key), model.BucketLabel, bound)))
+		known = append(known, hasAny(key) || respelled && hasAny(samples.SetLabel(slices.Clone(key), model.BucketLabel, bound)))
 	}
-	return answer, view.Verify()
+	return known, view.Verify()
 }
 
 // latestSources returns the values of the copies' label that a group's series are likely to have.

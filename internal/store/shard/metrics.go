@@ -35,7 +35,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		standby:    applied.WithLabelValues("standby"),
 		takeovers: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_takeovers_total",
-			Help: "Times that a target of an HA group changed hands, in the log entries that this store's replicas have applied.",
+			Help: "Times that another sender came to lead an HA group, in the log entries that this store's replicas have applied.",
 		}),
 		scrapes: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_scrapes_total",

@@ -47,6 +47,18 @@ type haGroup struct {
 	bytes   int64
 }
 
+// Leads says which senders lead some groups now.
+func (r *Replica) Leads(groups []uint64) (senders []string) {
+	view := r.machine.db.View()
+	defer view.Close()
+	now := r.group.Now()
+	for _, group := range groups {
+		sender, _, _ := view.Turns().Of(pairs.Group(group)).Leader(now)
+		senders = append(senders, string(sender))
+	}
+	return senders
+}
+
 // takePulses applies those of an entry.
 func (a *entryWriter) takePulses() {
 	g := &a.groups
@@ -76,9 +88,13 @@ func (a *entryWriter) takePulses() {
 			}
 		}
 		group.deleted = false
+		led, _, _ := group.Turns().Leader(a.stamp)
 		if from, differ := group.Add(sender, times...); differ {
 			changed = append(changed, id)
 			a.changes.add(Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64}) // A turn may be dated back, as reach allows for.
+			if leads, _, _ := group.Turns().Leader(a.stamp); led != "" && leads != led {
+				a.config.Metrics.takeovers.Inc()
+			}
 		}
 		g.weigh(group)
 	}

@@ -1,0 +1,190 @@
+package ingest
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// An HA sender's series are stored as copies: ordinary series with one hidden label. See package pairs, and pulses.go.
+
+const (
+	// mostCopiers bounds the HA senders of one request.
+	mostCopiers = 2048
+	// copierBytes is what a request holds for each beside its names, and pulseBytes for each of its samples.
+	copierBytes, pulseBytes = 512, 24
+)
+
+// A copier is an HA sender, as far as one request tells of it.
+type copier struct {
+	*decode.Sender
+	pulses           []int64
+	samples, refused int
+}
+
+// chargeCopy returns the bytes to reserve for the sender of a series.
+func (c *count) chargeCopy(s *decode.Series) int64 {
+	if c.isCopy = s.CopyOf != nil; !c.isCopy || c.recall(xxhash.Sum64String(s.CopyOf.Label)) {
+		return 0
+	}
+	return copierBytes + int64(3*len(s.CopyOf.Label)+len(s.CopyOf.GroupName)+len(s.CopyOf.Name))
+}
+
+// copierOf returns 1 + the index of a series' sender, or 0 if it has none.
+func (r *request) copierOf(s *decode.Series) (uint16, error) {
+	if s.CopyOf == nil {
+		return 0, nil
+	}
+	if n := len(r.copiers); n > 0 && r.copiers[n-1].Sender == s.CopyOf {
+		return uint16(n), nil
+	}
+	if n, ok := r.copierNumbers[s.CopyOf.Label]; ok {
+		return n, nil
+	}
+	if len(r.copiers) == mostCopiers {
+		return 0, decode.ErrTooLarge
+	}
+	if r.copierNumbers == nil {
+		r.copierNumbers = map[string]uint16{}
+	}
+	r.copiers = append(r.copiers, copier{Sender: s.CopyOf})
+	r.copierNumbers[s.CopyOf.Label] = uint16(len(r.copiers))
+	return uint16(len(r.copiers)), nil
+}
+
+// completeCopies follows decoding. It gathers the senders' pulses, and adds the stand-ins.
+func (r *request) completeCopies() error {
+	if len(r.copiers) == 0 {
+		return nil
+	}
+	current, standIn := int32(-1), int32(0)
+	for i := range len(r.samples) {
+		s := r.samples[i]
+		if r.series[s.series].copier == 0 {
+			continue
+		}
+		c := &r.copiers[r.series[s.series].copier-1]
+		if pulse := pairs.Pulse(max(s.t, 0)); len(c.pulses) == 0 || c.pulses[len(c.pulses)-1] != pulse {
+			c.pulses = append(c.pulses, pulse)
+		}
+		c.samples++
+		var err error
+		if s.series != current {
+			current = s.series
+			standIn, err = r.addStandIn(current, c.Source)
+		}
+		if err == nil && standIn != 0 {
+			err = r.reserve(sampleBytes)
+			r.samples = append(r.samples, sample{t: s.t, f: math.Float64frombits(value.StaleNaN), series: standIn})
+			r.standInSamples++
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.sortPulses()
+}
+
+var quantileHash = topology.HashName(model.QuantileLabel)
+
+// addStandIn returns the index of a new series that stands in for a copy, or 0 if that needs none.
+//
+// Prometheus 2 and 3 spell a whole quantile differently, and that label is hashed. So the two spellings of one series
+// are in different shards, each with its history. A stand-in tells the other shard when this sender has had a sample.
+func (r *request) addStandIn(of int32, source pairs.Source) (int32, error) {
+	original := r.series[of]
+	quantile := samples.KeyValue(r.at(original.key), model.QuantileLabel)
+	if quantile == "" {
+		return 0, nil
+	}
+	other, respelled := pairs.OtherSpelling(quantile)
+	if !respelled {
+		return 0, nil
+	}
+	source.StandIn = true
+	key := samples.SetLabel(slices.Clone(r.at(original.key)), model.QuantileLabel, other)
+	key = samples.SetLabel(key, pairs.StoredLabel, source.Value())
+	if err := r.reserve(seriesBytes + int64(len(key))); err != nil {
+		return 0, err
+	}
+	hash := original.hash - quantileHash.With(quantile) + quantileHash.With(other)
+	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), hash: hash, standIn: true}), append(r.standsFor, of)
+	return int32(len(r.series) - 1), nil
+}
+
+// sentSamples returns how many samples the sender has sent.
+func (r *request) sentSamples() int { return len(r.samples) - r.standInSamples }
+
+// asSent returns a series' labels as its sender has them.
+func (r *request) asSent(series *requestSeries) labels.Labels {
+	stored := samples.KeyLabels(r.at(series.key))
+	b := labels.NewBuilder(r.tenant.Show(pairs.Shown(stored)))
+	pairs.ParseSource(stored.Get(pairs.StoredLabel)).Sender.Labels().Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+	return b.Labels()
+}
+
+// countedAs returns a digest that all copies of a series share. The series has been dealt into a part.
+func (r *request) countedAs(series *requestSeries) samples.Digest {
+	if series.copier == 0 {
+		return series.digest
+	}
+	return samples.DigestOf(index.DeleteLabel(slices.Clone(r.at(series.key)), pairs.StoredLabel))
+}
+
+// grantKnownCopies grants those copies in some state whose series the tenant has already, since they add none.
+func (r *Router) grantKnownCopies(ctx context.Context, req *request, state grantState) error {
+	const keysAtOnce = 512 << 10 // bytes
+	var asked []*requestSeries
+	for i := range req.series {
+		if series := &req.series[i]; series.copier != 0 && series.grant == state {
+			asked = append(asked, series)
+		}
+	}
+	hash := func(s *requestSeries) topology.Hash { return s.hash }
+	return leader.ByOwner(r.leaders.Splits.Layout(), asked, hash, func(to leader.Owner, rest []*requestSeries) error {
+		for len(rest) > 0 {
+			var question write.CopyQuestion
+			for size := 0; len(question.Keys) < len(rest) && size < keysAtOnce; size += len(question.Keys[len(question.Keys)-1]) {
+				question.Keys = append(question.Keys, req.at(rest[len(question.Keys)].key))
+			}
+			var answer write.CopyAnswer
+			if err := r.leaders.Ask(ctx, to, write.MethodKnown, &question, &answer); err != nil {
+				return err
+			}
+			for i, known := range answer.Known[:min(len(answer.Known), len(question.Keys))] {
+				if known {
+					rest[i].grant, rest[i].unknown = granted, true
+				}
+			}
+			rest = rest[len(question.Keys):]
+		}
+		return nil
+	})
+}
+
+// grantStandIns follows the grants of a request's other series.
+func (r *request) grantStandIns() {
+	standIns := r.series[len(r.series)-len(r.standsFor):]
+	for i, of := range r.standsFor {
+		switch series := &standIns[i]; {
+		case series.grant != wanted:
+		case r.series[of].grant == denied:
+			series.grant = denied
+		default:
+			series.grant, series.unknown = granted, true
+		}
+	}
+}

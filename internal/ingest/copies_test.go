@@ -1,0 +1,244 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// testCopies runs a test on a cluster that stores copies.
+func testCopies(t *testing.T, test func(t *testing.T, c *cluster)) {
+	bubble.Test(t, func(t *testing.T) {
+		defer func(was bool) { version.CopiesOn = was }(version.CopiesOn)
+		version.CopiesOn = true
+		test(t, startCluster(t))
+	})
+}
+
+// sentBy returns a sample of a series of the group "east", at the present time.
+func sentBy(sender, metric string, more ...string) prompb.TimeSeries {
+	ls := labels.FromStrings(append(more, "__name__", metric, "cluster", "east", "__replica__", sender)...)
+	return prompb.TimeSeries{Labels: prompb.FromLabels(ls, nil), Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli(), Value: 1}}}
+}
+
+// eachShard yields a view of each shard that has all acknowledged writes.
+func (c *cluster) eachShard(yield func(topology.Range, *samples.View) bool) {
+	for _, r := range c.Stores[0].Shards() {
+		require.Eventually(c.t, func() bool { _, err := r.ReadIndex(c.t.Context()); return err == nil }, time.Minute, 10*time.Millisecond)
+		view := r.Samples().View()
+		defer view.Close()
+		if !yield(r.Status().Range, view) {
+			return
+		}
+	}
+}
+
+// copies lists the stored series, each as its labels but for the group's, and its sender. A stand-in's has a "~" before it.
+func (c *cluster) copies() (all []string) {
+	for _, r := range c.Stores[0].Shards() {
+		require.Eventually(c.t, func() bool { _, err := r.ReadIndex(c.t.Context()); return err == nil }, time.Minute, 10*time.Millisecond)
+		view, names := r.Samples().View(), r.Samples().Names()
+		for id := range view.Generation().Next {
+			if _, _, exists := view.Span(id); !exists {
+				continue
+			}
+			stored := samples.KeyLabels(names.AppendKey(nil, id))
+			var hash topology.Hash
+			pairs.Shown(stored).Range(func(l labels.Label) { hash.Add(l.Name, l.Value) })
+			require.True(c.t, r.Status().Range.Has(hash), "%s is in another shard than its history", stored)
+			source := pairs.ParseSource(stored.Get(pairs.StoredLabel))
+			shown := labels.NewBuilder(pairs.Shown(stored)).Del("cluster", tenant.StoredLabel).Labels()
+			all = append(all, fmt.Sprint(shown, map[bool]string{true: "~"}[source.StandIn], source.Sender.Labels().Get("__replica__")))
+		}
+		names.Close()
+		view.Close()
+	}
+	slices.Sort(all)
+	return all
+}
+
+// requireLeads checks that every shard has the same turns, and that by those some senders lead their groups now.
+func (c *cluster) requireLeads(want ...string) {
+	var first *samples.Turns
+	for _, view := range c.eachShard {
+		if first == nil {
+			first = view.Turns()
+		}
+		require.Equal(c.t, first, view.Turns())
+	}
+	var got []string
+	for _, turns := range first.Groups {
+		sender, _, _ := turns.Leader(time.Now().UnixMilli())
+		got = append(got, sender.Labels().Get("__replica__"))
+	}
+	require.ElementsMatch(c.t, want, got)
+}
+
+func TestEverySenderIsStoredAndEveryShardHasTheTurns(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		other := c.withRouter()
+		for round := range 12 {
+			if round < 4 {
+				requireStatus(t, http.StatusNoContent, c.write(sentBy("b", "m")))
+				c.requireLeads("b")
+			}
+			time.Sleep(time.Second)
+			requireStatus(t, http.StatusNoContent, other.write(sentBy("a", "m")))
+			time.Sleep(4 * time.Second)
+		}
+		c.requireLeads("a")
+		require.Equal(t, []string{`{__name__="m"}a`, `{__name__="m"}b`}, c.copies())
+
+		report := other.router.Senders(tenant.Scope{})[0]
+		source := pairs.ParseSource(report.Source)
+		leads, err := c.router.LeadingSenders(t.Context(), []pairs.Group{source.Group})
+		require.NoError(t, err)
+		require.Equal(t, []any{"east", "a", source.Sender}, []any{report.Group, report.Name, leads[source.Group]})
+	})
+}
+
+// restorable has a Generation that a test can raise.
+type restorable struct {
+	leader.Histories
+	generation func() uint64
+}
+
+func (r restorable) Generation() uint64 { return r.generation() }
+
+func TestAPulseIsSentOnceUnlessAShardMayHaveLostIt(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		var generation, step uint64
+		c.router.leaders.Histories = restorable{c.router.leaders.Histories, func() uint64 { generation += step; return generation }}
+		series := sentBy("a", "m")
+		batchesFor := func(status int) float64 {
+			before := testutil.ToFloat64(c.router.metrics.batches)
+			requireStatus(t, status, c.write(series))
+			return testutil.ToFloat64(c.router.metrics.batches) - before
+		}
+		require.GreaterOrEqual(t, batchesFor(http.StatusNoContent), 3.0)
+		require.Equal(t, 1.0, batchesFor(http.StatusNoContent))
+		generation++
+		require.Equal(t, 3.0, batchesFor(http.StatusNoContent))
+		step = 1
+		batchesFor(http.StatusServiceUnavailable)
+	})
+}
+
+func TestPulsesReachTheShardsThatSplitsHaveMadeMeanwhile(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		requireStatus(t, http.StatusNoContent, c.write(sentBy("a", "m")))
+		c.SplitTo(t, 12)
+		time.Sleep(time.Minute)
+		requireStatus(t, http.StatusNoContent, c.behind().write(sentBy("b", "m")))
+		require.Len(t, c.Stores[0].Shards(), 12)
+		c.requireLeads("b")
+	})
+}
+
+func TestAWholeQuantileHasAStandInForItsOtherSpelling(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		reply := c.write(sentBy("a", "m", "quantile", "1"), sentBy("a", "m", "quantile", "0.5"), sentBy("b", "m", "quantile", "1.0"))
+		requireStatus(t, http.StatusNoContent, reply)
+		require.Equal(t, "3", reply.Header().Get(samplesWrittenHeader))
+		require.Equal(t, []string{
+			`{__name__="m", quantile="0.5"}a`,
+			`{__name__="m", quantile="1"}a`, `{__name__="m", quantile="1"}~b`,
+			`{__name__="m", quantile="1.0"}b`, `{__name__="m", quantile="1.0"}~a`,
+		}, c.copies())
+
+		old := sentBy("a", "m", "quantile", "0")
+		old.Samples[0].Timestamp -= day
+		reply = c.write(old)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Contains(t, reply.Body.String(), `refused 1 of the request's samples, and kept the others: sample {__name__="m", __replica__="a", cluster="east", quantile="0"} at`)
+	})
+}
+
+func TestOnlyRemoteWriteMakesCopies(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		forged := point("i", time.Now().UnixMilli(), 1)
+		forged.Labels = append(forged.Labels, prompb.Label{Name: pairs.StoredLabel, Value: pairs.Source{Group: 1, Sender: "r=a"}.Value()})
+		requireStatus(t, http.StatusBadRequest, c.write(forged))
+		requireStatus(t, http.StatusBadRequest, c.backfill(forged))
+		message, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{forged}}).Marshal()
+		require.NoError(t, err)
+		_, err = c.router.Record(tenant.Scope{}, message, time.Now())
+		require.ErrorContains(t, err, "is reserved")
+
+		requireStatus(t, http.StatusNoContent, c.backfill(sentBy("a", "m")))
+		require.Equal(t, []string{`{__name__="m"}`}, c.copies())
+	})
+}
+
+func TestTenantsAndSitesHaveTheirOwnGroups(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		c.router.tenants, c.router.haSites = byHeader{}, []string{"site"}
+		requireStatus(t, http.StatusNoContent, c.writeAs("x", sentBy("a", "m", "site", "1"), sentBy("b", "m", "site", "2"), sentBy("c", "m")))
+		requireStatus(t, http.StatusNoContent, c.writeAs("y", sentBy("d", "m", "site", "1"), sentBy("e", "m", "site", "1")))
+		c.requireLeads("a", "b", "c", "d")
+	})
+}
+
+func TestTooManySendersInOneRequestAreRefused(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		var all []prompb.TimeSeries
+		for i := range mostCopiers + 1 {
+			all = append(all, sentBy(fmt.Sprint(i), "m"))
+		}
+		requireStatus(t, http.StatusRequestEntityTooLarge, c.write(all...))
+		require.Empty(t, c.copies())
+
+		reply := c.write(all[:300]...)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Contains(t, reply.Body.String(), "HA group that has too many")
+		require.Len(t, c.copies(), 256)
+	})
+}
+
+// withRoom is a tenant that may begin so many series.
+type withRoom struct {
+	noTenants
+	room *int
+}
+
+func (withRoom) LimitsSeries(tenant.Scope) bool { return true }
+
+func (w withRoom) GrantSeries(_ context.Context, _ tenant.Scope, lives []Life) (Grant, error) {
+	grant := Grant{Settle: func() {}, Refusal: "it is full"}
+	for range lives {
+		grant.Denied, *w.room = append(grant.Denied, *w.room == 0), max(*w.room-1, 0)
+	}
+	return grant, nil
+}
+
+func TestATenantsLimitCountsASeriesOnce(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		c.router.tenants = withRoom{room: new(4)}
+		old := sentBy("a", "old")
+		old.Labels = slices.DeleteFunc(old.Labels, func(l prompb.Label) bool { return l.Name == "__replica__" })
+		requireStatus(t, http.StatusNoContent, c.write(old))
+		requireStatus(t, http.StatusNoContent, c.write(sentBy("a", "both"), sentBy("b", "both")))
+		requireStatus(t, http.StatusNoContent, c.write(sentBy("a", "old"), sentBy("a", "h", "le", "1")))
+		requireStatus(t, http.StatusNoContent, c.write(sentBy("b", "old"), sentBy("b", "h", "le", "1.0"), sentBy("b", "s", "quantile", "0")))
+		stored := c.copies()
+		require.Len(t, stored, 9)
+		requireStatus(t, http.StatusBadRequest, c.write(sentBy("a", "over", "quantile", "0")))
+		require.Equal(t, stored, c.copies())
+	})
+}

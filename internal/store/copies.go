@@ -1,0 +1,37 @@
+package store
+
+import (
+	"context"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/store/shard"
+)
+
+// serveCopies answers the questions about HA senders and their copies.
+func (n *Node) serveCopies() {
+	n.config.Server.Handle(write.MethodKnown, n.handleKnown)
+	n.config.Server.Handle(write.MethodLeads, n.handleLeads)
+	n.config.Server.Share(write.MethodKnown, write.MethodLeads)
+}
+
+func (n *Node) handleKnown(ctx context.Context, body []byte) ([]byte, error) {
+	var question write.CopyQuestion
+	var known []bool
+	from, err := n.whileLeading(body, &question, func(r *shard.Replica, _ topology.Range) (err error) {
+		known, err = r.KnownCopies(ctx, question.Keys)
+		return err
+	})
+	return wire.Marshal(&write.CopyAnswer{Known: known, Moved: from.moved, History: from.history, Era: from.era.ID, InEra: from.era.Entries}), err
+}
+
+func (n *Node) handleLeads(_ context.Context, body []byte) ([]byte, error) {
+	var question write.LeadQuestion
+	var senders []string
+	from, err := n.whileLeading(body, &question, func(r *shard.Replica, _ topology.Range) error {
+		senders = r.Leads(question.Groups)
+		return nil
+	})
+	return wire.Marshal(&write.LeadAnswer{Senders: senders, Moved: from.moved, History: from.history, Era: from.era.ID, InEra: from.era.Entries}), err
+}
