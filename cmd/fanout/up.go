@@ -82,6 +82,10 @@ func checkNewCluster(dir string, values settings.Values) error {
 func configure(ctx context.Context, query *launch.Node, values settings.Values, log *slog.Logger) error {
 	c := query.AdminClient()
 	err := patiently(log, "still finishing the upgrade", func() error { return c.Post(ctx, finishUpgradePath, nil) })
+	if status, ok := errors.AsType[*client.StatusError](err); ok && status.Code == http.StatusUnprocessableEntity {
+		log.Warn("the upgrade is not finished, so the cluster goes on at the version of the last release", "reason", err)
+		err = nil
+	}
 	if err != nil || len(values) == 0 {
 		return err
 	}

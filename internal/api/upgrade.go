@@ -1,10 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 )
@@ -12,6 +16,8 @@ import (
 const (
 	// finishTimeout allows for the spread of a setting, and then for a checkpoint on every replica.
 	finishTimeout = time.Minute
+	// sweepsTimeout is how long an upgrade waits for the sweeps and parcels of HA groups, both before the version rises and after.
+	sweepsTimeout = 90 * time.Second
 	// finishPoll spaces the surveys while nodes move to a new version.
 	finishPoll = 200 * time.Millisecond
 )
@@ -41,6 +47,11 @@ func (s *server) finishUpgrade(c *call) error {
 	if err := nodes.CanFinish(); err != nil {
 		return failure.New(failure.Unavailable, "nothing was changed, since %w", err)
 	}
+	if !nodes.Version().StoresCopies() && nodes.Target().StoresCopies() {
+		if err := s.prepareForCopies(c.Context()); err != nil {
+			return err
+		}
+	}
 	if nodes.Finished() != nil {
 		ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
 		defer cancel()
@@ -55,5 +66,33 @@ func (s *server) finishUpgrade(c *call) error {
 		}
 		time.Sleep(finishPoll)
 	}
+	if !nodes.Version().StoresCopies() {
+		return c.replyWith(upgradeOf(nodes))
+	}
+	if shards := s.awaitSweeps(c.Context()); len(shards) > 0 {
+		return failure.New(failure.Unavailable, "the cluster's version has been raised, but shards %v have yet to decide on HA samples from before; finish the upgrade again to wait for them", shards)
+	}
 	return c.replyWith(upgradeOf(nodes))
+}
+
+// prepareForCopies fails unless the stores have the memory for every HA sender's samples. It then lets handovers end, since a series
+// would otherwise count beside its successor for minutes. A large group may never be without any, and those end after the upgrade.
+func (s *server) prepareForCopies(ctx context.Context) error {
+	stores, err := upgrade.AskPairs(ctx, s.Peers, s.Topology().WithRole(topology.Store))
+	if err = cmp.Or(err, upgrade.CheckRoom(stores)); err != nil {
+		return failure.New(failure.KindOf(err), "nothing was changed, since %v", err)
+	}
+	s.awaitSweeps(ctx)
+	return ctx.Err()
+}
+
+// awaitSweeps returns the shards that have had sweeps or parcels of HA groups for all the time that it has waited.
+func (s *server) awaitSweeps(ctx context.Context) (shards []int) {
+	ctx, cancel := context.WithTimeout(ctx, sweepsTimeout)
+	defer cancel()
+	for shards = s.Query.HAPending(); len(shards) > 0 && sleep.For(ctx, finishPoll); {
+		still := s.Query.HAPending()
+		shards = slices.DeleteFunc(shards, func(shard int) bool { return !slices.Contains(still, shard) })
+	}
+	return shards
 }

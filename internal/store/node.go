@@ -135,6 +135,7 @@ func Open(config Config) (*Node, error) {
 	n.config.Server.Share(rulestore.Method)
 	n.startSplitter()
 	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
+	upgrade.ServePairs(config.Server, n.countPairs)
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(collector{n})
 	}

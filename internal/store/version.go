@@ -70,3 +70,16 @@ func (n *Node) hearOfVersion(v version.Cluster) {
 		_ = inForce.Raise(v) // The next poll tries again, and `fanout upgrade` shows the store as behind.
 	}
 }
+
+// writtenSeriesBytes is what a series that is being written takes of Config.HeadBytes. See docs/capacity.md.
+const writtenSeriesBytes = 256
+
+func (n *Node) countPairs() (upgrade.Pairs, error) {
+	p := upgrade.Pairs{Room: n.config.HeadBytes / writtenSeriesBytes}
+	for _, r := range n.Shards() {
+		if err := r.CountPairs(&p); err != nil {
+			return p, err
+		}
+	}
+	return p, nil
+}

@@ -2,12 +2,15 @@ package shard
 
 import (
 	"maps"
+	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
@@ -93,4 +96,30 @@ func (u *ungrouped) set(saved []*shardpb.IdPage) {
 		}
 		u.pages[samples.ID(p.Number)] = page
 	}
+}
+
+// CountPairs adds this replica's series to its store's. Those count that were being written when the shard last took samples.
+func (r *Replica) CountPairs(p *upgrade.Pairs) (err error) {
+	m := r.machine
+	view := m.db.View()
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	stamp, newest := m.shown.Load().stamp, int64(math.MinInt64+ha.Lookback)
+	var stored, paired int64
+	for id := range view.Generation().Next {
+		if _, last, exists := view.Span(id); exists {
+			stored, newest = stored+1, max(newest, min(last, stamp))
+		}
+	}
+	for id := range view.Generation().Next {
+		if _, last, exists := view.Span(id); exists && last >= newest-ha.Lookback {
+			if p.Series++; !m.ungrouped.has(id) {
+				paired++
+			}
+		}
+	}
+	// Each series gets two copies, and stays itself until retention ends.
+	p.Paired, p.IndexFull = p.Paired+paired, p.IndexFull || stored+2*paired > m.storedRoom()
+	p.HasGroups = p.HasGroups || m.book.Bytes() > 0
+	return nil
 }

@@ -90,6 +90,83 @@ func (x *Versions) GetStored() uint32 {
 	return 0
 }
 
+// Pairs is a store's reply to the call "pairs". The type upgrade.Pairs explains its fields.
+type Pairs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasGroups     bool                   `protobuf:"varint,1,opt,name=has_groups,json=hasGroups,proto3" json:"has_groups,omitempty"`
+	Series        int64                  `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
+	Paired        int64                  `protobuf:"varint,3,opt,name=paired,proto3" json:"paired,omitempty"`
+	Room          int64                  `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
+	IndexFull     bool                   `protobuf:"varint,5,opt,name=index_full,json=indexFull,proto3" json:"index_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pairs) Reset() {
+	*x = Pairs{}
+	mi := &file_internal_cluster_upgrade_upgradepb_upgrade_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pairs) ProtoMessage() {}
+
+func (x *Pairs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_upgrade_upgradepb_upgrade_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pairs.ProtoReflect.Descriptor instead.
+func (*Pairs) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pairs) GetHasGroups() bool {
+	if x != nil {
+		return x.HasGroups
+	}
+	return false
+}
+
+func (x *Pairs) GetSeries() int64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
+func (x *Pairs) GetPaired() int64 {
+	if x != nil {
+		return x.Paired
+	}
+	return 0
+}
+
+func (x *Pairs) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Pairs) GetIndexFull() bool {
+	if x != nil {
+		return x.IndexFull
+	}
+	return false
+}
+
 var File_internal_cluster_upgrade_upgradepb_upgrade_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDesc = "" +
@@ -99,7 +176,15 @@ const file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x19\n" +
 	"\bin_force\x18\x02 \x01(\rR\ainForce\x12\x16\n" +
 	"\x06newest\x18\x03 \x01(\rR\x06newest\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\rR\x06storedB?Z=github.com/fanoutdb/fanout/internal/cluster/upgrade/upgradepbb\x06proto3"
+	"\x06stored\x18\x04 \x01(\rR\x06stored\"\x89\x01\n" +
+	"\x05Pairs\x12\x1d\n" +
+	"\n" +
+	"has_groups\x18\x01 \x01(\bR\thasGroups\x12\x16\n" +
+	"\x06series\x18\x02 \x01(\x03R\x06series\x12\x16\n" +
+	"\x06paired\x18\x03 \x01(\x03R\x06paired\x12\x12\n" +
+	"\x04room\x18\x04 \x01(\x03R\x04room\x12\x1d\n" +
+	"\n" +
+	"index_full\x18\x05 \x01(\bR\tindexFullB?Z=github.com/fanoutdb/fanout/internal/cluster/upgrade/upgradepbb\x06proto3"
 
 var (
 	file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDescOnce sync.Once
@@ -113,9 +198,10 @@ func file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDescGZIP() []byte 
 	return file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDescData
 }
 
-var file_internal_cluster_upgrade_upgradepb_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_cluster_upgrade_upgradepb_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_cluster_upgrade_upgradepb_upgrade_proto_goTypes = []any{
 	(*Versions)(nil), // 0: fanout.upgrade.Versions
+	(*Pairs)(nil),    // 1: fanout.upgrade.Pairs
 }
 var file_internal_cluster_upgrade_upgradepb_upgrade_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -136,7 +222,7 @@ func file_internal_cluster_upgrade_upgradepb_upgrade_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDesc), len(file_internal_cluster_upgrade_upgradepb_upgrade_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
