@@ -1,0 +1,105 @@
+package scan_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/scan"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// A pairWeek is how 1,000 counters were sent to a shard over a week.
+type pairWeek struct {
+	name      string
+	senders   []string
+	takeovers int // one a day, the last of them half an hour ago
+	failOdds  int // one scrape in so many fails, unless it is 0
+}
+
+// isDown reports whether a sender restarts at a time, which takes it two minutes.
+func (w pairWeek) isDown(sender int, t int64) bool {
+	const day = 24 * 60 * minute
+	ago := benchEnd - 30*minute - t
+	return ago >= 0 && ago%day < 2*minute && int(ago/day) < w.takeovers && (w.takeovers-1-int(ago/day))%2 == sender
+}
+
+func (w pairWeek) open(b *testing.B, shard int) *samples.DB {
+	const series, interval, start = 1000, 15_000, benchEnd - (7*24+1)*60*minute
+	dir := filepath.Join(b.TempDir(), "shard")
+	builder, err := samples.NewBuilder(dir)
+	require.NoError(b, err)
+	var ledger pairs.Ledger
+	for n, name := range w.senders {
+		source, order := sourceOf("x", name), rand.New(rand.NewPCG(1, uint64(n))).Perm(series)
+		if n == 0 {
+			slices.Sort(order) // and the other has created its series in another order
+		}
+		for _, i := range order {
+			random := rand.New(rand.NewPCG(uint64(shard), uint64(i)))
+			var ts []int64
+			var vs []float64
+			phase, most, v := random.Int64N(interval/2)+int64(n)*interval/2, 2<<random.IntN(7), 0.0
+			for t := start + phase; t <= benchEnd; t += interval {
+				if v += float64(random.IntN(most)); w.isDown(n, t) {
+					continue
+				}
+				if ts, vs = append(ts, t), append(vs, v); w.failOdds > 0 && (random.Int()+n)%w.failOdds == 0 {
+					vs[len(vs)-1] = marker
+				}
+			}
+			shown := labels.FromStrings("__name__", "x_total", "instance", fmt.Sprint(shard, ":", i), "region", fmt.Sprint(i%5))
+			if name != "" {
+				if shown = copyOf(shown, source); i < 20 {
+					ledger.Add(source.Sender, ts...)
+				}
+			}
+			require.NoError(b, builder.Add(shown, ts, vs))
+		}
+	}
+	require.NoError(b, builder.Finish(samples.Checkpoint{}))
+	db, err := samples.Open(dir, samples.Options{})
+	require.NoError(b, err)
+	b.Cleanup(func() { db.Close() })
+	if len(w.senders) > 1 {
+		db.SetTurns(&samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: ledger.Turns()}})
+	}
+	return db
+}
+
+// BenchmarkPairs compares the series of an HA pair with a lone sender's.
+func BenchmarkPairs(b *testing.B) {
+	const hour, flagship = 60 * minute, `sum by (region) (rate(x_total[5m]))`
+	pair := []string{"a", "b"}
+	for _, w := range []pairWeek{
+		{"lone", []string{""}, 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0},
+		{"lone_failing", []string{""}, 0, 1000}, {"failing", pair, 0, 1000},
+	} {
+		b.Run(w.name, func(b *testing.B) {
+			c, selections := newCluster(b, 0, 1), scan.NewSelections(1<<30)
+			for shard := range topology.Replicas {
+				c.Shards = append(c.Shards, scan.Shard{ID: shard, Samples: w.open(b, shard), Selections: selections})
+			}
+			defer func() { c.Shards = nil }()
+			for _, q := range []struct {
+				name string
+				suite.Query
+			}{
+				{"week", suite.Query{Text: flagship, Start: benchEnd - 7*24*hour, End: benchEnd, Step: 10 * minute}},
+				{"hour", suite.Query{Text: `sum by (region) (rate(x_total[1m]))`, Start: benchEnd - hour, End: benchEnd, Step: minute / 4}},
+				{"instant", suite.Query{Text: flagship, Start: benchEnd, End: benchEnd}},
+				{"instant_after_takeover", suite.Query{Text: flagship, Start: benchEnd - 29*minute, End: benchEnd - 29*minute}},
+			} {
+				b.Run(q.name, func(b *testing.B) { timeFragments(b, c, q.Query) })
+			}
+		})
+	}
+}
