@@ -42,6 +42,9 @@ const (
 	sendPoint   = 45   // to keep a value in a row of its own, and encode it
 	slidePoint  = 25   // to move a long window on
 
+	findLeader  = 600 // beside findSeries, to find where the leader's copy of a series is even
+	mergeSample = 60  // to merge a sample of any copy by the rule
+
 	receiveByte = 1.5  // of a build side, to take it from the network
 	inflateByte = 1.7  // to decompress a byte of it
 	joinClass   = 1000 // to look a class up in it, and remember what was found
@@ -196,7 +199,7 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 	if tabled {
 		out.nanos *= 1 - (1-cellsShare)*load.Tabled/load.Samples
 	}
-	out.nanos += load.Series * findSeries
+	out.nanos += load.Series*findSeries + load.Copied*findLeader + load.Merged*mergeSample
 	return out
 }
 

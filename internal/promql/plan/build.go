@@ -191,6 +191,9 @@ func (b *builder) scan(selector parser.Expr) parser.Expr {
 	return upstream.Clone(selector, func(_, copied *parser.VectorSelector) {
 		b.Selector = copied
 		b.Divisible = b.Divisible && !pinned(copied)
+		if slices.ContainsFunc(copied.LabelMatchers, b.plan.namesSender) { // Copies are hashed without their replica labels.
+			b.Place = Together
+		}
 	})
 }
 

@@ -27,7 +27,11 @@ type Widening struct {
 
 // filters reports whether the rows that a Scan has with a matcher are those that it has without it, and that satisfy it.
 func (p *Plan) filters(m *labels.Matcher) bool {
-	return !strings.HasPrefix(m.Name, model.ReservedLabelPrefix) && !slices.Contains(p.options.ReplicaLabels, m.Name)
+	return !strings.HasPrefix(m.Name, model.ReservedLabelPrefix) && !p.namesSender(m)
+}
+
+func (p *Plan) namesSender(m *labels.Matcher) bool {
+	return slices.Contains(p.options.ReplicaLabels, m.Name)
 }
 
 // mostChoices bounds the matchers that are tried both kept and left out.

@@ -307,20 +307,6 @@ func (v *View) spanOf(id ID) (span timeRange, alive bool) {
 	return span, alive
 }
 
-// longestIn returns the stored series that lasts longest in a window, of those that show as one. So it is about as large.
-func (v *View) longestIn(id ID, window timeRange) ID {
-	at, most := v.kin.place(id, 0), 0.0
-	if at < 0 {
-		return id
-	}
-	for r := range v.relatives(at) {
-		if lived := r.span.clip(window).millis(); lived > most && !r.StandIn {
-			id, most = r.id, lived
-		}
-	}
-	return id
-}
-
 // anyRelative reports whether f holds for another stored series of a series' family.
 func (v *View) anyRelative(id ID, f func(ID) bool) bool {
 	if first := v.kin.place(id, 0); first >= 0 {

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"cmp"
 	"context"
 	"runtime/debug"
 
@@ -111,17 +112,30 @@ func (s *Search) hasMergedSample(ctx context.Context, id ID) (has, isMerged bool
 	if k.sources[k.members[r.merger.place].source].standIn {
 		return false, true
 	}
-	// Most series have a sample in the first few minutes that are tried.
 	rest := timeRange{r.MinT, r.MaxT}.clip(s.view.lifeOf(r.merger.place))
-	for length := int64(60_000); !rest.isEmpty(); length = min(8*length, dayMillis) {
-		part := timeRange{rest.from, rest.from}.widened(0, length).clip(rest)
-		if s.err = s.count(ctx, 1); s.err == nil {
-			s.err = r.ReadBetween(id, part.from, part.to)
-		}
-		if r.decodeFrom(0); s.err != nil || len(r.T) > 0 || r.Histograms || part.to == rest.to {
-			return s.err == nil && (len(r.T) > 0 || r.Histograms), true
-		}
-		rest.from = part.to + 1
+	if rest.isEmpty() {
+		return false, true
 	}
-	return false, true
+	// Nearly every series has a sample in the middle of its life, which is in a stretch.
+	const around = 31_000
+	middle := rest.from/2 + rest.to/2
+	has = s.hasMergedSampleIn(ctx, timeRange{middle, middle}.widened(around, around).clip(rest))
+	for ; !has && s.err == nil; rest.from += dayMillis {
+		part := timeRange{rest.from, rest.from}.widened(0, dayMillis-1).clip(rest)
+		if has = s.hasMergedSampleIn(ctx, part); part.to == rest.to {
+			break
+		}
+	}
+	return has, true
+}
+
+// hasMergedSampleIn reads some times of the series that the reader's merger has.
+func (s *Search) hasMergedSampleIn(ctx context.Context, times timeRange) bool {
+	r := &s.reader
+	defer func(from, to int64) { r.MinT, r.MaxT = from, to }(r.MinT, r.MaxT)
+	r.MinT, r.MaxT = times.from, times.to
+	r.clear()
+	s.err = cmp.Or(r.refusal, s.count(ctx, 1), r.readMerged(true))
+	r.decodeFrom(0)
+	return s.err == nil && (len(r.T) > 0 || r.Histograms)
 }

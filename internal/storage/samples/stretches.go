@@ -2,6 +2,7 @@ package samples
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"runtime/debug"
 	"slices"
@@ -34,17 +35,22 @@ func (r *Reader) findLeads(window timeRange) {
 	m.leads = m.leads[:0]
 	for i := range m.relatives {
 		one := &m.relatives[i]
-		if one.Sender == "" || one.StandIn {
-			continue
+		for from, until := range r.view.leadsOf(one, window.clip(one.span.widened(0, evenAfter))) {
+			m.leads = append(m.leads, lead{i, from, until})
 		}
-		turns, times := r.view.turns.Of(one.Group), window.clip(one.span.widened(0, evenAfter))
-		for !times.isEmpty() {
+	}
+}
+
+// leadsOf yields the start and the end of each lead of a copy's sender that overlaps some times.
+func (v *View) leadsOf(one *relative, times timeRange) iter.Seq2[int64, int64] {
+	return func(yield func(from, until int64) bool) {
+		if one.Sender == "" || one.StandIn {
+			return
+		}
+		for turns := v.turns.Of(one.Group); !times.isEmpty(); {
 			sender, from, until := turns.Leader(times.from)
-			if sender == one.Sender {
-				m.leads = append(m.leads, lead{i, from, until})
-			}
-			if until <= times.from {
-				break
+			if sender == one.Sender && !yield(from, until) || until <= times.from {
+				return
 			}
 			times.from = until
 		}

@@ -1,7 +1,10 @@
 package samples
 
 import (
+	"math"
+
 	"github.com/fanoutdb/fanout/internal/storage/native"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -13,6 +16,8 @@ type Volume struct {
 	Tabled     float64 // the samples for which there are tables of cells
 	// Lived is the sum, over the series that have histograms, of the share of the window between their first and last samples.
 	Lived float64
+	// Copied is the series that have copies, and Merged the samples of those that are in no stretch for want of one leader.
+	Copied, Merged float64
 }
 
 // Looks returns how many of some series are worth a look, to estimate their volume in a window: one
@@ -41,7 +46,9 @@ func (v *View) volume(ids []ID, mint, maxt int64, looks func(float64, int64, int
 	looked := min(len(ids), looks(float64(len(ids)), mint, maxt))
 	chosen := make([]ID, 0, 16)
 	for i := range looked {
-		chosen = append(chosen, v.longestIn(ids[(2*i+1)*len(ids)/(2*looked)], timeRange{mint, maxt}))
+		id, merging := v.estimateCopies(ids[(2*i+1)*len(ids)/(2*looked)], timeRange{mint, maxt})
+		chosen = append(chosen, id)
+		all.Add(merging, float64(len(ids))/float64(looked))
 	}
 	probes := v.probe(make([]probe, 0, 16), chosen, mint, maxt)
 	for _, id := range chosen {
@@ -108,7 +115,41 @@ func (v *View) probe(probes []probe, ids []ID, mint, maxt int64) []probe {
 
 // Add takes in another volume so many times.
 func (v *Volume) Add(other Volume, times float64) {
-	*v = Volume{v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled, v.Lived + times*other.Lived}
+	*v = Volume{
+		v.Samples + times*other.Samples, v.Bytes + times*other.Bytes, v.Histograms + times*other.Histograms, v.Tabled + times*other.Tabled,
+		v.Lived + times*other.Lived, v.Copied + times*other.Copied, v.Merged + times*other.Merged,
+	}
+}
+
+// estimateCopies returns the copy of a series that lasts longest in a window, and so is about as large, and what it takes
+// to merge them. It knows of takeovers, and of times without the leader's copy, but not of failed scrapes.
+func (v *View) estimateCopies(id ID, window timeRange) (longest ID, merging Volume) {
+	const usualInterval = 15_000
+	at := v.kin.place(id, 0)
+	if at < 0 {
+		return id, merging
+	}
+	var copies, leads, led, most float64
+	lived := timeRange{math.MaxInt64, math.MinInt64}
+	for one := range v.relatives(at) {
+		times := one.span.clip(window)
+		if times.isEmpty() {
+			continue
+		}
+		if copies++; times.millis() > most && !one.StandIn {
+			id, most = one.id, times.millis()
+		}
+		if one.Sender == "" {
+			continue
+		}
+		lived, merging.Copied = lived.cover(times), 1
+		for from, until := range v.leadsOf(&one, times) {
+			leads, led = leads+1, led+times.clip(timeRange{from, until - 1}).millis()
+		}
+	}
+	merged := max(lived.millis()-led, 0) + max(leads-1, 0)*(pairs.Foresight+pairs.Hindsight)
+	merging.Merged = copies * merged / usualInterval
+	return id, merging
 }
 
 // estimate takes a series' first entry.

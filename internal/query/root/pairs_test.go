@@ -1,0 +1,60 @@
+package root_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/query/querytest"
+	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/test/suite"
+)
+
+// Without its matcher of the replica label, a selector has other series. And those with the label are not on the shard that they hash to.
+func TestNoShortCutMistakesTheCopiesOfOneSender(t *testing.T) {
+	const replica, end = "prometheus_replica", 60 * 60_000
+	c := querytest.New(t, 12, 1)
+	c.Options.ReplicaLabels = []string{replica}
+	c.Sharer, c.Skipper = root.NewSharer(0, 1<<30, prometheus.NewRegistry()), root.NewSkipper(1)
+	var all []promql.Sample
+	for at := int64(0); at <= end; at += 15_000 {
+		for i := range 4 {
+			shown := labels.NewBuilder(labels.FromStrings("__name__", "x", "prometheus", "k8s", "instance", fmt.Sprint(i)))
+			for sender, value := range map[string]float64{"a": 1, "b": 2} {
+				source := pairs.SourceOf("", nil, []labels.Label{{Name: replica, Value: sender}})
+				all = append(all, promql.Sample{Metric: shown.Set(pairs.StoredLabel, source.Value()).Labels(), T: at, F: value})
+			}
+			all = append(all, promql.Sample{Metric: shown.Del(pairs.StoredLabel).Set("__name__", "recorded").Set(replica, "b").Labels(), T: at, F: 10})
+		}
+	}
+	for _, shard := range c.Shards {
+		shard.Samples.SetTurns(&samples.Turns{ReplicaLabels: c.Options.ReplicaLabels})
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c.Load(all)
+		for round := range int64(12) {
+			for text, want := range map[string]float64{
+				`sum(x)`:                         4,
+				`sum(x{prometheus_replica="b"})`: 8,
+				`sum(x{prometheus_replica="b",instance!="0"})`:  6,
+				`sum(x{prometheus_replica!="a"})`:               4,
+				`sum(x{prometheus_replica=~".+"})`:              12,
+				`sum(x{prometheus_replica="b"}) / sum(x)`:       2,
+				`sum(recorded / x{prometheus_replica="b"})`:     20,
+				`count(x{prometheus_replica="b"} and recorded)`: 4,
+			} {
+				start := (10 + 2*round) * 60_000
+				got, err := c.Ask(suite.Query{Text: text, Start: start, End: start + 60_000, Step: 60_000})
+				require.NoError(t, err)
+				require.Equal(t, promql.Matrix{{Floats: []promql.FPoint{{T: start, F: want}, {T: start + 60_000, F: want}}}}.String(), got.Value.String(), text)
+			}
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package samples
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// Package scan holds all ways of reading copies to the rule: see FuzzCopies.
+
+// A pairDB has the copies of one series. The sender a leads.
+type pairDB struct {
+	*testing.T
+	*DB
+}
+
+func senderNamed(name string) pairs.Source {
+	return pairs.SourceOf("", nil, []labels.Label{{Name: "replica", Value: name}})
+}
+
+func newPairDB(t *testing.T) pairDB {
+	db, err := Open(t.TempDir(), Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { db.Close() })
+	a := senderNamed("a")
+	db.SetTurns(&Turns{Groups: map[pairs.Group]pairs.Turns{a.Group: {{Order: []pairs.Sender{a.Sender, senderNamed("b").Sender}}}}})
+	return pairDB{t, db}
+}
+
+// send stores samples whose values are their times.
+func (p pairDB) send(sender string, from, to, interval int64) {
+	id, err := p.Create(AppendKey(nil, labels.FromStrings("__name__", "x", pairs.StoredLabel, senderNamed(sender).Value())))
+	for at := from; at <= to && err == nil; at += interval {
+		_, err = p.Append(id, at, float64(at))
+	}
+	require.NoError(p, err)
+}
+
+// joined returns the merged series at a pin.
+func (p pairDB) joined(pin uint64) (*View, ID) {
+	search := pinned(p, p.DB, pin).For(nil).Search(nil, 0, math.MaxInt64, nil)
+	ids, err := search.Candidates(p.Context())
+	require.NoError(p, err)
+	require.Len(p, ids, 1)
+	return search.View(), ids[0]
+}
+
+func TestNoRowIsBorrowedAcrossAWriteToAnotherCopy(t *testing.T) {
+	const end = 10 * hourMillis
+	p := newPairDB(t)
+	p.BeginEntry(1)
+	p.send("a", 0, end, 15_000)
+	earlier, id := p.joined(1)
+	p.BeginEntry(2)
+	p.send("b", end+20_000, end+50_000, 15_000)
+	later, _ := p.joined(2)
+
+	const maxt = end + 20_000 // The samples that make b's first one show are later.
+	before, _ := timesOf(earlier, id, end, maxt)
+	after, _ := timesOf(later, id, end, maxt)
+	require.Equal(t, []int64{end}, before)
+	require.Equal(t, []int64{end, maxt}, after)
+	require.False(t, earlier.Borrow(later, []ID{id}, end, maxt))
+	require.False(t, later.Borrow(earlier, []ID{id}, end, end+1))
+	require.True(t, later.Borrow(earlier, []ID{id}, 0, hourMillis))
+}
+
+func TestAnEvenLeaderIsReadAlone(t *testing.T) {
+	const end = 10 * hourMillis
+	p := newPairDB(t)
+	p.BeginEntry(1)
+	p.send("a", 0, end/2, 15_000)
+	p.send("a", end/2+60_000, end, 15_000)
+	p.send("b", 7_000, end+7_000, 15_000)
+	for _, where := range []string{"in the head", "in a block"} {
+		v, id := p.joined(1)
+		var r Reader
+		r.Reset(v, 0, end+10_000)
+		var rest float64 = end + 10_000
+		_, err := r.Stretches(id, 0, func(mint, maxt int64, _ *Reader) error { rest -= float64(maxt - mint); return nil })
+		require.NoError(t, err)
+		require.Less(t, rest, 4*60_000.0, "%s, only the birth and the gap need the rule", where)
+		p.Cut(Checkpoint{Applied: 1})
+		require.NoError(t, p.Flush())
+	}
+}
+
+func TestMergingReservesItsMemory(t *testing.T) {
+	p := newPairDB(t)
+	p.BeginEntry(1)
+	p.send("b", 0, 100_000, 1)
+	v, id := p.joined(1)
+	for poolBytes, fits := range map[int64]bool{2 << 20: false, 64 << 20: true} {
+		var r Reader
+		account := budget.NewPool("the store", poolBytes).Open()
+		r.ReserveFrom(account)
+		r.Reset(v, 0, 100_000)
+		require.Equal(t, fits, r.Read(id) == nil)
+		require.LessOrEqual(t, int64(floatBytes*len(r.T)), account.Held())
+	}
+}
