@@ -70,6 +70,7 @@ type queryFlags struct {
 	access           accessFlags
 	otlp             otlpFlags
 	rules            rules.Options
+	choseOffset      bool // --rule-query-offset was given
 
 	replicaLabels, clusterLabels string // as typed; check pairs them into ha
 
@@ -107,7 +108,8 @@ func (f *queryFlags) addRules(cmd flagger) {
 	o.ExternalLabels = map[string]string{}
 	cmd.Flag("rule-files", "Prometheus's rule files. They are followed as they change. May be repeated.").PlaceHolder("GLOB").SetValue(list(&o.Files, single(typed.Glob)))
 	cmd.Flag("rule-interval", "How often a group is evaluated, unless it says.").Default("1m").SetValue(duration{&o.Interval, time.Second})
-	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says. At most the late window less 20s is used.").Default("30s").SetValue(duration{&o.QueryOffset, 0})
+	cmd.Flag("rule-query-offset", "How far behind the clock a group reads, unless it says. At most the late window less 20s is used. The default is shortened where results would leave --lookback-delta.").
+		Default("30s").IsSetByUser(&f.choseOffset).SetValue(duration{&o.QueryOffset, 0})
 	cmd.Flag("alertmanager-url", "Where alerts go. Name each Alertmanager of a cluster, with commas or by repeating the flag.").PlaceHolder("URL").SetValue(list(&o.Alertmanagers, typed.APIURLs))
 	cmd.Flag("external-label", "Labels for the alerts that lack them, on their way to Alertmanager. May be repeated.").PlaceHolder("NAME=VALUE,...").SetValue(list(&f.externalLabels, single(func(text string) (string, error) {
 		return text, typed.Labels(text, o.ExternalLabels)
@@ -119,6 +121,9 @@ func (f *queryFlags) addRules(cmd flagger) {
 func (f *queryFlags) check() (err error) {
 	if err := cmp.Or(f.otlp.check(), f.access.check()); err != nil {
 		return err
+	}
+	if !f.choseOffset { // An operator who asks for one knows how late the senders are.
+		f.rules.Lookback = f.plan.Lookback
 	}
 	if f.plan.Features, err = plan.ParseFeatures(f.features); err != nil {
 		return err

@@ -14,23 +14,28 @@ import (
 // file, a flag or the late window does. The sample time never goes back for that. If it did, recorded series would
 // get second values, and alerts would live through the same data twice.
 
-// timeToRecord is how much of the late window the default offset leaves for an evaluation. It allows for a group that moves meanwhile.
+// timeToRecord is what the default offset leaves for an evaluation, of the late window and of the lookback. It allows for a group that moves meanwhile.
 const timeToRecord = 4 * deadAfter
 
-// defaultOffset returns the query offset of a group that gives none. It is what the operator asked for, unless
-// the late window is so short that the stores would refuse the results.
-func defaultOffset(asked, lateWindow time.Duration) time.Duration {
-	if lateWindow == 0 { // The node has yet to hear from a store.
-		return asked
+// defaultOffset returns the query offset of a group that gives none. It is Options.QueryOffset, unless the late window is so short
+// that the stores would refuse the results, or the interval so long that each would leave the lookback before the next is there.
+// A result of an interval beyond the lookback does that with any offset, as in Prometheus.
+func (o *Options) defaultOffset(interval, lateWindow time.Duration) time.Duration {
+	offset := o.QueryOffset
+	if lateWindow != 0 { // or else the node has yet to hear from a store
+		offset = min(offset, lateWindow-timeToRecord)
 	}
-	return min(asked, lateWindow-timeToRecord)
+	if interval <= o.Lookback {
+		offset = min(offset, max(o.Lookback-interval-timeToRecord, 0))
+	}
+	return offset
 }
 
 func (r *Ruler) offsetOf(s *rulefile.Group) time.Duration {
 	if s.QueryOffset != nil {
 		return *s.QueryOffset + r.stagger(s.ID)
 	}
-	return defaultOffset(r.config.QueryOffset, r.cluster.Settings().LateWindow) + r.stagger(s.ID)
+	return r.config.defaultOffset(r.intervalOf(s), r.cluster.Settings().LateWindow) + r.stagger(s.ID)
 }
 
 // A reading is an evaluation, with the query offset that it had.

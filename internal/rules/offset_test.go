@@ -70,6 +70,30 @@ func TestTheDefaultOffsetFitsAShortLateWindow(t *testing.T) {
 	}
 }
 
+func TestTheDefaultOffsetKeepsResultsWithinTheLookback(t *testing.T) {
+	const lookback = 5 * time.Minute
+	for interval, offset := range map[time.Duration]time.Duration{
+		4 * time.Minute: 30 * time.Second, 270 * time.Second: 10 * time.Second, 290 * time.Second: 0, lookback: 0, lookback + time.Second: 30 * time.Second,
+	} {
+		t.Run(interval.String(), func(t *testing.T) {
+			t.Parallel()
+			inWorld(t, func(w *world) {
+				w.offset = 30 * time.Second
+				w.save("rules", `groups: [{name: g, interval: %s, rules: [{record: beat, expr: vector(1)}, {alert: A, expr: vector(1)}]}]`, interval)
+				w.start("a")
+				time.Sleep(interval + tick)
+				least, most := time.Hour, time.Duration(0)
+				for range interval / time.Second {
+					time.Sleep(time.Second)
+					least, most = min(least, w.behind("beat")), max(most, w.behind("beat"), w.behind("ALERTS"))
+				}
+				require.Equal(w, offset, least.Truncate(time.Second))
+				require.Equal(w, interval <= lookback, most < lookback, "a result was %s old", most)
+			})
+		})
+	}
+}
+
 // When the outage begins, the sender has yet to deliver the samples of the 25 s before it.
 func TestRulesThatRunBehindWaitForALateSendersBacklog(t *testing.T) {
 	inWorld(t, func(w *world) {

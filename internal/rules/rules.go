@@ -85,6 +85,7 @@ type Options struct {
 	Files         []string      // patterns, as for filepath.Glob
 	Interval      time.Duration // of a group that gives none
 	QueryOffset   time.Duration // likewise
+	Lookback      time.Duration // of queries, within which QueryOffset must keep results; or 0
 	Alertmanagers []string      // URLs
 	ExternalURL   *url.URL      // where an alert's link leads
 	// ExternalLabels go on each alert that lacks them, on its way to Alertmanager.

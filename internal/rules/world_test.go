@@ -358,7 +358,7 @@ func (w *world) start(names ...string) {
 			patterns = nil
 		}
 		r := start(Config{
-			Options: Options{Files: patterns, Interval: time.Second, QueryOffset: w.offset, ExternalURL: new(url.URL)},
+			Options: Options{Files: patterns, Interval: time.Second, QueryOffset: w.offset, Lookback: 5 * time.Minute, ExternalURL: new(url.URL)},
 			Name:    name, Parser: worldParser, Pool: budget.NewPool(name, w.memory), Timeout: time.Minute, Logger: slog.New(slog.NewTextHandler(&w.log, nil)),
 			Dir: filepath.Join(filepath.Dir(w.dir), name), root: filepath.Dir(dir), HasTenants: w.hasTenants,
 		}, fakeNode{world: w, name: name})
