@@ -150,6 +150,9 @@ func (g *group) dueAfter(t time.Time) time.Time {
 	interval := g.interval.Milliseconds()
 	tick := min(max((g.interval/leastTicks).Truncate(time.Second), time.Second), longestTick).Milliseconds()
 	phase := int64(g.spec.ID%uint64(interval)) / tick * tick
+	if g.spec.Aligned {
+		phase = g.alignedPhase().Milliseconds()
+	}
 	return time.UnixMilli((t.UnixMilli()-phase)/interval*interval + phase + interval).UTC()
 }
 

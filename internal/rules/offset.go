@@ -38,6 +38,24 @@ func (r *Ruler) offsetOf(s *rulefile.Group) time.Duration {
 	return r.config.defaultOffset(r.intervalOf(s), r.cluster.Settings().LateWindow) + r.stagger(s.ID)
 }
 
+// alignedPhase returns how long after each multiple of its interval an aligned group is due. It waits out the offset that it
+// has not asked for, so that its sample times are those multiples. Its own query_offset moves them back, as in Mimir.
+func (g *group) alignedPhase() time.Duration {
+	if own := g.spec.QueryOffset; own != nil {
+		return (g.offset - *own) % g.interval
+	}
+	return g.offset % g.interval
+}
+
+// setOffset keeps an aligned group's sample times in step.
+func (g *group) setOffset(offset time.Duration) {
+	changed := offset != g.offset
+	g.offset = offset
+	if changed && g.spec.Aligned {
+		g.due = g.dueAfter(g.due.Add(-g.interval))
+	}
+}
+
 // A reading is an evaluation, with the query offset that it had.
 type reading struct {
 	at     time.Time

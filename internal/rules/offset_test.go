@@ -94,6 +94,41 @@ func TestTheDefaultOffsetKeepsResultsWithinTheLookback(t *testing.T) {
 	}
 }
 
+func TestAnAlignedGroupReadsAtMultiplesOfItsInterval(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.offset = 30 * time.Second
+		const text = `groups: [
+			{name: minute, interval: 1m, %[1]s: true, rules: [{record: minute, expr: vector(time() %% 60)}]},
+			{name: odd, interval: 11s, %[1]s: true, rules: [{record: odd, expr: vector(time() %% 11)}]},
+			{name: delayed, interval: 1m, %[1]s: true, evaluation_delay: 5s, rules: [{record: delayed, expr: vector(time() %% 60)}]},
+			{name: ping, interval: 20s, %[1]s: true, rules: [{record: ping, expr: vector(time() %% 20) or pong}]},
+			{name: pong, interval: 20s, %[1]s: true, rules: [{record: pong, expr: vector(time() %% 20) or ping}]},
+			{name: edited, interval: 1m, %[1]s: %[2]v, rules: [{record: edited, expr: vector(time() %% 60)}]}]`
+		const field = "align_evaluation_time_on_interval"
+		began := time.Now()
+		w.save("rules", text, field, false)
+		w.start("a", "b")
+		time.Sleep(2 * time.Minute)
+		require.NotZero(w, w.points("edited", began)[0].F)
+		w.save("rules", text, field, true)
+		edited := time.Now()
+		for _, window := range []time.Duration{43 * time.Second, time.Hour} { // The first shortens the default offset.
+			time.Sleep(3 * time.Minute)
+			w.set(func() { w.lateWindow = window })
+		}
+		time.Sleep(2 * time.Minute)
+		w.killOwner()
+		time.Sleep(2 * time.Minute)
+
+		w.requireEach("minute", began, time.Minute, always(0))
+		w.requireEach("odd", began, 11*time.Second, always(0))
+		w.requireEach("delayed", began, time.Minute, always(55))
+		w.requireEach("ping", began, 20*time.Second, always(0))
+		w.requireEach("pong", began, 20*time.Second, always(0))
+		w.requireEach("edited", edited, time.Minute, always(0))
+	})
+}
+
 // When the outage begins, the sender has yet to deliver the samples of the 25 s before it.
 func TestRulesThatRunBehindWaitForALateSendersBacklog(t *testing.T) {
 	inWorld(t, func(w *world) {

@@ -26,7 +26,8 @@ func (g *group) observe() situation {
 // longer than the group can make up for, since a clock may be corrected meanwhile.
 func (g *group) step(ctx context.Context) (wait time.Duration) {
 	ctx = dated(ctx)
-	g.offset, g.version = g.ruler.offsetOf(g.spec), g.ruler.cluster.Settings().ClusterVersion
+	g.setOffset(g.ruler.offsetOf(g.spec))
+	g.version = g.ruler.cluster.Settings().ClusterVersion
 	s := g.observe()
 	g.outdated = !s.awake || s.isOutdated()
 	return g.enter(ctx, s.phase(), s)

@@ -18,7 +18,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -258,7 +257,7 @@ func (f *Loader) parse(l *loading, from origin, text []byte) (groups []*Group, e
 		const mostProblems = 20 // The text is kept, and may quote the file.
 		return nil, fmt.Errorf("%.4000s", errors.Join(problems[:min(len(problems), mostProblems)]...).Error())
 	}
-	for _, text := range parsed.Groups {
+	for _, text := range parsed {
 		g, err := f.newGroup(l, from, text)
 		if err != nil {
 			return nil, err
@@ -268,7 +267,7 @@ func (f *Loader) parse(l *loading, from origin, text []byte) (groups []*Group, e
 	return groups, nil
 }
 
-func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Group, error) {
+func (f *Loader) newGroup(l *loading, from origin, text groupText) (*Group, error) {
 	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
 		return nil, err
 	}
@@ -279,7 +278,7 @@ func (f *Loader) newGroup(l *loading, from origin, text rulefmt.RuleGroup) (*Gro
 		ID: idAt(from.path), Trace: Trace{f.hashOf(from.path), nameHash(text.Name)}, Stored: strings.HasPrefix(from.path, storedMark),
 		// The labels of a metric must be UTF-8, and these names need not be.
 		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
-		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,
+		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Aligned: text.aligned, Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,
 	}
 	if from.formerPath != "" {
 		g.FormerID = idAt(from.formerPath)

@@ -34,12 +34,13 @@ type Group struct {
 	Trace       Trace
 	Interval    time.Duration  // 0 if it gives none
 	QueryOffset *time.Duration // nil if it gives none
+	Aligned     bool           // it is evaluated at multiples of its interval
 	Limit       int
 	Rules       []*Rule
 	Contents    uint64  // a hash of the identities of its rules
 	Leaving     []*Rule // see Keeping
 
-	text rulefmt.RuleGroup
+	text groupText
 }
 
 // A Rule is a rule's text, and what follows from that.
