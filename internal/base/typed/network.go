@@ -126,8 +126,17 @@ func parseURL(text string) (*url.URL, error) {
 	if strings.ContainsAny(u.EscapedPath(), `,;`) || strings.ContainsAny(u.Path, `"'`) || strings.ContainsFunc(text, unicode.IsSpace) {
 		return nil, errors.New("it has a space, a quote or a separator, as a list would")
 	}
-	u.Path, u.RawPath = strings.TrimRight(u.Path, "/"), strings.TrimRight(u.RawPath, "/")
+	cutPath(u, len(strings.TrimRight(u.EscapedPath(), "/")))
 	return u, nil
+}
+
+// cutPath keeps so many bytes of a path as it is sent, in which an escaped slash is no separator.
+func cutPath(u *url.URL, length int) {
+	sent := u.EscapedPath()[:length]
+	u.Path, _ = url.PathUnescape(sent) // No caller cuts through an escape.
+	if u.RawPath != "" {
+		u.RawPath = sent
+	}
 }
 
 // BaseURL reads the URL of a server, to which paths will be added.
@@ -155,7 +164,7 @@ var apiPath = regexp.MustCompile(`/api/v[12](/(alerts|write|push|receive|backfil
 func APIURL(text string) (*url.URL, error) {
 	u, err := BaseURL(text)
 	if err == nil {
-		u.Path, u.RawPath = apiPath.ReplaceAllString(u.Path, ""), apiPath.ReplaceAllString(u.RawPath, "")
+		cutPath(u, len(apiPath.ReplaceAllString(u.EscapedPath(), "")))
 	}
 	return u, err
 }

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +30,7 @@ import (
 )
 
 const (
+	alertsPath = "/api/v2/alerts"
 	// postTime and alertsInAPost are Prometheus's.
 	postTime                    = 10 * time.Second
 	alertsInAPost, bytesInAPost = 256, 1 << 20
@@ -151,14 +151,15 @@ func New(c Config) (all Notifier, _ error) {
 			return nil, fmt.Errorf("--alertmanager-url: %w", err)
 		}
 		settings := httpconfig.DefaultHTTPClientConfig
-		if password, ok := u.User.Password(); ok {
+		if u.User != nil { // A key may be all of it, with no password.
+			password, _ := u.User.Password()
 			settings.BasicAuth = &httpconfig.BasicAuth{Username: u.User.Username(), Password: httpconfig.Secret(password)}
 		}
 		client, err := httpconfig.NewClientFromConfig(settings, "alertmanager")
 		if err != nil {
 			return nil, fmt.Errorf("--alertmanager-url: %w", err)
 		}
-		target := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: path.Join("/", u.Path, "api/v2/alerts")}
+		target := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: u.Path + alertsPath, RawPath: u.EscapedPath() + alertsPath}
 		name := target.String()
 		all = append(all, &outbox{
 			url: target, client: client, external: c.ExternalLabels, logger: c.Logger.With("alertmanager", name), most: c.QueueBytes,

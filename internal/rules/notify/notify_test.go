@@ -19,6 +19,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
 // A slowManager is an Alertmanager that may hang.
@@ -211,6 +212,33 @@ func TestATenantWhoseRequestsHangCostsOthersNoTimeOrRoom(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Contains(t, n.Problems()[0], "do not reach")
 	})
+}
+
+func TestAlertmanagerGetsEveryPartOfItsURL(t *testing.T) {
+	heard := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		user, password, ok := r.BasicAuth()
+		heard <- fmt.Sprintf("%v %q %q %s", ok, user, password, r.RequestURI)
+	}))
+	defer server.Close()
+	for given, want := range map[string]string{
+		"HOST/":                          `false "" "" `,
+		"key@HOST":                       `true "key" "" `,
+		":key@HOST":                      `true "" "key" `,
+		"a%40b:c%2F%3A,d@HOST":           `true "a@b" "c/:,d" `,
+		"HOST/a%2Fb/c%20d":               `false "" "" /a%2Fb/c%20d`,
+		"HOST/a%2F/":                     `false "" "" /a%2F`,
+		"HOST/a//b":                      `false "" "" /a//b`,
+		"HOST/a%2Fb/api/v2/alerts":       `false "" "" /a%2Fb`,
+		"HOST/a%2Fapi%2Fv2/%C3%A4%3F%23": `false "" "" /a%2Fapi%2Fv2/%C3%A4%3F%23`,
+	} {
+		urls, err := typed.APIURLs("http://" + strings.Replace(given, "HOST", server.Listener.Addr().String(), 1))
+		require.NoError(t, err)
+		n, err := New(Config{URLs: urls, QueueBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		n.Send("", named(1, "a", "text"), "", time.Minute, always)
+		require.Equal(t, want+"/api/v2/alerts", <-heard, given)
+	}
 }
 
 func TestAPostIsBoundedAfterEscaping(t *testing.T) {
