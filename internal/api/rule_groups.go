@@ -34,13 +34,18 @@ const (
 func (s *server) ruleGroupRoutes() {
 	const namespace, group = ruleGroupsPath + "/{namespace}", ruleGroupsPath + "/{namespace}/{group}"
 	edit := func(e endpoint) http.HandlerFunc {
-		serve := s.serve(e)
+		serve := s.serve(func(c *call) error {
+			if err := checkRepeatedNames(c); err != nil {
+				return err
+			}
+			return e(c)
+		})
 		return only(s.EnableRulesAPI, "--enable-rules-api", takingOnly(func(w http.ResponseWriter, r *http.Request) {
 			r.Header.Del("Content-Type") // curl calls any body a form.
 			ctx, cancel := context.WithTimeout(r.Context(), 2*settingsTimeout)
 			defer cancel()
 			serve(w, r.WithContext(ctx))
-		}))
+		}, "subtype", "namespace", "group")) // Grafana passes on those that its own server was sent.
 	}
 	s.handle(OneTenant, reading, ruleGroupsPath, s.serve(s.listRuleGroups), http.MethodGet)
 	s.handle(OneTenant, reading, namespace, s.serve(s.listRuleGroups), http.MethodGet)
@@ -48,6 +53,20 @@ func (s *server) ruleGroupRoutes() {
 	s.handle(OneTenant, administering, namespace, edit(s.storeRuleGroup), http.MethodPost)
 	s.handle(OneTenant, administering, namespace, edit(s.deleteRuleGroups), http.MethodDelete)
 	s.handle(OneTenant, administering, group, edit(s.deleteRuleGroups), http.MethodDelete)
+}
+
+// checkRepeatedNames refuses a parameter that names something else than the path. Grafana repeats in one each name that has a slash.
+// Ignoring it would let a DELETE that was meant for one group take its whole namespace.
+func checkRepeatedNames(c *call) error {
+	namespace, group, _ := namesOf(c) // The edit reports a bad path.
+	for name, inPath := range map[string]string{"namespace": namespace, "group": group} {
+		for _, value := range c.URL.Query()[name] {
+			if value != inPath {
+				return failure.New(failure.BadData, "the parameter %s is %.300q, but only the path names one, so nothing was done", name, value)
+			}
+		}
+	}
+	return nil
 }
 
 // A notFound is the cause of a 404.

@@ -110,6 +110,24 @@ rules:
 	postGroup(other, namespace, records(2)).OK()
 	awaitValue(t, c.Client, `r{site=""}`, 2)
 
+	// Grafana's editor sends these parameters, and every field of its own type that is set.
+	ofGrafana := func(names ...string) string {
+		params := url.Values{"subtype": {"mimir"}}
+		for i, name := range names {
+			params.Set([]string{"namespace", "group"}[i], name)
+		}
+		return strings.TrimPrefix(rulesAt(names...), "/prometheus") + "?" + params.Encode()
+	}
+	const edited = "name: c\\d/e\ninterval: 1m\nrules:\n    - record: r2\n      expr: x\n      for: 0s\n      keep_firing_for: 0s\n" +
+		"evaluation_delay: 1m\nquery_offset: 1m\nalign_evaluation_time_on_interval: true\nlimit: 5\n"
+	saved := c.Do(http.MethodPost, ofGrafana("a/b"), []byte(edited))
+	require.Equal(t, http.StatusAccepted, saved.Code, saved.Body)
+	require.Contains(t, saved.Header.Get("Content-Type"), "json")
+	require.Equal(t, fromYAML[any](t, edited), fromYAML[any](t, c.Get(ofGrafana("a/b", `c\d/e`)).OK().Body))
+	require.Equal(t, http.StatusAccepted, c.Do(http.MethodDelete, ofGrafana("a/b", `c\d/e`), nil).Code)
+	requireRefusal(t, c.Get(ofGrafana("a/b")), http.StatusNotFound, "no rule groups found")
+	requireRefusal(t, c.Do(http.MethodDelete, rulesAt("z")+"?group=other", nil), http.StatusBadRequest, "only the path names one")
+
 	for _, path := range []string{rulesAt(namespace, "records"), rulesAt(namespace), rulesAt("z")} {
 		require.Equal(t, http.StatusAccepted, c.Do(http.MethodDelete, path, nil).Code)
 		require.Equal(t, http.StatusNotFound, other.Do(http.MethodDelete, path, nil).Code)
