@@ -321,6 +321,7 @@ Add a line here for each new entry; a test checks that.
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
+| [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 
 ## What the bugs taught
 

@@ -19,3 +19,5 @@
 **Cost.** One `getsockopt` for each write request. Query nodes of 0.2.0 and later ones hand nothing off to each other. One poll when a batch is turned back, as each shard's first is. A write that overlaps a deletion waits for one more call. Applying a deletion reads the labels of up to 32,768 series. A sender that shuts its half of the connection may get 503 for two minutes after a deletion of its series.
 
 **Test.** `ingest.TestAWriteFromBeforeADeletionDoesNotUndoIt`, `TestADeletionFailsNoWriteOfOtherSeries`, `TestARequestIsAsOldAsItsSocketSays`, `TestAHandOffThatTheNetworkHasHeldUndoesNoDeletion`, and for what is open `TestKnownAWriteThatAProxyHasHeldUndoesNoDeletion`.
+
+The write that a proxy holds has since been fixed, by [771](771-tombstones-go-by-sample-time.md).

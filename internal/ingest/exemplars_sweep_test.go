@@ -54,7 +54,7 @@ func TestANodeThatIsNotToldDropsJustTheDeletedExemplars(t *testing.T) {
 		requireStatus(t, http.StatusNoContent, c.write(traceOf(again, "alone"), traceOf(again, "resent"), traceOf(gone, "gone"), traceOf(kept, "kept")))
 		elsewhere.deleteAll()
 		time.Sleep(2 * time.Second)
-		requireStatus(t, http.StatusNoContent, elsewhere.write(again))
+		requireStatus(t, http.StatusNoContent, elsewhere.backfill(again))
 		requireStatus(t, http.StatusNoContent, c.write(traceOf(again, "new"), traceOf(again, "resent")))
 		require.ElementsMatch(t, []string{"kept", "new", "resent"}, c.sweptTraces())
 		elsewhere.deleteAll()
@@ -78,7 +78,7 @@ func TestAWriteFromBeforeADeletionLeavesNoExemplar(t *testing.T) {
 				time.Sleep(time.Second)
 				c.withRouter().deleteAll()
 				time.Sleep(time.Second)
-				requireStatus(t, http.StatusNoContent, c.write(old))
+				requireStatus(t, http.StatusNoContent, c.backfill(old))
 				_, err := sender.Write(compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{old, traceOf(old, "old")}[from:]}))
 				require.NoError(t, err)
 				require.NoError(t, sender.Close())
@@ -104,7 +104,7 @@ func TestAnExemplarFromBeforeARestoreGoesWithItsSeries(t *testing.T) {
 				time.Sleep(time.Second)
 				restored.withRouter().deleteAll()
 				if time.Sleep(2 * time.Second); writtenAgain {
-					requireStatus(t, http.StatusNoContent, restored.write(leak))
+					requireStatus(t, http.StatusNoContent, restored.backfill(leak))
 				}
 				restored.router.exemplars = before.router.exemplars
 				require.Equal(t, []string{"kept"}, restored.sweptTraces())

@@ -24,7 +24,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 func (c *cluster) watch(name string) *feed.Watcher {
@@ -105,7 +104,7 @@ func TestAWriteFromBeforeADeletionDoesNotUndoIt(t *testing.T) {
 					c.requireStored(want)
 					require.Equal(t, resends, testutil.ToFloat64(c.router.metrics.labelResends), "the labels have gone into the log again")
 					time.Sleep(stallDrain)
-					requireStatus(t, http.StatusNoContent, c.write(point("a", now, 3)))
+					requireStatus(t, http.StatusNoContent, c.backfill(point("a", now, 3)))
 				})
 			})
 		}
@@ -187,14 +186,40 @@ func TestAHandOffThatTheNetworkHasHeldUndoesNoDeletion(t *testing.T) {
 }
 
 // The proxy's request has the same bytes, at the same time, as that of a sender who writes the series again.
-func TestKnownAWriteThatAProxyHasHeldUndoesNoDeletion(t *testing.T) {
+func TestAWriteThatAProxyHasHeldUndoesNoDeletion(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startWatchedCluster(t)
-		held := point("a", time.Now().UnixMilli(), 1)
+		c, now := startWatchedCluster(t), time.Now().UnixMilli()
+		held := point("a", now, 1)
 		requireStatus(t, http.StatusNoContent, c.write(held))
 		c.deleteAll()
 		time.Sleep(time.Second)
-		known.Bug(t, "K6", func(t known.T) { require.Equal(t, http.StatusServiceUnavailable, c.write(held).Code) })
+		reply := c.write(held, point("b", now, 2))
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Contains(t, reply.Body.String(), "deleted series")
+		c.requireStored(map[string][]float64{"b": {2}})
+
+		requireStatus(t, http.StatusNoContent, c.write(point("a", now+1, 3)))
+		requireStatus(t, http.StatusBadRequest, c.write(held))
+		c.requireStored(map[string][]float64{"a": {3}, "b": {2}})
+		requireStatus(t, http.StatusNoContent, c.backfill(held))
+		c.requireStored(map[string][]float64{"a": {1, 3}, "b": {2}})
+	})
+}
+
+func TestARuleGoesOnOverTimesThatWereDeleted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, now := startWatchedCluster(t), time.Now().UnixMilli()
+		requireStatus(t, http.StatusNoContent, c.write(point("a", now, 1)))
+		c.deleteAll()
+		time.Sleep(stallDrain)
+		for _, at := range []int64{now, now + 1} {
+			result, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{point("a", at, float64(at-now))}}).Marshal()
+			require.NoError(t, err)
+			conflict, err := c.router.Record(tenant.Scope{}, result, time.Now())
+			require.NoError(t, err)
+			require.False(t, conflict)
+		}
+		c.requireStored(map[string][]float64{"a": {1}})
 	})
 }
 

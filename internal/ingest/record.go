@@ -10,7 +10,7 @@ import (
 )
 
 // Record stores the result of a tenant's rule, given as a remote write 1.0 message that is not compressed.
-// A conflict is no error: another node evaluated the rule for the same time, and its samples stay.
+// A conflict is no error: another node evaluated the rule for the same time, and its samples stay. Nor is a time that was deleted.
 // The result undoes no deletion since the work on it began, which is a time by package monotonic.
 func (r *Router) Record(owner tenant.Scope, message []byte, began time.Time) (conflict bool, _ error) {
 	if r.overfull() {

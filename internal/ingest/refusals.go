@@ -23,7 +23,7 @@ const (
 
 // reasonNames are the values of the metric's reason label.
 var reasonNames = func() [invalid + 1]string {
-	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Standby: "other_sender", write.HALimit: "series_limit", overTenantLimit: "series_limit", invalid: "invalid"}
+	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Deleted: "deleted", write.Standby: "other_sender", write.HALimit: "series_limit", overTenantLimit: "series_limit", invalid: "invalid"}
 	for reason := range write.Reasons {
 		if _, _, ok := reason.Limit(); ok {
 			names[reason] = "series_limit"
@@ -107,6 +107,7 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 		r.resend = errTakeoverWaits
 	case reason == write.Conflict && r.ruler:
 		r.conflict = true
+	case reason == write.Deleted && r.ruler: // An evaluation has been made again, and what it had stored stays deleted.
 	case reason != write.Standby || r.backfill: // A backfill's success means that all of it is stored.
 		r.noteRefused(s)
 		r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
@@ -131,6 +132,8 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 		return tooNew
 	case write.Conflict:
 		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels, or an HA pair with no replica label"
+	case write.Deleted:
+		return "is no newer than the last sample of a deleted series, so it may be a late copy of that: if it is meant, send it to /api/v1/backfill"
 	case write.Standby:
 		return "is from an HA group, and its target has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.HALimit:

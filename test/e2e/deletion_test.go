@@ -103,6 +103,12 @@ func TestDeletedSeriesAreGoneForGood(t *testing.T) {
 	for _, dir := range []string{dir, elsewhere} {
 		c = harness.UpIn(t, dir, "--web.enable-admin-api")
 		requireGone(c)
+		late := logins(end, secret)
+		for i := range late {
+			late[i].Samples = late[i].Samples[len(late[i].Samples)-1:]
+		}
+		requireRefusal(t, c.Write(late...), http.StatusBadRequest, "refused 30 of the request's samples")
+		requireGone(c)
 		c.Post(cleanPath).OK()
 		require.Empty(t, faults.FilesWith(dir, secret))
 		c.Stop()

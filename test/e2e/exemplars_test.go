@@ -137,7 +137,7 @@ func TestExemplarsShareTheFateOfTheirOwnSeries(t *testing.T) {
 	require.Contains(t, exemplarsOf(c.Client, "latency_bucket"), "old")
 
 	deleteSeries(t, c.Client, "match[]", "latency_bucket", "start", harness.Seconds(now))
-	c.Write(harness.Sample(now, 2, "latency_bucket", "job", "j", "le", "1")).OK()
+	c.Backfill(harness.Sample(now, 2, "latency_bucket", "job", "j", "le", "1")).OK()
 	require.Equal(t, noExemplars, exemplarsOf(c.Strong(), "latency_bucket"))
 }
 

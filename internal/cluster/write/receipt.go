@@ -20,8 +20,10 @@ const (
 	HALimit                     // its HA group has too many senders, or there is no memory for another
 	firstLimit                  // and those that follow: one series too many; see LimitReason
 
+	// Deleted means that a deleted series had a sample at that time, or later. It needs cluster version 4.
+	Deleted = firstLimit + Reason(samples.Populations)*Reason(scopes)
 	// Reasons is one more than the last.
-	Reasons = firstLimit + Reason(samples.Populations)*Reason(scopes)
+	Reasons = Deleted + 1
 )
 
 // LimitReason returns the reason that stands for one limit on series.
@@ -31,7 +33,7 @@ func LimitReason(p samples.Population, s Scope) Reason {
 
 // Limit is the inverse of LimitReason, for a reason that is one.
 func (r Reason) Limit() (p samples.Population, s Scope, ok bool) {
-	if r < firstLimit || r >= Reasons {
+	if r < firstLimit || r >= Deleted {
 		return 0, 0, false
 	}
 	return samples.Population((r - firstLimit) / Reason(scopes)), Scope(r-firstLimit) % scopes, true

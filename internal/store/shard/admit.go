@@ -125,6 +125,8 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	case r.T > a.After+a.maxAhead, a.After <= a.lapsed:
 		a.receipt.Again = true
 		return write.Accepted, nil
+	case r.T <= a.tombstones.all.last && !a.Backfill && a.isDeleted(r.T):
+		return a.refuseUnlessStored(r, write.Deleted)
 	case len(a.barred) > 0 && a.isBarred():
 		return a.refuseUnlessStored(r, write.HALimit)
 	case r.Sender != 0 && r.Sender != write.SomeSender:

@@ -89,6 +89,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	earliest, latest := m.present(e)
 	clockTrusted := a.clockTrusted || m.seal.isNew()
 	m.advanceSeal(e, a.header, earliest)
+	m.tombstones.follow(m.seal.through)
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {

@@ -97,6 +97,7 @@ type Machine struct {
 	lastDeletion atomic.Pointer[lastDeletion]
 	milestones   atomic.Pointer[milestones]
 
+	tombstones      tombstones // only the goroutine that applies entries uses them
 	recentDeletions recentDeletions
 	recentRefusals  recentRefusals
 

@@ -31,7 +31,8 @@ type part interface {
 // parts are always taken in this order, and each may rely on those before it.
 var parts = []part{
 	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{}, milestonesPart{},
-	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, deletionPart{},
+	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{},
+	tombstonesPart{}, deletionPart{},
 }
 
 // A part embeds these to say that an operation leaves it as it is.

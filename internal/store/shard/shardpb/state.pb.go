@@ -56,6 +56,7 @@ type State struct {
 	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
 	Ungrouped     []*IdPage              `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
 	Milestones    []*Milestone           `protobuf:"bytes,81,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"` // by level; from cluster version 4
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +280,13 @@ func (x *State) GetMilestones() []*Milestone {
 	return nil
 }
 
+func (x *State) GetTombstones() []*Tombstones {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
 // A Milestone says that the series from some id on were created at a stamp, or later.
 type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -332,6 +340,67 @@ func (x *Milestone) GetNext() uint32 {
 	return 0
 }
 
+// Tombstones are those of one level, in three lists of one length.
+type Tombstones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hashes        []uint64               `protobuf:"fixed64,1,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Lasts         []int64                `protobuf:"varint,2,rep,packed,name=lasts,proto3" json:"lasts,omitempty"`
+	Froms         []uint32               `protobuf:"varint,3,rep,packed,name=froms,proto3" json:"froms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstones) Reset() {
+	*x = Tombstones{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstones) ProtoMessage() {}
+
+func (x *Tombstones) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
+func (*Tombstones) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Tombstones) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Tombstones) GetLasts() []int64 {
+	if x != nil {
+		return x.Lasts
+	}
+	return nil
+}
+
+func (x *Tombstones) GetFroms() []uint32 {
+	if x != nil {
+		return x.Froms
+	}
+	return nil
+}
+
 type LastDeletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -343,7 +412,7 @@ type LastDeletion struct {
 
 func (x *LastDeletion) Reset() {
 	*x = LastDeletion{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +424,7 @@ func (x *LastDeletion) String() string {
 func (*LastDeletion) ProtoMessage() {}
 
 func (x *LastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +437,7 @@ func (x *LastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
 func (*LastDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LastDeletion) GetIndex() uint64 {
@@ -405,7 +474,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +486,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +499,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -478,7 +547,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +559,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +572,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Era) GetId() uint64 {
@@ -530,7 +599,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +611,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +624,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -590,7 +659,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +671,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +684,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -699,7 +768,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +780,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +793,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -758,7 +827,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +839,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +852,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -811,7 +880,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +892,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +905,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -879,7 +948,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +960,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +973,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -994,7 +1063,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1075,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1088,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -1046,7 +1115,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1127,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1140,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1102,7 +1171,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1183,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1196,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1182,7 +1251,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1263,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1276,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Label) GetName() []byte {
@@ -1234,7 +1303,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1315,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1328,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1288,7 +1357,7 @@ type IdPage struct {
 
 func (x *IdPage) Reset() {
 	*x = IdPage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1369,7 @@ func (x *IdPage) String() string {
 func (*IdPage) ProtoMessage() {}
 
 func (x *IdPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1382,7 @@ func (x *IdPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdPage.ProtoReflect.Descriptor instead.
 func (*IdPage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IdPage) GetNumber() uint32 {
@@ -1350,7 +1419,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1431,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1444,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1419,7 +1488,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1500,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1513,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1486,7 +1555,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xdc\b\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x96\t\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1519,10 +1588,18 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\x127\n" +
 	"\n" +
 	"milestones\x18Q \x03(\v2\x17.fanout.shard.MilestoneR\n" +
-	"milestones\"5\n" +
+	"milestones\x128\n" +
+	"\n" +
+	"tombstones\x18Z \x03(\v2\x18.fanout.shard.TombstonesR\n" +
+	"tombstones\"5\n" +
 	"\tMilestone\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"T\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"P\n" +
+	"\n" +
+	"Tombstones\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
+	"\x05lasts\x18\x02 \x03(\x03R\x05lasts\x12\x14\n" +
+	"\x05froms\x18\x03 \x03(\rR\x05froms\"T\n" +
 	"\fLastDeletion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -1629,67 +1706,69 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
 	(*Milestone)(nil),           // 1: fanout.shard.Milestone
-	(*LastDeletion)(nil),        // 2: fanout.shard.LastDeletion
-	(*Birth)(nil),               // 3: fanout.shard.Birth
-	(*Era)(nil),                 // 4: fanout.shard.Era
-	(*Lead)(nil),                // 5: fanout.shard.Lead
-	(*Seal)(nil),                // 6: fanout.shard.Seal
-	(*Settling)(nil),            // 7: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 8: fanout.shard.YoungWrite
-	(*Period)(nil),              // 9: fanout.shard.Period
-	(*Expiry)(nil),              // 10: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 11: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 12: fanout.shard.ChangeLog
-	(*Change)(nil),              // 13: fanout.shard.Change
-	(*Label)(nil),               // 14: fanout.shard.Label
-	(*Lineage)(nil),             // 15: fanout.shard.Lineage
-	(*IdPage)(nil),              // 16: fanout.shard.IdPage
-	(*Copies)(nil),              // 17: fanout.shard.Copies
-	(*HAGroup)(nil),             // 18: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 19: fanout.settings.Settings
-	(*ha.State)(nil),            // 20: fanout.ha.State
-	(*rulestore.State)(nil),     // 21: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 22: fanout.shard.ApplyHash
-	(*Range)(nil),               // 23: fanout.shard.Range
-	(*Numbering)(nil),           // 24: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 25: fanout.pairs.Ledger
+	(*Tombstones)(nil),          // 2: fanout.shard.Tombstones
+	(*LastDeletion)(nil),        // 3: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 4: fanout.shard.Birth
+	(*Era)(nil),                 // 5: fanout.shard.Era
+	(*Lead)(nil),                // 6: fanout.shard.Lead
+	(*Seal)(nil),                // 7: fanout.shard.Seal
+	(*Settling)(nil),            // 8: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 9: fanout.shard.YoungWrite
+	(*Period)(nil),              // 10: fanout.shard.Period
+	(*Expiry)(nil),              // 11: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 12: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 13: fanout.shard.ChangeLog
+	(*Change)(nil),              // 14: fanout.shard.Change
+	(*Label)(nil),               // 15: fanout.shard.Label
+	(*Lineage)(nil),             // 16: fanout.shard.Lineage
+	(*IdPage)(nil),              // 17: fanout.shard.IdPage
+	(*Copies)(nil),              // 18: fanout.shard.Copies
+	(*HAGroup)(nil),             // 19: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 20: fanout.settings.Settings
+	(*ha.State)(nil),            // 21: fanout.ha.State
+	(*rulestore.State)(nil),     // 22: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 23: fanout.shard.ApplyHash
+	(*Range)(nil),               // 24: fanout.shard.Range
+	(*Numbering)(nil),           // 25: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 26: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	4,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	5,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	6,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	7,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	9,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	19, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	10, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	12, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	20, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	17, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	21, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	15, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	22, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	3,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	2,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	16, // 15: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
+	5,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	6,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	7,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	8,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	10, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	20, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	11, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	13, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	21, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	18, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	22, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	16, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	23, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	4,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	3,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	17, // 15: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
 	1,  // 16: fanout.shard.State.milestones:type_name -> fanout.shard.Milestone
-	23, // 17: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	8,  // 18: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	11, // 19: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	13, // 20: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	14, // 21: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	24, // 22: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	24, // 23: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	18, // 24: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	25, // 25: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	24, // 18: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	9,  // 19: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	12, // 20: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	14, // 21: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	15, // 22: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	25, // 23: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	25, // 24: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	19, // 25: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	26, // 26: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1698,14 +1777,14 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 		return
 	}
 	file_internal_store_shard_shardpb_entry_proto_init()
-	file_internal_store_shard_shardpb_state_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_store_shard_shardpb_state_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
