@@ -322,6 +322,7 @@ Add a line here for each new entry; a test checks that.
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
+| [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
 
 ## What the bugs taught
 
@@ -624,7 +625,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
 | [FB2](bug-FB2-a-paused-node-keeps-exemplars-without-a-series.md) | A paused node keeps deleted exemplars whose series has no sample (partly open) |
-| [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion (partly open) |
+| [FB3](bug-FB3-a-refused-series-leaves-metadata.md) | A refused series' metadata outlasts its deletion |
 | [GM2](bug-GM2-a-folder-that-is-put-back-loses-its-last-write.md) | A folder that is put back loses its last writes (mended in part) |
 | [GU5](bug-GU5-a-copy-with-a-gap.md) | A copy whose log begins beyond its samples loads only the samples (mended in part) |
 | [GU6](bug-GU6-a-full-store-that-was-long-away.md) | A nearly full store that was long away needs an operator |

@@ -16,3 +16,5 @@ The look-up of those names also failed silently. It now fails the deletion befor
 **Cost.** One more sync of the tables for each deletion, which waits about 4 s for a silent query node. 64 bytes for each family and node, for 30 days.
 
 **Tests.** `e2e.TestADeletionThatIsCutShortLeavesNoMetadata` and `metadata.TestADoubtLastsUntilItsOnlyDeletionEnds`.
+
+Since [772](772-erase-all-metadata-without-series.md), each deletion and purge erases all metadata without series, which ends what was left.

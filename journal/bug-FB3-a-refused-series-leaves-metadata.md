@@ -1,4 +1,4 @@
-# FB3: a refused series' metadata outlasts its deletion (partly open)
+# FB3: a refused series' metadata outlasts its deletion
 
 **Found by** a model that tested the fix of GY6.
 
@@ -15,3 +15,5 @@ A request just under the size limit, with 16 MB of new metadata, showed the seco
 **Cost.** One more look-up in the table for each family in a request. A request that gets 503 leaves its new metadata to the resend.
 
 **Tests.** `e2e.TestARefusedSeriesLeavesNoMetadata`, `TestMetadataWithoutSeriesIsDeletedByItsNameAlone`, and for what is open `TestKnownADeletionByJobTakesMetadataThatCameWithoutItsRefusedSeries`.
+
+Since [772](772-erase-all-metadata-without-series.md), each deletion and purge erases all metadata without series, which ends what was left.

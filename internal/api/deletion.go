@@ -41,17 +41,13 @@ func (s *server) deleteSeries(c *call) error {
 	lookup := c.encodeLookup(l)
 	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
 	defer cancel()
-	metadata := &erasure{selectors: l.Matchers}
 	var began time.Time // once all replicas were in reach
 	series, err := s.Admin.DeleteSeries(ctx, lookup, func() error {
 		began = monotonic.Now()
-		return s.doubtMetadata(ctx, c, metadata)
+		return nil
 	})
 	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
 		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
-	}
-	if err != nil {
-		metadata.settle = nil // More series may yet go.
 	}
 	if series > 0 || err == nil {
 		method := methodDropExemplars
@@ -59,7 +55,7 @@ func (s *server) deleteSeries(c *call) error {
 			method = methodDropUndated
 		}
 		_, _, _ = s.allExemplars(c, method, lookup) // or else see withoutDeleted
-		if left := s.eraseMetadata(ctx, c, metadata); left != nil && err == nil {
+		if _, left := s.eraseMetadata(ctx, c); left != nil && err == nil {
 			err = failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", left)
 		}
 	}

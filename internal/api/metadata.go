@@ -5,9 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -47,95 +47,65 @@ func (s *server) metadata(c *call) error {
 // metricsOf returns the names of the stored series that match any of some selectors, or of all.
 func (s *server) metricsOf(ctx context.Context, c *call, selectors [][]*labels.Matcher) (names []string, _ error) {
 	defer c.account.ForgetWork()
-	read, err := s.Query.Begin(ctx, minTime, maxTime, query.Options{Tenants: c.tenants, Strong: true, NoStore: true}, c.account)
+	account := c.account.Scope()
+	defer account.Close()
+	read, err := s.Query.Begin(ctx, minTime, maxTime, query.Options{Tenants: c.tenants, Strong: true, NoStore: true}, account)
 	if err != nil {
 		return nil, err
 	}
 	l := plan.Lookup{Name: model.MetricNameLabel, Matchers: selectors, MinT: minTime, MaxT: maxTime}
-	found, err := root.LookUp(ctx, plan.SendLabelValues, l, s.Query.Sources(read), c.account)
+	found, err := root.LookUp(ctx, plan.SendLabelValues, l, s.Query.Sources(read), account)
 	for _, row := range found.Rows {
 		names = append(names, root.Text(row))
 	}
 	return names, err
 }
 
-func familiesOf(metrics []string) map[string]bool {
-	families := map[string]bool{}
-	for _, metric := range metrics {
-		for _, family := range metadata.Families(metric) {
-			families[family] = true
-		}
-	}
-	return families
-}
+// familiesAtOnce is how many families one look-up names, if the list of all metrics is over a budget.
+const familiesAtOnce = 32
 
-// An erasure is the part of a deletion that concerns metadata.
-type erasure struct {
-	selectors [][]*labels.Matcher
-	matched   map[string]bool // the families of their series
-	settle    func()          // see metadata.Table.Doubt
-}
-
-// doubtMetadata comes before any series goes, so that another request can finish the erasure.
-func (s *server) doubtMetadata(ctx context.Context, c *call, e *erasure) error {
-	metrics, err := s.metricsOf(ctx, c, e.selectors)
-	if failure.KindOf(err) == failure.Execution { // Series must be deletable even so. Then only the selectors name the families.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	s.Metadata.Sync(ctx)
-	e.matched = familiesOf(metrics)
-	if e.settle = s.Metadata.Doubt(c.tenants.Stored(), e.matched); e.settle != nil {
-		_ = s.spreadMetadata(c) // Nor may a full disk keep them.
-	}
-	return nil
-}
-
-// names reports whether a selector spells out a metric of a family, or selects that by its name alone.
-func (e *erasure) names(family string) bool {
-	return slices.ContainsFunc(e.selectors, func(selector []*labels.Matcher) bool {
-		whole := true
-		for _, m := range selector {
-			ofName := m.Name == model.MetricNameLabel
-			if ofName && m.Type == labels.MatchEqual && strings.HasPrefix(m.Value, family) && slices.Contains(metadata.Families(m.Value), family) {
-				return true
-			}
-			whole = whole && ofName && m.Matches(family)
-		}
-		return whole
-	})
-}
-
-// eraseMetadata forgets the families that have no series left, among those of this deletion and of any that was cut short.
-func (s *server) eraseMetadata(ctx context.Context, c *call, e *erasure) error {
+// eraseMetadata forgets all of a tenant's families that have no series, and reports whether there were any. No selector could tell
+// which of them a deletion means: their series may have been refused, or taken by an earlier request. Senders that run report theirs again.
+func (s *server) eraseMetadata(ctx context.Context, c *call) (erased bool, _ error) {
 	s.Metadata.Sync(ctx)
 	entries, err := s.Metadata.Entries(c.tenants, c.account)
-	if err != nil {
+	if err != nil || len(entries) == 0 {
+		return false, err
+	}
+	gone := map[string]bool{}
+	for _, entry := range entries {
+		gone[entry.Name] = true
+	}
+	spare := func(selectors [][]*labels.Matcher) error {
+		metrics, err := s.metricsOf(ctx, c, selectors)
+		for _, metric := range metrics {
+			for _, family := range metadata.Families(metric) {
+				delete(gone, family)
+			}
+		}
 		return err
 	}
-	gone, hasOwn := s.Metadata.Doubted(c.tenants.Stored()), false
-	for _, entry := range entries {
-		if e.matched[entry.Name] || e.names(entry.Name) {
-			gone[entry.Name], hasOwn = true, true
+	if err = spare(nil); failure.KindOf(err) == failure.Execution {
+		for families := range slices.Chunk(slices.Collect(maps.Keys(gone)), familiesAtOnce) {
+			if err = spare(selectorsOf(families)); err != nil {
+				break
+			}
 		}
 	}
-	if len(gone) == 0 {
-		return nil
+	if err != nil || len(gone) == 0 {
+		return false, err
 	}
-	left, err := s.metricsOf(ctx, c, nil)
-	if failure.KindOf(err) == failure.Execution && !hasOwn { // or else one doubt would fail all later requests
-		return nil
-	} else if err != nil {
-		return err
+	s.Metadata.Erase(c.tenants.Stored(), gone)
+	return true, s.spreadMetadata(c)
+}
+
+func selectorsOf(families []string) (selectors [][]*labels.Matcher) {
+	for _, family := range families {
+		for _, metric := range metadata.Metrics(family) {
+			selectors = append(selectors, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, metric)})
+		}
 	}
-	for family := range familiesOf(left) {
-		delete(gone, family)
-	}
-	if s.Metadata.Erase(c.tenants.Stored(), gone); e.settle != nil {
-		e.settle()
-	}
-	return s.spreadMetadata(c)
+	return selectors
 }
 
 const methodSyncMetadata = "metadata.sync"

@@ -31,15 +31,25 @@ func (s *server) awaitPurge(c *call) error {
 	if err := s.Admin.AwaitPurge(ctx); err != nil {
 		return err
 	}
-	if err := s.eraseMetadata(ctx, c, &erasure{}); err != nil {
-		return failure.New(failure.Unavailable, "an unfinished deletion may have left metadata, so send the request again: %v", err)
+	if err := s.awaitNodes(ctx, c.tenants); err != nil {
+		return err
 	}
+	erased, err := s.eraseMetadata(ctx, c) // now that each node is known to be in reach with its own
+	if err != nil {
+		return failure.New(failure.Unavailable, "metadata without series may be left, so send the request again: %v", err)
+	} else if !erased {
+		return nil
+	}
+	return s.awaitNodes(ctx, c.tenants)
+}
+
+func (s *server) awaitNodes(ctx context.Context, of tenant.Scope) error {
 	s.Query.CatchUp(ctx)
 	view := s.Query.View()
 	deletedAt := max(view.DeletedAt, view.Latest) // A deletion that finds no stored series leaves no stamp.
 	var nodes errgroup.Group
 	for _, node := range s.Topology().Nodes {
-		nodes.Go(func() error { return s.awaitNode(ctx, node, c.tenants, deletedAt) })
+		nodes.Go(func() error { return s.awaitNode(ctx, node, of, deletedAt) })
 	}
 	if err := nodes.Wait(); err != nil {
 		return failure.New(failure.Unavailable, "the purge goes on in the background: %v", err)

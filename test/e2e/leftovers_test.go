@@ -34,21 +34,22 @@ func TestARefusedSeriesLeavesNoMetadata(t *testing.T) {
 	require.NoError(t, err)
 	reply := c.With("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request").Do(http.MethodPost, "/api/v1/write", snappy.Encode(nil, body))
 	require.Equal(t, http.StatusBadRequest, reply.Code)
-	deleteSeries(t, c.Client, "match[]", `{job="`+leak+`"}`)
 	left := c.Get("/api/v1/metadata").OK().Body
 	require.NotContains(t, left, leak)
 	require.Contains(t, left, "mixed")
 	require.Contains(t, left, "bare")
 }
 
-func TestKnownADeletionByJobTakesMetadataThatCameWithoutItsRefusedSeries(t *testing.T) {
+func TestADeletionByJobTakesMetadataThatCameWithoutItsRefusedSeries(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--stores", "3", "--queries", "1", "--web.enable-admin-api")
 	require.Equal(t, http.StatusBadRequest, c.Write(harness.Sample(time.UnixMilli(1), 1, leak, "job", "j")).Code)
-	describeApart(t, c.Client, leak)
+	c.Write(harness.Sample(time.Now(), 1, "live_bucket"), harness.Sample(time.Now(), 1, "plain")).OK()
+	describeApart(t, c.Client, leak, "live", "plain")
 	deleteSeries(t, c.Client, "match[]", `{job="j"}`)
 	left := c.Get("/api/v1/metadata").OK().Body
-	known.Bug(t, "FB3", func(t known.T) { require.NotContains(t, left, leak) })
+	require.NotContains(t, left, leak)
+	require.Regexp(t, "live.*plain", left)
 }
 
 // describeApart sends the metadata of some metrics as remote write 1.0 does, without series.
@@ -62,15 +63,17 @@ func describeApart(t *testing.T, c harness.Client, metrics ...string) {
 	c.With("Content-Type", "application/x-protobuf").Do(http.MethodPost, "/api/v1/write", snappy.Encode(nil, body)).OK()
 }
 
-func TestMetadataWithoutSeriesIsDeletedByItsNameAlone(t *testing.T) {
+func TestAPurgeTakesJustItsTenantsMetadataWithoutSeries(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--stores", "3", "--queries", "1", "--web.enable-admin-api")
-	describeApart(t, c.Client, leak, "unrelated")
-	deleteSeries(t, c.Client, "match[]", `{__name__=~"leaked.+"}`, "match[]", `{__name__=~".+", job="j"}`)
-	c.Post(cleanPath).OK()
-	left := c.Get("/api/v1/metadata").OK().Body
-	require.NotContains(t, left, leak)
-	require.Contains(t, left, "unrelated")
+	c := harness.Up(t, "--stores", "3", "--tenants", "--web.enable-admin-api")
+	describeApart(t, of(c.Via("query-1"), "a"), leak)
+	describeApart(t, of(c.Client, "b"), "unrelated")
+	of(c.Client, "a").Post(cleanPath).OK()
+	require.Empty(t, faults.FilesWith(c.Dir, leak))
+	require.Contains(t, of(c.Client, "b").Get("/api/v1/metadata").OK().Body, "unrelated")
+
+	describeApart(t, of(c.Client, "a"), leak)
+	require.Contains(t, of(c.Client, "a").Get("/api/v1/metadata").OK().Body, leak, "a sender that runs reports it again")
 }
 
 func TestADeletionThatIsCutShortLeavesNoMetadata(t *testing.T) {
@@ -82,7 +85,7 @@ func TestADeletionThatIsCutShortLeavesNoMetadata(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, now := harness.Up(t, "--stores", "3", "--queries", "3", "--web.enable-admin-api"), time.Now()
 			other := c.Via("query-1")
-			other.Write(harness.Sample(now, 1, leak, "job", "gone"), harness.Sample(now, 1, "shared", "job", "gone"), harness.Sample(now, 1, "shared")).OK()
+			other.Write(harness.Sample(now, 1, leak, "job", "gone"), harness.Sample(now, 1, "shared", "job", "gone"), harness.Sample(now, 1, "shared"), harness.Sample(now, 1, "unrelated")).OK()
 			describeApart(t, other, leak, "shared", "unrelated")
 			c.Signal(syscall.SIGSTOP, "query-2") // which holds the deletion up, once the series have gone
 			go func() {

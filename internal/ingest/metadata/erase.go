@@ -21,9 +21,20 @@ func (e Entry) hash() uint64 {
 	return xxhash.Sum64String(strings.Join([]string{e.Owner, e.Name, e.Type, e.Unit, e.Help}, "\xff"))
 }
 
-// Families returns the names of the entries that may describe a metric.
+var suffixes = []string{"_bucket", "_sum", "_count", "_total", "_created", "_info", "_gsum", "_gcount"}
+
+// Metrics returns the names of the metrics that a family's entries may describe.
+func Metrics(family string) []string {
+	metrics := []string{family}
+	for _, suffix := range suffixes {
+		metrics = append(metrics, family+suffix)
+	}
+	return metrics
+}
+
+// Families is the inverse of Metrics.
 func Families(metric string) []string {
-	for _, suffix := range []string{"_bucket", "_sum", "_count", "_total", "_created", "_info", "_gsum", "_gcount"} {
+	for _, suffix := range suffixes {
 		if family, cut := strings.CutSuffix(metric, suffix); cut {
 			return []string{metric, family}
 		}
@@ -35,16 +46,13 @@ func Families(metric string) []string {
 func (t *Table) Erase(owner string, names map[string]bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	families := map[uint64]bool{}
 	t.drop(func(e *heldEntry) bool {
 		erased := e.Owner == owner && names[e.Name]
 		if erased {
 			t.turn(e.hash())
-			families[familyKey(owner, e.Name)] = true
 		}
 		return erased
 	})
-	t.endDoubts(families)
 }
 
 func (t *Table) turn(hash uint64) {

@@ -33,22 +33,3 @@ func TestAnErasedEntryComesBackOnlyFromASender(t *testing.T) {
 		require.Len(t, here.list, 2)
 	}
 }
-
-func TestADoubtLastsUntilItsOnlyDeletionEnds(t *testing.T) {
-	table, m := newTable(Config{Bytes: 1 << 20, Now: time.Now}), map[string]bool{"m": true}
-	table.Report(Entry{Name: "m", Owner: "a"})
-	table.Report(Entry{Name: "m", Owner: "b"})
-	settle := table.Doubt("a", m)
-	require.Equal(t, m, table.Doubted("a"))
-	require.Empty(t, table.Doubted("b"))
-	settle()
-	require.Empty(t, table.Doubted("a"))
-
-	first, second := table.Doubt("a", m), table.Doubt("a", m)
-	first()
-	second()
-	require.Equal(t, m, table.Doubted("a"), "neither knows that the other has ended")
-	table.Erase("a", m)
-	table.Report(Entry{Name: "m", Owner: "a"})
-	require.Empty(t, table.Doubted("a"))
-}
