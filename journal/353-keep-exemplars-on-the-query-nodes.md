@@ -31,3 +31,5 @@ The last row was timed with the series' code put back, before those lines were w
 ## Wrong guesses
 
 We blamed first the indirect call, and then the closure. Only leaving the series' loop as it was took the 2% away.
+
+Since [773](773-exemplars-live-in-their-series-shard.md), exemplars are in their series' shard.

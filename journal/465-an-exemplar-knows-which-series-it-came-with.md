@@ -17,3 +17,5 @@
 Prometheus sends exemplars apart from their samples, so a request may have no sample for an exemplar's shard. The node's last receipt will not do, since the series may have been created through another node since. So it sends an empty batch, which the fence of K6 covers too.
 
 **Cost.** Up to 5 bytes in each receipt, from cluster version 3. A request with only exemplars waits for a commit, and can get 503. After each deletion, and at a start if there has ever been one, a node sends 20 bytes for each series that has exemplars, and writes its file anew. None of that was timed.
+
+Since [773](773-exemplars-live-in-their-series-shard.md), exemplars are in their series' shard.

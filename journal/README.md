@@ -323,6 +323,7 @@ Add a line here for each new entry; a test checks that.
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
+| [773](773-exemplars-live-in-their-series-shard.md) | Exemplars live in their series' shard |
 
 ## What the bugs taught
 

@@ -13,3 +13,5 @@
 **Cost.** Each purge has every query node check and rewrite its exemplars. As after a deletion, that drops any exemplar whose series no store has, of any tenant. Prometheus refuses those.
 
 **Tests.** `e2e.TestAPausedNodeDropsDeletedExemplarsWithoutASeries`, `TestAPurgeDropsJustTheExemplarsWithoutASeries`, and for what is open `TestKnownAPausedNodeHidesDeletedExemplarsWithoutASeriesBeforeThePurge`.
+
+Since [773](773-exemplars-live-in-their-series-shard.md), exemplars are in their series' shard, which ends this.

@@ -17,3 +17,5 @@ Beside a paused query node, each write with an exemplar took its whole patience 
 **No warning** is given for exemplars that are gone for good: with a node's folder, with a node that has left the topology, or by a power cut. A node on an empty folder has the same disk and messages as one that never took any. To tell them apart, the other nodes would have to record who has taken exemplars, and when. That was not tried.
 
 **Tests.** `e2e.TestExemplarsOutliveARestart`, `exemplars.TestAFolderHasWhatWasSavedAndNothingThatWasPurged`, `TestADamagedFileOrAFailingDiskCostsOnlyTheCopy`, and for what is open `e2e.TestKnownExemplarsOutliveTheirNode`.
+
+Since [773](773-exemplars-live-in-their-series-shard.md), exemplars are in their series' shard, which ends this.

@@ -6,3 +6,5 @@
 - **Fix.** From cluster version 3 on, if its work has taken 12 s, it drops only those that have no date ([XL1](bug-XL1-a-slow-deletion-keeps-undated-exemplars.md)). Each node finds out which of the others are older than their series, as one that was out of reach does. Until an upgrade is finished no exemplar has a date, so the bug stays until then, as a part of K24.
 - **Cost.** After such a deletion, the exemplars of series with no sample stay until the purge, as with FB2.
 - **Test.** `e2e.TestADeletionThatIsHeldUpLateKeepsNewerExemplars`.
+
+Since [773](773-exemplars-live-in-their-series-shard.md), exemplars are in their series' shard, which ends this.

@@ -19,7 +19,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/ingest"
-	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/otlp"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -102,7 +101,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
-	traced := exemplars.Open(filepath.Join(n.data, "exemplars"), min(int64(n.memory)/32, 512<<20), n.log)
+	traced := ingest.HeldExemplarsConfig{Dir: filepath.Join(n.data, "exemplars"), Bytes: min(int64(n.memory)/32, 512<<20)}
 	var tenants *tenancy.Directory
 	var senders ingest.Tenants
 	if f.access.HasTenants {
@@ -133,7 +132,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	})
 	chores.Go(func() { writes.Admin().KeepVersion(running, reads.Watcher, n.current.Load) })
 	mux := api.New(api.Config{
-		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(), Rules: ruler, Metadata: described, Exemplars: traced,
+		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(), Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
@@ -154,7 +153,6 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 			ruler.Close()
 			writes.Close()
 			described.Close()
-			traced.Close()
 			if tenants != nil {
 				tenants.Close()
 			}

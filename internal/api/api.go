@@ -23,7 +23,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
-	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -32,21 +31,20 @@ import (
 
 // Config is what the API needs from the rest of a query node.
 type Config struct {
-	Name      string
-	Topology  func() *topology.Topology
-	Server    *transport.Server
-	Peers     *transport.Peers
-	Query     *query.Node
-	Ingest    *ingest.Router
-	Admin     *admin.Client
-	Metadata  *metadata.Table
-	Exemplars *exemplars.Table
-	Rules     *rules.Ruler
-	Parser    parser.Parser // with the features that Query has
-	Lookback  time.Duration // likewise
-	Pool      *budget.Pool
-	Access    Access
-	Tenants   *tenancy.Directory // nil without --tenants
+	Name     string
+	Topology func() *topology.Topology
+	Server   *transport.Server
+	Peers    *transport.Peers
+	Query    *query.Node
+	Ingest   *ingest.Router
+	Admin    *admin.Client
+	Metadata *metadata.Table
+	Rules    *rules.Ruler
+	Parser   parser.Parser // with the features that Query has
+	Lookback time.Duration // likewise
+	Pool     *budget.Pool
+	Access   Access
+	Tenants  *tenancy.Directory // nil without --tenants
 
 	TurnedAway *turnaway.Log
 

@@ -11,17 +11,15 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/monotonic"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
 
-// After mostExemplarDelay the client may have had the series deleted elsewhere, and have written them anew.
-// The deletion then leaves each node to find out which of its dated exemplars are older, as one that was out of reach does.
-const mostExemplarDelay = 12 * time.Second
+// A deletion tells the other query nodes whose series it has taken, by an encoded look-up. These are release 0.3.0's names for that.
+const methodDeleted, methodDeletedSlowly = "exemplars.drop", "exemplars.drop-undated"
 
 // deletionRoutes adds the part of Prometheus's admin API that deletes.
 func (s *server) deletionRoutes() {
@@ -29,6 +27,12 @@ func (s *server) deletionRoutes() {
 	deletion.ServeLeftovers(s.Server, s.leftovers)
 	s.Server.Handle(methodSyncMetadata, s.serveSyncMetadata)
 	s.Server.InTurn(methodSyncMetadata)
+	for _, method := range []string{methodDeleted, methodDeletedSlowly} {
+		s.Server.Handle(method, func(ctx context.Context, lookup []byte) ([]byte, error) {
+			return []byte("{}"), s.hearOfDeletion(ctx, lookup)
+		})
+		s.Server.InTurn(method)
+	}
 	s.handle(OneTenant, administering, path+"delete_series", only(s.EnableAdminAPI, flag, s.serve(s.deleteSeries)), http.MethodPost, http.MethodPut)
 	s.handle(OneTenant, administering, path+"clean_tombstones", only(s.EnableAdminAPI, flag, takingOnly(withoutBody(s.serve(s.awaitPurge)), "timeout")), http.MethodPost, http.MethodPut)
 }
@@ -41,25 +45,28 @@ func (s *server) deleteSeries(c *call) error {
 	lookup := c.encodeLookup(l)
 	ctx, cancel := context.WithTimeout(c.Context(), s.Timeout)
 	defer cancel()
-	var began time.Time // once all replicas were in reach
-	series, err := s.Admin.DeleteSeries(ctx, lookup, func() error {
-		began = monotonic.Now()
-		return nil
-	})
+	series, err := s.Admin.DeleteSeries(ctx, lookup)
 	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
 		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
 	}
 	if series > 0 || err == nil {
-		method := methodDropExemplars
-		if monotonic.Since(began) >= mostExemplarDelay && s.Query.Settings().ClusterVersion >= version.V3 {
-			method = methodDropUndated
-		}
-		_, _, _ = s.allExemplars(c, method, lookup) // or else see withoutDeleted
+		_, _, _ = gatherFor(s, c, methodDeleted, lookup, "", 0, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.hearOfDeletion(ctx, lookup) }) // or else see leftovers
 		if _, left := s.eraseMetadata(ctx, c); left != nil && err == nil {
 			err = failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", left)
 		}
 	}
 	c.body.status = http.StatusNoContent
+	return err
+}
+
+func (s *server) hearOfDeletion(ctx context.Context, lookup []byte) error {
+	account := s.Pool.OpenAs(budget.Bulk).Until(ctx)
+	defer account.Close()
+	f, err := plan.DecodeWithin(lookup, account)
+	if err == nil {
+		s.costs.forgetQueries(f.Tenants)
+		s.Ingest.DoubtExemplars()
+	}
 	return err
 }
 

@@ -89,11 +89,11 @@ func (s *server) leftoversOf(ctx context.Context, node string, of tenant.Scope, 
 // leftovers is this node's answer to deletion.Leftovers.
 func (s *server) leftovers(ctx context.Context, of tenant.Scope, deletedAt int64) (string, error) {
 	s.costs.forgetQueries(of) // This node may have been out of reach during the deletion.
-	s.Ingest.DoubtExemplars(deletedAt)
+	s.Ingest.DoubtExemplars()
 	if s.Query.CatchUp(ctx); !s.Query.PurgeCache(deletedAt) {
 		return "its cache", nil
 	}
-	if s.Ingest.SweepExemplars(ctx) != nil || s.Exemplars.Purging() {
+	if s.Ingest.SettleExemplars(ctx) != nil {
 		return "its exemplars", nil
 	}
 	if !s.Rules.Purge(ctx) {

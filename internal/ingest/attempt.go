@@ -77,7 +77,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 		}
 	}
-	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts)}
+	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts)}
 	batch := write.NewBatch(l.shard, origin, size)
 	for some := range slices.Chunk(parts, prefetchedParts) {
 		prefetch(some)

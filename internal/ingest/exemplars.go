@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -9,10 +9,12 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
-	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars/exemplarspb"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// An exemplar that finds no room is dropped. It never fails a request.
+// Exemplars go to their series' shard, in the batch that has the series' samples. One that finds no room is dropped. It never fails a request.
 
 // sentExemplars are those of one request.
 type sentExemplars struct {
@@ -20,8 +22,8 @@ type sentExemplars struct {
 	bytes int64
 	// leftOut has, by sentAs, the series of which a sample was not stored, and whether that was only for being a standby's.
 	leftOut map[uint64]bool
-	// needSerials says that each needs a receipt of its shard: see SweepExemplars.
-	needSerials bool
+	// forNode says that the cluster is at version 3, so the shards get none of them: see heldExemplars.
+	forNode bool
 }
 
 type sentExemplar struct {
@@ -35,7 +37,7 @@ func (r *request) TakesExemplars() bool {
 
 func (r *request) AddExemplar(e exemplars.Exemplar) {
 	last := len(r.series) - 1
-	size := e.Size() + int64(len(r.at(r.series[last].key))) // which Table.Add copies
+	size := e.Size() + int64(len(r.at(r.series[last].key))) // which a ring copies
 	if r.account.Reserve(size) == nil {
 		r.exemplars.list = append(r.exemplars.list, sentExemplar{e, int32(last)})
 		r.exemplars.bytes += size
@@ -63,50 +65,53 @@ func (s *sentExemplars) noteLeftOut(sentAs uint64, reason write.Reason) {
 	s.leftOut[sentAs] = reason == write.Standby
 }
 
-// openPartsForExemplars adds an empty part for each shard that gets exemplars and no samples.
-func (r *request) openPartsForExemplars() {
-	if !r.exemplars.needSerials {
-		return
-	}
-	for _, e := range r.exemplars.list {
-		series := &r.series[e.series]
-		if _, leftOut := r.exemplars.leftOut[r.sentAs(series)]; !leftOut && r.lastPartFor(series) == nil {
-			r.openPart(r.layout.Owner(series.hash))
-		}
+// dealExemplar adds an exemplar to the last part for its shard, so that it follows its series' samples. Like them, it must
+// be dealt again after a split.
+func (r *request) dealExemplar(i int32) {
+	e := &r.exemplars.list[i]
+	series := &r.series[e.series]
+	if _, leftOut := r.exemplars.leftOut[r.sentAs(series)]; !leftOut {
+		p := r.openPart(r.layout.Owner(series.hash))
+		p.exemplars, p.bytes = append(p.exemplars, i), p.bytes+int(e.Size())
 	}
 }
 
-func (r *request) lastPartFor(series *requestSeries) *part {
-	if open := r.open[r.layout.Owner(series.hash)]; open != 0 {
-		return &r.parts[open-1]
+// exemplarsOf returns those that go into the batch of some parts, or nil.
+func exemplarsOf(parts []*part) *exemplarspb.List {
+	if !slices.ContainsFunc(parts, func(p *part) bool { return len(p.exemplars) > 0 }) {
+		return nil
 	}
-	for i := range slices.Backward(r.parts) { // of an earlier cut
-		if r.parts[i].Hashes.Has(series.hash) {
-			return &r.parts[i]
-		}
-	}
-	return nil
-}
-
-// keepExemplars keeps those of a finished request's series whose samples are all stored. It returns how many
-// count as written, which a standby's do: see report.
-func (r *Router) keepExemplars(samples *request) (written int) {
-	for _, e := range samples.exemplars.list {
-		series := &samples.series[e.series]
-		switch standby, leftOut := samples.exemplars.leftOut[samples.sentAs(series)]; {
-		case standby:
-			written++
-		case !leftOut && r.exemplars != nil && e.T <= time.Now().Add(write.MaxAhead).UnixMilli():
-			receipt := &cmp.Or(samples.lastPartFor(series), &part{}).receipt
-			r.exemplars.Add(samples.at(series.key), e.Exemplar, write.Date{Stamp: receipt.Stamp, Next: receipt.NextSerial})
-			if receipt.Stamp <= r.exemplarSweeps.latest.Load() {
-				r.exemplarSweeps.missed.Store(true)
+	return exemplars.ListOf(func(yield func(exemplars.Item) bool) {
+		for _, p := range parts {
+			for item := range p.exemplarItems() {
+				digest := samples.DigestOf(item.Series)
+				if !p.request.exemplars.forNode && !yield(exemplars.Item{Series: digest[:], Exemplar: item.Exemplar}) {
+					return
+				}
 			}
-			written++
+		}
+	})
+}
+
+func (p *part) exemplarItems() iter.Seq[exemplars.Item] {
+	return func(yield func(exemplars.Item) bool) {
+		for _, i := range p.exemplars {
+			e := p.request.exemplars.list[i]
+			if !yield(exemplars.Item{Series: p.request.at(p.request.series[e.series].key), Exemplar: e.Exemplar}) {
+				return
+			}
 		}
 	}
-	if written > 0 && samples.exemplars.needSerials {
-		r.exemplars.Save()
+}
+
+// writtenExemplars counts those of a finished request's series whose samples are all stored, or are a standby's: see report.
+func (r *request) writtenExemplars() (written int) {
+	for _, e := range r.exemplars.list {
+		if standby, leftOut := r.exemplars.leftOut[r.sentAs(&r.series[e.series])]; standby || !leftOut && !isTooNew(e.T) {
+			written++
+		}
 	}
 	return written
 }
+
+func isTooNew(t int64) bool { return t > time.Now().Add(write.MaxAhead).UnixMilli() }

@@ -215,10 +215,12 @@ func (p *part) hasAny(sorted []deletion.Mark) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(r.exemplars.list, func(e sentExemplar) bool {
-		series := &r.series[e.series]
-		return p.Hashes.Has(series.hash) && has(samples.DigestOf(r.at(series.key)))
-	})
+	for item := range p.exemplarItems() {
+		if has(samples.DigestOf(item.Series)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *part) mayHaveBeenRefused(refusals deletion.Refusals, since int64) bool {

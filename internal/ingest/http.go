@@ -193,9 +193,10 @@ func (r *Router) report(header http.Header, samples *request) {
 		r.roster.note(samples.tenant.String(), samples.senderReports(time.Now()))
 	}
 	r.keepMetadata(samples)
+	r.held.keep(samples)
 	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats))
 	header.Set(histogramsWrittenHeader, strconv.Itoa(histograms+samples.standby.histograms))
-	header.Set(exemplarsWrittenHeader, strconv.Itoa(r.keepExemplars(samples)))
+	header.Set(exemplarsWrittenHeader, strconv.Itoa(samples.writtenExemplars()))
 	r.metrics.accepted.Add(float64(floats + histograms))
 	r.metrics.standby.Add(float64(samples.standby.floats + samples.standby.histograms))
 	for reason, count := range samples.counts {

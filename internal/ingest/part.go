@@ -24,10 +24,11 @@ type part struct {
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
-	standIns            int  // among records
-	unknown             int  // series that the shard has said it lacks
-	held                bool // nothing of it is committed, since some of its series need a grant
-	overtaken           bool // the shard may have deleted some of its series since it was sent
+	exemplars           []int32 // in request.exemplars
+	standIns            int     // among records
+	unknown             int     // series that the shard has said it lacks
+	held                bool    // nothing of it is committed, since some of its series need a grant
+	overtaken           bool    // the shard may have deleted some of its series since it was sent
 
 	// Set by the queue. The receipt's refusals count from this part's first record. If it says Moved, the part must be cut again.
 	receipt write.Receipt

@@ -30,7 +30,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
-	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/otlp"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
@@ -59,7 +58,7 @@ type Config struct {
 	HA         HALabels
 	HASites    []string // see decode.Source
 	Metadata   *metadata.Table
-	Exemplars  *exemplars.Table // may be nil
+	Exemplars  HeldExemplarsConfig
 	OTLP       otlp.Options
 	TurnedAway *turnaway.Log // may be nil
 	Logger     *slog.Logger
@@ -93,7 +92,6 @@ type Router struct {
 	haSites   []string
 	metadata  *metadata.Table
 	parked    atomic.Int64 // bytes of the backfills in outwaitMoves
-	exemplars *exemplars.Table
 	roster    roster
 	deciders  perShard[decider]
 	maybeFull sync.Map // by stored name, the tenants whose HA senders have been refused a series, or put off
@@ -103,7 +101,7 @@ type Router struct {
 	pacer                       *pacer
 	pulse                       pulse
 	knownPulses                 knownPulses
-	exemplarSweeps              exemplarSweeps
+	held                        *heldExemplars
 	steadiness                  steadiness
 	flows                       flows
 	complain, complainOfDelay   rate.Sometimes
@@ -125,27 +123,25 @@ func New(config Config) *Router {
 		splits = leader.Fixed(topology.FirstLayout(config.Shards))
 	}
 	r := &Router{
-		seal:      cmp.Or[Seal](config.Seal, noSeal{}),
-		tenants:   cmp.Or[Tenants](config.Tenants, noTenants{}),
-		pool:      config.Pool,
-		bodies:    upload.NewSet(config.Pool.Size() / 8),
-		logger:    config.Logger,
-		otlp:      otlp.New(config.OTLP, config.Logger, config.Registerer),
-		turnaway:  cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
-		ha:        config.HA,
-		haSites:   config.HASites,
-		metadata:  config.Metadata,
-		exemplars: config.Exemplars,
-		roster:    roster{reports: map[[3]string]SenderReport{}},
-		pacer:     newPacer(func() int { return splits.Layout().Len() }),
-		flows:     flows{byKey: map[flowKey]flow{}},
-		complain:  rate.Sometimes{Interval: 10 * time.Second},
-		strain:    strainMeter{coreWaits: config.CoreWaits},
-		starved:   config.Starved,
+		seal:     cmp.Or[Seal](config.Seal, noSeal{}),
+		tenants:  cmp.Or[Tenants](config.Tenants, noTenants{}),
+		pool:     config.Pool,
+		bodies:   upload.NewSet(config.Pool.Size() / 8),
+		logger:   config.Logger,
+		otlp:     otlp.New(config.OTLP, config.Logger, config.Registerer),
+		turnaway: cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
+		ha:       config.HA,
+		haSites:  config.HASites,
+		metadata: config.Metadata,
+		roster:   roster{reports: map[[3]string]SenderReport{}},
+		pacer:    newPacer(func() int { return splits.Layout().Len() }),
+		flows:    flows{byKey: map[flowKey]flow{}},
+		complain: rate.Sometimes{Interval: 10 * time.Second},
+		strain:   strainMeter{coreWaits: config.CoreWaits},
+		starved:  config.Starved,
 
 		awaitVersion:    config.AwaitVersion,
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},
-		exemplarSweeps:  exemplarSweeps{turn: make(chan struct{}, 1)},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.leaders = leader.New(r.ctx, leader.Config{Peers: config.Peers, Holders: config.Holders, Splits: splits, Histories: config.Histories})
@@ -155,11 +151,9 @@ func New(config Config) *Router {
 	if config.Registerer != nil {
 		config.Registerer.MustRegister(&r.roster)
 	}
+	r.held = holdExemplars(r, config.Exemplars)
 	if config.Histories != nil { // or else it hears of no deletion
 		go r.pulse.run(r.ctx)
-		if r.exemplars != nil {
-			r.startSweepingExemplars()
-		}
 	}
 	if config.Pending != nil {
 		go r.resumeSweeping(config.Pending)
@@ -190,7 +184,10 @@ func (r *Router) queueOf(shard int, backfill bool) *shardQueue {
 }
 
 // Close fails the requests under way, and all later ones.
-func (r *Router) Close() { r.stop() }
+func (r *Router) Close() {
+	r.stop()
+	r.held.close()
+}
 
 // Samples that wait for their shards must not take the memory that queries need. Once they hold a
 // quarter of the pool, the router is crowded, and the pacer no longer holds batches back. At a half,
@@ -222,8 +219,10 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	}
 	samples.deadline = time.Now().Add(timeout)
 	samples.patient = !samples.ruler && !samples.backfill && len(samples.samples) >= bulkSamples && r.steadiness.note(time.Now())
-	samples.exemplars.needSerials = r.exemplars != nil && r.version() >= version.V3
-	samples.openPartsForExemplars()
+	samples.exemplars.forNode = r.version() < version.V4
+	for i := range samples.exemplars.list {
+		samples.dealExemplar(int32(i))
+	}
 	r.flows.join(samples)
 	settle := func() {}
 	defer func() { settle() }()

@@ -24,7 +24,11 @@ func (r *request) cutAgain(layout *topology.Layout) []part {
 		}
 		r.openPartsForPulses(p.Hashes)
 	}
-	r.openPartsForExemplars()
+	for _, p := range moved {
+		for _, i := range p.exemplars {
+			r.dealExemplar(i)
+		}
+	}
 	return r.parts[done:]
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -166,21 +167,21 @@ func scrapedNow(sender, series string) prompb.TimeSeries {
 
 func TestARelayKeepsTheExemplarsOfTheElectedSender(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startTracedCluster(t)
+		c := startTracedCluster(t, version.V4)
 		requireStatus(t, http.StatusNoContent, c.write(scrapedNow("a", nodeUp)))
 		time.Sleep(5 * time.Second)
 		a := scrapedNow("a", nodeUp)
 		time.Sleep(time.Second)
 		b := scrapedNow("b", nodeUp)
 		requireStatus(t, http.StatusAccepted, c.write(a, traceOf(a, "a"), b, traceOf(b, "b")))
-		require.Equal(t, []string{"a"}, c.sweptTraces())
+		require.Equal(t, []string{"a"}, c.traces())
 	})
 }
 
 // tracesApart has a pair send each exemplar in the request after its sample's. Only the standby has a second target, whose samples go through another query node.
 func tracesApart(t *testing.T) (ids []string) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startTracedCluster(t)
+		c := startTracedCluster(t, version.V4)
 		elsewhere := c.withRouter()
 		for round := range 20 {
 			a, b, own := scrapedNow("a", nodeUp), scrapedNow("b", nodeUp), scrapedNow("b", "up job=node instance=2")
@@ -193,7 +194,7 @@ func tracesApart(t *testing.T) (ids []string) {
 			}
 			time.Sleep(5 * time.Second)
 		}
-		ids = c.sweptTraces()
+		ids = c.traces()
 	})
 	return ids
 }

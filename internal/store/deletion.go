@@ -39,7 +39,7 @@ func (n *Node) handleRecent(_ context.Context, request []byte) ([]byte, error) {
 }
 
 func (n *Node) handleSerials(_ context.Context, request []byte) ([]byte, error) {
-	return deletion.ServeSerials(request, func(c deletion.Census) ([]write.Date, error) {
+	return deletion.ServeSerials(request, func(c deletion.Census) ([]write.Serial, error) {
 		r, err := n.serving(c.Shard)
 		if err != nil {
 			return nil, err
@@ -80,10 +80,7 @@ func (n *Node) handleDeletion(ctx context.Context, method string, body []byte) (
 }
 
 func decodeDeletion(lookup []byte, account *budget.Account) (shard.Deletion, error) {
-	if err := account.Reserve(plan.DecodedBytes(lookup)); err != nil {
-		return shard.Deletion{}, err
-	}
-	f, err := plan.DecodeFragment(lookup)
+	f, err := plan.DecodeWithin(lookup, account)
 	if err != nil {
 		return shard.Deletion{}, err
 	}

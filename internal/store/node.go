@@ -70,6 +70,7 @@ type Node struct {
 	splitter   splitter
 	purges     chan struct{} // see samples.Options
 	selections *scan.Selections
+	exemplars  *budget.Share
 	ha         *budget.Share // the memory for the state of HA groups
 }
 
@@ -88,7 +89,7 @@ func Open(config Config) (*Node, error) {
 	if err := endRestore(config.Dir); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), ha: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), ha: config.Pool.Share(0), exemplars: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.topology.Store(config.Topology)
 	n.purges = make(chan struct{}, 1)
@@ -129,6 +130,7 @@ func Open(config Config) (*Node, error) {
 	n.claimMarks()
 	n.serveWrites()
 	n.serveReads()
+	n.serveExemplars()
 	n.serveBackups()
 	n.keepSettings()
 	n.config.Server.Handle(rulestore.Method, n.handleRuleGroups)
@@ -167,6 +169,8 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		Metrics:   n.metrics,
 		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
 		SetAside:  n.moveAside,
+
+		ExemplarMemory: n.exemplars,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -17,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/test/harness"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const exemplarsWritten, noExemplars = "X-Prometheus-Remote-Write-Exemplars-Written", `{"status":"success","data":[]}`
@@ -111,20 +111,11 @@ func TestExemplarsOfEveryProtocolBelongToTheirSeries(t *testing.T) {
 	require.Equal(t, noExemplars, exemplarsOf(reader, "one"))
 	require.Contains(t, exemplarsOf(b, "one"), "of-b")
 
-	// To a node that has missed a deletion, it is as if the exemplar had come without its series.
 	orphan := traced(harness.Sample(now, 1, "orphan"), "x")
 	orphan.Samples = nil
-	require.Equal(t, "1", a.Write(orphan).OK().Header.Get(exemplarsWritten))
+	a.Write(orphan).OK()
 	require.Equal(t, exemplarsOf(reader, "two"), exemplarsOf(reader, "two or orphan"))
 	require.Contains(t, exemplarsOf(reader, "two or up or three_bucket"), "second")
-
-	c.Signal(syscall.SIGKILL, "query-1")
-	harness.Eventually(t, func() error {
-		if body := exemplarsOf(reader, "two"); !strings.Contains(body, "the exemplars of query-1 are missing") {
-			return fmt.Errorf("there is no warning in %s", body)
-		}
-		return nil
-	})
 }
 
 func TestExemplarsShareTheFateOfTheirOwnSeries(t *testing.T) {
@@ -184,14 +175,35 @@ func TestExemplarsOutliveARestart(t *testing.T) {
 	require.Contains(t, found, "kept")
 }
 
-func TestKnownExemplarsOutliveTheirNode(t *testing.T) {
+func TestExemplarsOutliveNodesDisksSplitsAndRestores(t *testing.T) {
 	t.Parallel()
-	c := harness.Up(t, "--stores", "3")
-	c.Via("query-1").Write(traced(harness.Sample(time.Now(), 1, "m"), "kept")).OK()
-	kill(t, c, "query-1")
-	found := exemplarsOf(c.Client, "m")
-	require.Regexp(t, "kept|the exemplars of query-1 are missing", found)
-	known.Bug(t, "K24", func(t known.T) { require.Contains(t, found, "kept") })
+	a, backups := archived{Cluster: harness.Up(t, "--stores", "3"), t: t}, t.TempDir()
+	series := flood(time.Now(), 100, "j", "m")
+	for i := range series {
+		series[i] = traced(series[i], fmt.Sprint("kept-", i))
+	}
+	a.Via("query-1").Write(series...).OK()
+	want := exemplarsOf(a.Client, "m")
+	require.Equal(t, len(series), strings.Count(want, "kept-"))
+	kill(t, a.Cluster, "query-1")
+	a.splitTo(5)
+	require.Equal(t, want, exemplarsOf(a.Client, "m"))
+
+	a.backUp(backups) // which makes checkpoints
+	kill(t, a.Cluster, "store-0")
+	require.NoError(t, os.RemoveAll(a.Node("store-0").Data))
+	a.Restart("store-0")
+	awaitWhole(t, a.Cluster)
+	a.Signal(syscall.SIGKILL, "store-1", "store-2")
+	require.Equal(t, want, exemplarsOf(a.Client, "m"))
+	a.Signal(syscall.SIGKILL, "store-0")
+	requireRefusal(t, a.Get("/api/v1/query_exemplars", "query", "m"), http.StatusServiceUnavailable, "shard")
+
+	c := restored(t, backups)
+	require.Equal(t, want, exemplarsOf(c.Client, "m"))
+	require.Contains(t, changeSettings(t, c.Client, "--exemplar-memory", "4KiB"), "4096")
+	left := strings.Count(exemplarsOf(c.Client, "m"), "kept-")
+	require.True(t, 0 < left && left < len(series), left)
 }
 
 func TestExemplarsGoThoughTheirSeriesStartAgainDuringTheDeletion(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/lab/faults"
 	"github.com/fanoutdb/fanout/test/harness"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestARefusedSeriesLeavesNoMetadata(t *testing.T) {
@@ -141,7 +140,7 @@ func TestAPausedNodeDropsDeletedExemplarsWithoutASeries(t *testing.T) {
 	require.NotContains(t, l.Via("query-1").Get("/api/v1/query_exemplars", "query", "lone").Body, leak)
 }
 
-func TestKnownAPausedNodeHidesDeletedExemplarsWithoutASeriesBeforeThePurge(t *testing.T) {
+func TestAPausedNodeHidesDeletedExemplarsWithoutASeriesBeforeThePurge(t *testing.T) {
 	t.Parallel()
 	l := deleteBehindAPausedNode(t)
 	var shown string
@@ -150,7 +149,7 @@ func TestKnownAPausedNodeHidesDeletedExemplarsWithoutASeriesBeforeThePurge(t *te
 		shown = reply.Body
 		return reply.Err()
 	})
-	known.Race(t, "FB2", func(t known.T) { require.NotContains(t, shown, leak) }) // It may still read the call that it missed.
+	require.NotContains(t, shown, leak)
 }
 
 // That is all that a node sees which never reads the deletion's call.

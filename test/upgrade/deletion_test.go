@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,6 +38,13 @@ func TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade(t *testing.T) {
 	const admin = "/api/v1/admin/tsdb/"
 	nodes, words := []string{"query-0", "query-1"}, 0
 	use := func(step string) {
+		harness.Eventually(t, func() error {
+			found := c.Get("/api/v1/query_exemplars", "query", "kept or other").Body
+			if !strings.Contains(found, "lasting") || !strings.Contains(found, "enduring") {
+				return fmt.Errorf("%s: the exemplars from the last release are %s", step, found)
+			}
+			return nil
+		})
 		for i, writer := range nodes {
 			words++
 			word, other := fmt.Sprintf("leaked-%d.", words), c.Via(nodes[1-i])
@@ -54,6 +62,7 @@ func TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade(t *testing.T) {
 		}
 	}
 	writeDescribed(t, c.Client, "kept", "lasting")
+	writeDescribed(t, c.Via("query-1"), "other", "enduring")
 	harness.Eventually(t, func() error {
 		if faults.FilesWith(c.Node("query-1").Data, "lasting") == nil {
 			return fmt.Errorf("query-1 has yet to save the metadata")
@@ -68,12 +77,16 @@ func TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade(t *testing.T) {
 	use("back")
 	replace(c, next, "store-0", "store-1", "store-2", "query-1")
 	use("an old query node and new stores")
+	harness.MustRun(t, old, "settings", "--url", c.URL, "--retention", "60d")
 	replace(c, next, "query-0")
 	use("all zones")
+	output, _ := harness.Run(t, next, "settings", "--url", c.URL, "--exemplar-memory", "16MiB")
+	require.Contains(t, output, "--finish")
 	harness.MustRun(t, next, "upgrade", "--url", c.URL, "--finish")
 	use("finished")
 	for _, n := range c.Nodes {
 		require.Empty(t, faults.FilesWith(n.Data, "leaked-"))
+		require.NoDirExists(t, filepath.Join(n.Data, "exemplars"))
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	// MinLateWindow is the shortest late window. It equals the promised freshness, so a window is then
 	// sealed as soon as it is sure to be complete.
 	MinLateWindow = 30 * time.Second
+	// DefaultExemplarMemory holds about 50,000 exemplars.
+	DefaultExemplarMemory = 8 << 20
 	// AcceptPartial names the flag, and the HTTP parameter, that sets PartialBefore.
 	AcceptPartial = "accept-partial-history"
 )
@@ -45,6 +47,9 @@ type Settings struct {
 	MaxSeries                           int64 // 0 is no limit
 	MaxSeriesPerJob, MaxSeriesPerMetric int64 // 0 is a share of MaxSeries
 	SeriesIdleAfter                     time.Duration
+
+	// ExemplarMemory is the most bytes that one shard's exemplars take; 0 is DefaultExemplarMemory. It needs cluster version 4.
+	ExemplarMemory int64
 
 	// Tenant owns the series that are stored under no name. Without --tenants, requests may name no other. It is empty until one has.
 	Tenant       string
@@ -76,6 +81,7 @@ type Field struct {
 	Default    int64
 	least      int64
 	isDuration bool
+	isSize     bool
 	in         func(*Settings) *int64
 }
 
@@ -111,10 +117,25 @@ var Fields = []Field{
 		Default: int64(5 * time.Minute), least: int64(10 * time.Second), isDuration: true,
 		in: func(s *Settings) *int64 { return (*int64)(&s.SeriesIdleAfter) },
 	},
+	{
+		Name: "exemplar-memory", Help: "The most memory for the exemplars of one shard; 0 for 8MiB.",
+		isSize: true,
+		in:     func(s *Settings) *int64 { return &s.ExemplarMemory },
+	},
 }
+
+// largestSize bounds what each checkpoint of a shard writes anew.
+const largestSize = 256 << 20
 
 // Parse reads a value of the field. A duration may be in Prometheus's form or in Go's.
 func (f Field) Parse(text string) (int64, error) {
+	if f.isSize {
+		size, err := typed.Size(text, f.least)
+		if err == nil && size > largestSize {
+			err = fmt.Errorf("%q is over %s", text, f.Format(largestSize))
+		}
+		return size, err
+	}
 	if !f.isDuration {
 		return typed.CountBetween(text, f.least, math.MaxInt32)
 	}
@@ -126,6 +147,9 @@ func (f Field) Parse(text string) (int64, error) {
 func (f Field) Format(value int64) string {
 	if f.isDuration {
 		return model.Duration(value).String()
+	}
+	if f.isSize && value != 0 && value%(1<<20) == 0 {
+		return fmt.Sprintf("%dMiB", value>>20)
 	}
 	return strconv.FormatInt(value, 10)
 }

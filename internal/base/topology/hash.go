@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"iter"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,6 +27,14 @@ type Hash uint64
 
 // Add takes in one label. An empty value is the same as no label.
 func (h *Hash) Add(name, value string) { *h += HashName(name).With(value) }
+
+// HashOfPairs returns the Hash of some labels' names and values.
+func HashOfPairs(pairs iter.Seq2[string, string]) (h Hash) {
+	for name, value := range pairs {
+		h.Add(name, value)
+	}
+	return h
+}
 
 // CopyLabel names the HA sender of a stored series: see package pairs. Like the tenant, it adds nothing to the hash,
 // so all senders' copies of a series are in the shard that has that series without a sender.

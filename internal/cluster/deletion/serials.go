@@ -19,9 +19,9 @@ type Census struct {
 	Series    []samples.Digest
 }
 
-// Serials returns each series' serial, with a stamp that is no later than its creation. If the replica lacks
-// the series, they are the least that it can get. It needs cluster version 3.
-func Serials(ctx context.Context, holder *transport.Peer, c Census) ([]write.Date, error) {
+// Serials returns each series' serial. If the replica lacks the series, that is the least that it can get.
+// Query nodes need it only for the exemplars that they took under cluster version 3.
+func Serials(ctx context.Context, holder *transport.Peer, c Census) ([]write.Serial, error) {
 	var e wire.Encoder
 	e.Int(c.Shard)
 	c.Hashes.Encode(&e)
@@ -30,15 +30,16 @@ func Serials(ctx context.Context, holder *transport.Peer, c Census) ([]write.Dat
 		e.B = append(e.B, digest[:]...)
 	}
 	reply, err := holder.Call(ctx, MethodSerials, e.B)
-	d, serials := wire.NewDecoder(reply), make([]write.Date, len(c.Series))
+	d, serials := wire.NewDecoder(reply), make([]write.Serial, len(c.Series))
 	for i := range serials {
-		serials[i] = write.DecodeDate(d)
+		d.Varint()
+		serials[i] = write.Serial(d.Uvarint())
 	}
 	return serials, cmp.Or(err, d.Finish())
 }
 
 // ServeSerials answers a call of Serials.
-func ServeSerials(request []byte, find func(Census) ([]write.Date, error)) ([]byte, error) {
+func ServeSerials(request []byte, find func(Census) ([]write.Serial, error)) ([]byte, error) {
 	d := wire.NewDecoder(request)
 	c := Census{Shard: d.Int(), Hashes: topology.DecodeRange(d), DeletedAt: d.Varint()}
 	for size := len(samples.Digest{}); d.Err() == nil && len(d.B) >= size; {
@@ -50,7 +51,8 @@ func ServeSerials(request []byte, find func(Census) ([]write.Date, error)) ([]by
 	serials, err := find(c)
 	var e wire.Encoder
 	for _, serial := range serials {
-		serial.Encode(&e)
+		e.Varint(0) // Release 0.3.0 reads a stamp that is no later than the series' creation.
+		e.Uvarint(uint64(serial))
 	}
 	return e.B, err
 }

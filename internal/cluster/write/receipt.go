@@ -74,23 +74,6 @@ type Refusal struct {
 // deleted and written again gets a new one. A child goes on with its parent's.
 type Serial uint32
 
-// A Date is a moment in a shard's log: its stamp, and the serial that a new series would then get.
-type Date struct {
-	Stamp int64
-	Next  Serial
-}
-
-// Precedes reports whether a series that was created at some date, or later, did not exist at d.
-// Within one log the serials tell that exactly. A restore or a recovery winds them back, but not the stamps.
-func (d Date) Precedes(created Date) bool { return d.Next <= created.Next || d.Stamp < created.Stamp }
-
-func (d Date) Encode(e *wire.Encoder) {
-	e.Varint(d.Stamp)
-	e.Uvarint(uint64(d.Next))
-}
-
-func DecodeDate(d *wire.Decoder) Date { return Date{d.Varint(), Serial(d.Uvarint())} }
-
 // A Receipt says that a batch is committed, and which of its records were not stored.
 type Receipt struct {
 	// Unknown lists the records whose digests the shard does not have, in ascending order.

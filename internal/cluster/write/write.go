@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars/exemplarspb"
 )
 
 // The methods that a store serves. The requests of commit, leader and applied start with the shard's id.
@@ -44,6 +45,8 @@ type Origin struct {
 	Range topology.Range
 	// Pulses are those of HA senders, for every shard. They take effect before the batch's records.
 	Pulses []*Pulses
+	// Exemplars, unless nil, name their series by digest, and take effect after the records. They need cluster version 4.
+	Exemplars *exemplarspb.List
 }
 
 const (
@@ -52,6 +55,7 @@ const (
 	rangeFlag
 	inRoundFlag
 	pulsesFlag
+	exemplarsFlag
 )
 
 func (o Origin) Encode(e *wire.Encoder) {
@@ -71,6 +75,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 	if len(o.Pulses) > 0 {
 		flags |= pulsesFlag
 	}
+	if o.Exemplars != nil {
+		flags |= exemplarsFlag
+	}
 	e.Byte(flags)
 	e.Varint(o.After)
 	if flags&rangeFlag != 0 {
@@ -81,6 +88,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 		for _, p := range o.Pulses {
 			e.Message(p)
 		}
+	}
+	if o.Exemplars != nil {
+		e.Message(o.Exemplars)
 	}
 }
 
@@ -97,6 +107,10 @@ func DecodeOrigin(d *wire.Decoder) Origin {
 			d.Message(p)
 			o.Pulses = append(o.Pulses, p)
 		}
+	}
+	if flags&exemplarsFlag != 0 {
+		o.Exemplars = new(exemplarspb.List)
+		d.Message(o.Exemplars)
 	}
 	return o
 }

@@ -42,6 +42,9 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 			return settings.Settings{}, err
 		}
 	}
+	if w.Settings().With(change.Values).ExemplarMemory != 0 && w.Settings().Version > 0 && w.Settings().ClusterVersion < version.V4 {
+		return settings.Settings{}, failure.New(failure.BadData, "--exemplar-memory needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", version.V4)
+	}
 	uneven := w.View().Uneven
 	return c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)

@@ -12,8 +12,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/base/version"
-	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 )
 
 // A Sink takes what one request holds. The strings and bytes that it is given point into the message, so it copies what it keeps.

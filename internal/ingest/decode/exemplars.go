@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/ingest/exemplars"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 )
 
 // An exemplar that is malformed is dropped. It never fails a request.

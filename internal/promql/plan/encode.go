@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -280,6 +281,14 @@ func decodeStrings(d *wire.Decoder) []string {
 		list[i] = d.String()
 	}
 	return list
+}
+
+// DecodeWithin is DecodeFragment, once it has reserved the memory for that.
+func DecodeWithin(b []byte, account *budget.Account) (*Fragment, error) {
+	if err := account.Reserve(DecodedBytes(b)); err != nil {
+		return nil, err
+	}
+	return DecodeFragment(b)
 }
 
 // DecodedBytes bounds the memory that DecodeFragment takes for b.

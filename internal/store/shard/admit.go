@@ -40,7 +40,8 @@ type entryWriter struct {
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric
 
-	barred    []pairs.Source // the senders whose pulses are refused
+	barred    []pairs.Source      // the senders whose pulses are refused
+	refused   map[samples.ID]bool // see noteRefused
 	electing  elections.Entry
 	sampleSum uint64 // see hashSample
 
@@ -82,6 +83,7 @@ func (a *entryWriter) run(encoded []byte) error {
 			a.hashSample(&records[i])
 			if reason != write.Accepted {
 				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number, Reason: reason})
+				a.noteRefused()
 			}
 			switch reason {
 			case write.Standby:
@@ -96,7 +98,10 @@ func (a *entryWriter) run(encoded []byte) error {
 	if a.stored > 0 && a.key == nil && !a.Backfill {
 		a.probe(a.id, lastT)
 	}
-	return reader.Err()
+	if err := reader.Err(); err != nil || a.Exemplars == nil {
+		return err
+	}
+	return a.storeExemplars()
 }
 
 func (a *entryWriter) prefetch(records []write.Record) {

@@ -73,9 +73,6 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.db.BeginEntry(e.Index)
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.reach(m.versionAfter(a.header))
-	if a.header.proposer != m.timeline.proposer || len(*m.milestones.Load()) == 0 {
-		m.setMilestone(e.Stamp)
-	}
 	m.noteRestore(e)
 	m.adopt(a.offered)
 	a.receipt.Stored = m.limitStored(a.header)
@@ -102,7 +99,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.tidyGroups()
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
 	err := a.advanceHA()
-	a.receipt.Moved = len(d.B)+len(a.Pulses) > 0 && !m.owned.Takes(a.Range)
+	a.receipt.Moved = (len(d.B)+len(a.Pulses) > 0 || a.Exemplars != nil) && !m.owned.Takes(a.Range)
 	if err == nil && !a.receipt.Moved {
 		err = commands[a.kind](&a, d.B)
 	}
@@ -121,6 +118,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.showIDs()
 	a.checkAgreement()
 	m.reserveHA()
+	m.fitExemplars()
 	// A query node may have read what a recovery has lost, without having heard of it yet.
 	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
 	m.leads.advance(e.Lead, e.Index)

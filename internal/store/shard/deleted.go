@@ -75,21 +75,21 @@ func (r *Replica) RecentChanges(from, through int64) (c deletion.Changes, _ erro
 func serialOf(id samples.ID) write.Serial { return write.Serial(id + 1) }
 
 // Serials is deletion.Serials.
-func (r *Replica) Serials(c deletion.Census) (created []write.Date, err error) {
+func (r *Replica) Serials(c deletion.Census) (created []write.Serial, err error) {
 	m := r.machine
 	if r.DeletedAt() < c.DeletedAt {
 		return nil, failure.New(failure.Unavailable, "this replica of shard %d has yet to apply a deletion", r.ID)
 	}
-	stamp, next := m.shown.Load().stamp, m.shownIDs.Load().next
+	next := m.shownIDs.Load().next
 	view := m.db.View()
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	for i := range c.Series {
-		date := write.Date{Stamp: stamp, Next: serialOf(next)}
-		if id, known := view.Lookup(&c.Series[i]); known {
-			date = write.Date{Stamp: m.milestones.Load().before(id), Next: serialOf(id)}
+		id, known := view.Lookup(&c.Series[i])
+		if !known {
+			id = next
 		}
-		created = append(created, date)
+		created = append(created, serialOf(id))
 	}
 	if view.Generation().Next < next || !m.shown.Load().owned.Takes(c.Hashes) {
 		return nil, failure.New(failure.Unavailable, "this replica of shard %d has split, or been replaced", r.ID)

@@ -48,6 +48,7 @@ func (h header) encode(e *wire.Encoder) {
 		Hash:         h.hash.proto(),
 		StoredRoom:   h.storedRoom,
 		Range:        rangeProto(h.Range),
+		Exemplars:    h.Exemplars,
 		Pulses:       h.Pulses,
 	})
 }
@@ -70,7 +71,7 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{
 		version:  v,
 		kind:     k,
-		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses},
+		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses, Exemplars: p.Exemplars},
 		offered:  offered,
 		sealNews: sealNews{p.Writable, p.TurnedAway, p.ClockTrusted},
 		proposer: p.Proposer,

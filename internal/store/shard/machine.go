@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 )
@@ -40,9 +41,11 @@ type Config struct {
 	Memory     *budget.Share               // see samples.Options
 	Purges     chan struct{}               // see samples.Options
 	HA         *budget.Share               // the memory for the state of HA groups
-	Logger     *slog.Logger
-	Metrics    *Metrics
-	OnCorrupt  func(error) // a read met a bad checksum
+	// ExemplarMemory is charged for the exemplars, which are limited to an eighth of HeadBytes.
+	ExemplarMemory *budget.Share
+	Logger         *slog.Logger
+	Metrics        *Metrics
+	OnCorrupt      func(error) // a read met a bad checksum
 	// SetAside moves a folder to where it is kept until an operator deletes it, and returns that place.
 	SetAside func(folder string) (string, error)
 }
@@ -93,9 +96,11 @@ type Machine struct {
 	upgradedAt    atomic.Uint64                     // a checkpoint at or after this index has the shard's version
 	shownHash     atomic.Pointer[applyHash]         // the newest of hashes
 
+	exemplars     exemplars.Ring
+	exemplarBytes int64 // reserved of config.ExemplarMemory
+
 	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
 	lastDeletion atomic.Pointer[lastDeletion]
-	milestones   atomic.Pointer[milestones]
 
 	tombstones      tombstones // only the goroutine that applies entries uses them
 	recentDeletions recentDeletions
@@ -123,6 +128,8 @@ func (m *Machine) Close() error {
 	m.awaitFlush()
 	m.config.HA.Release(m.reserved)
 	m.reserved = 0
+	m.config.ExemplarMemory.Release(m.exemplarBytes)
+	m.exemplarBytes = 0
 	return m.db.Close()
 }
 

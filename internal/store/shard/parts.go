@@ -30,9 +30,9 @@ type part interface {
 
 // parts are always taken in this order, and each may rely on those before it.
 var parts = []part{
-	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{}, milestonesPart{},
+	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{},
 	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{},
-	tombstonesPart{}, deletionPart{},
+	tombstonesPart{}, exemplarsPart{}, deletionPart{},
 }
 
 // A part embeds these to say that an operation leaves it as it is.

@@ -20,6 +20,7 @@ func (r *Replica) Purge(ctx context.Context, hashes topology.Range) (*deletion.R
 func (a *entryWriter) beginPurge() {
 	a.awaitFlush()
 	a.changes.forgetLabels()
+	exemplarsPart{}.erase(a, setOf(nil, 0))
 	a.db.Erase(setOf(nil, 0))
 	a.lastDeletion.Store(&lastDeletion{a.index, a.lastDeletion.Load().stamp})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -142,7 +143,7 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if !r.machine.shown.Load().owned.Takes(origin.Range) { // Apply checks again
 		return write.Receipt{Moved: true}, nil
 	}
-	if len(origin.Pulses) > 0 && r.machine.Version() < version.V4 {
+	if (len(origin.Pulses) > 0 || origin.Exemplars != nil) && r.machine.Version() < version.V4 {
 		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d has yet to move to cluster version %d", r.ID, version.V4)
 	}
 	prepared := r.group.Preparing()
@@ -186,6 +187,9 @@ var errReplaced = errors.New("the replica's samples were replaced during the wri
 //
 // If the shard lacks some of the batch's digests, prepare returns the numbers of those records, and no entry.
 func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unknown []int, err error) {
+	if err := exemplars.Check(origin.Exemplars, isDigest); err != nil {
+		return nil, nil, err
+	}
 	h := m.header(origin)
 	view := m.db.View()
 	defer view.Close()

@@ -90,9 +90,9 @@ func (ts *tombstones) follow(seal int64) {
 	}
 }
 
-// hashOfSeries is the same for all HA senders' copies of a series. No tenant can choose labels that have another's hash. It changes key.
+// hashOfSeries is the same for all HA senders' copies of a series. No tenant can choose labels that have another's hash.
 func hashOfSeries(key []byte) uint64 {
-	digest := samples.DigestOf(index.DeleteLabel(key, pairs.StoredLabel))
+	digest := samples.DigestOf(index.DeleteLabel(slices.Clone(key), pairs.StoredLabel))
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
@@ -109,7 +109,7 @@ func (a *entryWriter) isDeleted(at int64) bool {
 	if !a.tombstones.all.covers(id, at) {
 		return false
 	}
-	key := slices.Clone(a.key)
+	key := a.key
 	if key == nil {
 		view := a.db.View()
 		defer view.Close()
@@ -121,8 +121,10 @@ func (a *entryWriter) isDeleted(at int64) bool {
 	return a.tombstones.cover(id, key, at)
 }
 
-// cover changes key.
 func (ts *tombstones) cover(id samples.ID, key []byte, at int64) bool {
+	if !ts.all.covers(id, at) {
+		return false
+	}
 	has := func(level int, hash uint64) bool {
 		t, found := ts.byHash[level][hash]
 		return found && t.covers(id, at)

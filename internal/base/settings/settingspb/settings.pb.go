@@ -37,8 +37,9 @@ type Settings struct {
 	TenantLimits         []byte                 `protobuf:"bytes,11,opt,name=tenant_limits,json=tenantLimits,proto3" json:"tenant_limits,omitempty"` // a LimitTable, or in a poll or its report a zero byte and a hash of one
 	StoresRules          bool                   `protobuf:"varint,14,opt,name=stores_rules,json=storesRules,proto3" json:"stores_rules,omitempty"`
 	HasTenants           bool                   `protobuf:"varint,16,opt,name=has_tenants,json=hasTenants,proto3" json:"has_tenants,omitempty"`
-	Floors               []*Floor               `protobuf:"bytes,20,rep,name=floors,proto3" json:"floors,omitempty"`                                     // from cluster version 3 on; newest first
-	PartialBefore        int64                  `protobuf:"varint,30,opt,name=partial_before,json=partialBefore,proto3" json:"partial_before,omitempty"` // from cluster version 4 on
+	Floors               []*Floor               `protobuf:"bytes,20,rep,name=floors,proto3" json:"floors,omitempty"`                                        // from cluster version 3 on; newest first
+	PartialBefore        int64                  `protobuf:"varint,30,opt,name=partial_before,json=partialBefore,proto3" json:"partial_before,omitempty"`    // from cluster version 4 on
+	ExemplarMemory       int64                  `protobuf:"varint,31,opt,name=exemplar_memory,json=exemplarMemory,proto3" json:"exemplar_memory,omitempty"` // likewise
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -174,6 +175,13 @@ func (x *Settings) GetFloors() []*Floor {
 func (x *Settings) GetPartialBefore() int64 {
 	if x != nil {
 		return x.PartialBefore
+	}
+	return 0
+}
+
+func (x *Settings) GetExemplarMemory() int64 {
+	if x != nil {
+		return x.ExemplarMemory
 	}
 	return 0
 }
@@ -330,7 +338,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xdd\x04\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x86\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -349,7 +357,8 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\vhas_tenants\x18\x10 \x01(\bR\n" +
 	"hasTenants\x12.\n" +
 	"\x06floors\x18\x14 \x03(\v2\x16.fanout.settings.FloorR\x06floors\x12%\n" +
-	"\x0epartial_before\x18\x1e \x01(\x03R\rpartialBefore\"9\n" +
+	"\x0epartial_before\x18\x1e \x01(\x03R\rpartialBefore\x12'\n" +
+	"\x0fexemplar_memory\x18\x1f \x01(\x03R\x0eexemplarMemory\"9\n" +
 	"\x05Floor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +

@@ -9,6 +9,7 @@ package shardpb
 import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	write "github.com/fanoutdb/fanout/internal/cluster/write"
+	exemplarspb "github.com/fanoutdb/fanout/internal/storage/exemplars/exemplarspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -39,8 +40,9 @@ type Header struct {
 	Offered       *settingspb.Settings   `protobuf:"bytes,8,opt,name=offered,proto3" json:"offered,omitempty"`
 	Ids           *Numbering             `protobuf:"bytes,9,opt,name=ids,proto3" json:"ids,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
-	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`   // that the body was made for, if its sender named one
-	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"` // from cluster version 4
+	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`         // that the body was made for, if its sender named one
+	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"`       // from cluster version 4
+	Exemplars     *exemplarspb.List      `protobuf:"bytes,30,opt,name=exemplars,proto3" json:"exemplars,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *Header) GetRange() *Range {
 func (x *Header) GetPulses() []*write.Pulses {
 	if x != nil {
 		return x.Pulses
+	}
+	return nil
+}
+
+func (x *Header) GetExemplars() *exemplarspb.List {
+	if x != nil {
+		return x.Exemplars
 	}
 	return nil
 }
@@ -457,7 +466,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a#internal/cluster/write/pulses.proto\"\x8e\x04\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xc4\x04\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -477,7 +486,8 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\x04hash\x18\x0f \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12)\n" +
 	"\x05range\x18\n" +
 	" \x01(\v2\x13.fanout.shard.RangeR\x05range\x12,\n" +
-	"\x06pulses\x18\x15 \x03(\v2\x14.fanout.write.PulsesR\x06pulses\"1\n" +
+	"\x06pulses\x18\x15 \x03(\v2\x14.fanout.write.PulsesR\x06pulses\x124\n" +
+	"\texemplars\x18\x1e \x01(\v2\x16.fanout.exemplars.ListR\texemplars\"1\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +
@@ -517,6 +527,7 @@ var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*Deletion)(nil),            // 5: fanout.shard.Deletion
 	(*settingspb.Settings)(nil), // 6: fanout.settings.Settings
 	(*write.Pulses)(nil),        // 7: fanout.write.Pulses
+	(*exemplarspb.List)(nil),    // 8: fanout.exemplars.List
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
 	6, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
@@ -524,11 +535,12 @@ var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
 	3, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
 	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
 	7, // 4: fanout.shard.Header.pulses:type_name -> fanout.write.Pulses
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 5: fanout.shard.Header.exemplars:type_name -> fanout.exemplars.List
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_entry_proto_init() }

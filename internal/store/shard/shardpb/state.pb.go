@@ -10,6 +10,7 @@ import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	ha "github.com/fanoutdb/fanout/internal/cluster/ha"
 	rulestore "github.com/fanoutdb/fanout/internal/cluster/rulestore"
+	exemplarspb "github.com/fanoutdb/fanout/internal/storage/exemplars/exemplarspb"
 	pairspb "github.com/fanoutdb/fanout/internal/storage/pairs/pairspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -55,8 +56,8 @@ type State struct {
 	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                 // those that led to the shard, and then those of its children
 	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
 	Ungrouped     []*IdPage              `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
-	Milestones    []*Milestone           `protobuf:"bytes,81,rep,name=milestones,proto3" json:"milestones,omitempty"`
-	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"` // by level; from cluster version 4
+	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                         // by level; from cluster version 4
+	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                           // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,13 +274,6 @@ func (x *State) GetUngrouped() []*IdPage {
 	return nil
 }
 
-func (x *State) GetMilestones() []*Milestone {
-	if x != nil {
-		return x.Milestones
-	}
-	return nil
-}
-
 func (x *State) GetTombstones() []*Tombstones {
 	if x != nil {
 		return x.Tombstones
@@ -287,57 +281,11 @@ func (x *State) GetTombstones() []*Tombstones {
 	return nil
 }
 
-// A Milestone says that the series from some id on were created at a stamp, or later.
-type Milestone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         int64                  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Next          uint32                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Milestone) Reset() {
-	*x = Milestone{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Milestone) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Milestone) ProtoMessage() {}
-
-func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+func (x *State) GetExemplars() *exemplarspb.List {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Exemplars
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
-func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Milestone) GetStamp() int64 {
-	if x != nil {
-		return x.Stamp
-	}
-	return 0
-}
-
-func (x *Milestone) GetNext() uint32 {
-	if x != nil {
-		return x.Next
-	}
-	return 0
+	return nil
 }
 
 // Tombstones are those of one level, in three lists of one length.
@@ -352,7 +300,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +312,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +325,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Tombstones) GetHashes() []uint64 {
@@ -412,7 +360,7 @@ type LastDeletion struct {
 
 func (x *LastDeletion) Reset() {
 	*x = LastDeletion{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +372,7 @@ func (x *LastDeletion) String() string {
 func (*LastDeletion) ProtoMessage() {}
 
 func (x *LastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +385,7 @@ func (x *LastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
 func (*LastDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LastDeletion) GetIndex() uint64 {
@@ -474,7 +422,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +434,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +447,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -547,7 +495,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +507,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +520,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Era) GetId() uint64 {
@@ -599,7 +547,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +559,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +572,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -659,7 +607,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +619,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +632,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -768,7 +716,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +728,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +741,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -827,7 +775,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +787,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +800,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -880,7 +828,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +840,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +853,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -948,7 +896,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +908,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +921,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -1063,7 +1011,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1023,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1036,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -1115,7 +1063,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1075,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1088,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1171,7 +1119,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1131,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1144,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1251,7 +1199,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1211,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1224,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Label) GetName() []byte {
@@ -1303,7 +1251,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1263,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1276,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1357,7 +1305,7 @@ type IdPage struct {
 
 func (x *IdPage) Reset() {
 	*x = IdPage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1317,7 @@ func (x *IdPage) String() string {
 func (*IdPage) ProtoMessage() {}
 
 func (x *IdPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1330,7 @@ func (x *IdPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdPage.ProtoReflect.Descriptor instead.
 func (*IdPage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IdPage) GetNumber() uint32 {
@@ -1419,7 +1367,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1379,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1392,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1488,7 +1436,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1448,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1461,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1555,7 +1503,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x96\t\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x99\t\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1585,16 +1533,11 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
 	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12?\n" +
 	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\x122\n" +
-	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\x127\n" +
-	"\n" +
-	"milestones\x18Q \x03(\v2\x17.fanout.shard.MilestoneR\n" +
-	"milestones\x128\n" +
+	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\x128\n" +
 	"\n" +
 	"tombstones\x18Z \x03(\v2\x18.fanout.shard.TombstonesR\n" +
-	"tombstones\"5\n" +
-	"\tMilestone\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"P\n" +
+	"tombstones\x124\n" +
+	"\texemplars\x18[ \x01(\v2\x16.fanout.exemplars.ListR\texemplarsJ\x04\bQ\x10R\"P\n" +
 	"\n" +
 	"Tombstones\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
@@ -1706,63 +1649,63 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*Milestone)(nil),           // 1: fanout.shard.Milestone
-	(*Tombstones)(nil),          // 2: fanout.shard.Tombstones
-	(*LastDeletion)(nil),        // 3: fanout.shard.LastDeletion
-	(*Birth)(nil),               // 4: fanout.shard.Birth
-	(*Era)(nil),                 // 5: fanout.shard.Era
-	(*Lead)(nil),                // 6: fanout.shard.Lead
-	(*Seal)(nil),                // 7: fanout.shard.Seal
-	(*Settling)(nil),            // 8: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 9: fanout.shard.YoungWrite
-	(*Period)(nil),              // 10: fanout.shard.Period
-	(*Expiry)(nil),              // 11: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 12: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 13: fanout.shard.ChangeLog
-	(*Change)(nil),              // 14: fanout.shard.Change
-	(*Label)(nil),               // 15: fanout.shard.Label
-	(*Lineage)(nil),             // 16: fanout.shard.Lineage
-	(*IdPage)(nil),              // 17: fanout.shard.IdPage
-	(*Copies)(nil),              // 18: fanout.shard.Copies
-	(*HAGroup)(nil),             // 19: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 20: fanout.settings.Settings
-	(*ha.State)(nil),            // 21: fanout.ha.State
-	(*rulestore.State)(nil),     // 22: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 23: fanout.shard.ApplyHash
+	(*Tombstones)(nil),          // 1: fanout.shard.Tombstones
+	(*LastDeletion)(nil),        // 2: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 3: fanout.shard.Birth
+	(*Era)(nil),                 // 4: fanout.shard.Era
+	(*Lead)(nil),                // 5: fanout.shard.Lead
+	(*Seal)(nil),                // 6: fanout.shard.Seal
+	(*Settling)(nil),            // 7: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 8: fanout.shard.YoungWrite
+	(*Period)(nil),              // 9: fanout.shard.Period
+	(*Expiry)(nil),              // 10: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 11: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 12: fanout.shard.ChangeLog
+	(*Change)(nil),              // 13: fanout.shard.Change
+	(*Label)(nil),               // 14: fanout.shard.Label
+	(*Lineage)(nil),             // 15: fanout.shard.Lineage
+	(*IdPage)(nil),              // 16: fanout.shard.IdPage
+	(*Copies)(nil),              // 17: fanout.shard.Copies
+	(*HAGroup)(nil),             // 18: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 19: fanout.settings.Settings
+	(*ha.State)(nil),            // 20: fanout.ha.State
+	(*rulestore.State)(nil),     // 21: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 22: fanout.shard.ApplyHash
+	(*exemplarspb.List)(nil),    // 23: fanout.exemplars.List
 	(*Range)(nil),               // 24: fanout.shard.Range
 	(*Numbering)(nil),           // 25: fanout.shard.Numbering
 	(*pairspb.Ledger)(nil),      // 26: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	5,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	6,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	7,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	8,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	10, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	20, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	11, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	13, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	21, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	18, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	22, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	16, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	23, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	4,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	3,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	17, // 15: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
-	1,  // 16: fanout.shard.State.milestones:type_name -> fanout.shard.Milestone
-	2,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	4,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	5,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	6,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	7,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	9,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	19, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	10, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	12, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	20, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	17, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	21, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	15, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	22, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	3,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	2,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	16, // 15: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
+	1,  // 16: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	23, // 17: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
 	24, // 18: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	9,  // 19: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	12, // 20: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	14, // 21: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	15, // 22: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	8,  // 19: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	11, // 20: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	13, // 21: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	14, // 22: fanout.shard.Change.shared:type_name -> fanout.shard.Label
 	25, // 23: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
 	25, // 24: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	19, // 25: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	18, // 25: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
 	26, // 26: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
@@ -1777,14 +1720,14 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 		return
 	}
 	file_internal_store_shard_shardpb_entry_proto_init()
-	file_internal_store_shard_shardpb_state_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_store_shard_shardpb_state_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

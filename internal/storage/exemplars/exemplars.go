@@ -1,0 +1,196 @@
+// Package exemplars keeps the latest exemplars of some series, in a ring of bounded size.
+//
+// When a ring is full, the tenant that has most loses those that it sent longest ago. Rings that
+// are given the same exemplars and limits, in the same order, keep the same ones.
+package exemplars
+
+import (
+	"cmp"
+	"hash/maphash"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// An Exemplar is one observation of a series, with labels of its own such as a trace's id.
+type Exemplar struct {
+	Labels labels.Labels
+	T      int64
+	Bits   uint64 // of its value, which may be NaN
+}
+
+// These are what a ring takes beside the text of labels, with the slack of its maps and lists.
+const exemplarBytes, seriesBytes, shelfBytes = 104, 96, 1024
+
+// Size returns the memory that an exemplar takes.
+func (e Exemplar) Size() int64 { return exemplarBytes + int64(e.Labels.ByteSize())*9/8 }
+
+// An Item is an exemplar with its series.
+type Item struct {
+	Series []byte // its key, as it is stored; read only
+	Serial uint32 // tells the series from an earlier one with the same labels
+	Exemplar
+}
+
+// A Ring is safe for concurrent use. Its zero value is empty.
+type Ring struct {
+	mu      sync.Mutex
+	shelves map[string]*shelf // by the value of tenant.StoredLabel
+	bytes   int64
+}
+
+// A shelf is one tenant's part of a ring.
+type shelf struct {
+	contents
+	places map[uint64]int32    // in series, by a hash of the key
+	has    map[uint64]struct{} // a hash of each entry
+	bytes  int64
+}
+
+// contents are only appended to, so a copy can be read without the lock.
+type contents struct {
+	series  [][]byte
+	entries []entry // oldest first
+}
+
+type entry struct {
+	place  int32 // in series
+	serial uint32
+	Exemplar
+}
+
+func (c contents) item(e entry) Item { return Item{c.series[e.place], e.serial, e.Exemplar} }
+
+var seed = maphash.MakeSeed()
+
+func newShelf() *shelf {
+	return &shelf{places: map[uint64]int32{}, has: map[uint64]struct{}{}, bytes: shelfBytes}
+}
+
+// add calls keep for the key of a series that is new to the shelf.
+func (s *shelf) add(item Item, keep func([]byte) []byte) {
+	hash := maphash.Bytes(seed, item.Series)
+	place, known := s.places[hash]
+	if !known {
+		place = int32(len(s.series))
+		s.places[hash], s.series = place, append(s.series, keep(item.Series))
+		s.bytes += seriesBytes + int64(len(item.Series))*9/8
+	}
+	e := entry{place, item.Serial, item.Exemplar}
+	hash = maphash.Comparable(seed, e)
+	if _, known := s.has[hash]; !known {
+		s.has[hash], s.entries = struct{}{}, append(s.entries, e)
+		s.bytes += e.Size()
+	}
+}
+
+// Add keeps an exemplar, unless the ring has the same one, and then trims the ring to limit bytes.
+func (r *Ring) Add(item Item, limit int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	owner := samples.KeyValue(item.Series, tenant.StoredLabel)
+	s := r.shelves[owner]
+	if s == nil {
+		s = newShelf()
+		if r.shelves == nil {
+			r.shelves = map[string]*shelf{}
+		}
+		r.shelves[strings.Clone(owner)] = s
+		r.bytes += s.bytes
+	}
+	before := s.bytes
+	s.add(item, slices.Clone)
+	r.bytes += s.bytes - before
+	r.trim(limit)
+}
+
+// Trim drops exemplars until the ring takes at most limit bytes.
+func (r *Ring) Trim(limit int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.trim(limit)
+}
+
+// trim takes a sixteenth of a shelf at a time, since it must copy the rest.
+func (r *Ring) trim(limit int64) {
+	for r.bytes > max(limit, 0) {
+		owner := slices.MaxFunc(slices.Collect(maps.Keys(r.shelves)), func(a, b string) int {
+			return cmp.Or(cmp.Compare(r.shelves[a].bytes, r.shelves[b].bytes), cmp.Compare(a, b))
+		})
+		entries := r.shelves[owner].entries
+		r.refill(owner, entries[len(entries)/16+1:])
+	}
+}
+
+// refill replaces a shelf by one with only some of its entries, so that no memory stays behind uncounted.
+func (r *Ring) refill(owner string, kept []entry) {
+	old, s := r.shelves[owner], newShelf()
+	r.bytes -= old.bytes
+	if len(kept) == 0 {
+		delete(r.shelves, owner)
+		return
+	}
+	for _, e := range kept {
+		s.add(old.item(e), slices.Clip)
+	}
+	r.shelves[owner] = s
+	r.bytes += s.bytes
+}
+
+// Drop removes the exemplars that a function picks.
+func (r *Ring) Drop(picks func(Item) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for owner, s := range r.shelves {
+		if kept := slices.DeleteFunc(slices.Clone(s.entries), func(e entry) bool { return picks(s.item(e)) }); len(kept) < len(s.entries) {
+			r.refill(owner, kept)
+		}
+	}
+}
+
+// Clear empties the ring.
+func (r *Ring) Clear() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.shelves, r.bytes = nil, 0
+}
+
+// Bytes returns the memory that the ring takes, which is 0 if it is empty.
+func (r *Ring) Bytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.bytes
+}
+
+// All yields the exemplars by tenant, and each tenant's in the order of their arrival. It holds no lock meanwhile.
+func (r *Ring) All() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		r.mu.Lock()
+		owners := slices.Sorted(maps.Keys(r.shelves))
+		r.mu.Unlock()
+		for _, owner := range owners {
+			c := r.contentsOf(owner)
+			for _, e := range c.entries {
+				if !yield(c.item(e)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *Ring) contentsOf(owner string) contents {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s := r.shelves[owner]; s != nil {
+		return s.contents
+	}
+	return contents{}
+}
