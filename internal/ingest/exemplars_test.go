@@ -150,3 +150,19 @@ func TestHeldExemplarsOutlastARestartAndMoveToTheirShards(t *testing.T) {
 		require.NoDirExists(t, config.Dir)
 	})
 }
+
+func TestADeletionTakesBothSendersExemplarsAndStopsTheLaterOnesCopy(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		late := sentBy("c", "up", "quantile", "1")
+		time.Sleep(time.Second)
+		a, b := sentBy("a", "up", "quantile", "1"), sentBy("b", "up", "quantile", "1")
+		requireStatus(t, http.StatusNoContent, c.write(a, b, traceOf(a, "a")))
+		requireStatus(t, http.StatusNoContent, c.write(traceOf(b, "b")))
+		require.Equal(t, []string{"a", "b"}, c.traces())
+		c.deleteAll()
+		time.Sleep(time.Second)
+		requireStatus(t, http.StatusBadRequest, c.write(late, traceOf(late, "late")))
+		require.Empty(t, c.traces())
+		require.Empty(t, c.copies())
+	})
+}
