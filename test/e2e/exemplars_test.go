@@ -193,7 +193,7 @@ func TestExemplarsOutliveNodesDisksSplitsAndRestores(t *testing.T) {
 	kill(t, a.Cluster, "store-0")
 	require.NoError(t, os.RemoveAll(a.Node("store-0").Data))
 	a.Restart("store-0")
-	awaitWhole(t, a.Cluster)
+	harness.Eventually(t, func() error { return a.Via("store-0").Get("/-/ready").Err() })
 	a.Signal(syscall.SIGKILL, "store-1", "store-2")
 	require.Equal(t, want, exemplarsOf(a.Client, "m"))
 	a.Signal(syscall.SIGKILL, "store-0")

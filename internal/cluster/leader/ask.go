@@ -46,7 +46,7 @@ func (c *Client) Ask(ctx context.Context, to Owner, method string, request proto
 		if problem == nil && reply.GetMoved() {
 			return SplitError{c.Splits.Layout()}
 		}
-		if problem == nil || failure.KindOf(problem) == failure.Execution && method == deletion.MethodSurvey { // Its selectors will stay too costly.
+		if kind := failure.KindOf(problem); problem == nil || method == deletion.MethodSurvey && (kind == failure.Execution || kind == failure.BadData) { // Its selectors will not change.
 			return problem
 		}
 		sleep.For(ctx, RetryPause)

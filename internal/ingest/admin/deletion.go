@@ -102,8 +102,8 @@ func (c *Client) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 	if err == nil && atFirst.straddler == nil {
 		err = start.vet(ctx, lookup, atFirst)
 	}
-	if failure.KindOf(err) == failure.Execution {
-		return 0, failure.New(failure.Execution, "nothing was deleted: %v", err)
+	if kind := failure.KindOf(err); kind == failure.Execution || kind == failure.BadData {
+		return 0, failure.New(kind, "nothing was deleted: %v", err)
 	} else if err != nil {
 		return 0, failure.New(failure.Unavailable, "nothing was deleted: %v", err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/replica"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
@@ -123,7 +124,11 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 		return err
 	}
 	for _, matchers := range d.Selectors {
-		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return view.Select(matchers, 0, scope) }); err != nil {
+		shown := view.For(matchers)
+		if view.Turns() != nil && !shown.Merges() {
+			return nil, nil, failure.New(failure.BadData, "a deletion takes all HA senders' copies of a series: leave the replica label out of match[]")
+		}
+		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return shown.Select(matchers, 0, scope) }); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -131,6 +136,11 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 		return nil, nil, err
 	}
 	reply, body := covered(view, selected, d.MinT, d.MaxT)
+	if reply.Straddler == nil && reply.Series > 0 && view.Turns() != nil {
+		if reply.Straddler, err = partlyCopied(view, selected, setOf(body, next), account); err != nil {
+			return nil, nil, err
+		}
+	}
 	if len(body.Words) > mostDeletedWords {
 		return nil, nil, failure.New(failure.Execution, "the selectors match %d series of shard %d, which are too many to delete at once: narrow them", reply.Series, m.config.Shard)
 	}
@@ -151,11 +161,42 @@ func covered(view *samples.View, ids *index.Set, mint, maxt int64) (*deletion.Re
 			body.Words[len(body.Words)-1] |= 1 << (id % index.WordIDs)
 			reply.Series++
 		case max(first, mint) <= min(last, maxt) && reply.Straddler == nil:
-			shown := tenant.Scope{}.ShowShared(view.Labels(id))
-			reply.Straddler = &deletion.Straddler{Labels: []byte(shown.String()), First: first, Last: last}
+			reply.Straddler = straddler(view, id, first, last)
 		}
 	}
 	return reply, body
+}
+
+func straddler(view *samples.View, id samples.ID, first, last int64) *deletion.Straddler {
+	shown := tenant.Scope{}.ShowShared(pairs.Shown(view.Labels(id)))
+	return &deletion.Straddler{Labels: []byte(shown.String()), First: first, Last: last}
+}
+
+// partlyCopied finds a selected series of which one HA sender's copy would be taken and another left. Queries see those as one.
+func partlyCopied(view *samples.View, selected, taken *index.Set, account *budget.Account) (*deletion.Straddler, error) {
+	var key []byte
+	identify := func(id samples.ID) identity {
+		key = view.AppendKey(key[:0], id)
+		return identityOf(key)
+	}
+	left := map[identity]samples.ID{}
+	for id, more := selected.Next(0); more; id, more = selected.Next(id + 1) {
+		if _, _, exists := view.Span(id); exists && !taken.Has(id) {
+			if err := account.Reserve(identityBytes); err != nil {
+				return nil, err
+			}
+			left[identify(id)] = id
+		}
+	}
+	delete(left, 0) // of the stand-ins
+	for id, more := taken.Next(0); more && len(left) > 0; id, more = taken.Next(id + 1) {
+		if other, found := left[identify(id)]; found {
+			first, last, _ := view.Span(id)
+			from, to, _ := view.Span(other)
+			return straddler(view, id, min(first, from), max(last, to)), nil
+		}
+	}
+	return nil, nil
 }
 
 // setOf returns those ids of a deletion, which may be nil, that are below end.
