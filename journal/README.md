@@ -638,6 +638,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H19](bug-H19-remember-what-two-old-disks-lack.md) | What two old disks lack is noticed by whoever remembers it |
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
+| [HR1](bug-HR1-a-stored-label-becomes-a-replica-label.md) | For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |
 | [HW4](bug-HW4-a-sweep-hides-series-of-another-phase.md) | A handover hides series that are out of step with their target |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |

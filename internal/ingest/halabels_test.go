@@ -81,6 +81,12 @@ func TestASenderReadsOneSeriesAcrossTheUpgrade(t *testing.T) {
 	want := promql.Matrix{series("both", "", at(1, 1), at(3, 1), at(4, 2), at(6, 2)), found[2], series("old", "", at(1, 1))}
 	require.Equal(t, want, defaultHALabels.Rejoin([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "prometheus_replica", "a")}, found))
 	require.Len(t, defaultHALabels.Rejoin([]*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "prometheus_replica", ".*")}, found), 4)
+
+	// Later releases stored the series without a sender, and then its copy.
+	ofA := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "prometheus_replica", "a")}
+	copied, labelled, merged := series("x", "a", at(5, 3), at(7, 3)), series("x", "a", at(1, 1)), series("x", "", at(3, 2), at(6, 2))
+	require.Equal(t, promql.Matrix{series("x", "", at(1, 1), at(3, 2), at(5, 3), at(7, 3))}, defaultHALabels.Rejoin(ofA, promql.Matrix{copied, labelled, merged}))
+	require.Equal(t, promql.Matrix{series("x", "a", at(1, 1), at(5, 3), at(7, 3))}, defaultHALabels.Rejoin(ofA, promql.Matrix{copied, labelled}))
 }
 
 func TestASenderReadsItsSeriesInOrder(t *testing.T) {

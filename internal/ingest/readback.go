@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -34,33 +35,45 @@ func (h HALabels) Selectors(selector []*labels.Matcher) [][]*labels.Matcher {
 	return all
 }
 
-// Rejoin returns what Selectors found, with one series for each of the sender's. A series that was stored with its replica
-// label, before that named an HA sender, is joined to its successor. The sender drops the label, and would get it twice.
-// It also needs them in order once the label is gone, so if only some series have the label, none keeps it.
+// Rejoin returns what Selectors found, in order, with one series for each of the sender's. There may be three: one that was
+// stored with its replica label before that named an HA sender, one without a sender, and its copy. The sender would count each.
+// It drops the label, and needs them in order once that is gone. So if only some series have the label, none keeps it.
 func (h HALabels) Rejoin(selector []*labels.Matcher, found promql.Matrix) promql.Matrix {
 	for _, pair := range h {
 		hasReplica := func(s promql.Series) bool { return s.Metric.Has(pair.Replica) }
-		lacksReplica := func(s promql.Series) bool { return !hasReplica(s) }
-		if replicaIn(pair, selector) == "" || !slices.ContainsFunc(found, hasReplica) || !slices.ContainsFunc(found, lacksReplica) {
+		if replicaIn(pair, selector) == "" || !slices.ContainsFunc(found, hasReplica) {
 			continue
 		}
-		var joined promql.Matrix
-		places := map[string]int{}
+		var all, own promql.Matrix
 		for _, s := range found {
-			isOwn := hasReplica(s)
-			s.Metric = labels.NewBuilder(s.Metric).Del(pair.Replica).Labels()
-			key := string(s.Metric.Bytes(nil))
-			switch i, seen := places[key]; {
-			case !seen:
-				places[key], joined = len(joined), append(joined, s)
-			case isOwn:
-				joined[i] = splice(s, joined[i])
-			default:
-				joined[i] = splice(joined[i], s)
+			if hasReplica(s) {
+				own = append(own, s)
+			} else {
+				all = append(all, s)
 			}
 		}
-		sort.Sort(joined)
-		found = joined
+		keepsLabel, places := len(all) == 0, map[labels.Labels]int{}
+		for i, s := range all {
+			places[s.Metric] = i
+		}
+		slices.SortFunc(own, func(a, b promql.Series) int { // Of two with the same labels, the newer goes over the older.
+			if order := labels.Compare(a.Metric, b.Metric); order != 0 {
+				return order
+			}
+			return cmp.Compare(lifetimeOf(a).first, lifetimeOf(b).first)
+		})
+		for _, s := range own {
+			if !keepsLabel {
+				s.Metric = labels.NewBuilder(s.Metric).Del(pair.Replica).Labels()
+			}
+			if i, seen := places[s.Metric]; seen {
+				all[i] = splice(s, all[i])
+			} else {
+				places[s.Metric], all = len(all), append(all, s)
+			}
+		}
+		sort.Sort(all)
+		found = all
 	}
 	return found
 }
@@ -75,23 +88,32 @@ func replicaIn(p decode.HALabelPair, selector []*labels.Matcher) string {
 	return ""
 }
 
+// A lifetime has the times of a series' first and last samples that are not stale markers.
+type lifetime struct{ first, last int64 }
+
+func lifetimeOf(s promql.Series) lifetime {
+	all := lifetime{math.MaxInt64, math.MinInt64}
+	include := func(t int64, v float64) {
+		if !value.IsStaleNaN(v) {
+			all = lifetime{min(all.first, t), max(all.last, t)}
+		}
+	}
+	for _, p := range s.Floats {
+		include(p.T, p.F)
+	}
+	for _, p := range s.Histograms {
+		include(p.T, p.H.Sum)
+	}
+	return all
+}
+
 // splice returns a sender's own samples, and its group's from before and after those.
 func splice(own, group promql.Series) promql.Series {
-	first, last := int64(math.MaxInt64), int64(math.MinInt64)
-	for _, p := range own.Floats {
-		if !value.IsStaleNaN(p.F) {
-			first, last = min(first, p.T), max(last, p.T)
-		}
-	}
-	for _, p := range own.Histograms {
-		if !value.IsStaleNaN(p.H.Sum) {
-			first, last = min(first, p.T), max(last, p.T)
-		}
-	}
+	inner := lifetimeOf(own)
 	return promql.Series{
 		Metric:     own.Metric,
-		Floats:     splicePoints(own.Floats, group.Floats, first, last, func(p promql.FPoint) int64 { return p.T }),
-		Histograms: splicePoints(own.Histograms, group.Histograms, first, last, func(p promql.HPoint) int64 { return p.T }),
+		Floats:     splicePoints(own.Floats, group.Floats, inner.first, inner.last, func(p promql.FPoint) int64 { return p.T }),
+		Histograms: splicePoints(own.Histograms, group.Histograms, inner.first, inner.last, func(p promql.HPoint) int64 { return p.T }),
 	}
 }
 

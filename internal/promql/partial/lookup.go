@@ -1,6 +1,7 @@
 package partial
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -100,6 +101,9 @@ func decodeFloats(floats []promql.FPoint, d *wire.Decoder, t int64) ([]promql.FP
 }
 
 // Samples decodes the records that AppendSamples made, sorted by labels.
+//
+// Two records have the same labels if one is an HA sender's copy, and the other was stored with
+// that replica label before it named a sender. They are one series.
 func (p *Partial) Samples() (_ promql.Matrix, err error) {
 	matrix := make(promql.Matrix, len(p.records))
 	for i, record := range p.records {
@@ -108,7 +112,35 @@ func (p *Partial) Samples() (_ promql.Matrix, err error) {
 		}
 	}
 	sort.Sort(matrix)
-	return matrix, nil
+	joined := matrix[:0]
+	for _, s := range matrix {
+		if last := len(joined) - 1; last >= 0 && labels.Equal(joined[last].Metric, s.Metric) {
+			joined[last] = union(joined[last], s)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined, nil
+}
+
+// union returns the samples of two series. Which of two at one time it keeps depends only on their values.
+func union(a, b promql.Series) promql.Series {
+	floats, histograms := slices.Concat(a.Floats, b.Floats), slices.Concat(a.Histograms, b.Histograms)
+	slices.SortFunc(floats, func(x, y promql.FPoint) int {
+		return cmp.Or(cmp.Compare(x.T, y.T), cmp.Compare(math.Float64bits(x.F), math.Float64bits(y.F)))
+	})
+	slices.SortFunc(histograms, func(x, y promql.HPoint) int {
+		if x.T != y.T {
+			return cmp.Compare(x.T, y.T)
+		}
+		return cmp.Compare(x.H.String(), y.H.String())
+	})
+	a.Histograms = slices.CompactFunc(histograms, func(x, y promql.HPoint) bool { return x.T == y.T })
+	a.Floats = slices.DeleteFunc(slices.CompactFunc(floats, func(x, y promql.FPoint) bool { return x.T == y.T }), func(x promql.FPoint) bool {
+		_, found := slices.BinarySearchFunc(a.Histograms, x.T, func(h promql.HPoint, t int64) int { return cmp.Compare(h.T, t) })
+		return found
+	})
+	return a
 }
 
 func decodeSamples(record []byte) (promql.Series, error) {

@@ -356,7 +356,7 @@ func TestRowsWithEqualLabels(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []steps.Row{{Floats: []float64{1, 2}}}, table.Rows)
 	_, err = gather([]float64{1, 2}, []float64{steps.Absent, 2})
-	require.ErrorIs(t, err, errDuplicate)
+	require.ErrorIs(t, err, ErrDuplicate)
 }
 
 func TestSideStatesTravel(t *testing.T) {

@@ -96,8 +96,8 @@ func (s *single) finish(out *result, group labels.Labels, from, _ int) {
 	})
 }
 
-// errDuplicate is Prometheus's error for two samples with equal labels at one step.
-var errDuplicate = failure.New(failure.Execution, "vector cannot contain metrics with the same labelset")
+// ErrDuplicate is Prometheus's error for two samples with equal labels at one step.
+var ErrDuplicate = failure.New(failure.Execution, "vector cannot contain metrics with the same labelset")
 
 // gathered is Rows. Each group has a row of its own, which Finish hands on without a copy.
 type gathered struct {
@@ -181,7 +181,7 @@ func (g *gathered) merge(d *decoder, from, to int) {
 
 func (g *gathered) finish(out *result, group labels.Labels, from, to int) {
 	if g.collided {
-		out.err = errDuplicate
+		out.err = ErrDuplicate
 	}
 	if !out.take(rowSize) {
 		return

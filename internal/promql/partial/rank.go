@@ -290,7 +290,7 @@ func (r *ranking) finish(out *result, _ labels.Labels, from, to int) {
 			}
 			switch row := &out.rows[before+n-1]; {
 			case row.Has(step):
-				out.err = errDuplicate
+				out.err = ErrDuplicate
 			case o.histogram != nil:
 				out.setHistogram(row, step, o.histogram)
 			default:

@@ -34,6 +34,13 @@ func (p *Plan) namesSender(m *labels.Matcher) bool {
 	return slices.Contains(p.options.ReplicaLabels, m.Name)
 }
 
+// ScansSender reports whether the shards evaluate a selector that has a matcher of a replica label.
+func (p *Plan) ScansSender() bool {
+	return slices.ContainsFunc(p.nodes, func(n *Node) bool {
+		return n.Kind == Scan && slices.ContainsFunc(n.Selector.LabelMatchers, p.namesSender)
+	})
+}
+
 // mostChoices bounds the matchers that are tried both kept and left out.
 const mostChoices = 4
 

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/test/known"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -57,4 +58,35 @@ func TestNoShortCutMistakesTheCopiesOfOneSender(t *testing.T) {
 			}
 		}
 	})
+}
+
+// splitSender returns a cluster that has stored a series with its replica label, and as a copy once that label named a sender.
+func splitSender(t *testing.T) *querytest.Cluster {
+	c := querytest.New(t, 5, 1)
+	c.Options.ReplicaLabels = []string{"replica"}
+	own := labels.Label{Name: "replica", Value: "a"}
+	stored := labels.FromStrings("__name__", "x", "cluster", "c", own.Name, own.Value)
+	for at := int64(0); at <= 20*60_000; at += 60_000 {
+		if at == 10*60_000 {
+			stored = labels.NewBuilder(stored).Del(own.Name).Set(pairs.StoredLabel, pairs.SourceOf("", nil, []labels.Label{own}).Value()).Labels()
+		}
+		c.Load([]promql.Sample{{Metric: stored, T: at, F: 1}})
+	}
+	for _, shard := range c.Shards {
+		shard.Samples.SetTurns(&samples.Turns{ReplicaLabels: c.Options.ReplicaLabels})
+	}
+	return c
+}
+
+func TestASendersSeriesIsOneAcrossAChangeOfTheReplicaLabel(t *testing.T) {
+	got, err := splitSender(t).Ask(suite.Query{Text: `count_over_time(x{replica="a"}[4m])`, Start: 11 * 60_000, End: 11 * 60_000})
+	require.NoError(t, err)
+	require.Equal(t, `{cluster="c", replica="a"} => 4 @[660000]`, got.Value.String())
+}
+
+// The series that was stored with its replica label gets no stale marker, and its copy is on another shard.
+func TestKnownASendersSeriesCountsOnceAcrossAChangeOfTheReplicaLabel(t *testing.T) {
+	got, err := splitSender(t).Ask(suite.Query{Text: `count(x{replica="a"})`, Start: 11 * 60_000, End: 11 * 60_000})
+	require.NoError(t, err)
+	known.Bug(t, "HR1", func(t known.T) { require.Equal(t, `{} => 1 @[660000]`, got.Value.String()) })
 }

@@ -109,6 +109,13 @@ func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Acco
 		if large, ok := errors.AsType[tooLarge](err); ok && r.stores.keepWhole(large.node) {
 			continue
 		}
+		// One series of an HA sender may be stored on two shards, which only raw samples can join: see partial.Partial.Samples.
+		if errors.Is(err, partial.ErrDuplicate) && p.ScansSender() {
+			if p, err = p.ForEngine(); err == nil {
+				r = newRoot(p, Sources{Stores: from.Stores}, account)
+				continue
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
