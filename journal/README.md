@@ -320,6 +320,7 @@ Add a line here for each new entry; a test checks that.
 | [640](640-time-rules-without-the-race-detector.md) | Time the rules' catching up without the race detector |
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
+| [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
@@ -637,6 +638,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H12](bug-H12-one-bound-of-retention.md) | A change of retention gave sums of only some shards |
 | [H19](bug-H19-remember-what-two-old-disks-lack.md) | What two old disks lack is noticed by whoever remembers it |
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
+| [HR1](bug-HR1-a-leader-whose-scrapes-keep-failing.md) | A target that the leader keeps failing to scrape reads as no one sender |
+| [HR2](bug-HR2-brief-series-of-an-undeclared-site.md) | A brief series is hidden behind a leader that scrapes other targets |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HR1](bug-HR1-a-stored-label-becomes-a-replica-label.md) | For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |

@@ -129,6 +129,7 @@ const (
 	Ordinary Kind = iota
 	Up            // a 0 does not interrupt another sender's run of 1s
 	Pending       // only the leader's shows, since a restarted sender's pending alert would count beside the firing one
+	Result        // of a rule, which in a restarted sender may read series that have ended
 )
 
 // KindOf returns the Kind of a series, given a function that returns the values of its labels.
@@ -138,6 +139,8 @@ func KindOf(label func(name string) string) Kind {
 		return Up
 	case metric == "ALERTS" && label("alertstate") == "pending":
 		return Pending
+	case metric == "ALERTS" || metric == "ALERTS_FOR_STATE" || strings.Contains(metric, ":"):
+		return Result
 	}
 	return Ordinary
 }

@@ -13,7 +13,7 @@ import (
 
 // A Ledger derives one group's turns from its pulses, which may come in any order. Its zero value is ready to use.
 //
-// A sender is alive until it has had no pulse for Patience and twice its usual pause. The order of those that are
+// A sender is alive until its next pulse is overdue: see endOfLife. The order of those that are
 // alive is looked at with each pulse of any sender.
 type Ledger struct {
 	lanes []*lane // by sender
@@ -33,13 +33,13 @@ type lane struct {
 	until      int64 // the end of its life after last, or 0 if that has not been needed yet
 }
 
-// lives reports whether the pulses up to l.last keep the sender alive at t.
+// lives reports whether the sender is still alive at t, which is between l.last and l.next.
 func (l *lane) lives(t int64) bool {
-	if t <= l.last+Patience {
-		return true
+	if t <= l.last+Patience || t > l.last+longestLife {
+		return t <= l.last+Patience
 	}
 	if l.until == 0 {
-		l.until = l.last + Patience + 2*l.pulses.usualPause(l.last)
+		l.until = l.pulses.endOfLife(l.last, l.next)
 	}
 	return t <= l.until
 }
@@ -77,6 +77,9 @@ func (l *Ledger) Add(sender Sender, times ...int64) (from int64, changed bool) {
 	}
 	if first == latest {
 		return 0, false
+	}
+	if before := l.lastPulse(sender, first); first-before > Patience && first-before <= longestForgiven {
+		first = before + 1
 	}
 	kept := sort.Search(len(l.turns), func(i int) bool { return l.turns[i].Found >= first })
 	var before Turn
@@ -148,13 +151,25 @@ func (l *Ledger) derive(before Turn, start int64) (turns Turns) {
 			for _, one := range next {
 				turn.Order = append(turn.Order, one.sender)
 			}
-			if survivors > 0 && !leaderLives { // The lead passes at the first pulse that is well clear of the old leader's last.
-				turn.From = min(t, next[0].pulses.from(max(l.lastPulse(before.Order[0], t)+Spacing+second, t-turnBack, before.From+1)))
+			if survivors > 0 && !leaderLives {
+				turn.From = min(t, next[0].pulses.from(max(l.clearOf(before.Order[0], t), t-turnBack, before.From+1)))
 			}
 			before, turns = turn, append(turns, turn)
 		}
 		alive, next = next, alive
 	}
+}
+
+// clearOf returns the time from which the lead may pass: well after the last pulse of the old leader, and of any
+// other sender that is silent at t. Such a sender may yet be forgiven, which must change nothing that is over turnBack old.
+func (l *Ledger) clearOf(leader Sender, t int64) int64 {
+	last := l.lastPulse(leader, t)
+	for _, one := range l.lanes {
+		if t > one.last+Patience {
+			last = max(last, one.last)
+		}
+	}
+	return last + Spacing + second
 }
 
 func (l *Ledger) lastPulse(sender Sender, before int64) int64 {
@@ -167,20 +182,19 @@ func (l *Ledger) lastPulse(sender Sender, before int64) int64 {
 // Forget frees what is needed only for pulses at or before a sealed time, and ignores such pulses from then on.
 // That changes no turn, then or later.
 func (l *Ledger) Forget(sealed int64) {
-	const longestLife = Patience + 2*lookback
 	// The second that has the sealed time may still get samples.
-	if closed := Pulse(sealed) - 1; !l.isClosed || closed > l.closed {
+	if closed := Pulse(max(sealed, earliest)) - 1; !l.isClosed || closed > l.closed {
 		l.closed, l.isClosed = closed, true
 	}
 	l.lanes = slices.DeleteFunc(l.lanes, func(one *lane) bool {
-		one.pulses.forget(l.closed - longestLife - pauseMemory)
+		one.pulses.forget(l.closed - longestForgiven - longestLife - memory)
 		return len(one.pulses) == 0
 	})
 }
 
 // Expire drops the turns that have ended by a time, before which no sample is kept and no pulse is taken.
 func (l *Ledger) Expire(t int64) {
-	if ended := l.turns.search(t-Foresight-Hindsight) - 1; ended > 0 {
+	if ended := l.turns.search(max(t, earliest)-Foresight-Hindsight) - 1; ended > 0 {
 		l.turns = slices.Clone(l.turns[ended:])
 	}
 }

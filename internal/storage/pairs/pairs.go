@@ -17,10 +17,11 @@ const (
 	// Spacing is the least time from one sender's sample to another's in a merged series.
 	Spacing = 10 * second
 
-	lookback    = 300 * second // as in PromQL
-	pauseMemory = 900 * second // for how long a sender's pauses count as usual
-	turnBack    = 60 * second  // how far back a change of the lead may be dated
-	runBack     = 120 * second // and a run that has lasted
+	lookback = 300 * second // as in PromQL
+	memory   = 900 * second // the longest pause or interval that counts
+	delivery = 5 * second   // for how long Prometheus gathers a request
+	turnBack = 50 * second  // how far back a change of the lead may be dated
+	runBack  = 130 * second // and a run that has lasted
 
 	// Hindsight is how long before its own time a sample or a pulse can change a merged series.
 	Hindsight = turnBack + runBack

@@ -68,18 +68,32 @@ func (p pulses) before(t int64) int64 {
 	return p[place-1].time(bits.Len64(p[place-1].bits) - 1)
 }
 
-// usualPause returns the second longest of the recent pauses up to a pulse, so that one outage does not pass for an interval.
-func (p pulses) usualPause(pulse int64) int64 {
-	var longest, next int64
-	for t := pulse; ; {
-		before := p.before(t)
-		if before < pulse-pauseMemory {
-			break
-		}
+const (
+	longestLife     = Patience + 2*lookback
+	longestForgiven = turnBack + Spacing + second
+	fewPauses       = 8
+)
+
+// endOfLife returns until when a pulse keeps its sender alive, given the pulse after it.
+//
+// A sender may pause for Patience and twice its usual pause, since one with few targets pauses for longer when it loses one.
+// A new sender, whose pauses are not known yet, may pause for longestForgiven. Where a takeover could still be undone at the
+// end of such a pause, it comes sooner, so that queries for the present need not wait.
+func (p pulses) endOfLife(pulse, next int64) int64 {
+	var longest, usual, count int64 // The usual pause is the second longest, so that one outage does not pass for an interval.
+	for t, before := pulse, p.before(pulse); before >= pulse-memory; t, before = before, p.before(before) {
 		pause := min(t-before, lookback)
-		longest, next, t = max(longest, pause), max(next, min(longest, pause)), before
+		longest, usual = max(longest, pause), max(usual, min(longest, pause))
+		count++
 	}
-	return next
+	allowed := Patience + 2*usual
+	if count < fewPauses {
+		allowed = max(allowed, longestForgiven)
+	}
+	if allowed > longestForgiven || next-pulse <= allowed {
+		return pulse + allowed
+	}
+	return pulse + max(Patience, usual+Spacing)
 }
 
 // forget drops the words whose pulses are all before t.

@@ -1,0 +1,237 @@
+package pairs_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/pairs/pairstest"
+)
+
+var (
+	seeds     = flag.Uint64("pairs.seeds", 200, "how many random series are held to the model")
+	firstSeed = flag.Uint64("pairs.first-seed", 0, "the seed of the first of those")
+)
+
+const second = pairstest.Second
+
+// A drawing is one series of some senders that stop, skip, end it and change their pace at random.
+type drawing struct {
+	*rand.Rand
+	interval, length int64
+	kind             pairs.Kind
+	copies           map[pairs.Source]pairstest.History
+	pulses           map[pairs.Group]map[pairs.Sender][]int64
+}
+
+func forDrawings(t *testing.T, test func(t *testing.T, d *drawing)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {
+		t.Run(fmt.Sprint("first-seed=", seed), func(t *testing.T) { test(t, draw(seed)) })
+	}
+}
+
+func draw(seed uint64) *drawing {
+	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 0)), copies: map[pairs.Source]pairstest.History{}, pulses: map[pairs.Group]map[pairs.Sender][]int64{}}
+	d.interval, d.kind = []int64{2, 5, 15, 30, 60, 120, 240, 300, 600}[d.IntN(9)]*second, pairs.Kind(d.IntN(4))
+	d.length = max(120*d.interval, 40*pairstest.Minute)
+	for _, sender := range []pairs.Sender{"a", "b", "c"}[:2+d.IntN(2)] {
+		d.add(pairs.Source{Group: 1, Sender: sender})
+	}
+	switch d.IntN(8) {
+	case 0:
+		d.add(pairs.Source{Group: 2, Sender: "a"})
+		d.add(pairs.Source{Group: 2, Sender: "b"})
+	case 1:
+		d.add(pairs.Source{})
+	case 2:
+		clear(d.pulses)
+	}
+	return d
+}
+
+func (d *drawing) add(source pairs.Source) {
+	var pulses []int64
+	has, calm, stride, elsewhere := true, 3+d.IntN(30), []int64{second, 5 * second, 20 * second, d.interval}[d.IntN(4)], false
+	for t := d.Int64N(d.interval) / 500 * 500; t < d.length; t += d.interval + int64(d.IntN(8)/7*d.IntN(3)*500) {
+		if d.IntN(25) == 0 {
+			t += d.Int64N(12*max(d.interval, 10*second)) / 500 * 500
+		}
+		had := has
+		has = has != (d.IntN(calm) == 0)
+		elsewhere = source.Sender != "" && elsewhere != (d.IntN(100) == 0)
+		if has && d.IntN(20) > 0 {
+			d.copies[source] = append(d.copies[source], pairstest.Sample{T: t, V: float64(min(d.IntN(3), 1)) * d.Float64(), Elsewhere: elsewhere})
+		} else if had && d.IntN(4) > 0 {
+			d.copies[source] = append(d.copies[source], pairstest.Marker(t))
+		}
+		for at := t; at < t+d.interval; at += stride {
+			pulses = append(pulses, pairs.Pulse(at))
+		}
+	}
+	if d.pulses[source.Group] == nil {
+		d.pulses[source.Group] = map[pairs.Sender][]int64{}
+	}
+	if source.Sender != "" {
+		d.pulses[source.Group][source.Sender] = slices.Compact(pulses)
+	}
+}
+
+// turnsBy derives the turns from the pulses up to a time.
+func (d *drawing) turnsBy(end int64) map[pairs.Group]pairs.Turns {
+	turns := map[pairs.Group]pairs.Turns{}
+	for group, pulses := range d.pulses {
+		var ledger pairs.Ledger
+		for sender, own := range pulses {
+			n, _ := slices.BinarySearch(own, end+1)
+			ledger.Add(sender, own[:n]...)
+		}
+		turns[group] = ledger.Turns()
+	}
+	return turns
+}
+
+func (d *drawing) within(from, through int64) map[pairs.Source]pairstest.History {
+	copies := maps.Clone(d.copies)
+	for source, own := range copies {
+		copies[source] = own.Within(from, through)
+	}
+	return copies
+}
+
+func requireSame(t *testing.T, want, got pairstest.History) {
+	t.Helper()
+	if !want.Equal(got) {
+		require.Equal(t, fmt.Sprintf("%v", want), fmt.Sprintf("%v", got))
+	}
+}
+
+// Any window reads as in the model, from only the samples and pulses within its bounds.
+func TestMergeEqualsTheModel(t *testing.T) {
+	var merger pairs.Merger
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		turns := d.turnsBy(d.length * 2)
+		want := pairstest.View(d.copies, d.kind, turns)
+		requireSame(t, want, pairstest.Merge(&merger, d.copies, d.kind, turns, math.MinInt64, math.MaxInt64))
+		for i := range 20 {
+			mint := d.Int64N(d.length)
+			maxt := mint + d.Int64N(20*d.interval)
+			known := turns
+			if i%5 == 0 {
+				known = d.turnsBy(maxt + pairs.Hindsight)
+			}
+			requireSame(t, want.Within(mint, maxt), pairstest.Merge(&merger, d.within(mint-pairs.Foresight, maxt+pairs.Hindsight), d.kind, known, mint, maxt))
+		}
+	})
+}
+
+func TestAViewHasOnlyWhatWasSentAndKeepsSendersApart(t *testing.T) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		view := pairstest.Merge(new(pairs.Merger), d.copies, d.kind, d.turnsBy(d.length*2), math.MinInt64, math.MaxInt64)
+		var before pairstest.Sample
+		var beforeFrom pairs.Source
+		for i, s := range view {
+			require.True(t, i == 0 || view[i-1].T < s.T, "out of order at %d", s.T)
+			if s.Ends() || s.V == 0 {
+				continue
+			}
+			sources := slices.Collect(maps.Keys(d.copies))
+			n := slices.IndexFunc(sources, func(source pairs.Source) bool { return d.copies[source].Last(s.T) == s })
+			require.GreaterOrEqual(t, n, 0, "%v was not sent", s)
+			if before.V != 0 && sources[n] != beforeFrom && sources[n].Sender != "" {
+				require.GreaterOrEqual(t, s.T-before.T, int64(pairs.Spacing), "%v after %v", s, before)
+			}
+			before, beforeFrom = s, sources[n]
+		}
+		for _, s := range d.copies[pairs.Source{}] {
+			require.True(t, view.Last(s.T).Equal(s), "%v has no sender, and does not show", s)
+		}
+	})
+}
+
+func TestALoneSenderReadsAsItSent(t *testing.T) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		lone := pairs.Source{Group: 1, Sender: "a"}
+		own := slices.DeleteFunc(d.copies[lone], func(s pairstest.Sample) bool { return s.Elsewhere })
+		maps.DeleteFunc(d.pulses[1], func(s pairs.Sender, _ []int64) bool { return s != "a" })
+		view := pairstest.Merge(new(pairs.Merger), map[pairs.Source]pairstest.History{lone: own}, d.kind, d.turnsBy(d.length*2), math.MinInt64, math.MaxInt64)
+		requireSame(t, own.Between(0, d.length*2), view.Between(0, d.length*2))
+		for at := int64(0); at < d.length; at += d.interval / 3 {
+			require.Equal(t, own.At(at), view.At(at))
+		}
+	})
+}
+
+// Quick reads rest on this. A leader's copy is even if it has no marker, and gaps of up to 2 minutes that are within a quarter of each other.
+func TestAnEvenLeaderReadsAsItSent(t *testing.T) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		maps.DeleteFunc(d.copies, func(s pairs.Source, _ pairstest.History) bool { return s.Group != 1 })
+		turns, step, start := d.turnsBy(d.length*2), (1+d.Int64N(96))*second, d.Int64N(d.length)
+		sender, _, until := turns[1].Leader(start)
+		var even pairstest.History
+		for at := start; at < min(until, start+20*step); at += step + d.Int64N(step/4+1) {
+			even = append(even, pairstest.Sample{T: at, V: 1})
+		}
+		if sender == "" || len(even) < 4 {
+			return
+		}
+		leader, from, last := pairs.Source{Group: 1, Sender: sender}, even[2].T+pairs.Spacing, even[len(even)-1].T
+		d.copies[leader] = slices.Concat(d.copies[leader].Within(0, start-1), even, d.copies[leader].Within(last+1, d.length*2))
+		requireSame(t, even.Within(from, last), pairstest.Merge(new(pairs.Merger), d.copies, d.kind, turns, from, last))
+		beyond := min(until-1, last+step*25/16)
+		requireSame(t, even.Within(from, last), pairstest.Merge(new(pairs.Merger), d.within(0, last), d.kind, turns, from, beyond))
+	})
+}
+
+func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		maps.DeleteFunc(d.copies, func(s pairs.Source, _ pairstest.History) bool { return s.Group != 1 })
+		turns := d.turnsBy(d.length * 2)
+		for range 50 {
+			mint := d.Int64N(d.length)
+			maxt, present := mint+d.Int64N(4*d.interval), mint+d.Int64N(8*d.interval)
+			sender, from, until := turns[1].Leader(mint)
+			copies, leader, others := d.within(mint-pairs.Foresight, present), pairs.Source{Group: 1, Sender: sender}, int64(0)
+			own := copies[leader].Within(mint-pairs.Lead(d.interval+second)-d.interval, maxt+d.interval)
+			isOdd := func(s pairstest.Sample) bool { return s.Ends() || d.kind == pairs.Up && s.V == 0 }
+			if len(own) < 2 || slices.ContainsFunc(own, isOdd) || slices.ContainsFunc(copies[leader], func(s pairstest.Sample) bool { return s.Elsewhere }) {
+				continue
+			}
+			s := pairs.Stretch{First: own[0].T, Last: own[len(own)-1].T, MinGap: math.MaxInt64}
+			for i := range own[1:] {
+				s.MinGap, s.MaxGap = min(s.MinGap, own[i+1].T-own[i].T), max(s.MaxGap, own[i+1].T-own[i].T)
+			}
+			for _, h := range copies {
+				others = max(others, h.Last(present).T)
+			}
+			if s.Alone(mint, maxt, from, until, others) {
+				requireSame(t, own.Within(mint, maxt), pairstest.Merge(new(pairs.Merger), copies, d.kind, turns, mint, maxt))
+			}
+		}
+	})
+}
+
+func BenchmarkMerge(b *testing.B) {
+	const samples = 1000
+	copies := make([]pairs.Copy, 2)
+	for i, sender := range []pairs.Sender{"a", "b"} {
+		copies[i] = pairs.Copy{Source: pairs.Source{Group: 1, Sender: sender}, Turns: pairs.Turns{{Order: []pairs.Sender{"a", "b"}}}, V: make([]float64, samples)}
+		for n := range int64(samples) {
+			copies[i].T = append(copies[i].T, (15*n+7*int64(i))*second)
+		}
+	}
+	var merger pairs.Merger
+	var picks []pairs.Pick
+	b.ReportAllocs()
+	for b.Loop() {
+		picks = merger.Merge(picks[:0], copies, pairs.Ordinary, 0, math.MaxInt64)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/samples, "ns/sample")
+}

@@ -1,0 +1,169 @@
+package pairstest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// A Sent is a sample or a marker as a sender writes it, with its replica label.
+type Sent struct {
+	Sample
+	Tenant string
+	Labels labels.Labels
+}
+
+// A Cluster is the model of all that is stored, with the default labels of HA groups. Its zero value is ready to use.
+type Cluster struct {
+	SiteLabels []string
+
+	pulses  map[pairs.Group]map[pairs.Sender][]int64
+	series  map[string]*series // by Name
+	origins map[string]*origin // by the tenant and the labels that were sent
+}
+
+type origin struct {
+	pairs.Source
+	shown labels.Labels
+	name  string
+}
+
+// A series has the copies of what a query sees as one.
+type series struct {
+	labels labels.Labels // with the tenant's
+	copies map[pairs.Source]map[int64]Sample
+}
+
+// Name returns the key under which Views has a tenant's series.
+func Name(owner string, shown labels.Labels) string {
+	return labels.NewBuilder(shown).Set(tenant.StoredLabel, owner).Labels().String()
+}
+
+// sourceOf returns who has sent a series, and the labels with which it shows.
+func (c *Cluster) sourceOf(owner string, sent labels.Labels) (pairs.Source, labels.Labels) {
+	var group, replica []labels.Label
+	shown := labels.NewBuilder(sent)
+	sent.Range(func(l labels.Label) {
+		switch {
+		case l.Name == "__replica__" && sent.Has("cluster"), l.Name == "prometheus_replica" && sent.Has("prometheus"):
+			replica = append(replica, l)
+			shown.Del(l.Name)
+		case l.Name == "cluster", l.Name == "prometheus", slices.Contains(c.SiteLabels, l.Name):
+			group = append(group, l)
+		}
+	})
+	if len(replica) == 0 {
+		return pairs.Source{}, sent
+	}
+	return pairs.SourceOf(owner, group, replica), shown.Labels()
+}
+
+// Write stores some samples. Of two for one time in one copy, the first stays.
+func (c *Cluster) Write(all ...Sent) {
+	if c.series == nil {
+		c.pulses, c.series, c.origins = map[pairs.Group]map[pairs.Sender][]int64{}, map[string]*series{}, map[string]*origin{}
+	}
+	for _, s := range all {
+		key := s.Tenant + "|" + string(s.Labels.Bytes(nil))
+		if c.origins[key] == nil {
+			source, shown := c.sourceOf(s.Tenant, s.Labels)
+			shown = labels.NewBuilder(shown).Set(tenant.StoredLabel, s.Tenant).Labels()
+			c.origins[key] = &origin{source, shown, shown.String()}
+		}
+		source, shown := c.origins[key].Source, c.origins[key].shown
+		c.store(c.origins[key].name, shown, source, s.Sample)
+		if source.Sender == "" {
+			continue
+		}
+		if c.pulses[source.Group] == nil {
+			c.pulses[source.Group] = map[pairs.Sender][]int64{}
+		}
+		c.pulses[source.Group][source.Sender] = append(c.pulses[source.Group][source.Sender], pairs.Pulse(s.T))
+		if other, ok := pairs.OtherSpelling(shown.Get("quantile")); ok {
+			source.StandIn = true
+			shown = labels.NewBuilder(shown).Set("quantile", other).Labels()
+			c.store(shown.String(), shown, source, Marker(s.T))
+		}
+	}
+}
+
+func (c *Cluster) store(name string, shown labels.Labels, source pairs.Source, s Sample) {
+	if c.series[name] == nil {
+		c.series[name] = &series{shown, map[pairs.Source]map[int64]Sample{}}
+	}
+	copies := c.series[name].copies
+	if copies[source] == nil {
+		copies[source] = map[int64]Sample{}
+	}
+	if _, taken := copies[source][s.T]; !taken {
+		copies[source][s.T] = s
+	}
+}
+
+// Delete drops every copy of some series. The pulses stay.
+func (c *Cluster) Delete(matches func(shown labels.Labels) bool) {
+	maps.DeleteFunc(c.series, func(_ string, s *series) bool { return matches(s.labels) })
+}
+
+// Turns returns each group's.
+func (c *Cluster) Turns() map[pairs.Group]pairs.Turns {
+	turns := map[pairs.Group]pairs.Turns{}
+	for group, pulses := range c.pulses {
+		for sender, own := range pulses {
+			pulses[sender] = distinct(own)
+		}
+		turns[group] = Turns(pulses)
+	}
+	return turns
+}
+
+// Views returns what selectors without a replica label see, by Name. A series of which nothing shows is left out.
+func (c *Cluster) Views() map[string]History {
+	views, turns := map[string]History{}, c.Turns()
+	for name, s := range c.series {
+		if view := View(c.copiesOf(s), pairs.KindOf(s.labels.Get), turns); len(view) > 0 {
+			views[name] = view
+		}
+	}
+	return views
+}
+
+// copiesOf gives each sender one history. At one time, a sample goes before a marker, and one in the series' own spelling before all.
+func (c *Cluster) copiesOf(s *series) map[pairs.Source]History {
+	copies := map[pairs.Source]History{}
+	add := func(from *series) {
+		for source, own := range from.copies {
+			source.StandIn = false
+			for _, sample := range own {
+				sample.Elsewhere = from != s && !sample.Ends()
+				if from == s || source.Sender != "" {
+					copies[source] = append(copies[source], sample)
+				}
+			}
+		}
+	}
+	add(s)
+	if rival, ok := pairs.Rival(s.labels); ok && c.series[rival.String()] != nil {
+		add(c.series[rival.String()])
+	}
+	for source, own := range copies {
+		slices.SortFunc(own, func(a, b Sample) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.rank(), b.rank())) })
+		copies[source] = slices.CompactFunc(own, func(a, b Sample) bool { return a.T == b.T })
+	}
+	return copies
+}
+
+func (s Sample) rank() int {
+	switch {
+	case s.Ends():
+		return 2
+	case s.Elsewhere:
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,224 @@
+package pairstest
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
+)
+
+// A scene is one series of a pair. a scrapes at 0, 15, 30 s and so on, and b 7 s later. Each has a pulse in every second, but while it is away.
+// A copy is written as in "0-60 x75 o90": samples every 15 s from 0 to 60, a marker at 75, and a sample of 0 at 90.
+type scene struct {
+	name         string
+	series       string // its name and labels, if they matter
+	a, b, plain  string // plain has no sender
+	aAway, bAway string // as in "63-900"
+	want         string // a view is written likewise, with the sender before each range
+}
+
+const sceneLength = 1500
+
+func span(text string) (first, last int64) {
+	from, to, _ := strings.Cut(strings.TrimLeft(text, "xo"), "-")
+	first, _ = strconv.ParseInt(from, 10, 64)
+	last, _ = strconv.ParseInt(cmp.Or(to, from), 10, 64)
+	return first, last
+}
+
+func seriesLabels(series, sender string) labels.Labels {
+	b := labels.NewBuilder(labels.FromStrings("cluster", "c")).Set("__replica__", sender)
+	for _, pair := range strings.Fields("__name__=" + series) {
+		name, value, _ := strings.Cut(pair, "=")
+		b.Set(name, value)
+	}
+	return b.Labels()
+}
+
+func writeCopy(c *Cluster, series, sender, text string) {
+	for _, word := range strings.Fields(text) {
+		for t, last := span(word); t <= last; t += 15 {
+			s := Sample{T: t * Second, V: map[string]float64{"a": 1, "b": 2, "": 3}[sender]}
+			switch word[0] {
+			case 'x':
+				s = Marker(s.T)
+			case 'o':
+				s.V = 0
+			}
+			c.Write(Sent{Sample: s, Labels: seriesLabels(series, sender)})
+		}
+	}
+}
+
+func format(view History) string {
+	goesOn := func(i int) bool {
+		return 1 <= i && i < len(view) && view[i].V == view[i-1].V && view[i].T-view[i-1].T == 15*Second
+	}
+	var words []string
+	for i, s := range view {
+		at := float64(s.T) / float64(Second)
+		switch {
+		case s.Ends():
+			words = append(words, fmt.Sprint("x", at))
+		case !goesOn(i):
+			words = append(words, fmt.Sprint([]string{"o", "a", "b", "p"}[int(s.V)], at))
+		case !goesOn(i + 1):
+			words[len(words)-1] += fmt.Sprint("-", at)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+func (s scene) cluster() *Cluster {
+	c := &Cluster{}
+	for sender, away := range map[string]string{"a": s.aAway, "b": cmp.Or(s.bAway, "0")} {
+		from, to := span(away)
+		for t := int64(0); t <= sceneLength; t++ {
+			if away == "" || t < from || t > to {
+				c.Write(Sent{Sample: Sample{T: t * Second}, Labels: seriesLabels("pulse", sender)})
+			}
+		}
+	}
+	for sender, text := range map[string]string{"a": s.a, "b": s.b, "": s.plain} {
+		writeCopy(c, cmp.Or(s.series, "x"), sender, text)
+	}
+	return c
+}
+
+func read(t *testing.T, c *Cluster, series string) string {
+	return format(realViews(t, c)[Name("", seriesLabels(series, ""))])
+}
+
+func (s scene) read(t *testing.T) string { return read(t, s.cluster(), cmp.Or(s.series, "x")) }
+
+func TestScenes(t *testing.T) {
+	t.Parallel()
+	const dies = "63-1500"
+	for _, s := range []scene{
+		{name: "a healthy pair", a: "0-120", b: "7-127", want: "a0-120"},
+		{name: "the standby sees a birth first", a: "60-120", b: "52-127", want: "a60-120"},
+		{name: "a brief series of the standby", b: "52-67 x82", want: ""},
+		{name: "a lasting one shows whole", b: "52-82 x97", want: "b52-82 x97"},
+		{name: "also after a failed scrape", b: "52-82 x97 112 x127", want: "b52-82 x97 b112 x127"},
+		{name: "and at a minute's interval", b: "52 112 173 233", want: "b52 b112 b173 b233"},
+		{name: "a very slow one shows from its second sample", b: "52 652 1252", want: "b652 b1252"},
+		{name: "but not beside the leader's", a: "53 651 1253", b: "52 652 1252", want: "a53 a651 a1253"},
+		{name: "a takeover", aAway: dies, a: "0-60", b: "7-127", want: "a0-60 b82-127"},
+		{name: "nothing is handed back", aAway: "63-134", a: "0-60 135-210", b: "7-217", want: "a0-60 b82-217"},
+		{name: "the old state ends with the new leader's scrape", aAway: dies, a: "0-60", b: "7-52 x67", want: "a0-60 x82"},
+		{name: "and the new one begins then", aAway: dies, b: "67-127", want: "b82-127"},
+		{name: "a brief series after a takeover", aAway: dies, b: "97 x112", want: "b97 x112"},
+		{name: "a dead leader's new alert ends", aAway: dies, a: "60", want: "a60 x73"},
+		{name: "with its backlog there was no end", a: "60-120", want: "a60-120"},
+		{name: "a dead standby's own series ends", bAway: "101-1500", b: "7-97", want: "b7-97 x116"},
+		{name: "an old leader's own series goes on", aAway: "63-134", a: "0-60 135-210", want: "a0-60 x73 a135-210"},
+		{name: "a stuck queue is filled", a: "0-60 180-210", b: "7-217", want: "a0-60 b82-172 a195-210"},
+		{name: "a lost marker", a: "0-60", b: "7-52 x67", want: "a0-60 x102"},
+		{name: "one failed scrape shows", a: "0-60 x75 90-120", b: "7-127", want: "a0-60 x75 a90-120"},
+		{name: "three are filled", a: "0-60 x75 120-150", b: "7-157", want: "a0-60 x75 b82-112 a135-150"},
+		{name: "and so is their up", series: "up", a: "0-60 o75-105 120-150", b: "7-157", want: "a0-60 b82-112 a135-150"},
+		{name: "a standby's pending alert", series: "ALERTS alertstate=pending", b: "52-127", want: ""},
+		{name: "a standby's firing alert", series: "ALERTS alertstate=firing", b: "52-127", want: "b52-127"},
+		{name: "a result that a restarted standby repeats", series: "phase:pods", bAway: "83-105", a: "0-75 x90", b: "7-82 112-382 x397", want: "a0-75 x90"},
+		{name: "unless it goes on for good", series: "phase:pods", bAway: "83-105", a: "0-75 x90", b: "7-82 112-502", want: "a0-75 x90 b292-502"},
+		{name: "a result of a target that the leader has lost", series: "instance:load", a: "0-75 x90", b: "7-202", want: "a0-75 x90 b97-202"},
+		{name: "an old series goes on", plain: "0-60", a: "75-120", b: "67-127", want: "p0-60 a75-120"},
+		{name: "or ends", plain: "0-60", a: "x75", b: "x82", want: "p0-60 x75"},
+		{name: "also if only the standby had it", plain: "7-52", b: "x67", want: "p7-52 x67"},
+		{name: "or goes on in the standby", plain: "7-52", b: "67-127", want: "p7-52 b67-127"},
+		{name: "a backfill goes first", plain: "48-78", a: "0-120", b: "7-127", want: "a0-45 p48-78 a90-120"},
+	} {
+		t.Run(s.name, func(t *testing.T) { require.Equal(t, s.want, s.read(t)) })
+	}
+}
+
+// The leader is Prometheus 2, and dies. The standby is Prometheus 3.
+func TestAWholeNumberShowsInTheLeadersSpelling(t *testing.T) {
+	for _, label := range []string{"le", "quantile"} {
+		bare, dotted := "x "+label+"=1", "x "+label+"=1.0"
+		c := scene{aAway: "63-1500"}.cluster()
+		writeCopy(c, bare, "a", "0-60")
+		writeCopy(c, dotted, "b", "7-127")
+		require.Equal(t, "a0-60 x82", read(t, c, bare))
+		require.Equal(t, "b82-127", read(t, c, dotted))
+	}
+}
+
+// Each of these has the bytes of another scene, which needs the other answer. docs/ha-pairs.md names those.
+
+func TestKnownALastingVersionCountsOnce(t *testing.T) {
+	c := scene{series: "top:load pod=1", a: "0-300"}.cluster()
+	writeCopy(c, "top:load pod=2", "b", "7-307")
+	got := read(t, c, "top:load pod=2")
+	known.Bug(t, "HY4", func(t known.T) { require.Empty(t, got) })
+}
+
+// The standby skips no evaluation in its restart.
+func TestKnownAQuickRestartOfTheStandbyDoublesNoResultOfARule(t *testing.T) {
+	got := scene{series: "phase:pods", bAway: "84-94", a: "0-75 x90", b: "7-382 x397"}.read(t)
+	known.Bug(t, "HZ5", func(t known.T) { require.Equal(t, "a0-75 x90", got) })
+}
+
+func TestKnownASeriesThatOnlyTheStandbySawOnceShows(t *testing.T) {
+	got := scene{b: "52 x67"}.read(t)
+	known.Bug(t, "IX4", func(t known.T) { require.Equal(t, "b52 x67", got) })
+}
+
+func TestKnownASeriesThatLivesOnlyWithinATakeoverShows(t *testing.T) {
+	got := scene{aAway: "63-1500", b: "67 x82"}.read(t)
+	known.Bug(t, "PA1", func(t known.T) { require.Equal(t, "b67 x82", got) })
+}
+
+func TestKnownALastingSeriesThatBeginsInATakeoverShowsWhole(t *testing.T) {
+	got := scene{aAway: "63-1500", b: "67-127"}.read(t)
+	known.Bug(t, "HY6", func(t known.T) { require.Equal(t, "b67-127", got) })
+}
+
+// The leader's last request has a new state. The next would have had the old one's marker.
+func TestKnownASenderThatDiesWithinAScrapeCountsOnce(t *testing.T) {
+	got := scene{aAway: "106-1500", a: "0-90", b: "7-97 x112"}.read(t)
+	known.Bug(t, "K4", func(t known.T) { require.Equal(t, "a0-90 x105", got) })
+}
+
+// The leader's clock is a minute slow.
+func TestKnownACounterSurvivesClocksThatDiffer(t *testing.T) {
+	c := &Cluster{}
+	for now := Minute; now < 4*Minute; now += 15 * Second {
+		if now < 3*Minute {
+			c.Write(Sent{Sample: Sample{T: now - Minute, V: float64(now)}, Labels: seriesLabels("x", "a")})
+		}
+		c.Write(Sent{Sample: Sample{T: now + 7*Second, V: float64(now + 7*Second)}, Labels: seriesLabels("x", "b")})
+	}
+	var values []float64
+	for _, s := range realViews(t, c)[Name("", seriesLabels("x", ""))] {
+		values = append(values, s.V)
+	}
+	require.Greater(t, len(values), 8)
+	known.Bug(t, "I15", func(t known.T) { require.IsNonDecreasing(t, values) })
+}
+
+// The leader sees a state change four scrapes after its twin does.
+func TestKnownAStateThatTheSendersSeeChangeFarApartCountsOnce(t *testing.T) {
+	c := &Cluster{}
+	for sender, change := range map[string]int64{"a": 80 * Second, "b": 61 * Second} {
+		for at := change % (5 * Second); at < 200*Second; at += 5 * Second {
+			c.Write(Sent{Sample: Sample{T: at, V: 1}, Labels: seriesLabels(fmt.Sprint("state new=", at >= change), sender)})
+		}
+		c.Write(Sent{Sample: Marker(change), Labels: seriesLabels("state new=false", sender)})
+	}
+	views := realViews(t, c)
+	before, after := views[Name("", seriesLabels("state new=false", ""))], views[Name("", seriesLabels("state new=true", ""))]
+	var doubled []int64
+	for at := int64(0); at < 200*Second; at += Second {
+		if before.Shows(at) && after.Shows(at) {
+			doubled = append(doubled, at)
+		}
+	}
+	known.Bug(t, "NF6", func(t known.T) { require.Empty(t, doubled) })
+}

@@ -1,0 +1,1 @@
+# 700: The rule for HA groups
