@@ -638,8 +638,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H12](bug-H12-one-bound-of-retention.md) | A change of retention gave sums of only some shards |
 | [H19](bug-H19-remember-what-two-old-disks-lack.md) | What two old disks lack is noticed by whoever remembers it |
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
-| [HR1](bug-HR1-a-leader-whose-scrapes-keep-failing.md) | A target that the leader keeps failing to scrape reads as no one sender |
-| [HR2](bug-HR2-brief-series-of-an-undeclared-site.md) | A brief series is hidden behind a leader that scrapes other targets |
+| [HL1](bug-HL1-a-leader-whose-scrapes-keep-failing.md) | A target that the leader keeps failing to scrape reads as no one sender |
+| [HL2](bug-HL2-brief-series-of-an-undeclared-site.md) | A brief series is hidden behind a leader that scrapes other targets |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HR1](bug-HR1-a-stored-label-becomes-a-replica-label.md) | For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |

@@ -75,7 +75,7 @@ func TestAPairReadsAsOneSender(t *testing.T) {
 func TestKnownATargetThatTheLeaderFailsToScrapeReadsAsOneSender(t *testing.T) {
 	t.Parallel()
 	flaws := newStory(7006, Minute, 2, "failed scrapes").flaws(t)
-	known.Bug(t, "HR1", func(t known.T) { require.Empty(t, flaws) })
+	known.Bug(t, "HL1", func(t known.T) { require.Empty(t, flaws) })
 }
 
 // The leader restarts so quickly that it keeps the lead, and has no markers for the series that have ended meanwhile.
@@ -137,7 +137,7 @@ func TestKnownABriefSeriesOfAnUndeclaredSiteShows(t *testing.T) {
 	w := newWorld(7004, kind)
 	worldKinds[kind](w)
 	flaws := w.audit(realViews(t, w.cluster(forever)))
-	known.Bug(t, "HR2", func(t known.T) { require.Empty(t, flaws) })
+	known.Bug(t, "HL2", func(t known.T) { require.Empty(t, flaws) })
 }
 
 // A query for the present has only what has been delivered by then.

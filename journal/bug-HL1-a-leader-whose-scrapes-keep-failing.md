@@ -1,4 +1,4 @@
-# HR1: A target that the leader keeps failing to scrape reads as no one sender (open)
+# HL1: A target that the leader keeps failing to scrape reads as no one sender (open)
 
 - **Found by** the stories of `internal/storage/pairs/pairstest`, in 14 of 30 in which two of three scrapes of one sender fail.
 - **Showed.** The target reads as the leader saw it until three scrapes fail in a row. The standby's samples then fill in, series by series, so a state can count twice for a scrape, and a gap can be three scrapes long.

@@ -1,4 +1,4 @@
-# HR2: A brief series is hidden behind a leader that scrapes other targets (open)
+# HL2: A brief series is hidden behind a leader that scrapes other targets (open)
 
 - **Found by** the worlds of `internal/storage/pairs/pairstest`, in 12 of 150.
 - **Showed.** Two sites, or two shards, have the same group labels. One's sender is behind a leader that is not its twin. Its series that last for under three scrapes are stored, and do not show.
