@@ -321,6 +321,7 @@ Add a line here for each new entry; a test checks that.
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
+| [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
@@ -594,7 +595,6 @@ Where one is mended in part, its entry says what remains.
 | [WH7](bug-WH7-a-held-deletion-drops-newer-exemplars.md) | A deletion that was cut off at its end dropped newer exemplars |
 | [WR1](bug-WR1-a-source-that-stopped-before-its-mark.md) | An alert was still resolved if its source had stopped before its mark |
 | [WR2](bug-WR2-an-alert-never-ends-beside-an-unrelated-bad-file.md) | An alert never ended beside an unrelated bad file |
-| [WR3](bug-WR3-alerts-on-a-bad-files-alerts.md) | Alerts on a bad file's `ALERTS` were resolved, or paged (half mended) |
 | [WR4](bug-WR4-starved-alerts-slow-their-rule.md) | Alerts that were kept for a bad file slowed their rule |
 | [WR5](bug-WR5-many-namesakes-leave-one-group.md) | Moving over 32 namesakes out of one group cut holes in their series |
 | [WR6](bug-WR6-a-source-with-a-large-offset.md) | An alert on a source with a large offset was resolved beside that source's bad file |
@@ -603,6 +603,14 @@ Where one is mended in part, its entry says what remains.
 | [WT2](bug-WT2-a-raise-beside-an-empty-first-shard.md) | A raise showed shards that were restored with an empty shard 0 |
 | [WT3](bug-WT3-a-raise-while-the-first-shard-elects.md) | A raise went unchecked while shard 0 had no leader |
 | [XL1](bug-XL1-a-slow-deletion-keeps-undated-exemplars.md) | A slow deletion kept the exemplars from before an upgrade's finish |
+| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
+| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups ended early |
+| [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
+| [RQ5](bug-RQ5-a-group-removed-beside-a-bad-file-stays.md) | A group that was removed beside a bad file, or with `--rule-files`, was never retired |
+| [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
+| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them |
+| [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series |
+| [WR3](bug-WR3-alerts-on-a-bad-files-alerts.md) | Alerts on a bad file's `ALERTS` were resolved, or paged |
 
 ## Open bugs and limits
 
@@ -681,7 +689,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 (mended in part) |
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended in part) |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late (mended in part) |
-| [K63](bug-K63-rules-lost-at-a-restart-and-no-retries.md) | A restart could end live alerts, and a failed notification was not tried again |
 | [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |
 | [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md) | Backfills and deletions fail while a shard moves (partly open) |
@@ -704,11 +711,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
 | [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
 | [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | Very large rules take query nodes past their memory limit |
-| [RL2](bug-RL2-many-removed-groups-end-early.md) | The series of many removed groups ended early (mostly mended) |
-| [RN2](bug-RN2-an-unedited-alert-without-its-definition.md) | An unedited alert does not make up for a stop if its stored definition is not found |
-| [RQ5](bug-RQ5-a-group-removed-beside-a-bad-file-stays.md) | A group that was removed beside a bad file, or with `--rule-files`, was never retired |
-| [RQ7](bug-RQ7-a-renamed-group-records-among-old-results.md) | A group that was renamed and edited at once recorded among its old results |
-| [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them (mended for alerts that fire) |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |
@@ -719,7 +721,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [UW3](bug-UW3-import-of-deleted-series.md) | An import of deleted series from the standby stores nothing, and says that it is finished |
 | [UW4](bug-UW4-a-restored-first-shard-shows-deleted-hours.md) | A restored shard 0 shows hours that the others have deleted |
 | [UW5](bug-UW5-a-purge-leaves-an-older-targets-label.md) | A purge leaves a label of an HA target that began under 0.2.0 (partly open) |
-| [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series (mostly mended) |
 | [WH8](bug-WH8-a-scrape-that-is-stored-in-part.md) | After a scrape that was stored in part, a state counted beside its successor (partly open) |
 | [XL2](bug-XL2-a-target-that-ends-in-a-handback.md) | A target that ends in a handback's gap is hidden before its last stored scrape |
 | [XL3](bug-XL3-a-replaced-state-counts-twice-in-a-handback.md) | In a handback of a vmagent pair, a replaced state counts twice |

@@ -8,3 +8,5 @@ Listed by a model that read the project's own documents, on 0.2.0.
 - **What failed:** Each node kept the last good text on disk. That brought replaced and deleted rules back ([GX1 and GX2](bug-GX1-old-rules-come-back-from-disk.md)), so it was taken out.
 - **Cost:** Those rules are not evaluated until they load, and then make up for the time. Their alerts cannot end meanwhile. Prometheus does not start beside a bad file at all.
 - **Test:** `TestAlertsOutlastARestartBesideABadFile`, `TestAlertsOfLoadedGroupsOutlastARestartWithoutAQuorum`, `TestARestartBesideABadFileRepeatsNoAlertThatIsOver`, `TestAFailedAlertIsTriedAgainWhileItStands`. `TestKnownAnAlertEndsAfterARestartBesideItsBadFile` shows the cost, and is expected to fail.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

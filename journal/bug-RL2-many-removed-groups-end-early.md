@@ -1,4 +1,4 @@
-# RL2: the series of many removed groups ended early (mostly mended)
+# RL2: the series of many removed groups ended early
 
 **Found by** a model that read the fix of [RF3](bug-RF3-removed-groups-stay-in-memory.md).
 
@@ -18,3 +18,5 @@ But the search also needs memory for each group that it waits for. With 130 smal
 To end that, the stores must keep when each group was removed, which is a new format. The fix of RF3 stays, since without it the node passes its memory limit.
 
 **Tests.** `rules.TestManyRemovedGroupsEndOnTime` failed before. `TestARetirementWithoutRoomEndsOnlyWhatNoSuccessorGives` guards a rename. `TestKnownVeryManyRemovedGroupsEndOnTime`, with 130 groups and 1 MiB, is expected to fail.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

@@ -17,3 +17,5 @@ For the first two, we had written that no fix was possible. But the group's own 
 A rule that was itself edited then looks the same, and making up for that one fires false alerts. Waiting for the definitions without end would hold back all the group's rules.
 
 **Test.** `rules.TestAnUneditedAlertMakesUpForAStopWithoutItsDefinition`. `TestKnownAnAlertInAnEditedGroupMakesUpForAStopWithoutItsDefinition` is expected to fail.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

@@ -10,3 +10,5 @@ Found by a model that tested the fixes of rules, on `bf167d7f`.
 - **What failed:** A farewell also while the last node is down. That ended the false page, but a live alert then did not fire on time after a plain restart of its only node (`TestAGroupWhoseOnlyNodeIsDownHasNotLeft`). The running node sees the same in both cases.
 - **Tried, and not kept:** A search on every node mends the loss of flag and folder in the simulation. It adds strong reads to each cluster that has no rules, and has not been run on real ones.
 - **Test:** `TestAGroupThatNoNodeHasIsRetiredOnlyIfItWasRemoved`. `TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn` shows what is left.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

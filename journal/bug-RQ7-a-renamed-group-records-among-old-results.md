@@ -9,3 +9,5 @@ Found by a model that tested the fixes of rules, on `bf167d7f`.
 - **Cost:** Up to two more reads when such a group starts.
 - **What is left:** While some nodes have the old file and others the new, both groups run. Nodes may have different files for good, and until the rollout ends it looks just like that: two groups that record one metric with different labels, each loaded on one node. Holding either back would lose its results in that case.
 - **Test:** `TestARenamedGroupRecordsNothingAmongItsOldResults`. `TestKnownAnUnevenRolloutRecordsUnderOneNameAtATime` is expected to fail.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

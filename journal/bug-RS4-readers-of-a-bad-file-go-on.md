@@ -1,4 +1,4 @@
-# RS4: rules that read a bad file's results go on without them (mended for alerts that fire)
+# RS4: rules that read a bad file's results go on without them
 
 **Found by** a model that tested rules.
 
@@ -19,3 +19,5 @@ To make the group wait would do the same to all of its rules. The right values n
 
 **Tests.** `rules.TestAnAlertOutlastsARestartBesideItsSourcesBadFile` and `TestABadFileKeepsNoOtherAlertFromEnding` failed before. `TestAnAlertEndsBesideABadFileIfItsSourceRunsOrWasRemoved` guards the other side, and `TestAnAlertBeginsThoughItsSourceAlsoReadsABadFile` fails with the attempt.
 `TestKnownARuleRecordsNothingWithoutItsSourcesBadFile` is expected to fail.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

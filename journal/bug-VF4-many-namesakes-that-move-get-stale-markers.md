@@ -1,4 +1,4 @@
-# VF4: moving over 32 rules of one name cut holes in their series (mostly mended)
+# VF4: moving over 32 rules of one name cut holes in their series
 
 **Found by** a model that tested the fixes of rules. 0.2.0 has it after a rename, but not after a move.
 
@@ -15,3 +15,5 @@
 **Not chosen.** To try all costs the square of their number, which is what [RG1](bug-RG1-trials-of-namesakes-pass-the-memory-limit.md) had to bound. To take the untried for successors would end the series of every rule with many namesakes late, and a sum would count those beside their real successors.
 
 **Tests.** `rules.TestManyNamesakesThatMoveAtOnceKeepTheirSeries`. `TestKnownManyNamesakesThatMoveInARestartKeepTheirSeries` is expected to fail.
+
+The rest was fixed by [the record of rules](740-run-rules-from-one-record.md), and those tests now pass.

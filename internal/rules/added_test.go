@@ -20,8 +20,9 @@ func TestForCountsFromWhenAGroupIsAdded(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		w.requireFiring("Steady")
-		require.Equal(w, began.Unix()+20, w.lastHeard("Steady").FiredAt.Unix())
-		require.Equal(w, began.UnixMilli(), w.points(`ALERTS_FOR_STATE{alertname="Steady"}`, time.Time{})[0].T)
+		first := timeOf(w.points(`ALERTS_FOR_STATE{alertname="Steady"}`, time.Time{})[0].T)
+		require.WithinRange(w, first, began, began.Add(time.Second)) // The record has it a moment after the first node.
+		require.Equal(w, first.Add(20*time.Second), w.lastHeard("Steady").FiredAt)
 	})
 }
 

@@ -31,7 +31,6 @@ type alert struct {
 	seenAt      time.Time     // the last evaluation whose result had that
 	annotatedAt time.Time     // the evaluation that its annotations are of; zero if a template was cut short
 	delayedTo   time.Time     // if its `for` counts from a later time than ActiveAt; see followOffset
-	starvedAt   time.Time     // the last evaluation that found it starved, if none has seen it since
 	deleted     bool          // it has ended, and is not stored any more; see noteDeleted
 	hearsay     bool          // it had ended when this node learned of it
 }
@@ -79,7 +78,7 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 		if old := cmp.Or(before[hash], r.dormant[hash]); old != nil && old.active() && (e.continues(r) || old.State == prom.StateFiring) {
 			*a = *old
 		}
-		a.Value, a.KeepFiringSince, a.starvedAt, a.source, a.seenAt = sample.F, time.Time{}, time.Time{}, sample.Metric, e.at
+		a.Value, a.KeepFiringSince, a.source, a.seenAt = sample.F, time.Time{}, sample.Metric, e.at
 		next[hash], seen[i] = a, a
 	}
 	for hash, old := range before {
@@ -96,9 +95,6 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 		case !r.expired(old, e.at):
 			next[hash] = old
 		}
-	}
-	if err := e.keepStarved(forLabels, r, next); err != nil {
-		return nil, err
 	}
 	for hash, old := range r.dormant {
 		if next[hash] == nil && old.State == prom.StateFiring {
@@ -129,12 +125,12 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 	return next, nil
 }
 
-// makeRoom ends alerts that are starved or that only keep_firing_for holds, the oldest first, until the rest fit in the group's limit and in memory
+// makeRoom ends alerts that only keep_firing_for holds, the oldest first, until the rest fit in the group's limit and in memory
 // beside those of the result. Otherwise alerts whose cause is over would keep new ones from firing.
 func (e *evaluation) makeRoom(r *rule, next alerts, inResult int) {
 	var held []uint64
 	for hash, a := range next {
-		if a.active() && (!a.KeepFiringSince.IsZero() || !a.starvedAt.IsZero()) {
+		if a.active() && !a.KeepFiringSince.IsZero() {
 			held = append(held, hash)
 		}
 	}

@@ -39,7 +39,7 @@ func TestARetirementKeepsNoRemovedRules(t *testing.T) {
 	})
 }
 
-func TestRetirementsKeepToTheirShare(t *testing.T) {
+func TestRetirementsKeepNoSeriesWhileTheyWait(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.memory = 8 << 20
 		w.start("a")
@@ -51,9 +51,8 @@ func TestRetirementsKeepToTheirShare(t *testing.T) {
 			require.NotEmpty(w, w.points(name, time.Time{}))
 		}
 		time.Sleep(time.Minute)
-		held := w.ruler("a").config.Pool.Lasting().Held()
-		require.LessOrEqual(w, held, w.memory/keptShare)
-		require.Greater(w, held, w.memory/keptShare/2, "the others go on waiting")
+		require.Zero(w, w.ruler("a").config.Pool.Lasting().Held())
+		require.False(w, w.isStale("g0"))
 	})
 }
 

@@ -46,6 +46,8 @@ type cluster interface {
 
 	callRuleStore(context.Context, *rulestore.Request) (*rulestore.Reply, error)
 
+	// topology returns the cluster and the version of the node's.
+	topology() (cluster string, version int64)
 	// others names the other query nodes.
 	others() []string
 	call(ctx context.Context, node, method string, request []byte) ([]byte, error)
@@ -156,6 +158,11 @@ func (n node) notify(expr string, alerts []*prom.Alert, validity time.Duration, 
 
 func (n node) callRuleStore(ctx context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
 	return n.config.Admin.CallRuleStore(ctx, request)
+}
+
+func (n node) topology() (cluster string, version int64) {
+	t := n.config.Topology()
+	return t.Cluster, int64(t.Version)
 }
 
 func (n node) others() []string { return n.OtherQueryNodes() }

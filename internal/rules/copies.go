@@ -54,7 +54,7 @@ type heldCopy struct {
 }
 
 func (c alertsCopy) size() int64 {
-	return int64(256 + len(c.Rule) + len(c.Alerts) + len(c.Source.Tenant) + len(c.Source.Expr) + len(c.Source.Refused))
+	return int64(256 + len(c.Rule) + len(c.Alerts) + len(c.Source.Tenant) + len(c.Source.Expr))
 }
 
 func (c heldCopy) expired() bool { return time.Since(c.since) > c.ValidFor }
@@ -131,7 +131,6 @@ func (c *copies) keep(given alertsCopy) error {
 		c.mu.Unlock()
 		return nil
 	}
-	given.Source = cmp.Or(given.Source, old.Source) // A node that has yet to hear from a store does not know the cluster's version.
 	err, saved := c.put(heldCopy{alertsCopy: given, since: time.Now()}), c.saved
 	changed := !bytes.Equal(old.Alerts, given.Alerts) || old.ValidFor != given.ValidFor || old.Source != given.Source || old.Left != given.Left
 	c.saveSoon(copyKey{given.Group, given.Rule}, changed)

@@ -13,7 +13,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // A group's *deputy* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
@@ -35,8 +34,8 @@ type alertsCopy struct {
 	At       time.Time     // the evaluation
 	ValidFor time.Duration // as the alerts are
 	Alerts   json.RawMessage
-	Source   copySource `json:",omitzero"` // from cluster version 3
-	Left     bool       `json:",omitzero"` // likewise: the rule has left the group since
+	Source   copySource `json:",omitzero"`
+	Left     bool       `json:",omitzero"` // the rule has left the group since
 }
 
 type copiedAlert struct {
@@ -84,9 +83,6 @@ type leftCopy struct {
 // leaveCopy gives this node and the holders a copy, if the alerts have changed or its last is getting old.
 func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	to := g.holders.Load()
-	if to.method == methodOfferCopy && g.version < version.V3 {
-		to = new(holders)
-	}
 	now := leftCopy{with: fmt.Sprint(*to), at: time.Now()}
 	fires := func(a *alert) bool { return a.State == prom.StateFiring || r.untold(a) }
 	var size int64
@@ -116,9 +112,7 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 		return
 	}
 	own := alertsCopy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
-	if g.version >= version.V3 {
-		own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.Trace.File, g.spec.Stored, g.ruler.ruleSet().FootingOf(g.spec, r.text)}
-	}
+	own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.FileHash, g.spec.Stored, r.text.Definition}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.

@@ -125,7 +125,7 @@ func TestAnUneditedAlertMakesUpForAStopThoughAReadFails(t *testing.T) {
 		err        error
 	}{
 		"another rule's alerts, for good": {memberPart, other, math.MaxInt64, failure.New(failure.Busy, "no memory")},
-		"the definitions, at first":       {definitionPart, "", 3, context.DeadlineExceeded},
+		"its marks, at first":             {markParts, "", 3, context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
@@ -152,32 +152,6 @@ func TestAnUneditedAlertMakesUpForAStopThoughAReadFails(t *testing.T) {
 			})
 		})
 	}
-}
-
-func readsDefinitions(selector labels.Selector) bool {
-	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Value == definitionPart })
-}
-
-// Each read of the definitions takes until its timeout. The group must not wait for one before each evaluation that it owes.
-func TestAGroupMakesUpForAStopThoughItsDefinitionsTimeOut(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}, {alert: A, expr: vector(1)}]}]`)
-		w.start("a")
-		time.Sleep(time.Minute)
-		stopped := time.Now()
-		w.killAll()
-		time.Sleep(8 * time.Minute)
-		w.failsToRead = func(selector labels.Selector) error {
-			if !readsDefinitions(selector) {
-				return nil
-			}
-			time.Sleep(15 * time.Second)
-			return context.DeadlineExceeded
-		}
-		w.start("a")
-		time.Sleep(3 * time.Minute)
-		require.GreaterOrEqual(w, len(w.points("x", stopped)), int(time.Since(stopped)/(10*time.Second))-1)
-	})
 }
 
 // The groups never have time to spare. Each may finish the evaluation that it has begun.
@@ -221,7 +195,7 @@ func TestARuleWithoutStateDoesNotCompareEachAlertWithAllRules(t *testing.T) {
 			w.save("rules", `groups: [{name: g, rules: [{alert: A, expr: up, labels: {of: own}}]}, {name: others, rules: [%s{alert: A, expr: up, labels: {of: other}}]}]`,
 				numbered(rules, "{alert: B%d, expr: up}, "))
 			r.files = rulefile.NewLoader(rulefile.Config{Patterns: r.config.Files, Pool: budget.NewPool("a", 4<<30), Parser: r.config.Parser, Logger: r.config.Logger})
-			r.reload()
+			r.reload(w.Context())
 			for n := range alerts {
 				for _, of := range []string{"own", "other"} {
 					w.put(time.Now().Add(-time.Minute), 1, rulestate.AlertsMetric, labels.AlertName, "A", "of", of, "n", fmt.Sprint(n))
@@ -280,8 +254,8 @@ func TestARuleThatIsGoneStopsItsQuery(t *testing.T) {
 	}
 }
 
-// latenessAfterAStop is that of an unchanged rule, whose condition begins during the stop, and whose
-// stored definition is hard to find. Meanwhile its group may gain another rule.
+// latenessAfterAStop is that of an unchanged rule, whose condition begins during the stop.
+// Meanwhile it may move from a slower group, and its group may gain another rule.
 func latenessAfterAStop(t *testing.T, how, added string) (late time.Duration) {
 	const rules = `groups: [{name: slow, interval: 5m, rules: [%s]}, {name: fast, interval: 10s, rules: [%s]}]`
 	const rule = `{alert: A, expr: vector(time() % 3600) >= 600, for: 5m}` // A world begins on the hour.
@@ -291,22 +265,15 @@ func latenessAfterAStop(t *testing.T, how, added string) (late time.Duration) {
 	}
 	inWorld(t, func(w *world) {
 		owed := time.Now().Add(15 * time.Minute)
-		w.refuses = func(l labels.Labels) bool { return how == "refused" && l.Get(partLabel) == definitionPart }
 		w.save("rules", rules, before...)
 		w.start("a")
 		time.Sleep(5*time.Minute + tick)
 		if how == "moved" { // The stop begins long after the slow group's last evaluation.
-			time.Sleep(4*time.Minute - w.behind(`{`+partLabel+`="`+definitionPart+`"}`))
+			time.Sleep(4*time.Minute - w.behind(`{`+partLabel+`="`+listingPart+`"}`))
 		}
 		w.killAll()
 		time.Sleep(time.Until(owed))
 		w.save("rules", rules, "", rule+","+added)
-		w.failsToRead = func(selector labels.Selector) error {
-			if how == "unreadable" && readsDefinitions(selector) && time.Since(owed) < 3*time.Minute {
-				return errNoQuorum
-			}
-			return nil
-		}
 		w.start("a")
 		time.Sleep(7 * time.Minute)
 		late = w.lastHeard("A").FiredAt.Sub(owed)
@@ -314,8 +281,10 @@ func latenessAfterAStop(t *testing.T, how, added string) (late time.Duration) {
 	return late
 }
 
-func TestAnUneditedAlertMakesUpForAStopWithoutItsDefinition(t *testing.T) {
-	for _, how := range []string{"refused", "unreadable", "moved"} {
-		t.Run(how, func(t *testing.T) { require.LessOrEqual(t, latenessAfterAStop(t, how, ""), 10*time.Second) })
+func TestAnUneditedAlertMakesUpForAStopInWhichItsGroupIsEdited(t *testing.T) {
+	for _, how := range []string{"stays", "moved"} {
+		for _, added := range []string{"", `{alert: B, expr: none}`} {
+			require.LessOrEqual(t, latenessAfterAStop(t, how, added), 10*time.Second, "%s beside %q", how, added)
+		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/query"
 )
 
@@ -43,14 +42,8 @@ type evaluation struct {
 func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g, began := e.group, time.Now()
 	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
-	withMark := promql.Vector{g.groupMark(e.at)}
-	if g.version >= version.V3 {
-		withMark = append(withMark, g.originSample(e.at))
-	}
 	for _, r := range g.rules {
-		if r.inForce = g.inForceAt(r, e.at); r.inForce && r.alerting != nil {
-			withMark = append(withMark, g.definitionSample(r, e.at))
-		}
+		r.inForce = g.inForceAt(r, e.at)
 	}
 	var stopped atomic.Bool
 	e.order = newWriteOrder(g.rules)
@@ -88,7 +81,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	whole := !e.stopsAt(unreachable)
 	g.unwritten = append(g.unwritten, e.marks...)
 	if whole {
-		g.unwritten = slices.Concat(g.unwritten, withMark, ending.staleMarkers(e.at.Add(-g.offset)))
+		g.unwritten = slices.Concat(g.unwritten, promql.Vector{g.groupMark(e.at)}, ending.staleMarkers(e.at.Add(-g.offset)))
 	}
 	if unreachable == nil && len(madeBefore) == 0 && e.marksMayWait(time.Since(began)) {
 		return nil
@@ -131,7 +124,7 @@ func (e *evaluation) stopsAt(err error) bool {
 func (e *evaluation) evaluate(ctx context.Context, r *rule) (err error) {
 	g, began, sampleTime := e.group, time.Now(), e.at.Add(-e.group.offset)
 	defer func() { g.conclude(ctx, r, began, err) }()
-	g.wake(ctx, r, e.at)
+	g.wake(r, e.at)
 	r.followOffset(g.offset)
 	result, next, failed := e.computeOrCarry(ctx, r)
 	if failed != nil && (r.alerting == nil || e.stopsAt(failed)) || ctx.Err() != nil {
@@ -326,7 +319,7 @@ func (g *group) judge(r *rule, err error) {
 		health = prom.HealthBad
 		g.ruler.metrics.failures.WithLabelValues(g.spec.File, g.spec.Name).Inc()
 		waits := func(err error) bool {
-			return slices.Contains([]error{errStalled, errBacklog, errSources}, err)
+			return slices.Contains([]error{errStalled, errBacklog, errSources, errUnconfirmed}, err)
 		}
 		if !waits(err) && (r.LastError() == nil || waits(r.LastError())) {
 			g.logger.Warn("a rule fails", "rule", r.Name(), "err", err)

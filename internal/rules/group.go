@@ -2,7 +2,6 @@ package rules
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/rules/record"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -40,13 +40,14 @@ type group struct {
 	holders atomic.Pointer[holders]
 
 	spec      *rulefile.Group
+	history   *record.Group // nil if the record has never had the spec
 	interval  time.Duration
 	offset    time.Duration // how long before its time an evaluation reads and writes
 	rules     []*rule
 	batches   [][]*rule
 	orphans   seriesSet     // of rules that are gone, until they are marked as stale
 	dismissed []departure   // the rules that those are of
-	unwritten promql.Vector // marks and definitions; see marksTogether
+	unwritten promql.Vector // see marksTogether
 	memory    memory
 	logger    *slog.Logger
 	version   version.Cluster // as of this step
@@ -55,10 +56,8 @@ type group struct {
 	// These are times of evaluations.
 	due         time.Time // the next
 	stored      time.Time // the group's last mark that is known
-	assignedAt  time.Time // when this node was given the group; but see keepBeginning
+	assignedAt  time.Time // when this node was given the group
 	oldestState time.Time // what was stored before then does not count
-	first       time.Time // see findFirst
-	succeedsAt  time.Time // if it is new; see succeed
 
 	lastRead mark    // the last of its own marks that was news
 	departed reading // the furthest of any rule that has left
@@ -113,9 +112,14 @@ func newGroup(r *Ruler, s *rulefile.Group, reached time.Time) *group {
 	return g
 }
 
-// firstDue returns the first evaluation of a group that is new.
+// firstDue returns the first evaluation of a group that has no mark. It owes none for the time before the record had it. If it has
+// taken over from another group it owes all since, or their readers would find a gap.
 func (g *group) firstDue() time.Time {
-	return g.dueAfter(latest(g.assignedAt.Add(-handover), g.succeedsAt))
+	began, from := g.ruler.timeOfStamp(g.history.GetBegan()), g.assignedAt.Add(-handover)
+	if began.After(from) || g.history.GetSucceeds() && began.After(g.oldestState) {
+		from = began.Add(-time.Millisecond)
+	}
+	return g.dueAfter(from)
 }
 
 // install gives the group the rules of a spec. A rule inherits the state of the one that had its identity,
@@ -127,12 +131,13 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 		old[r.key] = r
 	}
 	g.rules = nil
-	earlier := map[string]int{}
+	earlier := map[uint64]uint32{}
 	for _, text := range s.Rules {
 		r := g.ruler.compileRule(text)
-		r.key, r.resumed = fmt.Sprintf("%x-%d", text.Key(), earlier[text.Identity]), g.placed()
-		r.formerKey = fmt.Sprintf("%x-%d", text.Former().Key(), earlier[text.Identity])
-		earlier[text.Identity]++
+		nth := earlier[text.Key]
+		earlier[text.Key]++
+		r.key, r.formerKey, r.inRecord = keyOf(text.Key, nth), keyOf(text.Former.Key, nth), record.Place{Identity: text.Former.Key, Nth: nth}
+		r.resumed = g.placed()
 		if before := old[r.key]; before != nil {
 			r.inherit(before)
 			delete(old, r.key)
@@ -141,6 +146,8 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 	}
 	g.batches = batchesOf(s, g.rules)
 	g.linkNamesakes()
+	g.history = nil
+	g.followHistory()
 	return slices.Collect(maps.Values(old))
 }
 
@@ -173,7 +180,9 @@ func (g *group) run(ctx, owned context.Context) {
 		case <-owned.Done():
 		case s := <-g.changes:
 			if s == nil {
-				g.retireAll(owned)
+				for _, r := range g.rules {
+					r.speaksUntil.Store(new(time.Time))
+				}
 				return
 			}
 			g.change(ctx, s)
@@ -192,11 +201,11 @@ func (g *group) change(ctx context.Context, s *rulefile.Group) {
 	previous := g.due.Add(-g.interval)
 	var departures []departure
 	gone := g.install(s)
-	_ = g.endDefinitionsOf(ctx, gone) // Otherwise the next evaluation shows that they are gone.
+	now, _ := g.ruler.cluster.Clocks()
 	for _, r := range gone {
 		r.speaksUntil.Store(new(time.Time))
 		r.series.add(r.lastMark())
-		departures = append(departures, departure{r.key, r.text.Definition, r.series, reading{r.at, r.offset}})
+		departures = append(departures, departure{r.key, r.text.Former.Definition, now, r.series, reading{r.at, r.offset}})
 	}
 	g.dismiss(ctx, departures)
 	keys := map[string]bool{}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -91,56 +90,23 @@ func (g *group) findHole(marks []promql.FPoint) {
 	}
 }
 
-// findFirst is for the same moment. It returns the group's first evaluation if that was lately, and it took over from another group.
-// The readers of one that is merely added miss nothing: before it there were no results to make up for.
-func (g *group) findFirst(ctx context.Context, marks []promql.FPoint, until time.Time) time.Time {
-	first := func() time.Time {
-		if len(marks) > 0 {
-			return timeOf(marks[0].T)
-		}
-		return g.firstDue()
-	}
-	if first().Sub(g.oldestState) <= g.interval || !g.ranBefore(ctx, earliest(first().Add(-time.Millisecond), until)) {
-		return time.Time{}
-	}
-	if len(marks) == 0 {
-		g.keepBeginning(ctx, until)
-		g.succeedsAt = g.succeed(ctx, g.oldestState, until)
-	}
-	return first()
-}
-
-// keepBeginning is for such a group that has yet to be evaluated. It stores when a node was first given it, or goes by what is stored.
-// So a stop of all nodes does not make it begin again. After an error it may, and its readers then leave the stop out.
-func (g *group) keepBeginning(ctx context.Context, until time.Time) {
-	var stored bool
-	err := g.ruler.read(ctx, g.spec.Tenant, g.oldestState, until, true, g.stateSelector(beginningPart), func(s promql.Series) {
-		if last := len(s.Floats) - 1; last >= 0 && !value.IsStaleNaN(s.Floats[last].F) {
-			stored, g.assignedAt = true, earliest(g.assignedAt, timeOf(s.Floats[last].T))
-		}
-	})
-	if err == nil && !stored {
-		_, _ = g.ruler.record(ctx, g.spec.Tenant, promql.Vector{{Metric: g.stateSeries(wholeGroup, beginningPart), T: g.assignedAt.UnixMilli()}})
-	}
-}
-
-// A beginning is that of a group which has taken over from another: its first evaluation, and since when it has been waiting for that or running.
-type beginning struct{ first, since time.Time }
-
 // noteNewSources is for a group that is late. One that it reads may have had another name, and makes up for nothing under its new
 // one. The results under the old name end about where this group has got to. If it cannot bridge the rest, that is a hole for good.
 // But if it has been evaluated since the renaming, it is late for another cause, and reads what it would have read on time.
 func (g *group) noteNewSources() {
 	r := g.ruler
-	sources := r.ruleSet().SourcesOf(g.spec.ID)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for s := range sources {
-		first, last := r.began[s.ID].first, g.due.Add(-g.interval-g.offset-r.intervalOf(s.Group)-r.offsetOf(s.Group))
-		lacks := first.Sub(last) > leastHole && !g.stored.After(r.began[s.ID].since)
-		// If the hole is known, the source may have moved before its first evaluation, and begin later now.
-		if g.due.Before(first) && (lacks || r.holes[s.ID].open()) {
+	for s := range r.ruleSet().SourcesOf(g.spec.ID) {
+		h := r.historyOf(s.Group)
+		began := r.timeOfStamp(h.GetBegan())
+		if !h.GetSucceeds() || began.IsZero() { // The readers of a group that is merely added miss nothing: there were no results before it.
+			continue
+		}
+		first, last := r.remnant(s.Group).dueAfter(began.Add(-time.Millisecond)), g.due.Add(-g.interval-g.offset-r.intervalOf(s.Group)-r.offsetOf(s.Group))
+		lacks := first.Sub(last) > leastHole && !g.stored.After(began)
+		if g.due.Before(first) && lacks {
+			r.mu.Lock()
 			r.noteHole(s.ID, hole{To: first.UnixMilli()})
+			r.mu.Unlock()
 		}
 	}
 }

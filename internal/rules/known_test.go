@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -119,38 +118,6 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
 
-// No node that runs knows that the group was removed: its last may be down with files of its own, or has forgotten that it had any.
-func TestKnownAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
-	for _, node := range []string{"a", "b"} {
-		var pages int
-		inWorld(t, func(w *world) {
-			w.save("rules", namedGroup, "g", ifBroken)
-			w.start("a")
-			w.afterBeat()
-			require.NoError(t, os.Remove(w.ruler("a").config.Dir+".had-files"))
-			w.kill("a")
-			w.save("rules", "groups: []")
-			w.noFiles = node == "a"
-			w.start(node)
-			w.storm("", 1, 5*time.Second, 80*time.Second)
-			time.Sleep(100 * time.Second)
-			w.killAll()
-			w.save("rules", namedGroup, "g", ifBroken)
-			w.noFiles = false
-			w.start(node)
-			time.Sleep(2 * time.Minute)
-			w.set(func() { pages = len(w.fired) })
-		})
-		t.Run(node, func(t *testing.T) { known.Bug(t, "RQ5", func(t known.T) { require.Zero(t, pages) }) })
-	}
-}
-
-// The group's mark vouches only for all of its alerting rules together.
-func TestKnownAnAlertInAnEditedGroupMakesUpForAStopWithoutItsDefinition(t *testing.T) {
-	late := latenessAfterAStop(t, "refused", `{alert: B, expr: none}`)
-	known.Bug(t, "RN2", func(t known.T) { require.LessOrEqual(t, late, 10*time.Second) })
-}
-
 // Making up for the hole in order would leave the group's alerts late for longer than is promised.
 func TestKnownAnAlertThatBeginsAndEndsInAHoleIsSent(t *testing.T) {
 	var pages int
@@ -179,66 +146,6 @@ func TestKnownARuleThatIsInNoGroupForSecondsKeepsItsSeries(t *testing.T) {
 	known.Bug(t, "RU4", func(t known.T) { require.Equal(t, len(points), len(withoutStale(points))) })
 }
 
-// Until it gets the new file, node a may just as well have a group of its own.
-func TestKnownAnUnevenRolloutRecordsUnderOneNameAtATime(t *testing.T) {
-	var old, renamed []promql.FPoint
-	inWorld(t, func(w *world) {
-		for _, name := range []string{"old", "new"} {
-			for _, node := range []string{"b", "a"} {
-				if w.saveFor(node, labelledGroup, name, 2); name == "old" {
-					w.start(node)
-				}
-				time.Sleep(30 * time.Second)
-			}
-		}
-		old, renamed = w.points(`x{of="old"}`, time.Time{}), w.points(`x{of="new"}`, time.Time{})
-	})
-	known.Bug(t, "RQ7", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
-}
-
-// The last good rules are only in memory. Those on a disk might have been replaced since.
-func TestKnownAnAlertEndsAfterARestartBesideItsBadFile(t *testing.T) {
-	var fires bool
-	inWorld(t, func(w *world) {
-		w.save("rules", "groups: %s", firesAlways)
-		w.start("a")
-		time.Sleep(time.Minute)
-		w.requireFiring("A")
-		w.killAll()
-		w.save("rules", "groups: [")
-		w.start("a")
-		w.send(sender{name: "mended"})
-		time.Sleep(10 * time.Minute)
-		fires = w.firing("A")
-	})
-	known.Bug(t, "K63", func(t known.T) { require.False(t, fires) })
-}
-
-// Even without their series, the groups that wait for their end take more than their share of the memory.
-func TestKnownVeryManyRemovedGroupsEndOnTime(t *testing.T) {
-	early := endedEarly(t, 130, 1<<20, 1)
-	known.Bug(t, "RL2", func(t known.T) { require.Zero(t, early) })
-}
-
-// Once its file is mended, the source makes up for the time. The reader's results stay.
-func TestKnownARuleRecordsNothingWithoutItsSourcesBadFile(t *testing.T) {
-	var points []promql.FPoint
-	inWorld(t, func(w *world) {
-		w.save("more", `groups: [{name: h, interval: 15s, rules: [{record: y, expr: count(x) or vector(0)}]}]`)
-		w.restartWith(recordsX, "0")
-		time.Sleep(time.Minute)
-		restarted := time.Now()
-		w.restartWith("groups: [")
-		time.Sleep(10 * time.Minute)
-		points = w.points("y", restarted)
-	})
-	known.Bug(t, "RS4", func(t known.T) {
-		for _, p := range points {
-			require.Equal(t, 1.0, p.F)
-		}
-	})
-}
-
 // A pause would silence its alerts, and with other expressions it may be another group altogether.
 func TestKnownAnEditedGroupWithANewNameAndALargerOffsetRecordsNothingAmongOldResults(t *testing.T) {
 	var old, renamed []promql.FPoint
@@ -251,24 +158,4 @@ func TestKnownAnEditedGroupWithANewNameAndALargerOffsetRecordsNothingAmongOldRes
 		old, renamed = w.points(`x{of="old"}`, time.Time{}), w.points(`x{of="new"}`, time.Time{})
 	})
 	known.Bug(t, "LF2", func(t known.T) { require.LessOrEqual(t, old[len(old)-1].T, renamed[0].T) })
-}
-
-// After a restart neither their definitions nor their matchers say which of the namesakes to try.
-func TestKnownManyNamesakesThatMoveInARestartKeepTheirSeries(t *testing.T) {
-	holes := holesAfterMoving(t, `broken{of=~"(%d)"}`, true, true)
-	known.Bug(t, "VF4", func(t known.T) { require.Zero(t, holes) })
-}
-
-// Nothing shows whether the series would have gone on, and an alert that is held back may be a true one.
-func TestKnownNoAlertBeginsForWantOfABadFilesResults(t *testing.T) {
-	var pages int
-	inWorld(t, func(w *world) {
-		w.restartWith(recordsX, "0")
-		time.Sleep(time.Minute)
-		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: vector(1) unless on () x}]}]`)
-		w.restartWith("groups: [")
-		time.Sleep(10 * time.Minute)
-		pages = w.pagesOf("A")
-	})
-	known.Bug(t, "RS4", func(t known.T) { require.Zero(t, pages) })
 }

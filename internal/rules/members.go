@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,20 +37,20 @@ type member struct {
 
 func (m member) alive() bool { return time.Since(m.heard) < deadAfter }
 
-// takes reports whether it could evaluate a group.
-func (m member) takes(id uint64) bool {
+// has reports whether it has loaded a group.
+func (m member) has(id uint64) bool {
 	_, has := slices.BinarySearch(m.GetIds(), id)
-	return has && m.Ready
+	return has
 }
+
+// takes reports whether it could evaluate a group.
+func (m member) takes(id uint64) bool { return m.has(id) && m.Ready }
 
 // An assignment is the ruler's hold on a group that runs on this node.
 type assignment struct {
-	group   *group
-	stop    context.CancelFunc
-	spec    *rulefile.Group // the last that the group was given
-	loaded  *rulefile.Group // the same as the files have it, without rules that are leaving
-	since   time.Time       // when it was last seen to be so
-	dropped time.Time       // when it left this node's files
+	group *group
+	stop  context.CancelFunc
+	spec  *rulefile.Group // the last that the group was given
 }
 
 func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
@@ -62,8 +61,8 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	if len(known.Ids) > 0 {
 		return wire.Marshal(r.progressOf(known.Ids)), nil
 	}
-	ready := r.cluster.Readiness() == nil // Then it has the settings.
-	lacks := r.awaitsStored() && (!ready || r.cluster.Settings().StoresRules) || r.ruleSet().LacksAny()
+	ready := r.cluster.Readiness() == nil
+	lacks := r.awaitsRecord(true) || r.ruleSet().LacksAny()
 	reply := &rulespb.Hello{
 		Ready: ready, Lacks: lacks, Backlog: r.backlog.news(), Sightings: r.sightings.news(),
 		Progress: map[uint64]*rulespb.Progress{}, Holes: map[uint64]*rulespb.Hole{},
@@ -146,28 +145,19 @@ func (r *Ruler) assign(ctx context.Context) {
 	r.noteProgress(live)
 	for id, a := range r.groups {
 		s := r.ruleSet().Groups[id]
-		if s != nil {
-			a.dropped = time.Time{}
-			r.update(a, s, live)
-		} else if a.dropped.IsZero() {
-			a.dropped = time.Now()
+		if a.give(s); s == nil {
+			delete(r.groups, id)
+			continue
 		}
 		own := a.group.shown.Load().progress
 		oldest = earliest(oldest, timeOf(own.Due))
-		owner := r.owner(id, live, ready && s != nil)
+		owner := r.owner(id, live, ready)
 		r.compare(a.group, id, live)
 		relieved := live[owner].GetProgress()[id].GetResumed() // That may never be.
 		if former := r.formerOwner(s, live); former != "" {
 			relieved = live[former].GetProgress()[s.FormerID].GetResumed()
 		}
-		switch {
-		case s == nil && owner == "":
-			a.give(nil)
-			delete(r.groups, id)
-		case s == nil && time.Since(a.dropped) < deadAfter:
-			// The other nodes are probably about to drop the group too, and then this node must mark
-			// its series as stale.
-		case relieved, owner == "" && superseded:
+		if relieved || owner == "" && superseded {
 			a.stop()
 			delete(r.groups, id)
 		}
@@ -238,16 +228,12 @@ func rank(id uint64, name string) uint64 {
 	return d.Sum64()
 }
 
-// noteProgress brings reached, began and holes up to date. What a node said outlasts it, for whoever takes its place.
+// noteProgress brings reached and holes up to date. What a node said outlasts it, for whoever takes its place.
 func (r *Ruler) noteProgress(live map[string]member) {
-	heard, began := map[uint64]standing{}, map[uint64]beginning{}
+	heard := map[uint64]standing{}
 	note := func(id uint64, p *rulespb.Progress) {
 		if !p.Guess {
 			heard[id] = heard[id].with(p)
-		}
-		if !p.Guess && p.First > 0 {
-			b := began[id]
-			began[id] = beginning{earliest(cmp.Or(b.first, timeOf(p.First)), timeOf(p.First)), latest(b.since, timeOf(p.Since))}
 		}
 	}
 	for id, a := range r.groups {
@@ -269,13 +255,7 @@ func (r *Ruler) noteProgress(live map[string]member) {
 	seal := r.cluster.View().Seal
 	maps.DeleteFunc(r.holes, func(_ uint64, h hole) bool { return h.To <= seal })
 	maps.Copy(r.reached, heard)
-	for id, b := range began {
-		if !b.first.Equal(r.began[id].first) { // If it has only moved, it began no later for that.
-			r.began[id] = b
-		}
-	}
 	maps.DeleteFunc(r.reached, func(id uint64, _ standing) bool { return r.ruleSet().Groups[id] == nil })
-	maps.DeleteFunc(r.began, func(id uint64, _ beginning) bool { return r.ruleSet().Groups[id] == nil })
 }
 
 // owner returns the node that should evaluate a group, or "" if none can. It counts this node if self is set.
@@ -298,7 +278,7 @@ func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner strin
 
 // formerOwner returns the node without --tenants that evaluates a group under another id, or "". Such nodes keep it until the last has gone.
 func (r *Ruler) formerOwner(s *rulefile.Group, live map[string]member) string {
-	if s == nil || s.FormerID == 0 {
+	if s.FormerID == 0 {
 		return ""
 	}
 	return r.owner(s.FormerID, live, false)
@@ -324,10 +304,10 @@ func (r *Ruler) startGroup(ctx context.Context, s *rulefile.Group, live map[stri
 		defer stop()
 		g.run(ctx, owned)
 	})
-	return &assignment{group: g, stop: stop, spec: s, loaded: s, since: time.Now()}
+	return &assignment{group: g, stop: stop, spec: s}
 }
 
-// give hands the group a new spec. nil says that the group no longer exists on any node.
+// give hands the group a new spec. nil says that the node no longer has the group.
 func (a *assignment) give(s *rulefile.Group) {
 	if s == a.spec {
 		return

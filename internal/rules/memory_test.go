@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules/record"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -58,7 +59,10 @@ func TestLoadedRulesTakeAboutWhatIsCounted(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 		f := rulefile.NewLoader(rulefile.Config{Patterns: []string{path}, Pool: budget.NewPool("a", 1<<30), Parser: plan.Features(0).Parser(), Logger: slog.New(slog.DiscardHandler)})
 		config := Config{Options: Options{ExternalURL: new(url.URL)}}
-		before, set := live(), f.LoadIfChanged()
+		before, set := live(), f.LoadIfChanged(func(offers []record.Offer) []*record.File {
+			var empty record.Record
+			return empty.With(empty.Propose(record.Proposer{Name: "a"}, offers)).Followed("a")
+		})
 		require.Empty(t, set.Refused, name)
 		var rules []*rule
 		for _, s := range set.Groups {

@@ -324,11 +324,14 @@ func TestAReplacedNodeRepeatsNoAlertThatItsSuccessorLacks(t *testing.T) {
 
 // holesAfterMoving returns how many stale markers 50 namesakes get if all move at once, to another group or a slower file.
 // Each has an expression with its number.
-func holesAfterMoving(t *testing.T, expr string, slower, restarts bool) (holes int) {
+func holesAfterMoving(t *testing.T, before, after string, slower, restarts bool) (holes int) {
 	const rules = 50
 	inWorld(t, func(w *world) {
 		text := func(moved bool) string {
-			all := "groups:"
+			all, expr := "groups:", before
+			if moved {
+				expr = after
+			}
 			for i := range rules {
 				rule := fmt.Sprintf("{record: x, expr: '"+expr+"'}", i)
 				switch {
@@ -360,8 +363,9 @@ func holesAfterMoving(t *testing.T, expr string, slower, restarts bool) (holes i
 
 func TestManyNamesakesThatMoveAtOnceKeepTheirSeries(t *testing.T) {
 	for _, slower := range []bool{false, true} {
-		assert.Zero(t, holesAfterMoving(t, `broken{of=~"(%d)"}`, slower, false), "by their definitions, slower: %v", slower)
-		assert.Zero(t, holesAfterMoving(t, `broken{of="%d"}`, slower, true), "by their matchers, slower: %v", slower)
+		assert.Zero(t, holesAfterMoving(t, `broken{of=~"(%d)"}`, `broken{of=~"(%d)"}`, slower, false), "as they are, slower: %v", slower)
+		assert.Zero(t, holesAfterMoving(t, `broken{of=~"(%d)"}`, `broken{of=~"(%d)"}`, slower, true), "in a restart, slower: %v", slower)
+		assert.Zero(t, holesAfterMoving(t, `broken{of=~"(%d)"}`, `broken{of=~"((%d))"}`, slower, true), "with new expressions, slower: %v", slower)
 	}
 }
 

@@ -85,6 +85,6 @@ func (s situation) idle() time.Duration { return min(s.now.Sub(s.due), s.sinceWo
 
 // resumesEarly reports whether it is worth reading the state before an evaluation needs it.
 func (s situation) resumesEarly() bool {
-	stalled := errors.Is(s.why, errStalled) && s.horizon.Before(s.now)
+	stalled := errors.Is(s.why, errStalled) && s.horizon.Before(s.now) || errors.Is(s.why, errUnconfirmed)
 	return !stalled && (!s.standby || !s.placed)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
@@ -29,7 +30,7 @@ func (g *group) resumed() bool {
 func (g *group) placed() bool { return !g.placedAt.IsZero() }
 
 // resume brings the group up to what is stored, by strong reads. A rule that cannot be resumed shows why, keeps its
-// alerts firing, and holds up no other. The error says that the group's own mark, its definitions or the cluster were out of reach.
+// alerts firing, and holds up no other. The error says that the group's own mark or the cluster was out of reach.
 func (g *group) resume(ctx context.Context) error {
 	// If the wall clock has been set back, the last state is ahead of it. The shards' clock has not gone back.
 	now, later := g.ruler.cluster.Clocks()
@@ -44,15 +45,17 @@ func (g *group) resume(ctx context.Context) error {
 		if next := g.dueFollowing(whole.at, whole.interval); !g.placed() || next.After(g.due) {
 			g.due = next
 		}
-		if whole.left && !g.placed() && g.due.Before(g.assignedAt) {
-			g.due = g.dueAfter(latest(whole.at, g.succeed(ctx, whole.at.Add(time.Millisecond), later.Add(clockTolerance))))
+		if whole.left && !g.placed() && g.history.Succeeds { // Another group may have stood in for it.
+			g.due = latest(g.due, g.firstDue())
 		}
 		g.stored, g.lastRead = whole.at, mark{at: whole.at, left: whole.left, count: whole.count}
 	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.
 		g.due = g.firstDue()
 	}
 	if !g.placed() {
-		g.keepLeaving(marks)
+		if former := g.history.GetFormer(); former != nil { // It reads no sample time again that it has read under another name.
+			g.noteDeparted(reading{g.ruler.timeOfStamp(former.Ended), g.ruler.remnantOf(former).offset})
+		}
 		g.placedAt = time.Now()
 	}
 	departures := g.departures(ctx, marks)
@@ -66,11 +69,6 @@ func (g *group) resume(ctx context.Context) error {
 		}
 	}
 	g.dismiss(ctx, departures)
-	// After resumeBy the group does without them, or each evaluation that it owes would wait for a read that fails.
-	patient := g.resumeBy.IsZero() || time.Now().Before(g.resumeBy)
-	if err := g.readDefinitions(ctx, later.Add(clockTolerance)); err != nil && patient && failure.KindOf(err) != failure.Execution { // That would fail again.
-		return err
-	}
 	g.trustMark()
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
@@ -101,7 +99,6 @@ func (g *group) lastMarks(ctx context.Context, until time.Time, strong bool) (ma
 		}
 		if strong && !g.placed() {
 			g.findHole(marks[wholeGroup].all)
-			g.first = g.findFirst(ctx, marks[wholeGroup].all, until)
 		}
 		from = cmp.Or(marks[wholeGroup].at, earliest(until, g.assignedAt).Add(-g.interval-slack))
 	}
@@ -135,9 +132,7 @@ func (g *group) load(ctx context.Context, r *rule, marks map[string]mark, depart
 		s, err = g.readState(ctx, m, strong)
 	case !marked && !r.resumed && r.alerting != nil && (strong || r.at.IsZero()):
 		s, err = g.readALERTS(ctx, r, departures, until.Add(-max(outageTolerance, 2*g.interval)), until, strong)
-		if err == nil {
-			s.dormant, err = g.takeLeftBehind(ctx, r, s, until, strong)
-		}
+		s.dormant = g.takeLeftBehind(r, s)
 	default:
 		if m.left && r.alerting != nil && m.at.Equal(r.at) && !r.resumed { // It has the state from a copy.
 			g.noteAbsence(r)
@@ -226,6 +221,10 @@ func (g *group) readLost(ctx context.Context, s state) (lost alerts, unreachable
 		return nil, ifOutOfReach(err)
 	}
 	return lost, nil
+}
+
+func withoutStale(points []promql.FPoint) []promql.FPoint {
+	return slices.DeleteFunc(slices.Clone(points), func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) })
 }
 
 // dropEnded removes those of a rule's alerts whose public series have ended between an evaluation and a mark.

@@ -1,264 +1,237 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/rules/record"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
-// A retirement ends the series of a group that is gone, or of rules that have left it for another.
+// A *retirement* ends the series of a group that has ended, or of rules that have left a group for another.
 //
 // A group that was renamed writes the same series under its new name, at other times. So, as in Prometheus, the series are
-// left alone for two intervals, and also until each successor has been evaluated. Those that nothing has
-// written by then are marked as stale. The rules' marks end last, so another node can finish the job; see leftovers.go.
-//
-// While it waits it refers to no loaded group or rule, whose room the loader gives to others as soon as they are removed.
-// Without room for its series it is *shelved*: it leaves them in the stores until they are due.
+// left alone for two intervals, and also until each successor has been evaluated. Those that nothing has written by then are
+// marked as stale. Then the marks end, and last the record drops the ending. So any node can finish the job, and none keeps series while it waits.
 type retirement struct {
-	ruler    *Ruler
-	tenant   string
-	group    uint64
-	interval time.Duration
-	rules    []string // their keys
-	series   seriesSet
-	at       time.Time     // the sample time at which they were found to be gone
-	late     time.Duration // how long before that they end
-	patience time.Duration
-	shelved  bool
+	record.Ending
+	due    time.Duration // in the time for which rules have run on this node, since a successor waits for the same things
+	giveUp time.Duration // likewise, on any successor
 
-	definition uint64 // as for a departure
+	mu     sync.Mutex
+	awaits map[uint64]time.Time // the successors, and the sample time that each must get past
 }
 
-func (g *group) retirement(series seriesSet, rules ...string) retirement {
-	now, _ := g.ruler.cluster.Clocks()
-	return retirement{
-		ruler: g.ruler, tenant: g.spec.Tenant, group: g.spec.ID, interval: g.interval, rules: rules, series: series, at: now.Add(-g.offset),
-		patience: 2*g.interval + g.offset + deadAfter, // Another node may load the files a little later.
+const (
+	// A node retires so many groups at once, and so many rules of each.
+	maxRetiringGroups, maxRetiringRules = 32, 4
+	// bytesOfAGoneRule bounds the rules that the record keeps for their series, by a node's pool.
+	// Beyond that, the oldest series get no stale marker, and end with the lookback.
+	bytesOfAGoneRule = 4 << 10
+)
+
+// retireEndings does this node's share of them.
+func (r *Ruler) retireEndings(ctx context.Context) {
+	var ran time.Duration
+	var last *record.Record
+	waiting := map[record.Ending]*retirement{}
+	for sleep.For(ctx, helloPeriod) {
+		now, _ := r.cluster.Clocks()
+		if horizon, _ := r.horizon(0); horizon.Before(now) || r.sharesRecord() && !r.follower.agreed.Load() {
+			continue
+		}
+		if inForce := r.follower.inForce.Load(); inForce != last {
+			last, waiting = inForce, r.retirementsOf(inForce, waiting, ran)
+		}
+		ran += helloPeriod
+		var work errgroup.Group
+		work.SetLimit(maxRetiringGroups)
+		for e, t := range waiting {
+			if h := last.Groups[e.Group]; r.isDue(t, h, ran) {
+				work.Go(func() error { r.retire(ctx, t, h, ran); return nil })
+			}
+		}
+		_ = work.Wait() // One that has failed is due again.
 	}
 }
 
-// retireAll ends the group's series and its state, so that it starts over if it comes back.
-func (g *group) retireAll(ctx context.Context) {
-	all, gone := g.orphans, g.rules
-	var keys []string
-	for _, r := range g.rules {
-		keys = append(keys, r.key)
-		r.speaksUntil.Store(new(time.Time))
-		all.add(r.series)
-		all.add(r.lastMark())
+// retirementsOf returns those of a record, and goes on with any that have begun.
+func (r *Ruler) retirementsOf(inForce *record.Record, begun map[record.Ending]*retirement, ran time.Duration) map[record.Ending]*retirement {
+	all, room := map[record.Ending]*retirement{}, r.config.Pool.Size()/bytesOfAGoneRule
+	for _, e := range slices.Backward(inForce.Endings()) {
+		h := inForce.Groups[e.Group]
+		if all[e] = begun[e]; all[e] == nil {
+			all[e] = &retirement{Ending: e}
+			all[e].waitFrom(ran, r.remnantOf(h))
+		}
+		if room -= int64(max(len(h.RulesOf(e)), 1)); room < 0 {
+			r.follower.retired.Store(e, true)
+		}
 	}
-	if last := g.due.Add(-g.interval); g.placed() {
-		all.note(g.groupMark(last).Metric, last)
-		all.note(g.stateSeries(wholeGroup, beginningPart), g.assignedAt)
+	for e := range r.follower.retired.Range {
+		if all[e.(record.Ending)] == nil {
+			r.follower.retired.Delete(e)
+		}
 	}
-	g.rules, g.batches, g.orphans, g.dismissed = nil, nil, nil, nil
-	g.spec = &rulefile.Group{ID: g.spec.ID, Tenant: g.spec.Tenant, File: g.spec.File, Name: g.spec.Name}
-	g.show()
-	g.memory.settle(nil, g.due) // A successor needs the room.
-	t := g.retirement(all, keys...)
-	for outOfReach(g.addLaterResults(ctx, all)) && sleep.For(ctx, helloPeriod) {
-	}
-	for outOfReach(g.endDefinitionsOf(ctx, gone)) && sleep.For(ctx, helloPeriod) {
-	}
-	t.run(ctx)
+	return all
 }
 
-// addLaterResults adds to a set what other nodes have written for the group since this one last looked, as they
-// do while it changes hands. Otherwise that would be taken for a successor's, and would not end.
-func (g *group) addLaterResults(ctx context.Context, set seriesSet) (unreachable error) {
-	_, later := g.ruler.cluster.Clocks()
-	marks, err := g.readMarks(ctx, latest(g.stored, g.oldestState), later.Add(clockTolerance), true)
+func (t *retirement) waitFrom(ran time.Duration, g *group) {
+	t.due = ran + min(2*g.interval+g.offset+deadAfter, outageTolerance)
+	t.giveUp = t.due + outageTolerance
+}
+
+// isDue reports whether this node should try to finish a retirement now.
+func (r *Ruler) isDue(t *retirement, h *record.Group, ran time.Duration) bool {
+	if _, done := r.follower.retired.Load(t.Ending); done || ran < t.due || h.Tenant != "" && !r.config.HasTenants {
+		return false
+	}
+	maps.DeleteFunc(t.awaits, func(id uint64, at time.Time) bool { return ran >= t.giveUp || r.hasPassed(id, at) })
+	if len(t.awaits) > 0 {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	live, retirer := r.live(), r.config.Name
+	for name, m := range live {
+		if h.Ended != 0 && (m.has(h.Id) || m.has(h.StoredAs)) { // That node has yet to load the change or, under cluster version 3, to get the file.
+			t.waitFrom(ran, r.remnantOf(h))
+			return false
+		}
+		if m.Ready && rank(h.Id, name) > rank(h.Id, retirer) {
+			retirer = name
+		}
+	}
+	if h.RevisedBy == r.config.Name || live[h.RevisedBy].GetReady() { // It has the files that the rules may have moved to.
+		retirer = h.RevisedBy
+	}
+	return retirer == r.config.Name || !r.sharesRecord()
+}
+
+// hasPassed reports whether a group has recorded for a sample time after some other, or never will.
+func (r *Ruler) hasPassed(id uint64, at time.Time) bool {
+	s := r.ruleSet().Groups[id]
+	return s == nil || r.standingOf(id).due.Add(-r.intervalOf(s)-r.offsetOf(s)).After(at)
+}
+
+// remnant returns a group that has no rules, and serves only to read.
+func (r *Ruler) remnant(s *rulefile.Group) *group {
+	return &group{ruler: r, spec: s, interval: r.intervalOf(s), offset: r.offsetOf(s), logger: r.config.Logger}
+}
+
+// remnantOf is remnant for a group of the record.
+func (r *Ruler) remnantOf(h *record.Group) *group {
+	s := &rulefile.Group{ID: h.StoredAs, Tenant: cmp.Or(h.Tenant, r.heir()), Interval: time.Duration(h.Interval) * time.Millisecond}
+	if h.Id != h.StoredAs {
+		s.FormerID = h.Id
+	}
+	if h.QueryOffset != nil {
+		s.QueryOffset = new(time.Duration(*h.QueryOffset) * time.Millisecond)
+	}
+	return r.remnant(s)
+}
+
+// retire ends the series and the marks of the rules that no successor holds back, and tells the record once that is all of them.
+func (r *Ruler) retire(ctx context.Context, t *retirement, h *record.Group, ran time.Duration) {
+	g, left := r.remnantOf(h), r.timeOfStamp(t.Stamp)
+	now, later := r.cluster.Clocks()
+	if left.IsZero() {
+		left = now
+	}
+	rules := map[string]*record.Rule{}
+	for _, gone := range h.RulesOf(t.Ending) {
+		rules[keyOf(gone.StoredAs, gone.Nth)], rules[keyOf(gone.Identity, gone.Nth)] = gone, gone
+	}
+	marks, err := g.readMarks(ctx, left.Add(-max(outageTolerance, 2*g.interval)), later.Add(clockTolerance), true, wholeGroup)
+	whole := marks[wholeGroup]
+	if !whole.at.IsZero() { // After a stop, the series end where the group had got to.
+		left = earliest(left, whole.at.Add(g.interval))
+	}
+	if err == nil && len(rules) > 0 {
+		// A rule may have been failing.
+		marks, err = g.readMarks(ctx, left.Add(-2*g.interval-leastHole), later.Add(clockTolerance), true, slices.Collect(maps.Keys(rules))...)
+	}
+	t.awaits = map[uint64]time.Time{}
+	var work errgroup.Group
+	work.SetLimit(maxRetiringRules)
 	for key, m := range marks {
-		if err == nil && !m.at.IsZero() && m.writer != g.writer && g.ruler.ruleSet().Groups[g.spec.ID] == nil {
-			err = g.addSeriesOf(ctx, set, key, m)
+		switch {
+		case err != nil || rules[key] == nil || m.at.IsZero():
+		case now.Sub(m.at) <= g.interval && m.at.After(left): // Some node still has it.
+			t.waitFrom(ran, g)
+		default:
+			work.Go(func() error { return t.endRule(ctx, g, key, rules[key], m, left, ran >= t.giveUp) })
 		}
 	}
-	return ifOutOfReach(err)
-}
-
-// lastMark returns the series of the rule's mark, if it has one.
-func (r *rule) lastMark() seriesSet {
-	set := seriesSet{}
-	if !r.marked.IsEmpty() {
-		set.note(r.marked, r.at)
-	}
-	return set
-}
-
-func (t retirement) run(ctx context.Context) {
-	t.ruler.bidFarewell(ctx, t.tenant, t.series)
-	if len(t.series) == 0 {
+	if outOfReach(cmp.Or(work.Wait(), err)) || len(t.awaits) > 0 || ran < t.due {
 		return
 	}
-	if left := t.wait(ctx, t.patience, nil); left > 0 && ctx.Err() == nil {
-		t.waitShelved(ctx, left)
-	}
-	if ctx.Err() != nil {
-		return
-	}
-	goesOn := map[uint64]bool{}
-	for left := outageTolerance; t.tryLateSuccessors(ctx, goesOn, left <= 0 || t.lacksRoom()) && ctx.Err() == nil; left -= trialTime + deadAfter {
-		t.wait(ctx, deadAfter, nil)
-	}
-	for id, isSuccessor := range goesOn {
-		if isSuccessor {
-			t.wait(ctx, outageTolerance, &id)
+	if h.Ended != 0 && !whole.at.IsZero() {
+		last := seriesSet{}
+		last.note(whole.own, whole.at)
+		if outOfReach(g.end(ctx, last, whole.at)) {
+			return
 		}
 	}
-	for ctx.Err() == nil && outOfReach(t.mark(ctx)) {
-		t.wait(ctx, helloPeriod, nil)
-	}
+	r.follower.retired.Store(t.Ending, true)
 }
 
-// tryLateSuccessors notes which of the groups that have yet to get past the series' end go on with some. It passes over those that
-// are noted, and reports whether any is still untried. At the last round those count as successors.
-func (t retirement) tryLateSuccessors(ctx context.Context, goesOn map[uint64]bool, lastRound bool) (again bool) {
-	var late []rulefile.Placed
-	like := likenessOf(t.group, t.definition, t.series)
-	for _, key := range t.rules {
-		late = append(late, slices.DeleteFunc(t.ruler.ruleSet().Candidates(identityOf(key), 0, like), func(c rulefile.Placed) bool {
-			_, noted := goesOn[c.Group.ID]
-			return noted || t.isPassedBy(c.Group.ID)
-		})...)
-	}
-	for _, c := range late {
-		goesOn[c.Group.ID] = false
-	}
-	for _, s := range t.ruler.successors(ctx, late, t.series) {
-		if !s.untried || lastRound {
-			goesOn[s.ID] = true
-		} else if !goesOn[s.ID] {
-			delete(goesOn, s.ID)
-			again = true
-		}
-	}
-	return again
-}
-
-// bytes is what a retirement takes while it waits, with its goroutine.
-func (t retirement) bytes() int64 {
-	const fixed, perRule = 4 << 10, 160
-	return fixed + perRule*int64(len(t.rules)) + t.series.bytes()
-}
-
-// lacksRoom reports whether retirements take more than all groups may keep. Those that are shelved give way last.
-func (t retirement) lacksRoom() bool {
-	taken := &t.ruler.retiring
-	if t.shelved {
-		taken = &t.ruler.shelved
-	}
-	return taken.Load() > t.ruler.config.Pool.Size()/keptShare
-}
-
-// wait lets some time pass, unless a successor, whose id may be nil, gets past the series' end. It returns how much is left.
-// Without room, it waits only briefly for a successor that is not loaded.
-func (t retirement) wait(ctx context.Context, d time.Duration, successor *uint64) (left time.Duration) {
-	// Its series count toward the node's memory, but not toward the part for groups, where a successor keeps the same.
-	r := t.ruler
-	account, size := r.config.Pool.Lasting().Scope(), t.bytes()
-	defer account.Close()
-	r.retiring.Add(size)
-	defer r.retiring.Add(-size)
-	if t.shelved {
-		r.shelved.Add(size)
-		defer r.shelved.Add(-size)
-	}
-	for left = d; left > 0 && (successor == nil || !t.isPassedBy(*successor)) && sleep.For(ctx, helloPeriod); {
-		if d-left > handover && t.lacksRoom() && (successor == nil || r.ruleSet().Groups[*successor] == nil) {
-			break
-		}
-		_ = account.Reserve(size - account.Held()) // If requests hold the memory, the next round asks again.
-		// Time counts only while rules run, since a successor waits for the same things.
-		now, _ := t.ruler.cluster.Clocks()
-		if horizon, _ := t.ruler.horizon(0); !horizon.Before(now) {
-			left -= helloPeriod
-		}
-	}
-	return left
-}
-
-// waitShelved is wait without the series that the rules' last marks lead to. It reads those again afterwards.
-func (t *retirement) waitShelved(ctx context.Context, d time.Duration) {
-	marked := map[string]time.Time{}
-	for _, s := range t.series.state() {
-		if key, part := s.labels.Get(ruleLabel), s.labels.Get(partLabel); key != wholeGroup && (part == markPart || part == listingPart) {
-			marked[strings.Clone(key)] = latest(marked[key], timeOf(s.last))
-		}
-	}
-	briefly, cancel := context.WithTimeout(ctx, deadAfter)
-	stored, _ := t.readBack(briefly, marked) // What cannot be read stays in memory.
-	cancel()
-	kept := seriesSet{}
-	for key, s := range t.series {
-		if stored[key].last != s.last {
-			kept[key] = s
-		}
-	}
-	all := len(t.series)
-	clear(t.series) // Whoever began the retirement may still refer to it.
-	t.series, t.shelved = kept, true
-	t.wait(ctx, d, nil)
-	for len(kept) < all && ctx.Err() == nil {
-		if stored, err := t.readBack(ctx, marked); err == nil {
-			t.series.add(stored)
-			break
-		}
-		t.wait(ctx, helloPeriod, nil)
-	}
-	t.shelved = false
-}
-
-// readBack returns the marks that some rules have at some times, with their series.
-func (t retirement) readBack(ctx context.Context, marked map[string]time.Time) (_ seriesSet, unreachable error) {
-	g, found := t.ruler.remnant(&rulefile.Group{ID: t.group, Tenant: t.tenant, Interval: t.interval}), seriesSet{}
-	return found, t.ruler.catchingUp.do(ctx, func() error {
-		for key, at := range marked {
-			marks, err := g.readMarks(ctx, at, at, true, key)
-			m, own := marks[key], seriesSet{}
-			if err == nil && !m.at.IsZero() {
-				err = g.addSeriesOf(ctx, own, key, m)
-			}
-			if outOfReach(err) {
-				return err
-			}
-			for _, s := range own {
-				if s.isState() {
-					found.note(s.labels, at)
-				} else { // A later sample may be a successor's.
-					found.note(s.labels, at.Add(-m.offset))
-				}
-			}
-		}
-		return nil
-	})
-}
-
-// isPassedBy reports whether a group has recorded for a time after the series' end.
-func (t retirement) isPassedBy(id uint64) bool {
-	r, s := t.ruler, t.ruler.ruleSet().Groups[id]
-	return s != nil && r.standingOf(s.ID).due.Add(-r.intervalOf(s)-r.offsetOf(s)).After(t.at)
-}
-
-func (t retirement) mark(ctx context.Context) error {
-	ctx = dated(ctx)
-	now, _ := t.ruler.cluster.Clocks()
-	public := seriesSet{}
-	err := t.ruler.lastSamples(ctx, t.tenant, t.series, 0, now, func(key string, last int64) {
-		if last <= t.series[key].last {
-			public[key] = t.series[key]
-		}
-	})
-	if err != nil {
-		return err // Unmarked series end with the lookback.
-	}
-	at := latest(t.at.Add(-t.late), timeOf(t.ruler.cluster.View().Seal).Add(handover))
-	if _, err := t.ruler.record(ctx, t.tenant, public.staleMarkers(at)); outOfReach(err) {
+// endRule ends the series and the mark of one rule, unless it notes a successor to wait for.
+func (t *retirement) endRule(ctx context.Context, g *group, key string, gone *record.Rule, m mark, left time.Time, hurry bool) (unreachable error) {
+	r, set, at := g.ruler, seriesSet{}, latest(left, m.at).Add(-m.offset)
+	if err := g.addSeriesOf(ctx, set, m); err != nil {
 		return err
 	}
-	_, err = t.ruler.record(ctx, t.tenant, t.series.state().staleMarkers(at))
+	account := r.config.Pool.Open()
+	defer account.Close()
+	if err := account.Reserve(set.bytes()); err != nil {
+		return ifOutOfReach(err)
+	}
+	for key, s := range set { // A later sample is a successor's, which may be due at the same times.
+		if !s.isState() {
+			set[key] = series{s.labels, min(s.last, at.UnixMilli())}
+		}
+	}
+	d := departure{key: key, definition: gone.Definition, left: left, series: set}
+	found := r.successors(ctx, d, func(s *rulefile.Group) bool { return !hurry && !r.hasPassed(s.ID, at) })
+	if len(found) == 0 {
+		return ifOutOfReach(g.end(ctx, set, at))
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, s := range found {
+		if s.untried {
+			return errUntried
+		}
+		t.awaits[s.ID] = at
+	}
+	return nil
+}
+
+// end marks those of some series as stale that nothing has written since, at a sample time. Marks come last.
+func (g *group) end(ctx context.Context, set seriesSet, at time.Time) error {
+	ctx = dated(ctx)
+	r, public := g.ruler, seriesSet{}
+	now, _ := r.cluster.Clocks()
+	err := r.lastSamples(ctx, g.spec.Tenant, set, 0, now, func(key string, last int64) {
+		if last <= set[key].last {
+			public[key] = set[key]
+		}
+	})
+	if outOfReach(err) {
+		return err
+	} // After any other error, the series end with the lookback.
+	at = latest(at, timeOf(r.cluster.View().Seal).Add(handover))
+	if _, err := r.record(ctx, g.spec.Tenant, public.staleMarkers(at)); outOfReach(err) {
+		return err
+	}
+	_, err = r.record(ctx, g.spec.Tenant, set.state().staleMarkers(at))
 	return err
 }

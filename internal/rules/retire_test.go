@@ -41,17 +41,15 @@ func TestManyRemovedGroupsEndOnTime(t *testing.T) {
 	require.Zero(t, endedEarly(t, 50, 8<<20, 40<<10))
 }
 
-func TestARetirementWithoutRoomEndsOnlyWhatNoSuccessorGives(t *testing.T) {
+func TestARetirementEndsOnlyWhatNoSuccessorGives(t *testing.T) {
 	const rules = `groups: [{name: %s, interval: 30s, rules: [{record: x, expr: '%s == 1'}, {alert: A, expr: '%[2]s == 1'}]}]`
 	inWorld(t, func(w *world) {
 		w.save("rules", rules, "old", "broken")
 		w.storm("", 2, 0, time.Hour)
 		w.start("a")
 		time.Sleep(time.Minute)
-		w.ruler("a").retiring.Add(w.memory)
 		w.save("rules", "groups: []")
 		time.Sleep(25 * time.Second)
-		require.Positive(w, w.ruler("a").shelved.Load())
 		w.save("rules", rules, "new", `broken{of="0"}`)
 		time.Sleep(time.Minute)
 		for _, metric := range []string{"x", "ALERTS"} {
@@ -82,4 +80,9 @@ func TestASeriesEndsThoughItsNamesakeGetsNoTrialAtFirst(t *testing.T) {
 			require.True(w, w.isStale(`x{of="0"}`))
 		})
 	}
+}
+
+func TestVeryManyRemovedGroupsEndOnTime(t *testing.T) {
+	early := endedEarly(t, 130, 1<<20, 1)
+	require.Zero(t, early)
 }

@@ -398,11 +398,10 @@ func TestAGroupThatMovesToABadFileIsNotRetired(t *testing.T) {
 			w.start("a")
 			w.afterBeat()
 			w.kill("a")
+			require.NoError(w, os.Remove(filepath.Join(w.dir, "rules")))
 			if readable {
-				w.save("rules", "groups: []")
 				w.save("renamed", namedGroup+" typo", `"my things"`, ifBroken)
 			} else {
-				require.NoError(w, os.Remove(filepath.Join(w.dir, "rules")))
 				require.NoError(w, os.Symlink("nowhere", filepath.Join(w.dir, "renamed")))
 			}
 			w.start("a")
@@ -496,5 +495,29 @@ func TestANewGroupWithAnOffsetRunsAfterANamesakeIsRemoved(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestAGroupThatGoesWithItsNodeDoesNotPageOnItsReturn(t *testing.T) {
+	for _, node := range []string{"a", "b"} {
+		var pages int
+		inWorld(t, func(w *world) {
+			w.save("rules", namedGroup, "g", ifBroken)
+			w.start("a")
+			w.afterBeat()
+			w.kill("a")
+			w.save("rules", "groups: []")
+			w.noFiles = node == "a"
+			w.start(node)
+			w.storm("", 1, 5*time.Second, 80*time.Second)
+			time.Sleep(100 * time.Second)
+			w.killAll()
+			w.save("rules", namedGroup, "g", ifBroken)
+			w.noFiles = false
+			w.start(node)
+			time.Sleep(2 * time.Minute)
+			w.set(func() { pages = len(w.fired) })
+		})
+		require.Zero(t, pages, node)
 	}
 }

@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"fmt"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 	"weak"
@@ -10,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/rules/record"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
@@ -19,8 +23,10 @@ type rule struct {
 	prom.Rule
 	alerting   *prom.AlertingRule // the same, or nil if it records; it only holds the definition and the health
 	text       *rulefile.Rule
-	key        string                     // names it in the stored state
-	formerKey  string                     // the same on a node without --tenants
+	key        string // names it in the stored state
+	formerKey  string // the same on a node without --tenants
+	inRecord   record.Place
+	history    *record.Rule               // nil if the record has never had it
 	place      int                        // in its group
 	follows    int                        // how many of the group's first rules must have ended before it begins
 	namesake   *rule                      // the last before it that may write the same series
@@ -79,6 +85,25 @@ func newRule(config *Config, text *rulefile.Rule) *rule {
 
 func (r *rule) alerts() alerts { return *r.shown.Load() }
 
+// keyOf returns the key of a rule that is the nth of its identity in its group.
+func keyOf(identity uint64, nth uint32) string { return fmt.Sprintf("%x-%d", identity, nth) }
+
+// identityOf is the inverse.
+func identityOf(key string) uint64 {
+	identity, _, _ := strings.Cut(key, "-")
+	hash, _ := strconv.ParseUint(identity, 16, 64) // Only keyOf makes keys.
+	return hash
+}
+
+// lastMark returns the series of the rule's mark, if it has one.
+func (r *rule) lastMark() seriesSet {
+	set := seriesSet{}
+	if !r.marked.IsEmpty() {
+		set.note(r.marked, r.at)
+	}
+	return set
+}
+
 // common returns the rule's labels, and its metric if it records.
 func (r *rule) common() labels.Labels {
 	return labels.NewBuilder(r.Labels()).Set(model.MetricNameLabel, r.text.Record).Labels()
@@ -87,7 +112,7 @@ func (r *rule) common() labels.Labels {
 // inherit takes the state of the rule that r replaces.
 func (r *rule) inherit(old *rule) {
 	r.resumed, r.at, r.stored, r.series, r.marked, r.leftCopy, r.bytes = old.resumed, old.at, old.stored, old.series, old.marked, old.leftCopy, old.bytes
-	r.offset, r.meanwhileAt, r.wasAbsent, r.speaksUntil = old.offset, old.meanwhileAt, old.wasAbsent, old.speaksUntil
+	r.offset, r.meanwhileAt, r.wasAbsent, r.speaksUntil, r.history = old.offset, old.meanwhileAt, old.wasAbsent, old.speaksUntil, old.history
 	r.inForce, r.dormant = old.inForce && r.text.Definition == old.text.Definition, old.dormant
 	r.shown.Store(old.shown.Load())
 	r.SetEvaluationTimestamp(old.GetEvaluationTimestamp())

@@ -12,8 +12,9 @@
 // reached its time, since a result from the future would be stored for good. An alert is valid from the
 // later, so that Alertmanager does not find it expired.
 //
-// Packages rulefile, templates and notify read the files, expand templates and reach Alertmanager.
+// Packages record, rulefile, templates and notify say which rules are in force, parse them, expand templates and reach Alertmanager.
 //
+//	follow.go    offering the files to the record, and loading what that has in force
 //	stored.go    the groups that are loaded by the API
 //	members.go   which node evaluates each group, and how far it has got
 //	backlog.go   how far rules may go, during and after an outage
@@ -29,7 +30,7 @@
 //	series.go    the series that it has written, and their stale markers
 //	evaluate.go  one evaluation
 //	reach.go     trying again while the cluster is out of reach
-//	edits.go     rules that are added, edited or removed while their group is late or at work
+//	edits.go     rules that are added, edited, removed or put back while their group is late or at work
 //	holes.go     evaluations that a group has left out
 //	meanwhile.go alerts while the wall clock is behind the last evaluation
 //	alerts.go    when an alert fires, and what Alertmanager hears
@@ -41,13 +42,9 @@
 //	deputy.go    the copy of firing alerts that the next owner holds
 //	copies.go    such copies, in memory and on disk
 //	unloaded.go  the alerts of groups that a node cannot load as it starts
-//	starved.go   alerts that rest on the results of such groups
-//	moves.go     rules that leave a group, for another or for good
+//	departures.go rules that leave a group, for another or for good
 //	successors.go which other rules go on with their series
 //	retire.go    the end of series whose rule is gone
-//	leftovers.go the same, if the node that had the rule is gone too
-//	origins.go   whether a group that no node has was removed
-//	returns.go   rules and groups that come back before they are retired
 //	deleted.go   what rules must not write again after a deletion
 //	cluster.go   all that leaves the node: reads, writes, alerts and calls
 //	memory.go    the budget for what groups keep between evaluations
@@ -134,17 +131,14 @@ type Ruler struct {
 	filling, trials     semaphore
 	kept                *budget.Account // what all groups keep between evaluations
 	refusals            atomic.Uint64   // how often that had no room
-	retiring            atomic.Int64    // the bytes of the retirements that wait
-	shelved             atomic.Int64    // those of them that have left their series in the stores
 	backlog             backlog
 	sightings           sightings
 	copies              *copies
 	seenAt, wokeAt      atomic.Pointer[time.Time]    // see awake
-	stalledAt           atomic.Pointer[time.Time]    // when it last lacked news of some shard
 	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
 	files               *rulefile.Loader             // only reload uses it
-	stored              storedGroups
-	enrolled            sync.Map  // when each tenant is next due to be written to the roll
+	follower            *follower
+	reassign            signal    // for run
 	startedAt           time.Time // only run uses it; zero once the node has been ready
 
 	stop    context.CancelFunc
@@ -154,9 +148,8 @@ type Ruler struct {
 	mu      sync.Mutex
 	members map[string]member // the other query nodes
 	groups  map[uint64]*assignment
-	reached map[uint64]standing  // by group, as last heard from any node that had it
-	began   map[uint64]beginning // likewise, if it has taken over from another
-	holes   map[uint64]hole      // by group, until the seal has passed them
+	reached map[uint64]standing // by group, as last heard from any node that had it
+	holes   map[uint64]hole     // by group, until the seal has passed them
 }
 
 type metrics struct {
@@ -222,21 +215,20 @@ func start(config Config, c cluster) *Ruler {
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
 		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
-		copies: openCopies(&config), stored: storedGroups{updating: make(semaphore, 1), editing: make(semaphore, 1)}, startedAt: time.Now(),
+		copies: openCopies(&config), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
-		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, began: map[uint64]beginning{}, holes: map[uint64]hole{},
+		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, holes: map[uint64]hole{},
 	}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
-	r.reload()
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.seenAt.Store(new(time.Now()))
 	r.wokeAt.Store(new(time.Time))
-	r.stalledAt.Store(new(time.Time))
+	r.reload(ctx)
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.follow(ctx) })
-	r.running.Go(func() { r.followStored(ctx) })
-	r.running.Go(func() { r.followLeftovers(ctx) })
+	r.running.Go(func() { r.keepAsking(ctx) })
+	r.running.Go(func() { r.retireEndings(ctx) })
 	r.running.Go(func() { r.followUnloaded(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
 	r.running.Go(func() { r.copies.save(ctx) })
@@ -257,6 +249,7 @@ func (r *Ruler) run(ctx context.Context) {
 		r.copies.expire()
 		select {
 		case <-tick:
+		case <-r.reassign:
 		case <-ctx.Done():
 		}
 	}
@@ -266,8 +259,8 @@ func (r *Ruler) run(ctx context.Context) {
 func (r *Ruler) keepTime(ctx context.Context) {
 	for waited := false; ctx.Err() == nil; {
 		horizon, why := r.horizon(0) // so that a wait ends on time even if no group is due
-		if horizon.IsZero() {
-			r.stalledAt.Store(new(time.Now()))
+		if horizon.IsZero() || !r.awake() || r.isUpToDate() {
+			r.follower.sureAt.Store(new(time.Now()))
 		}
 		if waits := errors.Is(why, errBacklog); waits != waited && len(r.ruleSet().Groups) > 0 {
 			r.config.Logger.Info("rules and the senders' backlog after an outage", "waiting", waits)
@@ -285,27 +278,6 @@ func (r *Ruler) keepTime(ctx context.Context) {
 // knows nothing of what has become of their alerts. So it is silent until it can have heard from the stores and the other nodes.
 func (r *Ruler) awake() bool {
 	return time.Since(*r.seenAt.Load()) <= deadAfter && time.Since(*r.wokeAt.Load()) > deadAfter
-}
-
-// follow reads the files between two rounds of run. A large file takes seconds to parse, and groups must go on moving meanwhile.
-func (r *Ruler) follow(ctx context.Context) {
-	for wait := helloPeriod * 9 / 10; sleep.For(ctx, wait); wait = helloPeriod {
-		r.reload()
-	}
-}
-
-func (r *Ruler) reload() {
-	r.giveStored()
-	defer r.stored.loaded.Store(r.stored.given)
-	if set := r.files.LoadIfChanged(); set != nil {
-		r.metrics.filesRefused.Set(float64(len(set.Refused)))
-		if r.lacksAlertmanager(set) {
-			r.config.Logger.Warn(noAlertmanager)
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.loaded.Store(set)
-	}
 }
 
 func (r *Ruler) intervalOf(s *rulefile.Group) time.Duration {

@@ -17,10 +17,10 @@ const (
 
 // senders tells which senders are catching up after an outage. Each queue is compared only with itself, so
 // none can hide another. One that is catching up keeps setting records, and one that is always late soon stops.
-type senders map[uint64]record
+type senders map[uint64]queueRecord
 
-// A record is the best that a queue has done since the outage. Its numbers are milliseconds.
-type record struct {
+// A queueRecord is the best that a queue has done since the outage. Its numbers are milliseconds.
+type queueRecord struct {
 	lateness int64 // the least
 	oldest   int64 // the furthest back that it has gone, should it send its backlog newest first
 	at       int64 // when either was set
@@ -41,11 +41,11 @@ func (s senders) note(d ingest.Delivery, now, firstBy int64) int64 {
 			}
 			delete(s, queue)
 		}
-		best = record{lateness: lateness, oldest: d.Newest, at: now, nextBy: firstBy}
+		best = queueRecord{lateness: lateness, oldest: d.Newest, at: now, nextBy: firstBy}
 	case max(best.lateness-lateness, best.oldest-d.Newest) > jitter.Milliseconds():
 		// The next record should take as long as this one did, unless the sender has caught up by then.
 		nextBy := now + min(now-best.at, lateness, mostRetryWait.Milliseconds()) + patience.Milliseconds()
-		best = record{lateness: min(best.lateness, lateness), oldest: min(best.oldest, d.Newest), at: now, nextBy: max(best.nextBy, nextBy)}
+		best = queueRecord{lateness: min(best.lateness, lateness), oldest: min(best.oldest, d.Newest), at: now, nextBy: max(best.nextBy, nextBy)}
 	}
 	best.lateAt, best.current = now, false
 	s[d.Queue] = best

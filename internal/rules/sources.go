@@ -29,10 +29,10 @@ type standing struct {
 // horizon returns the latest evaluation that the group may make, and why it may not make a later one.
 func (g *group) horizon(now time.Time) (time.Time, error) {
 	r := g.ruler
-	if r.mayHaveMissedEdit(g.spec) {
-		return time.Time{}, errStalled
-	}
 	horizon, why := r.horizon(g.offset)
+	if !horizon.IsZero() && r.mayBeOutdated(g.spec, now.Sub(g.due)) {
+		return time.Time{}, errUnconfirmed
+	}
 	v, awaitedUntil := r.cluster.View(), g.awaitedUntil(now)
 	circle := r.circleOf(g.spec.ID)
 	for s := range r.ruleSet().SourcesOf(g.spec.ID) {
@@ -76,7 +76,7 @@ func (g *group) awaitsTurn(source standing, now time.Time) bool {
 func (r *Ruler) standingOf(id uint64) standing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if a := r.groups[id]; a != nil && !r.reached[id].due.IsZero() { // Its first news must come together with its beginning.
+	if a := r.groups[id]; a != nil && !r.reached[id].due.IsZero() {
 		return r.reached[id].with(a.group.shown.Load().progress)
 	}
 	return r.reached[id]

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,19 +38,12 @@ const (
 	partLabel     = rulestate.PartLabel
 	seriesLabel   = rulestate.SeriesLabel // of a mark, what all of its rule's series have; of a member, its own
 	offsetLabel   = "__offset__"          // of a mark, in milliseconds
-	intervalLabel = "__interval__"        // of an origin, likewise
-	recordsLabel  = "__records__"         // of an origin; see recordsHash
-	wordLabel     = "__word__"            // of an origin; see rulefile.Trace
+	intervalLabel = "__interval__"        // of a group's own mark, likewise
 
 	wholeGroup                  = "all" // as a rule
 	markPart, memberPart        = "mark", rulestate.MemberPart
-	listingPart                 = "listing"    // the mark of a rule that has members
-	definitionPart              = "definition" // see edits.go
-	beginningPart               = "beginning"  // see keepBeginning
-	meanwhilePart               = "meanwhile"  // see meanwhile.go
-	tenantPart                  = "tenant"     // see leftovers.go
-	farewellPart                = "farewell"   // see returns.go
-	originPart                  = "origin"     // see origins.go
+	listingPart                 = "listing"   // the mark of a rule that has members
+	meanwhilePart               = "meanwhile" // see meanwhile.go
 	markParts                   = markPart + "|" + listingPart
 	writerBits, membersInAWrite = 24, 2000
 )
@@ -67,7 +59,7 @@ type mark struct {
 	own      labels.Labels // its series
 	common   labels.Labels // the rule's labels, and its metric if it records
 	listing  bool
-	left     bool // it has a farewell
+	left     bool // the rule or the group has been gone since
 	count    int  // of the group's own, see definitionsHash
 	writer   uint32
 	interval time.Duration   // of the group's own, if that is known
@@ -109,7 +101,11 @@ func (g *group) stateSelector(parts string, rules ...string) []*labels.Matcher {
 }
 
 func (g *group) groupMark(at time.Time) promql.Sample {
-	return promql.Sample{Metric: g.stateSeries(wholeGroup, markPart), T: at.UnixMilli(), F: float64(uint64(g.definitionsHash(func(r *rule) bool { return r.inForce }))<<writerBits | uint64(g.writer))}
+	own := g.stateSeries(wholeGroup, markPart)
+	if g.version >= version.V4 { // Until then it must meet that of release 0.3.0.
+		own = g.stateSeries(wholeGroup, markPart, intervalLabel, fmt.Sprint(g.interval.Milliseconds()))
+	}
+	return promql.Sample{Metric: own, T: at.UnixMilli(), F: float64(uint64(g.definitionsHash(func(r *rule) bool { return r.inForce }))<<writerBits | uint64(g.writer))}
 }
 
 func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {
@@ -123,15 +119,15 @@ func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {
 
 // readMarks returns the last mark in [from, to] of each of some rules, or of all. That of a rule which has been removed is zero.
 func (g *group) readMarks(ctx context.Context, from, to time.Time, strong bool, rules ...string) (map[string]mark, error) {
-	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts+"|"+farewellPart+"|"+originPart, rules...))
+	return g.selectMarks(ctx, from, to, strong, g.stateSelector(markParts, rules...))
 }
 
 func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool, selector []*labels.Matcher) (map[string]mark, error) {
-	marks, newest, farewells := map[string]mark{}, map[string]int64{}, map[string]int64{}
+	marks, newest := map[string]mark{}, map[string]int64{}
 	if to.Before(from) {
 		return marks, nil
 	}
-	keys, intervals := map[string]string{}, map[int64]time.Duration{}
+	keys := map[string]string{}
 	for _, r := range g.rules {
 		keys[r.formerKey] = r.key
 	}
@@ -141,29 +137,22 @@ func (g *group) selectMarks(ctx context.Context, from, to time.Time, strong bool
 			return
 		}
 		last := s.Floats[len(s.Floats)-1]
-		switch s.Metric.Get(partLabel) {
-		case farewellPart:
-			farewells[rule] = max(farewells[rule], last.T)
-			return
-		case originPart:
-			intervals[last.T] = millisIn(s.Metric, intervalLabel)
-			return
-		}
 		if newest[rule], marks[rule] = last.T, (mark{}); !value.IsStaleNaN(last.F) {
 			m := mark{
 				own: s.Metric.Copy(), at: timeOf(last.T), offset: millisIn(s.Metric, offsetLabel), common: rulestate.Own(s.Metric),
 				listing: s.Metric.Get(partLabel) == listingPart, count: int(uint64(last.F) >> writerBits), writer: uint32(uint64(last.F) % (1 << writerBits)),
 			}
 			if rule == wholeGroup {
-				m.all = slices.Clone(s.Floats)
+				m.all, m.interval = slices.Clone(s.Floats), millisIn(s.Metric, intervalLabel)
+				m.left = g.history.GetReturned() && m.at.Before(g.ruler.timeOfStamp(g.history.Began))
 			}
 			marks[rule] = m
 		}
 	})
-	for rule, m := range marks {
-		if !m.at.IsZero() {
-			m.left, m.interval = farewells[rule] >= newest[rule], intervals[newest[rule]]
-			marks[rule] = m
+	for _, r := range g.rules {
+		if m := marks[r.key]; g.hasLeftSince(r, m.at) {
+			m.left = true
+			marks[r.key] = m
 		}
 	}
 	return marks, err
@@ -175,67 +164,15 @@ func millisIn(own labels.Labels, name string) time.Duration {
 	return time.Duration(millis) * time.Millisecond
 }
 
-// ranBefore reports whether any group has recorded one of this group's metrics, or had one of its alerting rules, from oldestState
-// until a time. If that cannot be found out soon, it may have.
-func (g *group) ranBefore(ctx context.Context, until time.Time) (ran bool) {
-	ctx, cancel := context.WithTimeout(ctx, deadAfter)
-	defer cancel()
-	selectors := g.kindredMarks()
-	var names []string
-	for _, r := range g.rules {
-		if r.alerting != nil {
-			names = append(names, regexp.QuoteMeta(strings.ToValidUTF8(r.Name(), "\uFFFD"))) // A pattern must be UTF-8, and a name need not be.
-		}
-	}
-	if len(names) > 0 { // With other labels an alerting rule has another key. Then only its alerts show that it ran.
-		selectors = append(selectors, append(rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)), anyOf(labels.AlertName, names...)))
-	}
-	return slices.ContainsFunc(selectors, func(selector []*labels.Matcher) (found bool) {
-		err := g.ruler.read(ctx, g.spec.Tenant, g.oldestState, until, true, selector, func(s promql.Series) { found = found || len(s.Floats) > 0 })
-		return found || err != nil
-	})
-}
-
-// kindredMarks returns selectors for the marks, in any group, of rules that record one of this group's metrics or are one of its alerting rules.
-func (g *group) kindredMarks() (selectors [][]*labels.Matcher) {
-	var keys, metrics []string
-	for _, r := range g.rules {
-		if r.alerting != nil {
-			keys = append(keys, r.key)
-		} else {
-			metrics = append(metrics, regexp.QuoteMeta(strings.Trim(rulestate.Encode(map[string]string{model.MetricNameLabel: r.text.Record}), "{}")))
-		}
-	}
-	if len(metrics) > 0 {
-		selectors = append(selectors, marksWith(anyOf(seriesLabel, ".*(?:"+strings.Join(metrics, "|")+").*")))
-	}
-	if len(keys) > 0 {
-		selectors = append(selectors, marksWith(anyOf(ruleLabel, keys...)))
-	}
-	return selectors
-}
-
-// marksWith selects some marks of all groups.
-func marksWith(m *labels.Matcher) []*labels.Matcher {
-	return append(rulefile.SelectorOf(labels.FromStrings(model.MetricNameLabel, samples.RuleState)), anyOf(partLabel, markParts), m)
-}
-
-func anyOf(label string, patterns ...string) *labels.Matcher {
-	return labels.MustNewMatcher(labels.MatchRegexp, label, strings.Join(patterns, "|"))
-}
-
 // times returns those of an alert's times that are stored.
 func (a *alert) times() []*time.Time {
-	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt, &a.delayedTo, &a.starvedAt}
+	return []*time.Time{&a.ActiveAt, &a.FiredAt, &a.KeepFiringSince, &a.ResolvedAt, &a.seenAt, &a.delayedTo}
 }
 
 // member returns an alert as one sample, so that it is stored whole or not at all: a histogram, with its times for buckets.
 func (g *group) member(r *rule, a *alert, at time.Time) promql.Sample {
 	h := &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Sum: a.Value}
 	for _, t := range a.times() {
-		if t == &a.starvedAt && t.IsZero() { // Before cluster version 3 it always is.
-			break
-		}
 		millis := float64(max(t.UnixMilli(), 0))
 		h.PositiveBuckets, h.Count = append(h.PositiveBuckets, millis), h.Count+millis
 	}
@@ -246,9 +183,7 @@ func (g *group) member(r *rule, a *alert, at time.Time) promql.Sample {
 // memberSeries returns that of an alert or a recorded series. Each rule's members are a job of their own,
 // so the limits on series stop a storm before it takes the room of other rules' state.
 func (g *group) memberSeries(r *rule, own labels.Labels, others ...string) labels.Labels {
-	if g.version >= version.V3 {
-		others = append(others, model.JobLabel, fmt.Sprintf("rule %x/%s", g.spec.ID, r.key))
-	}
+	others = append(others, model.JobLabel, fmt.Sprintf("rule %x/%s", g.spec.ID, r.key))
 	return g.stateSeries(r.key, memberPart, append(others, seriesLabel, rulestate.Encode(own.Map()))...)
 }
 

@@ -97,10 +97,7 @@ type snapshot struct {
 }
 
 func (g *group) show() {
-	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack, Contents: g.spec.Contents}
-	if !g.first.IsZero() {
-		p.First, p.Since = g.first.UnixMilli(), g.assignedAt.UnixMilli()
-	}
+	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack}
 	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, phase: g.phase, progress: p, cost: g.last})
 }
 
@@ -216,9 +213,14 @@ func (r *Ruler) report(f Filter, account *budget.Account) (own report, err error
 		if refusal, _ := errors.AsType[*rulefile.Refusal](err); !f.isFor(refusal.Tenant) {
 			continue
 		}
-		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused a rule file, and goes on with any rules that it had from it: %v", r.config.Name, err))
+		own.Warnings = append(own.Warnings, fmt.Sprintf("%s refused a rule file, and goes on with any rules that were in force for it: %v", r.config.Name, err))
 	}
 	r.mu.Unlock()
+	for _, err := range *r.follower.problems.Load() {
+		if refusal, ok := errors.AsType[*rulefile.Refusal](err); !ok || f.isFor(refusal.Tenant) {
+			own.Warnings = append(own.Warnings, fmt.Sprintf("on %s, %v", r.config.Name, err))
+		}
+	}
 	if err := r.clockProblem(); err != nil && len(groups) > 0 {
 		own.Warnings = append(own.Warnings, err.Error())
 	}
@@ -320,6 +322,10 @@ func (r *Ruler) ownProblems() []string {
 	set, problems := r.ruleSet(), r.notifier.Problems()
 	if r.lacksAlertmanager(set) {
 		problems = append(problems, noAlertmanager)
+	}
+	waiting := *r.follower.problems.Load()
+	for _, err := range waiting[:min(len(waiting), mostFiles)] {
+		problems = append(problems, fmt.Sprintf("%.500s", err))
 	}
 	for i, err := range set.Refused {
 		if i == mostFiles {

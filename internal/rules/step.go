@@ -28,7 +28,13 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	ctx = dated(ctx)
 	g.setOffset(g.ruler.offsetOf(g.spec))
 	g.version = g.ruler.cluster.Settings().ClusterVersion
+	if now, _ := g.ruler.cluster.Clocks(); !now.Before(g.due) && g.ruler.confirms(g.spec) {
+		if horizon, _ := g.ruler.horizon(g.offset); !g.due.After(horizon) {
+			g.ruler.askSince(ctx, time.Now().Add(g.due.Sub(now)))
+		}
+	}
 	s := g.observe()
+	g.followHistory()
 	g.outdated = !s.awake || s.isOutdated()
 	return g.enter(ctx, s.phase(), s)
 }
@@ -104,7 +110,7 @@ func (g *group) useSpareTime(ctx context.Context, s situation) (wait time.Durati
 }
 
 func (g *group) wait(ctx context.Context, s situation) {
-	if errors.Is(s.why, errTurn) {
+	if errors.Is(s.why, errTurn) || errors.Is(s.why, errUnconfirmed) && time.Since(*g.ruler.follower.sureAt.Load()) < 2*deadAfter {
 		g.pace.excuse()
 		return
 	}
@@ -120,7 +126,6 @@ func (g *group) wait(ctx context.Context, s situation) {
 
 // attempt makes the evaluation that is due, and moves on unless that must be repeated.
 func (g *group) attempt(ctx context.Context) (wait time.Duration) {
-	g.ruler.enroll(ctx, g.spec.Tenant)
 	now, _ := g.ruler.cluster.Clocks()
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: g.phase == catchingUp}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
@@ -27,72 +25,16 @@ const mostStoredBytes, mostSharedBytes = 24 << 20, 28 << 20
 // editPause bounds the wait after an edit has met one from another node.
 const editPause = 20 * time.Millisecond
 
-// storedGroups is this node's copy of the groups that were loaded by the API. While the stores cannot be asked, it stays as it is.
-type storedGroups struct {
-	state    atomic.Pointer[rulestore.State]
-	updating semaphore // so that no answer replaces a later one
-	editing  semaphore
-	loaded   atomic.Pointer[rulestore.State] // the last that has reached the set of rules
-	askedAt  atomic.Pointer[time.Time]       // when the last update began that has succeeded
-
-	// Only reload uses these. They are what it last gave the loader.
-	given     *rulestore.State
-	givenHeir string
-}
-
-// followStored keeps the copy up to date.
-func (r *Ruler) followStored(ctx context.Context) {
-	for failed := false; sleep.For(ctx, helloPeriod/2); {
-		_, err := r.updateStored(ctx)
-		if err != nil && !failed && ctx.Err() == nil {
-			r.config.Logger.Warn("cannot read the rule groups that were loaded by the API, and goes on with any that it had", "err", err)
-		}
-		failed = err != nil
-	}
-}
-
-// updateStored returns a state that has every edit so far. A cluster that has never had one is not asked.
-func (r *Ruler) updateStored(ctx context.Context) (state *rulestore.State, err error) {
-	if !r.cluster.Settings().StoresRules && r.stored.state.Load().GetHash() == 0 {
+// updateStored returns the groups that were loaded by the API, with every edit so far. A cluster that has never had one is not asked.
+func (r *Ruler) updateStored(ctx context.Context) (*rulestore.State, error) {
+	if !r.mustAsk() {
 		return nil, nil
 	}
-	err = r.stored.updating.do(ctx, func() error {
-		began := time.Now()
-		state, err = r.stored.state.Load().Update(func(request *rulestore.Request) (*rulestore.Reply, error) {
-			return r.cluster.callRuleStore(ctx, request)
-		})
-		if err == nil {
-			r.stored.state.Store(cmp.Or(state, new(rulestore.State)))
-			r.stored.askedAt.Store(&began)
-		}
-		return err
-	})
-	return state, err
-}
-
-// mayHaveMissedEdit reports whether a group may have been changed by the API while the node was cut off or paused just now.
-// It would make up for that time with its old rules. A node that goes on failing to ask must run them in the end.
-func (r *Ruler) mayHaveMissedEdit(s *rulefile.Group) bool {
-	back := latest(*r.stalledAt.Load(), *r.wokeAt.Load())
-	if !s.Stored || time.Since(back) > slack {
-		return false
+	latest, err := r.ask(ctx)
+	if err != nil {
+		return nil, err
 	}
-	asked := r.stored.askedAt.Load()
-	return asked == nil || asked.Before(back) || r.stored.state.Load().GetHash() != r.stored.loaded.Load().GetHash() || r.ruleSet().Groups[s.ID] != s
-}
-
-// giveStored tells the loader of any change.
-func (r *Ruler) giveStored() {
-	state := r.stored.state.Load()
-	if state == nil {
-		return
-	}
-	heir := r.heir()
-	if state == r.stored.given && heir == r.stored.givenHeir {
-		return
-	}
-	r.files.SetStored(r.groupsOf(state, heir))
-	r.stored.given, r.stored.givenHeir = state, heir
+	return latest.groups, nil
 }
 
 func (r *Ruler) heir() string {
@@ -124,7 +66,7 @@ func (r *Ruler) StoredGroups(ctx context.Context, owner tenant.Scope) ([]*rulest
 // StoreGroup adds or replaces a group, whose text is a list of just that group in YAML. The tenant may then have mostGroups, unless that is 0.
 func (r *Ruler) StoreGroup(ctx context.Context, owner tenant.Scope, namespace, name string, text []byte, mostGroups int64) error {
 	g := rulestore.NewGroup(owner.Stored(), namespace, name, text)
-	return r.stored.editing.do(ctx, func() error {
+	return r.follower.editing.do(ctx, func() error {
 		for {
 			reply, err := r.tryToStore(ctx, owner, g, mostGroups)
 			switch {
@@ -140,7 +82,7 @@ func (r *Ruler) StoreGroup(ctx context.Context, owner tenant.Scope, namespace, n
 }
 
 // tryToStore checks that a group has room beside all that have been accepted, and commits it. The reply says OverBytes
-// if another node has made an edit in between or, before cluster version 3, only if that has added text.
+// if another node has made an edit in between.
 func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore.Group, mostGroups int64) (*rulestore.Reply, error) {
 	state, err := r.updateStored(ctx)
 	if err != nil {
@@ -164,10 +106,7 @@ func (r *Ruler) tryToStore(ctx context.Context, owner tenant.Scope, g *rulestore
 			return nil, err
 		}
 	}
-	edit := &rulestore.Edit{Group: g, MostGroups: mostGroups, MostBytes: others + after}
-	if r.cluster.Settings().ClusterVersion >= version.V3 {
-		edit.CheckedBeside = new(state.GetHash())
-	}
+	edit := &rulestore.Edit{Group: g, MostGroups: mostGroups, MostBytes: others + after, CheckedBeside: new(state.GetHash())}
 	return r.cluster.callRuleStore(ctx, &rulestore.Request{Edit: edit})
 }
 

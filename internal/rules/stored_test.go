@@ -27,8 +27,8 @@ func TestANodeThatWasCutOffDoesNotEvaluateADeletedGroup(t *testing.T) {
 		w.setCut(owner, false)
 		time.Sleep(time.Minute)
 		require.Zero(w, w.pagesOf("A0"))
-		last, _ := lastOf(withoutStale(w.points("x", time.Time{})), 0)
-		require.Less(w, last.Sub(deleted), 3*time.Second)
+		points := withoutStale(w.points("x", time.Time{}))
+		require.Less(w, timeOf(points[len(points)-1].T).Sub(deleted), 3*time.Second)
 		w.requireWhole("beat", cut, 1)
 	})
 }

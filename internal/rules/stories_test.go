@@ -17,6 +17,7 @@ import (
 
 var (
 	stories    = flag.Uint64("stories", 8, "how many random stories each test of them tells")
+	atV3       = flag.Bool("v3", false, "run all under cluster version 3, to see what is weaker there")
 	firstStory = flag.Uint64("stories.first", 0, "the seed of the first")
 )
 

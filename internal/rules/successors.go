@@ -1,25 +1,32 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
-// A rule of another group may have the identity of one that is gone. Neither its text nor its age says whether it
-// is that rule's *successor*, or a namesake with series of its own. So it is run once, to see which series it gives.
+// A rule of another group may have the identity of one that is gone. If it has its definition too, it is that rule's
+// *successor*. Any other may be that, or a namesake with series of its own. So it is run once, to see which series it gives.
 
 // trialTime bounds that. A rule that takes longer, or fails, may give any series.
 const trialTime = 2 * deadAfter
 
 // maxTrials bounds those that a node runs at once. One that gets no turn in time may give any series too.
 const maxTrials = 128
+
+// mostTried bounds the namesakes that are run for one rule, newest first. Of the others, those that may have come with its end are taken to be successors.
+const mostTried = 32
+
+var errUntried = failure.New(failure.Busy, "a rule that may go on with some series has had no turn to show that")
 
 // A successor is a group that goes on with some series.
 type successor struct {
@@ -28,24 +35,35 @@ type successor struct {
 	untried bool // it had no turn, or too late a one
 }
 
-// likenessOf returns that of the rules that had some series in a group. The definition may be 0.
-func likenessOf(group, definition uint64, set seriesSet) rulefile.Likeness {
-	const mostLabels = 1000
-	like := rulefile.Likeness{Group: group, Definition: definition, Labels: map[labels.Label]bool{}}
-	for _, s := range set {
-		if len(like.Labels) >= mostLabels {
-			break
-		}
-		s.labels.Range(func(l labels.Label) { like.Labels[l] = true })
-	}
-	return like
-}
-
-// successors returns the groups of those candidates that give any of some series.
-func (r *Ruler) successors(ctx context.Context, candidates []rulefile.Placed, set seriesSet) (found []successor) {
-	if len(set) == len(set.state()) {
+// successors returns those of some groups that go on with any series of a rule that is gone.
+func (r *Ruler) successors(ctx context.Context, d departure, among func(*rulefile.Group) bool) (found []successor) {
+	if len(d.series) == len(d.series.state()) {
 		return nil
 	}
+	namesakes := r.ruleSet().Namesakes(identityOf(d.key))
+	for _, c := range namesakes {
+		if c.Rule.Former.Definition == d.definition && among(c.Group) {
+			found = append(found, successor{Group: c.Group, series: d.series})
+		}
+	}
+	if len(found) > 0 {
+		return found
+	}
+	candidates := slices.DeleteFunc(slices.Clone(namesakes), func(c rulefile.Placed) bool { return !among(c.Group) })
+	revised := func(c rulefile.Placed) int64 { return r.historyOf(c.Group).GetRevised() }
+	slices.SortStableFunc(candidates, func(a, b rulefile.Placed) int { return cmp.Compare(revised(b), revised(a)) })
+	tried := min(len(candidates), mostTried)
+	for _, c := range candidates[tried:] {
+		if r.timeOfStamp(revised(c)).Add(r.intervalOf(c.Group) + slack).Before(d.left) { // It has been evaluated beside the rule.
+			break
+		}
+		found = append(found, successor{Group: c.Group, series: d.series})
+	}
+	return append(found, r.tryAll(ctx, candidates[:tried], d.series)...)
+}
+
+// tryAll returns the groups of those candidates that give any of some series.
+func (r *Ruler) tryAll(ctx context.Context, candidates []rulefile.Placed, set seriesSet) (found []successor) {
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
 	given, untried, began := make([]seriesSet, len(candidates)), make([]bool, len(candidates)), time.Now()

@@ -14,7 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
-// A node that starts cannot load a group whose file is bad or, without a quorum, one that was loaded by the API.
+// A node that starts without a quorum cannot know which groups are in force. Under cluster version 3, nor can it load one whose file is bad.
 // That ends no alert, just as a failed evaluation does not: until some node runs the group, this one repeats its copies.
 //
 // Such a node is no deputy. So a node that runs a group without one, or repeats its copies, *offers* them to all that lack some group.
@@ -23,9 +23,9 @@ const methodOfferCopy = "rules/offer-copy"
 // A copySource is what that takes to know of a copy's rule.
 type copySource struct {
 	Tenant, Expr string
-	File         uint32 // see rulefile.Trace
+	File         uint32 // see rulefile.Group.FileHash
 	Stored       bool
-	rulefile.Footing
+	Definition   uint64
 }
 
 // leases say until when the queued alerts of each copy may be sent. Any node may load its group at any time, so they are short.
@@ -50,7 +50,7 @@ func (r *Ruler) followUnloaded(ctx context.Context) {
 			switch {
 			case c.Source == copySource{}, c.Left:
 			case !r.cannotLoad(c):
-				if _, has := r.ruleSet().Joined(identityOf(c.Rule), c.Group); !has {
+				if !slices.ContainsFunc(r.ruleSet().Namesakes(identityOf(c.Rule)), func(p rulefile.Placed) bool { return p.Group.ID == c.Group }) {
 					r.copies.edit(c, func(held *heldCopy) { held.Left = true })
 				}
 			case time.Since(began) > deadAfter && r.standsInFor(c): // By then it has heard the other nodes.
@@ -65,18 +65,21 @@ func (r *Ruler) followUnloaded(ctx context.Context) {
 
 // cannotLoad reports whether a copy's rule may still be in force, though this node does not have it.
 func (r *Ruler) cannotLoad(c alertsCopy) bool {
-	awaited, set := c.Source.Stored && r.awaitsStored(), r.ruleSet()
-	if c.Source == (copySource{}) || set.Groups[c.Group] != nil {
+	set, from := r.ruleSet(), c.Source
+	if from == (copySource{}) || set.Groups[c.Group] != nil {
 		return false
 	}
-	refused := set.Lacks(c.Source.Tenant, c.Source.File) || !c.Source.Stored && set.MayHide(c.Source.Tenant, c.Source.File, c.Source.Footing)
-	return (awaited || refused) && !set.HasSuccessor(identityOf(c.Rule), c.Source.Footing)
+	refused := set.Lacks(from.Tenant, from.File) || !from.Stored && !r.sharesRecord() && set.MayHaveRenamed(from.Tenant, from.File)
+	return r.awaitsRecord(from.Stored) || refused && !set.Has(rulefile.Edition{Key: identityOf(c.Rule), Definition: from.Definition})
 }
 
-// awaitsStored reports whether the node may have yet to get the groups that were loaded by the API.
-func (r *Ruler) awaitsStored() bool {
+// awaitsRecord reports whether the node has yet to learn from the stores whether some group is in force.
+func (r *Ruler) awaitsRecord(stored bool) bool {
 	settings := r.cluster.Settings()
-	return r.stored.loaded.Load() == nil && (settings.StoresRules || settings.Version == 0)
+	if r.sharesRecord() || settings.LateWindow == 0 { // Then it has yet to hear from a store.
+		return !r.follower.agreed.Load()
+	}
+	return stored && settings.StoresRules && r.follower.loaded.Load() == nil
 }
 
 // lackingAmong returns the nodes that get offers.

@@ -9,10 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// inBothVersions runs a test with the record, and under cluster version 3, where only copies keep a bad file's alerts firing.
+func inBothVersions(t *testing.T, test func(w *world)) {
+	inWorld(t, test)
+	atVersion3(t, test)
+}
+
+func atVersion3(t *testing.T, test func(w *world)) {
+	inWorld(t, func(w *world) {
+		w.atV3.Store(true)
+		test(w)
+	})
+}
+
 const firesAlways = `[{name: g, interval: 15s, rules: [{alert: A, expr: vector(1) unless on () mended}]}]`
 
 func TestAlertsOutlastARestartBesideABadFile(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inBothVersions(t, func(w *world) {
 		for _, text := range []string{firesAlways, "[", "[", firesAlways} {
 			w.killAll()
 			w.save("rules", "groups: %s", text)
@@ -29,13 +42,13 @@ func TestAlertsOutlastARestartBesideABadFile(t *testing.T) {
 }
 
 func TestAlertsOutlastARestartBesideARenamedBadFile(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inBothVersions(t, func(w *world) {
 		w.save("rules", "groups: %s", firesAlways)
 		w.start("a")
 		time.Sleep(5 * time.Minute)
 		w.requireFiring("A")
 		w.killAll()
-		w.save("rules", "groups: []")
+		require.NoError(w, os.Remove(filepath.Join(w.dir, "rules")))
 		w.save("renamed", "groups: [")
 		w.start("a")
 		time.Sleep(10 * time.Minute)
@@ -55,22 +68,24 @@ func TestAnAlertOutlastsARestartOnlyIfABadFileMayHaveItsRule(t *testing.T) {
 		before, after files
 		fires         bool
 	}{
-		"renamed":                           {nil, files{"rules": "[]", "new": own + typo}, true},
+		"renamed":                           {nil, files{"rules": "", "new": own + typo}, true},
 		"beside a namesake":                 {files{"more": namesake}, files{"rules": own + typo}, true},
-		"renamed beside a namesake":         {files{"more": namesake}, files{"rules": "[]", "new": own + typo}, true},
-		"renamed beside an old bad file":    {files{"old": "["}, files{"rules": "[]", "new": own + typo}, true},
-		"moved to a good file and edited":   {nil, files{"rules": "[", "new": namesake}, false},
-		"the same beside a namesake":        {files{"more": namesake}, files{"rules": "[", "new": namesake}, false},
-		"removed beside other bad rules":    {nil, files{"rules": "[]", "new": other + typo}, false},
-		"removed beside an old bad file":    {files{"old": "["}, files{"rules": "[]"}, false},
-		"removed beside an old bad version": {files{"old": own + typo}, files{"rules": "[]"}, false},
+		"renamed beside a namesake":         {files{"more": namesake}, files{"rules": "", "new": own + typo}, true},
+		"renamed beside an old bad file":    {files{"old": "["}, files{"rules": "", "new": own + typo}, true},
+		"bad beside a new namesake":         {nil, files{"rules": "[", "new": namesake}, true},
+		"emptied beside other bad rules":    {nil, files{"rules": "[]", "new": other + typo}, false},
+		"emptied beside an old bad file":    {files{"old": "["}, files{"rules": "[]"}, false},
+		"deleted beside an old bad file":    {files{"old": "["}, files{"rules": ""}, false},
+		"deleted beside an old bad version": {files{"old": own + typo}, files{"rules": ""}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				restart := func(changed files) {
 					w.killAll()
 					for file, text := range changed {
-						w.save(file, "groups: %s", text)
+						if w.save(file, "groups: %s", text); text == "" {
+							require.NoError(w, os.Remove(filepath.Join(w.dir, file)))
+						}
 					}
 					w.start("a", "b")
 					time.Sleep(5 * time.Minute)
@@ -92,7 +107,7 @@ func TestAnAlertOutlastsARestartOnlyIfABadFileMayHaveItsRule(t *testing.T) {
 }
 
 func TestUnloadedAlertsStayQueuedUntilTheirGroupLoads(t *testing.T) {
-	inWorld(t, func(w *world) {
+	atVersion3(t, func(w *world) {
 		for _, text := range []string{firesAlways, "["} {
 			w.killAll()
 			w.save("rules", "groups: %s", text)
@@ -109,7 +124,7 @@ func TestUnloadedAlertsStayQueuedUntilTheirGroupLoads(t *testing.T) {
 }
 
 func TestAlertsOfLoadedGroupsOutlastARestartWithoutAQuorum(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inBothVersions(t, func(w *world) {
 		w.post("g", " "+firesAlways)
 		w.start("a", "b")
 		time.Sleep(time.Minute)
@@ -137,12 +152,13 @@ func TestARestartBesideABadFileRepeatsNoAlertThatIsOver(t *testing.T) {
 		},
 		"moved to a good file": func(w *world) {
 			w.killAll()
+			w.atV3.Store(true) // The record would keep the bad file's rule in force too.
 			w.save("more", "groups: %s", firesAlways)
 			w.put(time.Now(), 1, "mended")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
+			inBothVersions(t, func(w *world) {
 				w.save("rules", "groups: %s", firesAlways)
 				w.start("a", "b")
 				time.Sleep(time.Minute)
@@ -176,7 +192,7 @@ func (w *world) rollOutBadFile(restarted ...string) {
 func TestUnloadedAlertsOutlastTheLastNodeThatRanThem(t *testing.T) {
 	for _, restarted := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
 		for _, after := range []time.Duration{0, 10 * time.Minute} {
-			inWorld(t, func(w *world) {
+			inBothVersions(t, func(w *world) {
 				w.rollOutBadFile(restarted...)
 				time.Sleep(after)
 				w.kill("c")
@@ -188,7 +204,7 @@ func TestUnloadedAlertsOutlastTheLastNodeThatRanThem(t *testing.T) {
 }
 
 func TestAnAlertThatItsLastNodeHasEndedIsNotRepeated(t *testing.T) {
-	inWorld(t, func(w *world) {
+	atVersion3(t, func(w *world) {
 		w.rollOutBadFile("a", "b")
 		w.put(time.Now(), 1, "mended")
 		for w.firing("A") {
@@ -202,7 +218,7 @@ func TestAnAlertThatItsLastNodeHasEndedIsNotRepeated(t *testing.T) {
 }
 
 func TestUnloadedAlertsReachANodeThatStartsLater(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inBothVersions(t, func(w *world) {
 		for _, text := range []string{firesAlways, "["} {
 			w.killAll()
 			w.save("rules", "groups: %s", text)
@@ -222,7 +238,7 @@ func TestUnloadedAlertsReachANodeThatStartsLater(t *testing.T) {
 
 // Such a node would note that the rule has left, and tell the other so after its restart.
 func TestANodeWithAnotherBadFileTakesNoCopy(t *testing.T) {
-	inWorld(t, func(w *world) {
+	inBothVersions(t, func(w *world) {
 		w.saveFor("a", "groups: %s", firesAlways)
 		w.saveFor("b", "groups: []")
 		require.NoError(w, os.WriteFile(filepath.Join(w.ownDir("b"), "other"), []byte(`groups: [{name: h, rules: [{alert: B, expr: (}]}]`), 0o600))

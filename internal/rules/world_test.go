@@ -69,6 +69,8 @@ type world struct {
 	rowBytes int64
 
 	stored  atomic.Pointer[rulestore.State]
+	posted  atomic.Bool  // a group has been loaded by the API
+	atV3    atomic.Bool  // the upgrade to cluster version 4 has yet to be finished
 	back    atomic.Int64 // how far the wall clocks have been set back
 	unheard atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
 
@@ -157,6 +159,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			pausedTill: map[string]time.Time{}, cut: map[string]*feed.View{},
 			recordedAt: map[string]time.Time{}, writable: time.Now().UnixMilli(),
 		}
+		w.atV3.Store(*atV3)
 		w.tick()
 		ctx, stop := context.WithCancel(t.Context())
 		var ticking sync.WaitGroup
@@ -331,8 +334,17 @@ func (w *world) save(name, format string, args ...any) {
 
 // post loads a group as the API does, or deletes it if there is no text.
 func (w *world) post(name, text string) {
-	next, _ := w.stored.Load().Apply(&rulestore.Edit{Group: rulestore.NewGroup("", "main", name, []byte(text)), MostBytes: mostStoredBytes})
-	w.stored.Store(next)
+	w.posted.Store(true)
+	w.apply(&rulestore.Edit{Group: rulestore.NewGroup("", "main", name, []byte(text)), MostBytes: mostStoredBytes})
+}
+
+func (w *world) apply(edit *rulestore.Edit) (reply *rulestore.Reply) {
+	w.set(func() {
+		var next *rulestore.State
+		next, reply = w.stored.Load().Apply(edit)
+		w.stored.Store(next)
+	})
+	return reply
 }
 
 // saveFor writes the rule file of a node that has its own.
@@ -504,7 +516,11 @@ func (n fakeNode) Readiness() error {
 }
 
 func (n fakeNode) Settings() settings.Settings {
-	return settings.Settings{LateWindow: n.lateWindow, ClusterVersion: version.Newest, StoresRules: n.stored.Load() != nil}
+	s := settings.Settings{LateWindow: n.lateWindow, ClusterVersion: version.Newest, StoresRules: n.posted.Load()}
+	if n.atV3.Load() {
+		s.ClusterVersion = version.V3
+	}
+	return s
 }
 
 func (n fakeNode) View() (v *feed.View) {
@@ -651,8 +667,13 @@ func (n fakeNode) callRuleStore(_ context.Context, request *rulestore.Request) (
 	if err := n.vouch(0, true); err != nil {
 		return nil, err
 	}
+	if request.Edit != nil {
+		return n.apply(request.Edit), nil
+	}
 	return n.stored.Load().Answer(request), nil
 }
+
+func (fakeNode) topology() (cluster string, version int64) { return "", 0 }
 
 func (n fakeNode) others() []string {
 	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool {

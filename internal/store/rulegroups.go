@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 )
@@ -26,9 +25,7 @@ func (n *Node) handleRuleGroups(ctx context.Context, body []byte) ([]byte, error
 	}
 	era := r.Reached()
 	reply.History, reply.Era, reply.InEra = r.Status().History, era.ID, era.Entries
-	if n.config.Peers.Version().Get() >= version.V3 {
-		reply.CutToPage()
-	}
+	reply.CutToPage()
 	if len(reply.Groups) > 0 {
 		if err := n.config.Pool.Hold(ctx, int64(proto.Size(reply))); err != nil {
 			return nil, err

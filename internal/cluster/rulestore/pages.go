@@ -3,7 +3,7 @@ package rulestore
 // pageBytes bounds the texts in a reply, but for its last.
 const pageBytes = 1 << 20
 
-// CutToPage leaves only the hashes of the groups that do not fit in a page. Update asks for those again, from cluster version 3 on.
+// CutToPage leaves only the hashes of the groups that do not fit in a page. Update asks for those again.
 func (r *Reply) CutToPage() {
 	var sent int
 	for i, g := range r.Groups {

@@ -1,4 +1,4 @@
-// Package rulestore holds the rule groups that were loaded by the API.
+// Package rulestore holds the rule groups that were loaded by the API, and the record of the rules that are in force.
 //
 // They are replicated state of the shard that decides the settings, so they are as durable as samples, and are in
 // each backup. Query nodes keep only a copy in memory. A State never changes: an edit makes another.
@@ -35,8 +35,11 @@ func compare(a, b *Group) int {
 
 // Apply returns the state after an edit. Repeating an edit changes nothing, and no limit refuses one that takes no more room. s may be nil.
 func (s *State) Apply(edit *Edit) (*State, *Reply) {
+	if edit.GetPart() != nil {
+		return s.applyPart(edit.Part)
+	}
 	g := edit.GetGroup()
-	next := &State{Groups: slices.DeleteFunc(slices.Clone(s.GetGroups()), g.Covers)}
+	next := &State{Groups: slices.DeleteFunc(slices.Clone(s.GetGroups()), g.Covers), Record: s.GetRecord(), Staged: s.GetStaged()}
 	if len(g.GetText()) > 0 {
 		at, _ := slices.BinarySearchFunc(next.Groups, g, compare)
 		next.Groups = slices.Insert(next.Groups, at, g)
@@ -54,6 +57,11 @@ func (s *State) Apply(edit *Edit) (*State, *Reply) {
 		return s, reply
 	}
 	return next, reply
+}
+
+// Has reports whether some group has a hash.
+func (s *State) Has(hash uint64) bool {
+	return slices.ContainsFunc(s.GetGroups(), func(g *Group) bool { return g.Hash == hash })
 }
 
 // usage returns the groups of one owner, and the bytes of all.
@@ -85,7 +93,10 @@ func (s *State) BytesWith(g *Group) (before, after, others int64) {
 
 // Answer replies to a request that has no edit.
 func (s *State) Answer(request *Request) *Reply {
-	reply := &Reply{StateHash: s.GetHash()}
+	if request.OfRecord {
+		s = s.GetRecord()
+	}
+	reply := &Reply{StateHash: s.GetHash(), RecordHash: s.GetRecord().GetHash()}
 	if !request.WantsGroups || request.StateHash == reply.StateHash {
 		return reply
 	}

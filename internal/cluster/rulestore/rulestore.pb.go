@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Group is a rule group that was loaded by the API.
+// A Group is a rule group that was loaded by the API. In State.record it is an entry, whose kind is its namespace.
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"` // its tenant, as in tenant.StoredLabel
@@ -100,9 +100,12 @@ func (x *Group) GetHash() uint64 {
 
 // A State is part of the deciding shard's checkpoint.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*Group               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"` // by owner, namespace and name
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`   // the sum of theirs
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*Group               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"` // by owner, namespace and name
+	Hash   uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`   // the sum of theirs
+	// These are from cluster version 4.
+	Record        *State `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"` // the entries of package rules/record, which only query nodes understand
+	Staged        *Part  `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"` // the start of a Commit that takes several log entries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +154,142 @@ func (x *State) GetHash() uint64 {
 	return 0
 }
 
+func (x *State) GetRecord() *State {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *State) GetStaged() *Part {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+// A Commit changes some entries of the record at once.
+type Commit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Beside        uint64                 `protobuf:"fixed64,1,opt,name=beside,proto3" json:"beside,omitempty"` // it counts only if the record has this hash
+	Entries       []*Group               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // one without a text is deleted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Commit) Reset() {
+	*x = Commit{}
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Commit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Commit) ProtoMessage() {}
+
+func (x *Commit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Commit.ProtoReflect.Descriptor instead.
+func (*Commit) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Commit) GetBeside() uint64 {
+	if x != nil {
+		return x.Beside
+	}
+	return 0
+}
+
+func (x *Commit) GetEntries() []*Group {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// A Part is some bytes of a Commit.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commit        uint64                 `protobuf:"fixed64,1,opt,name=commit,proto3" json:"commit,omitempty"` // a hash of all of them
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Total         uint64                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Bytes         []byte                 `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Part) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
+func (x *Part) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Part) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Part) GetBytes() []byte {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
 // A Request goes to the deciding shard's leader. One with an edit is also the body of a log entry.
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -158,13 +297,14 @@ type Request struct {
 	StateHash     uint64                 `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`      // of the asker's copy
 	WantsGroups   bool                   `protobuf:"varint,3,opt,name=wants_groups,json=wantsGroups,proto3" json:"wants_groups,omitempty"` // if the state's hash is another
 	Known         []uint64               `protobuf:"fixed64,4,rep,packed,name=known,proto3" json:"known,omitempty"`                        // the groups of that copy
+	OfRecord      bool                   `protobuf:"varint,5,opt,name=of_record,json=ofRecord,proto3" json:"of_record,omitempty"`          // it asks for the record's entries instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[2]
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +316,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[2]
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +329,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetEdit() *Edit {
@@ -220,6 +360,13 @@ func (x *Request) GetKnown() []uint64 {
 	return nil
 }
 
+func (x *Request) GetOfRecord() bool {
+	if x != nil {
+		return x.OfRecord
+	}
+	return false
+}
+
 // An Edit adds or replaces a group. Without a text it deletes the group, and without a name too, its whole namespace.
 type Edit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -227,13 +374,14 @@ type Edit struct {
 	MostGroups    int64                  `protobuf:"varint,2,opt,name=most_groups,json=mostGroups,proto3" json:"most_groups,omitempty"`                 // that its owner may then have; 0 for no limit
 	MostBytes     int64                  `protobuf:"varint,3,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`                    // of all groups' texts
 	CheckedBeside *uint64                `protobuf:"fixed64,4,opt,name=checked_beside,json=checkedBeside,proto3,oneof" json:"checked_beside,omitempty"` // from cluster version 3: the hash of the only state that the group is known to have room in
+	Part          *Part                  `protobuf:"bytes,5,opt,name=part,proto3" json:"part,omitempty"`                                                // from cluster version 4: instead of all the above
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[3]
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +393,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[3]
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +406,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Edit) GetGroup() *Group {
@@ -289,12 +437,21 @@ func (x *Edit) GetCheckedBeside() uint64 {
 	return 0
 }
 
+func (x *Edit) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
 type Reply struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	OverGroups bool                   `protobuf:"varint,1,opt,name=over_groups,json=overGroups,proto3" json:"over_groups,omitempty"` // the edit has changed nothing, since it would pass most_groups
 	OverBytes  bool                   `protobuf:"varint,2,opt,name=over_bytes,json=overBytes,proto3" json:"over_bytes,omitempty"`    // likewise, or since the state is not that of checked_beside
 	StateHash  uint64                 `protobuf:"fixed64,3,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	Groups     []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"` // all, if they are wanted. A known one has only its hash
+	RecordHash uint64                 `protobuf:"fixed64,8,opt,name=record_hash,json=recordHash,proto3" json:"record_hash,omitempty"`
+	Outdated   bool                   `protobuf:"varint,9,opt,name=outdated,proto3" json:"outdated,omitempty"` // the part has changed nothing, since another commit has come first
 	// As in a write.Receipt.
 	History       uint64 `protobuf:"varint,5,opt,name=history,proto3" json:"history,omitempty"`
 	Era           uint64 `protobuf:"fixed64,6,opt,name=era,proto3" json:"era,omitempty"`
@@ -305,7 +462,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[4]
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +474,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[4]
+	mi := &file_internal_cluster_rulestore_rulestore_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +487,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetOverGroups() bool {
@@ -359,6 +516,20 @@ func (x *Reply) GetGroups() []*Group {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *Reply) GetRecordHash() uint64 {
+	if x != nil {
+		return x.RecordHash
+	}
+	return 0
+}
+
+func (x *Reply) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 func (x *Reply) GetHistory() uint64 {
@@ -392,24 +563,36 @@ const file_internal_cluster_rulestore_rulestore_proto_rawDesc = "" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\fR\x04text\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\x06R\x04hash\"L\n" +
+	"\x04hash\x18\x05 \x01(\x06R\x04hash\"\xad\x01\n" +
 	"\x05State\x12/\n" +
 	"\x06groups\x18\x01 \x03(\v2\x17.fanout.rulestore.GroupR\x06groups\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x8d\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12/\n" +
+	"\x06record\x18\x03 \x01(\v2\x17.fanout.rulestore.StateR\x06record\x12.\n" +
+	"\x06staged\x18\x04 \x01(\v2\x16.fanout.rulestore.PartR\x06staged\"S\n" +
+	"\x06Commit\x12\x16\n" +
+	"\x06beside\x18\x01 \x01(\x06R\x06beside\x121\n" +
+	"\aentries\x18\x02 \x03(\v2\x17.fanout.rulestore.GroupR\aentries\"b\n" +
+	"\x04Part\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\x06R\x06commit\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"\xaa\x01\n" +
 	"\aRequest\x12*\n" +
 	"\x04edit\x18\x01 \x01(\v2\x16.fanout.rulestore.EditR\x04edit\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\x06R\tstateHash\x12!\n" +
 	"\fwants_groups\x18\x03 \x01(\bR\vwantsGroups\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\x06R\x05known\"\xb4\x01\n" +
+	"\x05known\x18\x04 \x03(\x06R\x05known\x12\x1b\n" +
+	"\tof_record\x18\x05 \x01(\bR\bofRecord\"\xe0\x01\n" +
 	"\x04Edit\x12-\n" +
 	"\x05group\x18\x01 \x01(\v2\x17.fanout.rulestore.GroupR\x05group\x12\x1f\n" +
 	"\vmost_groups\x18\x02 \x01(\x03R\n" +
 	"mostGroups\x12\x1d\n" +
 	"\n" +
 	"most_bytes\x18\x03 \x01(\x03R\tmostBytes\x12*\n" +
-	"\x0echecked_beside\x18\x04 \x01(\x06H\x00R\rcheckedBeside\x88\x01\x01B\x11\n" +
-	"\x0f_checked_beside\"\xda\x01\n" +
+	"\x0echecked_beside\x18\x04 \x01(\x06H\x00R\rcheckedBeside\x88\x01\x01\x12*\n" +
+	"\x04part\x18\x05 \x01(\v2\x16.fanout.rulestore.PartR\x04partB\x11\n" +
+	"\x0f_checked_beside\"\x97\x02\n" +
 	"\x05Reply\x12\x1f\n" +
 	"\vover_groups\x18\x01 \x01(\bR\n" +
 	"overGroups\x12\x1d\n" +
@@ -417,7 +600,10 @@ const file_internal_cluster_rulestore_rulestore_proto_rawDesc = "" +
 	"over_bytes\x18\x02 \x01(\bR\toverBytes\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x03 \x01(\x06R\tstateHash\x12/\n" +
-	"\x06groups\x18\x04 \x03(\v2\x17.fanout.rulestore.GroupR\x06groups\x12\x18\n" +
+	"\x06groups\x18\x04 \x03(\v2\x17.fanout.rulestore.GroupR\x06groups\x12\x1f\n" +
+	"\vrecord_hash\x18\b \x01(\x06R\n" +
+	"recordHash\x12\x1a\n" +
+	"\boutdated\x18\t \x01(\bR\boutdated\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\x06R\x03era\x12\x15\n" +
 	"\x06in_era\x18\a \x01(\x04R\x05inEraB7Z5github.com/fanoutdb/fanout/internal/cluster/rulestoreb\x06proto3"
@@ -434,24 +620,30 @@ func file_internal_cluster_rulestore_rulestore_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_rulestore_rulestore_proto_rawDescData
 }
 
-var file_internal_cluster_rulestore_rulestore_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_rulestore_rulestore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_cluster_rulestore_rulestore_proto_goTypes = []any{
 	(*Group)(nil),   // 0: fanout.rulestore.Group
 	(*State)(nil),   // 1: fanout.rulestore.State
-	(*Request)(nil), // 2: fanout.rulestore.Request
-	(*Edit)(nil),    // 3: fanout.rulestore.Edit
-	(*Reply)(nil),   // 4: fanout.rulestore.Reply
+	(*Commit)(nil),  // 2: fanout.rulestore.Commit
+	(*Part)(nil),    // 3: fanout.rulestore.Part
+	(*Request)(nil), // 4: fanout.rulestore.Request
+	(*Edit)(nil),    // 5: fanout.rulestore.Edit
+	(*Reply)(nil),   // 6: fanout.rulestore.Reply
 }
 var file_internal_cluster_rulestore_rulestore_proto_depIdxs = []int32{
 	0, // 0: fanout.rulestore.State.groups:type_name -> fanout.rulestore.Group
-	3, // 1: fanout.rulestore.Request.edit:type_name -> fanout.rulestore.Edit
-	0, // 2: fanout.rulestore.Edit.group:type_name -> fanout.rulestore.Group
-	0, // 3: fanout.rulestore.Reply.groups:type_name -> fanout.rulestore.Group
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 1: fanout.rulestore.State.record:type_name -> fanout.rulestore.State
+	3, // 2: fanout.rulestore.State.staged:type_name -> fanout.rulestore.Part
+	0, // 3: fanout.rulestore.Commit.entries:type_name -> fanout.rulestore.Group
+	5, // 4: fanout.rulestore.Request.edit:type_name -> fanout.rulestore.Edit
+	0, // 5: fanout.rulestore.Edit.group:type_name -> fanout.rulestore.Group
+	3, // 6: fanout.rulestore.Edit.part:type_name -> fanout.rulestore.Part
+	0, // 7: fanout.rulestore.Reply.groups:type_name -> fanout.rulestore.Group
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_rulestore_rulestore_proto_init() }
@@ -459,14 +651,14 @@ func file_internal_cluster_rulestore_rulestore_proto_init() {
 	if File_internal_cluster_rulestore_rulestore_proto != nil {
 		return
 	}
-	file_internal_cluster_rulestore_rulestore_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_cluster_rulestore_rulestore_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_rulestore_rulestore_proto_rawDesc), len(file_internal_cluster_rulestore_rulestore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

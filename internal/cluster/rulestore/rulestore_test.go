@@ -69,3 +69,48 @@ func TestAnEditCountsOnlyBesideTheGroupsThatItWasCheckedWith(t *testing.T) {
 	}
 	require.Equal(t, "small", string(state.Groups[1].Text))
 }
+
+// Each part is sent twice, and a group is loaded between any two.
+func TestALargeCommitIsMadeWholeOrNotAtAll(t *testing.T) {
+	var state *State
+	commitOf := func(name string, size int) *Commit {
+		return &Commit{Beside: state.GetRecord().GetHash(), Entries: []*Group{NewGroup("", "kind", name, make([]byte, size))}}
+	}
+	var meanwhile *Commit
+	var call func(*Request) (*Reply, error)
+	call = func(r *Request) (reply *Reply, _ error) {
+		if other := meanwhile; other != nil && r.Edit.Part.Offset > 0 {
+			meanwhile = nil
+			_, _ = other.Send(call)
+		}
+		state, _ = state.Apply(&Edit{Group: NewGroup("", "n", "g", []byte("text")), MostBytes: 100})
+		state, reply = state.Apply(r.Edit)
+		state, _ = state.Apply(r.Edit)
+		return reply, nil
+	}
+	for _, c := range []struct {
+		name  string
+		rival bool
+		want  []string
+	}{{"a", false, []string{"a"}}, {"b", true, []string{"a", "rival"}}, {"b", false, []string{"a", "b", "rival"}}} {
+		if c.rival {
+			meanwhile = commitOf("rival", 1)
+		}
+		done, err := commitOf(c.name, 3*partBytes).Send(call)
+		require.NoError(t, err)
+		require.Equal(t, !c.rival, done)
+		copied, err := new(State).Update(func(r *Request) (*Reply, error) {
+			r.OfRecord = true
+			reply := state.Answer(r)
+			reply.CutToPage()
+			return reply, nil
+		})
+		require.NoError(t, err)
+		var names []string
+		for _, e := range copied.Groups {
+			names = append(names, e.Name)
+		}
+		require.Equal(t, c.want, names)
+		require.Len(t, state.Groups, 1)
+	}
+}

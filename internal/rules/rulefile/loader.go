@@ -9,20 +9,17 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/tenant"
-	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/rules/record"
 )
 
 // Config is what NewLoader needs.
@@ -35,11 +32,13 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// A Loader follows the rule files. A file that is loaded keeps its room. It is not safe for concurrent use.
+// A Loader checks a node's own files, and loads the texts that are in force. One that is loaded keeps its room. It is not safe for concurrent use.
 type Loader struct {
 	Config
-	kept   *budget.Account // of the pool's lasting one
-	byPath map[string]file
+	kept   *budget.Account   // of the pool's lasting one
+	held   int64             // what that was last brought to, with the part beside the pool
+	own    shelf             // the node's files, and the groups that were loaded by the API
+	loaded shelf             // the texts in force
 	stored map[string]Stored // by their paths
 	last   *Set              // nil before the first load
 
@@ -51,22 +50,32 @@ func NewLoader(config Config) *Loader {
 	return &Loader{Config: config, kept: config.Pool.Lasting().Scope()}
 }
 
+// A shelf has files by their paths.
+type shelf map[string]file
+
 type file struct {
-	content    string   // a hash of it, or why it could not be read
-	groups     []*Group // as of when it was last good
-	bytes      int64    // what those take
-	storedHash uint64   // if it is a Stored, and good
-	problem    error
-	hashes     []uint32 // the Trace.File that its groups have, or had on a node without --tenants
-	words      []uint32 // if it is refused; see wordsOf
-	room       int64    // that it had, if the problem is errNoRoom
-	waits      bool     // for memory that requests will give up
-	claims     int      // how many times reads have given way to this content
-	needs      int64    // the most that this content has lacked
+	from    origin
+	content string // a hash of it, or why it could not be read
+	problem error
+	room    int64 // that it had, if the problem is errNoRoom
+	waits   bool  // for memory that requests will give up
+	claims  int   // how many times reads have given way to this content
+	needs   int64 // the most that this content has lacked
+
+	// These are as of when it was last good.
+	hash     uint64 // of its text
+	groups   []*Group
+	bytes    int64 // what those take
+	parsedAt time.Time
+	offer    record.Offer // of a file of the node's own
 }
 
-// mostClaims is how many times, a second apart, reads give way to a file. They do not while other work keeps it out too.
-const mostClaims = 60
+const (
+	// mostClaims is how many times, a second apart, reads give way to a file. They do not while other work keeps it out too.
+	mostClaims = 60
+	// spareTime is how long the groups of a text that is not in force are kept, so that it need not be parsed again.
+	spareTime = 5 * time.Second
+)
 
 // paths returns the files, smallest first, so that a large one cannot take the room of many when a node starts.
 func (f *Loader) paths() []string {
@@ -76,7 +85,7 @@ func (f *Loader) paths() []string {
 		paths = append(paths, matches...)
 	}
 	// Glob takes a folder that it cannot read for an empty one, so a file stays until it is known to be gone.
-	for path := range f.byPath {
+	for path := range f.own {
 		if strings.HasPrefix(path, storedMark) {
 			continue
 		}
@@ -96,91 +105,127 @@ func (f *Loader) paths() []string {
 	return slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return cmp.Or(cmp.Compare(sizes[a], sizes[b]), cmp.Compare(a, b)) })
 }
 
-// LoadIfChanged returns nil if the files are as they last were.
-func (f *Loader) LoadIfChanged() *Set {
-	byPath, changed := map[string]file{}, f.last == nil
-	paths, total := f.paths(), int64(0)
-	for _, path := range paths {
-		total += f.byPath[path].bytes
+// Covers reports whether the loader would offer a path of the record, if there were a file or a group.
+func (f *Loader) Covers(path string) bool {
+	if strings.HasPrefix(path, storedMark) {
+		return f.HasTenants || strings.HasPrefix(path, storedMark+`""`)
 	}
-	waiting := map[string]bool{} // by content
+	return slices.ContainsFunc(f.Patterns, func(pattern string) bool {
+		matches, _ := filepath.Match(filepath.Clean(pattern), filepath.Clean(f.Root+path)) // Options.Check has tried it.
+		return matches
+	})
+}
+
+// LoadIfChanged offers the node's files to agree, and loads the texts that it returns. The set is nil if all is as it last was.
+func (f *Loader) LoadIfChanged(agree func([]record.Offer) []*record.File) *Set {
+	own, changed, ownWaits := f.update(f.own, f.paths(), f.check)
+	f.own = own
+	offers := make([]record.Offer, 0, len(own))
+	for _, path := range slices.Sorted(maps.Keys(own)) {
+		offers = append(offers, own[path].offer)
+	}
+	inForce, paths := f.byPath(agree(offers))
+	loaded, differs, waits := f.update(f.loaded, paths, func(path string, old file, others int64) file { return f.load(path, inForce[path], old, others) })
+	if f.loaded = loaded; !ownWaits && !waits {
+		f.Pool.EndClaim()
+	}
+	f.dropSpare()
+	if !changed && !differs && f.last != nil {
+		return nil
+	}
+	f.last = newSet(own, loaded)
+	if len(own)+len(loaded) > 0 {
+		f.Logger.Info("loaded the rule files", "groups", len(f.last.Groups), "refused", len(f.last.Refused), "bytes", f.last.Bytes)
+	} else if len(f.Patterns) > 0 {
+		f.Logger.Warn("no file matches --rule-files", "patterns", f.Patterns)
+	}
+	return f.last
+}
+
+// byPath returns some texts of the record by their paths on this node, and those paths in the order in which they get room.
+func (f *Loader) byPath(texts []*record.File) (map[string]*record.File, []string) {
+	stored, found := map[string]string{}, map[string]*record.File{}
+	for path := range f.stored {
+		stored[f.own[path].offer.Path] = path
+	}
+	for _, text := range texts {
+		if !text.Stored {
+			found[f.Root+string(text.Path)] = text
+		} else if path, has := stored[string(text.Path)]; has {
+			found[path] = text
+		}
+	}
+	size := func(path string) int {
+		if s, is := f.stored[path]; is {
+			return math.MaxInt/2 + len(s.Text)
+		}
+		return len(found[path].Text)
+	}
+	return found, slices.SortedFunc(maps.Keys(found), func(a, b string) int { return cmp.Or(cmp.Compare(size(a), size(b)), cmp.Compare(a, b)) })
+}
+
+// update returns a shelf with some paths, each as read gives it while the others take so many bytes. It has reads give way to those that wait for memory.
+func (f *Loader) update(before shelf, paths []string, read func(path string, old file, others int64) file) (after shelf, changed, waits bool) {
+	var total int64
 	for _, path := range paths {
-		old := f.byPath[path]
-		now := f.read(path, total-old.bytes)
+		total += before[path].bytes
+	}
+	after = shelf{}
+	for _, path := range paths {
+		old := before[path]
+		now := read(path, old, total-old.bytes)
 		lacked, busy := errors.AsType[busyError](now.problem)
-		if now.content == old.content {
+		if now.claims, now.needs = 0, 0; now.content == old.content {
 			now.claims, now.needs = old.claims, old.needs
 		}
 		if now.waits = busy && f.Pool.CanMakeRoom(int64(lacked)); now.waits {
-			waiting[now.content] = true
+			waits = true
 			if now.needs = max(now.needs, int64(lacked)); now.claims < mostClaims && f.Pool.OnlyReadsKeepOut(now.needs) {
 				now.claims++
 				// A file learns what it needs a step at a time, so it claims about the most that parsing may borrow.
 				f.Pool.MakeRoom(max(now.needs, (f.Pool.Size()-f.Pool.Lasting().Held())/2))
 			}
 		}
-		byPath[path], total = now, total-old.bytes+now.bytes
+		after[path], total = now, total-old.bytes+now.bytes
 		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
 	}
-	if len(waiting) == 0 {
-		f.Pool.EndClaim()
-	}
-	for path, old := range f.byPath {
-		if _, stays := byPath[path]; !stays && len(old.groups) > 0 && waiting[old.content] { // It waits under a new name.
-			byPath[path], total = old, total+old.bytes
-		}
-	}
-	_ = f.keep(total) // It gives back what the files that are gone took.
-	changed, f.byPath = changed || len(byPath) != len(f.byPath), byPath
-	if !changed {
-		return nil
-	}
-	set := newSet(byPath, f.last)
-	f.last = set
-	if len(byPath) > 0 {
-		f.Logger.Info("loaded the rule files", "groups", len(set.Groups), "refused", len(set.Refused), "bytes", set.Bytes)
-	} else if len(f.Patterns) > 0 {
-		f.Logger.Warn("no file matches --rule-files", "patterns", f.Patterns)
-	}
-	return set
+	return after, changed || len(after) != len(before), waits
 }
 
-// read parses a file if it has changed, which its size and time do not say, or if it may now find the memory that it lacked.
-// The other files take so many bytes.
-func (f *Loader) read(path string, others int64) file {
+// isSettled reports whether some content need not be parsed: it has been, and has no more memory now than it lacked then.
+func (old file) isSettled(content string, room int64) bool {
+	return content == old.content && !old.waits && (!errors.Is(old.problem, errNoRoom) || room <= old.room)
+}
+
+// check parses a file of the node's own if it has changed, which its size and time do not say.
+func (f *Loader) check(path string, old file, others int64) file {
 	l := f.newLoading(f.part(loadedPart) - others)
 	defer l.close()
-	var text []byte
-	var err error
 	stored, isStored := f.stored[path]
+	hash, text, err := stored.Hash, []byte(nil), error(nil)
 	if !isStored {
 		text, err = l.readText(path)
+		hash = xxhash.Sum64(text)
 	}
-	old, content := f.byPath[path], fmt.Sprint(xxhash.Sum64(text)+stored.Hash, err)
-	mayFit := old.waits || errors.Is(old.problem, errNoRoom) && l.room > old.room
-	if content == old.content && !mayFit {
+	content := fmt.Sprint(hash, err)
+	if old.isSettled(content, l.room) {
 		return old
 	}
-	var groups []*Group
 	from, misplaced := f.originOf(path)
 	if isStored {
-		from, text, misplaced = stored.origin(), stored.asFile(), nil
+		text = stored.asFile()
 	}
-	hashes := []uint32{f.hashOf(from.path), f.hashOf(cmp.Or(from.formerPath, from.path))}
-	if err = cmp.Or(err, misplaced); err == nil {
-		groups, err = f.parse(l, from, text)
+	now := f.take(l, old, others, from, content, text, cmp.Or(err, misplaced))
+	now.offer = old.offer
+	now.offer.Path, now.offer.Tenant, now.offer.Stored = f.shortened(cmp.Or(from.formerPath, path)), from.tenant, isStored
+	if now.problem != nil {
+		now.offer.Refused = hash
+		return now
 	}
-	if err == nil {
-		err = errors.Join(l.hold(0), f.keep(others+l.kept))
+	now.hash, now.offer.Hash, now.offer.Refused, now.offer.Groups = hash, hash, 0, outlines(now.groups)
+	if !isStored {
+		now.offer.Text = slices.Clone(snappy.Encode(nil, text)) // The encoder takes room for the worst case.
 	}
-	if err != nil {
-		err = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, err)}
-		if content != old.content || err.Error() != old.problem.Error() {
-			f.Logger.Error("a rule file is refused", "groupsKept", len(old.groups), "err", err)
-		}
-		return file{content: content, groups: old.groups, bytes: old.bytes, problem: err, hashes: hashes, words: wordsOf(text), room: l.room}
-	}
-	now := file{content: content, storedHash: stored.Hash, hashes: hashes, bytes: l.kept, groups: keepUnchanged(groups, old.groups)}
 	if l.hasLaterDocuments {
 		now.problem = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, errLaterDocuments)}
 		f.Logger.Error("a part of a rule file is refused", "err", now.problem)
@@ -188,42 +233,72 @@ func (f *Loader) read(path string, others int64) file {
 	return now
 }
 
-var errLaterDocuments = errors.New(`only its first YAML document is loaded, as in Prometheus: split the file at each "---"`)
-
-// A Refusal is why a file is not loaded.
-type Refusal struct {
-	Tenant string
-	error
+// load returns the groups of a text in force. They come from the check of the node's own file, if that has the same text.
+func (f *Loader) load(path string, inForce *record.File, old file, others int64) file {
+	l := f.newLoading(f.part(loadedPart) - others)
+	defer l.close()
+	own, content := f.own[path], fmt.Sprint(inForce.Hash, nil)
+	isSpare := own.hash == inForce.Hash && !own.parsedAt.IsZero() && own.bytes <= l.room
+	if old.isSettled(content, l.room) && (old.problem == nil || !isSpare) {
+		return old
+	}
+	now := file{from: own.from, content: content, groups: own.groups, bytes: own.bytes}
+	switch stored, isStored := f.stored[path]; {
+	case isSpare:
+	case isStored && stored.Hash != inForce.Hash: // The record has yet to follow the API.
+		return old
+	case isStored:
+		now = f.take(l, old, others, own.from, content, stored.asFile(), nil)
+	default:
+		from, misplaced := f.originOf(path)
+		text, err := l.decompress(inForce.Text)
+		now = f.take(l, old, others, from, content, text, cmp.Or(misplaced, err))
+	}
+	if now.problem == nil {
+		now.hash, now.groups = inForce.Hash, keepUnchanged(now.groups, old.groups)
+	}
+	return now
 }
 
-func (r *Refusal) Unwrap() error { return r.error }
-
-// An origin is where some groups come from.
-type origin struct {
-	path        string
-	formerPath  string // see Group.FormerID
-	file, title string // as its groups, and as its errors, name it
-	tenant      string // empty in a cluster without tenants
+// take parses a text unless there is an error already, and has the pool hold its groups. If it is refused, the file keeps those that it had.
+func (f *Loader) take(l *loading, old file, others int64, from origin, content string, text []byte, err error) file {
+	var groups []*Group
+	if err == nil {
+		groups, err = f.parse(l, from, text)
+	}
+	if err == nil {
+		err = errors.Join(l.hold(0), f.keep(max(others+l.kept, f.held)))
+	}
+	if err == nil {
+		return file{from: from, content: content, groups: groups, bytes: l.kept, parsedAt: time.Now()}
+	}
+	err = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, err)}
+	if content != old.content || err.Error() != fmt.Sprint(old.problem) {
+		f.Logger.Error("a rule file is refused", "err", err)
+	}
+	old.from, old.content, old.problem, old.room = from, content, err, l.room
+	return old
 }
 
-// originOf returns that of a file, and an error too if the file lacks a tenant.
-func (f *Loader) originOf(path string) (origin, error) {
-	from := origin{path: path, file: path, title: path}
-	if !f.HasTenants {
-		return from, nil
+// dropSpare leaves the pool with what is loaded, and with the groups of texts that may yet come into force if there is room for them.
+func (f *Loader) dropSpare() {
+	var total int64
+	for _, one := range f.loaded {
+		total += one.bytes
 	}
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return from, err
+	for path, own := range f.own {
+		if own.parsedAt.IsZero() {
+			continue
+		}
+		with := total + own.bytes
+		if f.loaded[path].hash != own.hash && time.Since(own.parsedAt) < spareTime && with <= f.part(loadedPart) && f.keep(max(with, f.held)) == nil {
+			total = with
+			continue
+		}
+		own.groups, own.parsedAt = nil, time.Time{}
+		f.own[path] = own
 	}
-	if from.tenant, err = tenant.ParseName(filepath.Base(filepath.Dir(path))); err != nil {
-		return from, fmt.Errorf("its folder must be named after its tenant, but %w", err)
-	}
-	return from, nil
-}
-
-func (f *Loader) hashOf(path string) uint32 {
-	return uint32(xxhash.Sum64String(strings.TrimPrefix(path, f.Root)))
+	_ = f.keep(total) // The next round asks again.
 }
 
 // keepUnchanged replaces each group by the one of an earlier load, if that has the same text.
@@ -233,66 +308,9 @@ func keepUnchanged(groups, earlier []*Group) []*Group {
 		byID[g.ID] = g
 	}
 	for i, g := range groups {
-		if old := byID[g.ID]; old != nil && reflect.DeepEqual(old.text, g.text) {
+		if old := byID[g.ID]; old != nil && old.Revision == g.Revision && old.StoredHash == g.StoredHash {
 			groups[i] = old
 		}
 	}
 	return groups
-}
-
-func (f *Loader) parse(l *loading, from origin, text []byte) (groups []*Group, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("it has met a bug: %.1000v", cause)
-		}
-	}()
-	if err := l.measure(text); err != nil {
-		return nil, err
-	}
-	parsed, problems := f.parseDialects(l, from.tenant, text)
-	if l.refusal != nil {
-		return nil, l.refusal
-	}
-	if len(problems) > 0 {
-		const mostProblems = 20 // The text is kept, and may quote the file.
-		return nil, fmt.Errorf("%.4000s", errors.Join(problems[:min(len(problems), mostProblems)]...).Error())
-	}
-	for _, text := range parsed {
-		g, err := f.newGroup(l, from, text)
-		if err != nil {
-			return nil, err
-		}
-		groups = append(groups, g)
-	}
-	return groups, nil
-}
-
-func (f *Loader) newGroup(l *loading, from origin, text groupText) (*Group, error) {
-	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
-		return nil, err
-	}
-	idAt := func(path string) uint64 {
-		return xxhash.Sum64String(strings.TrimPrefix(path, f.Root) + "\x00" + text.Name)
-	}
-	g := &Group{
-		ID: idAt(from.path), Trace: Trace{f.hashOf(from.path), nameHash(text.Name)}, Stored: strings.HasPrefix(from.path, storedMark),
-		// The labels of a metric must be UTF-8, and these names need not be.
-		File: strings.ToValidUTF8(from.file, "\uFFFD"), Name: strings.ToValidUTF8(text.Name, "\uFFFD"),
-		Interval: time.Duration(text.Interval), QueryOffset: (*time.Duration)(text.QueryOffset), Aligned: text.aligned, Limit: text.Limit, Tenant: from.tenant, Contents: 1, text: text,
-	}
-	if from.formerPath != "" {
-		g.FormerID = idAt(from.formerPath)
-	}
-	for _, ruleText := range text.Rules {
-		r := newRule(g, ruleText, l.parsed[ruleText.Expr])
-		if r.Record == samples.RuleState || r.AllLabels.Has(model.MetricNameLabel) {
-			return nil, fmt.Errorf("group %q: the metric %s and the label %s are reserved", text.Name, samples.RuleState, model.MetricNameLabel)
-		}
-		if err := l.count(bytesOf(r.Rule, r.AllLabels)); err != nil {
-			return nil, err
-		}
-		g.Rules = append(g.Rules, r)
-		g.Contents += r.Key()
-	}
-	return g, nil
 }

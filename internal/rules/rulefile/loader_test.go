@@ -12,7 +12,7 @@ func TestAFileWhoseLaterDocumentsAreLeftOutIsNamed(t *testing.T) {
 	require.Len(t, set.Groups, 1)
 	require.Len(t, set.Refused, 1)
 	require.ErrorContains(t, set.Refused[0], f.dir+"/0: only its first YAML document")
-	require.Nil(t, f.LoadIfChanged())
+	require.Nil(t, f.load())
 
 	set = f.load("groups: [{name: a}, {name: b}]\n---\n")
 	require.Len(t, set.Groups, 2)

@@ -1,4 +1,4 @@
-// Package rulefile follows Prometheus's rule files, and finds out which groups read the results of which.
+// Package rulefile checks Prometheus's rule files, loads the texts that are in force, and finds out which groups read the results of which.
 //
 // Each file is loaded by itself and within a budget of memory, so a bad one holds up no other. A change
 // makes a new Set, in which every group that has not changed is the same *Group as before. Nothing in a
@@ -7,7 +7,6 @@ package rulefile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,23 +29,23 @@ type Group struct {
 	FormerID    uint64 // its id on a node without --tenants, if such a node has it under another; or 0
 	Tenant      string // whose series it reads and writes; empty in a cluster without tenants
 	File, Name  string
-	Stored      bool // it was loaded by the API
-	Trace       Trace
+	Stored      bool           // it was loaded by the API
+	FileHash    uint32         // of its path
+	StoredHash  uint64         // see Stored.Hash
+	Revision    uint64         // a hash of its text
 	Interval    time.Duration  // 0 if it gives none
 	QueryOffset *time.Duration // nil if it gives none
 	Aligned     bool           // it is evaluated at multiples of its interval
 	Limit       int
 	Rules       []*Rule
-	Contents    uint64  // a hash of the identities of its rules
-	Leaving     []*Rule // see Keeping
-
-	text groupText
 }
 
 // A Rule is a rule's text, and what follows from that.
 type Rule struct {
 	rulefmt.Rule
 	Edition
+	Former    Edition // the same on a node without --tenants
+	Identity  string  // what the rule keeps through an edit, as in Prometheus
 	Parsed    parser.Expr
 	Selectors [][]*labels.Matcher
 	AllLabels labels.Labels // its own and its group's
@@ -55,13 +54,14 @@ type Rule struct {
 
 // An Edition names one tenant's rule as it stands between two edits.
 type Edition struct {
-	Identity   string // what the rule keeps through an edit, as in Prometheus
+	Key        uint64 // a hash of its identity
 	Definition uint64 // a hash of what decides when its alerts fire, which a float holds exactly
 }
 
-func newRule(g *Group, text rulefmt.Rule, expr parser.Expr) *Rule {
-	r := &Rule{Rule: text, Parsed: expr, Selectors: selectorsOf(expr), AllLabels: prom.FromMaps(g.text.Labels, text.Labels), tenant: g.Tenant}
-	r.Edition = r.editionFor(g.Tenant)
+func newRule(g *Group, groupLabels map[string]string, text rulefmt.Rule, expr parser.Expr) *Rule {
+	r := &Rule{Rule: text, Parsed: expr, Selectors: selectorsOf(expr), AllLabels: prom.FromMaps(groupLabels, text.Labels), tenant: g.Tenant}
+	identity := r.Alert + "/" + r.Record + r.AllLabels.String()
+	r.Identity, r.Edition, r.Former = identity+g.Tenant, r.editionFor(identity, g.Tenant), r.editionFor(identity, "")
 	return r
 }
 
@@ -77,15 +77,12 @@ func selectorsOf(expr parser.Expr) [][]*labels.Matcher {
 	return selectors
 }
 
-func (r *Rule) editionFor(tenant string) Edition {
+func (r *Rule) editionFor(identity, tenant string) Edition {
 	return Edition{
-		Identity:   r.Alert + "/" + r.Record + r.AllLabels.String() + tenant,
+		Key:        xxhash.Sum64String(identity + tenant),
 		Definition: xxhash.Sum64(fmt.Appendf(nil, "%q %q %d %d%s", r.Alert, r.Expr, r.For, r.KeepFiringFor, tenant)) >> 11,
 	}
 }
-
-// Former returns the rule's edition on a node without --tenants.
-func (r *Rule) Former() Edition { return r.editionFor("") }
 
 // metrics returns the metrics that the rule writes.
 func (r *Rule) metrics() []string {
@@ -113,10 +110,10 @@ func (r *Rule) knownLabels() labels.Labels {
 func (r *Rule) Fits(series labels.Labels) bool { return SelectorOf(r.knownLabels()).Matches(series) }
 
 // ReadsAlerts reports whether the rule's expression may read the series of any alert.
-func (r *Rule) ReadsAlerts() bool { return slices.ContainsFunc(r.Selectors, MayMatchAlerts) }
+func (r *Rule) ReadsAlerts() bool { return slices.ContainsFunc(r.Selectors, mayMatchAlerts) }
 
-// MayMatchAlerts reports the same of a selector.
-func MayMatchAlerts(selector []*labels.Matcher) bool {
+// mayMatchAlerts reports the same of a selector.
+func mayMatchAlerts(selector []*labels.Matcher) bool {
 	return MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
 		MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
 }
@@ -129,96 +126,103 @@ func SelectorOf(known labels.Labels) (selector labels.Selector) {
 	return selector
 }
 
-// A Set is the groups of all files.
+// A Set is the groups that are in force, as far as this node follows their files.
 type Set struct {
 	Groups  map[uint64]*Group
-	IDs     []uint64  // ascending
-	Version uint64    // a hash of IDs
-	Since   time.Time // when those last changed, on the node's monotonic clock
-	Bytes   int64     // about what the rules take on a node that evaluates them all
-	Refused []error   // a *Refusal for each file that is not loaded as it is on disk
+	IDs     []uint64 // ascending
+	Version uint64   // a hash of IDs
+	Bytes   int64    // about what the rules take on a node that evaluates them all
+	Refused []error  // a *Refusal for each of the node's files, and each text in force, that it has refused
 
-	fileBytes   int64                       // the part of Bytes that is not of stored groups
-	storedBytes map[uint64]int64            // of those that are loaded, by their hash
-	homes       map[uint64]map[uint64]*home // by key and group
-	arrivals    map[Edition]time.Time       // of the alerting rules
-	lacking     map[string][]file           // by tenant, the files of which nothing is loaded
-	outdated    map[string][]file           // likewise, those that are refused while some of their groups are loaded
-	files       map[uint32]bool             // the hashes of all files
+	fileBytes   int64               // the part of Bytes that is not of stored groups
+	storedBytes map[uint64]int64    // of those that are loaded, by their hash
+	namesakes   map[uint64][]Placed // by key
+	editions    map[Edition]bool
+	hasAlerts   bool
+	files       map[uint32]bool     // the hashes of all paths
+	lacking     map[string][]uint32 // by tenant, those that are refused and of which nothing is loaded
 	writers     Writers
 	vertices    map[uint64]*vertex // by group
 	recording   map[uint64]*vertex // the same, for what recording rules alone read
 	circles     map[int][]*Group   // by component of the latter, in the order of their ids
 }
 
-// newSet returns the groups of some files. last is the set before it, or nil.
-func newSet(byPath map[string]file, last *Set) *Set {
-	set := &Set{Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, arrivals: map[Edition]time.Time{}, lacking: map[string][]file{}, outdated: map[string][]file{}, files: map[uint32]bool{}}
-	for _, path := range slices.Sorted(maps.Keys(byPath)) {
-		set.add(byPath[path])
-		if f := byPath[path]; !strings.HasPrefix(path, storedMark) {
+// A Placed is a rule in its group.
+type Placed struct {
+	Group *Group
+	Rule  *Rule
+}
+
+func newSet(own, loaded shelf) *Set {
+	set := &Set{
+		Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, namesakes: map[uint64][]Placed{}, editions: map[Edition]bool{},
+		files: map[uint32]bool{}, lacking: map[string][]uint32{},
+	}
+	paths := slices.AppendSeq(slices.Collect(maps.Keys(own)), maps.Keys(loaded))
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
+		f := loaded[path]
+		set.noteProblems(own[path], f)
+		set.add(f)
+		if !strings.HasPrefix(path, storedMark) {
 			set.fileBytes += f.bytes
 		} else if f.problem == nil {
-			set.storedBytes[f.storedHash] = f.bytes
+			set.storedBytes[f.hash] = f.bytes
 		}
-	}
-	if last != nil {
-		set.keepArrivals(last.arrivals)
 	}
 	set.IDs = slices.Sorted(maps.Keys(set.Groups))
 	set.Version = xxhash.Sum64(fmt.Append(nil, set.IDs))
-	if set.Since = time.Now(); last != nil && last.Version == set.Version {
-		set.Since = last.Since
-	}
-	set.findHomes(last)
 	set.link()
 	return set
 }
 
+// noteProblems takes the node's own file and the text in force of one path. Either may be zero.
+func (set *Set) noteProblems(own, loaded file) {
+	from := cmp.Or(own.from, loaded.from)
+	set.files[from.hash] = true
+	if own.problem != nil {
+		set.Refused = append(set.Refused, own.problem)
+	}
+	if loaded.problem != nil && (own.problem == nil || own.content != loaded.content) {
+		set.Refused = append(set.Refused, fmt.Errorf("the text that is in force: %w", loaded.problem))
+	}
+	if (own.problem != nil || loaded.problem != nil) && loaded.hash == 0 {
+		set.lacking[from.tenant] = append(set.lacking[from.tenant], from.hash)
+	}
+}
+
 func (set *Set) add(f file) {
-	if f.problem != nil {
-		set.Refused = append(set.Refused, f.problem)
-	}
-	if refusal, ok := errors.AsType[*Refusal](f.problem); ok && len(f.groups) == 0 {
-		set.lacking[refusal.Tenant] = append(set.lacking[refusal.Tenant], f)
-	} else if ok {
-		set.outdated[refusal.Tenant] = append(set.outdated[refusal.Tenant], f)
-	}
-	for _, hash := range f.hashes {
-		set.files[hash] = true
-	}
 	set.Bytes += f.bytes
 	for _, g := range f.groups {
 		set.Groups[g.ID] = g
 		for _, r := range g.Rules {
 			set.writers.Add(g, r)
-			if r.Alert != "" {
-				set.arrivals[r.Edition] = time.Now()
-			}
+			set.namesakes[r.Key] = append(set.namesakes[r.Key], Placed{g, r})
+			set.editions[r.Edition], set.hasAlerts = true, set.hasAlerts || r.Alert != ""
 		}
-	}
-}
-
-// keepArrivals takes over the times of the rules that are not new or edited. One that has only got other labels is neither.
-func (set *Set) keepArrivals(before map[Edition]time.Time) {
-	replaced := map[uint64]time.Time{}
-	for old, at := range before {
-		if _, stays := set.arrivals[old]; !stays && at.After(replaced[old.Definition]) {
-			replaced[old.Definition] = at
-		}
-	}
-	for e, now := range set.arrivals {
-		set.arrivals[e] = cmp.Or(before[e], replaced[e.Definition], now)
 	}
 }
 
 // HasAlerts reports whether there is any alerting rule.
-func (set *Set) HasAlerts() bool { return len(set.arrivals) > 0 }
+func (set *Set) HasAlerts() bool { return set.hasAlerts }
 
-// Arrival returns when an alerting rule came into this node's files, on its monotonic clock.
-func (set *Set) Arrival(e Edition) (_ time.Time, has bool) {
-	at, has := set.arrivals[e]
-	return at, has
+// Has reports whether any group has a rule.
+func (set *Set) Has(e Edition) bool { return set.editions[e] }
+
+// Namesakes returns the rules that have some key. The caller must not change them.
+func (set *Set) Namesakes(key uint64) []Placed { return set.namesakes[key] }
+
+// LacksAny reports whether some path is refused, and nothing of it is loaded.
+func (set *Set) LacksAny() bool { return len(set.lacking) > 0 }
+
+// Lacks reports whether a tenant's Group.FileHash is that of such a path.
+func (set *Set) Lacks(tenant string, hash uint32) bool {
+	return slices.Contains(set.lacking[tenant], hash)
+}
+
+// MayHaveRenamed reports whether the tenant has such a path, while that of a Group.FileHash is gone.
+func (set *Set) MayHaveRenamed(tenant string, hash uint32) bool {
+	return len(set.lacking[tenant]) > 0 && !set.files[hash]
 }
 
 // ReadsResults reports whether a rule's expression may read what any rule of the set writes.
@@ -227,26 +231,6 @@ func (set *Set) ReadsResults(r *Rule) bool {
 		return true
 	}
 	return false
-}
-
-// Upstream returns a rule's selectors, and those of the recording rules whose results it may read, directly or not.
-func (set *Set) Upstream(r *Rule) (selectors []labels.Selector) {
-	seen, asked := map[*Rule]bool{r: true}, map[string]bool{}
-	for queue := []*Rule{r}; len(queue) > 0; queue = queue[1:] {
-		for _, selector := range queue[0].Selectors {
-			key := fmt.Sprint(selector)
-			if asked[key] {
-				continue
-			}
-			asked[key], selectors = true, append(selectors, selector)
-			for w := range set.writers.matching(r.tenant, selector) {
-				if w.rule.Alert == "" && !seen[w.rule] {
-					seen[w.rule], queue = true, append(queue, w.rule)
-				}
-			}
-		}
-	}
-	return selectors
 }
 
 // SharesSeries reports whether another rule may write some series that a rule of a group may write.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -66,6 +67,7 @@ func (f *Loader) keep(total int64) error {
 	} else if f.kept.Reserve(more) != nil {
 		return busyError(more)
 	}
+	f.held = total
 	return nil
 }
 
@@ -138,6 +140,15 @@ func (l *loading) readText(path string) ([]byte, error) {
 	}
 	_, err = text.ReadFrom(io.LimitReader(file, l.most/textCopies+1)) // If that cuts it short, measure refuses it.
 	return text.Bytes(), err
+}
+
+// decompress returns a text of the record.
+func (l *loading) decompress(text []byte) ([]byte, error) {
+	length, err := snappy.DecodedLen(text)
+	if err = cmp.Or(err, l.hold(textCopies*int64(length))); err != nil {
+		return nil, err
+	}
+	return snappy.Decode(nil, text)
 }
 
 // measure reserves what the library takes to parse a file. It follows no alias, and parses no template.

@@ -17,18 +17,20 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/rules/record"
 )
 
 // A folder is the rule files of a node.
 type folder struct {
 	*Loader
-	t   testing.TB
-	dir string
+	t      testing.TB
+	dir    string
+	record *record.Record // of which it is the only node
 }
 
 func newFolder(t testing.TB, pool int64) folder {
 	p, dir := budget.NewPool("a", pool), t.TempDir()
-	return folder{NewLoader(Config{Patterns: []string{dir + "/*"}, Pool: p, Parser: plan.Features(0).Parser(), Logger: slog.New(slog.DiscardHandler)}), t, dir}
+	return folder{NewLoader(Config{Patterns: []string{dir + "/*"}, Pool: p, Parser: plan.Features(0).Parser(), Logger: slog.New(slog.DiscardHandler)}), t, dir, new(record.Record)}
 }
 
 // load writes the files 0, 1 and so on, and returns what the node makes of them.
@@ -36,7 +38,10 @@ func (f folder) load(texts ...string) *Set {
 	for i, text := range texts {
 		require.NoError(f.t, os.WriteFile(filepath.Join(f.dir, fmt.Sprint(i)), []byte(text), 0o600))
 	}
-	return f.LoadIfChanged()
+	return f.LoadIfChanged(func(offers []record.Offer) []*record.File {
+		*f.record = *f.record.With(f.record.Propose(record.Proposer{Name: "a", Stamp: 1, Covers: f.Covers}, offers))
+		return f.record.Followed("a")
+	})
 }
 
 func loaded(t *testing.T, pool int64, texts ...string) *Set {

@@ -24,7 +24,7 @@ func (s Stored) path() string {
 }
 
 func (s Stored) origin() origin {
-	from := origin{path: s.path(), file: s.Namespace, title: fmt.Sprintf("group %q of namespace %q", s.Name, s.Namespace), tenant: s.Tenant}
+	from := origin{path: s.path(), storedHash: s.Hash, file: s.Namespace, title: fmt.Sprintf("group %q of namespace %q", s.Name, s.Namespace), tenant: s.Tenant}
 	if s.Tenant = ""; s.Inherited {
 		from.formerPath = s.path()
 	}

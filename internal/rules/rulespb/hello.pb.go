@@ -26,7 +26,7 @@ const (
 // A request that has ids asks only for the progress of those groups.
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"` // of the set of groups in the node's files
+	Version       uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"` // of the set of groups that the node has loaded
 	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	Ids           []uint64               `protobuf:"fixed64,3,rep,packed,name=ids,proto3" json:"ids,omitempty"` // of those groups, ascending; left out if the caller knows this version
 	Progress      map[uint64]*Progress   `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -135,13 +135,10 @@ func (x *Hello) GetLacks() bool {
 // Progress is how far a node has got with a group.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Due           int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`            // its next evaluation
-	Resumed       bool                   `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`    // it has the group's state
-	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`        // it has yet to read how far the group had got
-	First         int64                  `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`        // the group's first evaluation, if it has lately taken over from another group
-	Since         int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`        // with first, when the node was given it
-	Slow          bool                   `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`          // its last evaluation took longer than readers wait
-	Contents      uint64                 `protobuf:"fixed64,7,opt,name=contents,proto3" json:"contents,omitempty"` // which rules the node has for it; 0 from a release that does not say
+	Due           int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`         // its next evaluation
+	Resumed       bool                   `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"` // it has the group's state
+	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`     // it has yet to read how far the group had got
+	Slow          bool                   `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`       // its last evaluation took longer than readers wait
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,32 +194,11 @@ func (x *Progress) GetGuess() bool {
 	return false
 }
 
-func (x *Progress) GetFirst() int64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *Progress) GetSince() int64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
 func (x *Progress) GetSlow() bool {
 	if x != nil {
 		return x.Slow
 	}
 	return false
-}
-
-func (x *Progress) GetContents() uint64 {
-	if x != nil {
-		return x.Contents
-	}
-	return 0
 }
 
 // A Hole is a run of evaluations that a group has left out. See holes.go.
@@ -500,15 +476,12 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\n" +
 	"HolesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.fanout.rules.HoleR\x05value:\x028\x01\"\xa8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.fanout.rules.HoleR\x05value:\x028\x01\"r\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12\x14\n" +
-	"\x05guess\x18\x03 \x01(\bR\x05guess\x12\x14\n" +
-	"\x05first\x18\x04 \x01(\x03R\x05first\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x12\n" +
-	"\x04slow\x18\x06 \x01(\bR\x04slow\x12\x1a\n" +
-	"\bcontents\x18\a \x01(\x06R\bcontents\"\\\n" +
+	"\x05guess\x18\x03 \x01(\bR\x05guess\x12\x12\n" +
+	"\x04slow\x18\x06 \x01(\bR\x04slowJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\\\n" +
 	"\x04Hole\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 )
@@ -15,6 +16,9 @@ func (r *Replica) RuleGroups(ctx context.Context, request *rulestore.Request) (*
 			return nil, err
 		}
 		return r.machine.ruleGroups.Load().Answer(request), nil
+	}
+	if request.Edit.Part != nil && r.machine.Version() < version.V4 {
+		return nil, failure.New(failure.Unavailable, "shard %d keeps the record of rules only from cluster version %d", r.ID, version.V4)
 	}
 	result, err := r.propose(ctx, r.machine.command(kindRuleGroup, request.Edit))
 	if err == nil && result.edited == nil {

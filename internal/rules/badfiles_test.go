@@ -3,12 +3,10 @@ package rules
 import (
 	"os"
 	"path/filepath"
-	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 )
 
@@ -62,7 +60,7 @@ func TestABadFileKeepsNoOtherAlertFromEnding(t *testing.T) {
 		time.Sleep(31 * time.Second)
 		require.Equal(w, []bool{true, false, false}, []bool{w.firing("A0"), w.firing("A1"), w.firing("B")})
 		w.save("rules", "groups: []")
-		time.Sleep(starvedFor + 16*time.Second)
+		time.Sleep(time.Minute)
 		require.False(w, w.firing("A0"))
 	})
 }
@@ -147,7 +145,7 @@ func TestAnAlertOnTheAlertsOfABadFileOutlastsARestart(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		w.requireFiring("A", "B")
 		w.save("rules", "groups: []")
-		time.Sleep(starvedFor + 16*time.Second)
+		time.Sleep(time.Minute)
 		require.False(w, w.firing("B"))
 	})
 }
@@ -181,29 +179,8 @@ func TestAnAlertThatBeganWithoutABadFilesResultsEnds(t *testing.T) {
 	})
 }
 
-func TestAStarvedRuleLooksForItsSourceOnceAMinute(t *testing.T) {
-	inWorld(t, func(w *world) {
-		var looks atomic.Int64
-		w.failsToRead = func(selector labels.Selector) error {
-			if slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Value == originPart }) {
-				looks.Add(1)
-			}
-			return nil
-		}
-		w.save("more", `groups: [{name: h, interval: 5s, rules: [{alert: A, expr: x}]}]`)
-		w.restartWith(recordsX, "0")
-		time.Sleep(time.Minute)
-		w.restartWith("groups: [")
-		time.Sleep(6 * time.Minute)
-		before := looks.Load()
-		time.Sleep(5 * time.Minute)
-		w.requireFiring("A0")
-		require.LessOrEqual(w, looks.Load()-before, int64(6))
-	})
-}
-
-// The replaced node goes on with the file that is bad on its successor.
-func TestAnAlertEndsWhileAReplacedNodeRunsItsSource(t *testing.T) {
+// The file is bad on the successor, which evaluates the text that the replaced node had.
+func TestAnAlertEndsThoughItsSourceIsBadOnANewNode(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			w.saveFor("a", `groups: [{name: g, interval: 15s, rules: [{record: x, expr: level or on () vector(1), labels: {of: "0"}}]}]`)
@@ -223,7 +200,7 @@ func TestAnAlertEndsWhileAReplacedNodeRunsItsSource(t *testing.T) {
 			}
 			w.put(time.Now(), 0, "level", "of", "0")
 			time.Sleep(time.Minute)
-			require.Equal(w, stops, w.firing("A0"))
+			require.False(w, w.firing("A0"))
 		})
 	}
 }
@@ -250,4 +227,50 @@ func TestAnAlertWithAShortRangeOutlastsItsSourcesBadFile(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.requireFiring("A0")
 	})
+}
+
+func TestAnAlertEndsAfterARestartBesideItsBadFile(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", "groups: %s", firesAlways)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.requireFiring("A")
+		w.killAll()
+		w.save("rules", "groups: [")
+		w.start("a")
+		w.send(sender{name: "mended"})
+		time.Sleep(10 * time.Minute)
+		fires = w.firing("A")
+	})
+	require.False(t, fires)
+}
+
+func TestARuleReadsTheResultsOfABadFileAfterARestart(t *testing.T) {
+	var points []promql.FPoint
+	inWorld(t, func(w *world) {
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{record: y, expr: count(x) or vector(0)}]}]`)
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		restarted := time.Now()
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		points = w.points("y", restarted)
+	})
+	for _, p := range points {
+		require.Equal(t, 1.0, p.F)
+	}
+}
+
+func TestNoAlertBeginsForWantOfABadFilesResults(t *testing.T) {
+	var pages int
+	inWorld(t, func(w *world) {
+		w.restartWith(recordsX, "0")
+		time.Sleep(time.Minute)
+		w.save("more", `groups: [{name: h, interval: 15s, rules: [{alert: A, expr: vector(1) unless on () x}]}]`)
+		w.restartWith("groups: [")
+		time.Sleep(10 * time.Minute)
+		pages = w.pagesOf("A")
+	})
+	require.Zero(t, pages)
 }

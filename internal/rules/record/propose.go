@@ -1,0 +1,336 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
+)
+
+// Each node *follows* one file of the record for each of its paths, and evaluates that whatever it has on its disk.
+//
+//  1. A good text replaces the file's once no live node has that. A node that is silent, or whose own
+//     file has gone bad, gives way only to a text that is newer than the one in force.
+//  2. A bad text proposes nothing.
+//  3. A file is removed when a node lets go of it and no live node has its path, or when no node in the topology follows it.
+//  4. A new path waits while it has a group's name or a rule of a text that the node has given up, and that is still in force.
+//     While a new path waits or is bad, the node does not let go of a file that may have been renamed to it.
+//  5. A node that comes with a path follows the file that is there, unless a live node follows that and it has no group in
+//     common with the node's text. Then the two run side by side.
+
+// An Offer is one of a node's files, or a group that was loaded by the API.
+type Offer struct {
+	Path, Tenant string
+	Stored       bool
+	Refused      uint64 // a hash of what it has now, if the node refuses that
+
+	// These are of its last good text. Hash is 0 if the node has read none since it started.
+	Hash   uint64
+	Text   []byte
+	Groups []*Group // without their history
+}
+
+// A Proposer is a query node as it works out a change.
+type Proposer struct {
+	Name     string
+	Stamp    int64 // the present
+	Cluster  string
+	Topology int64
+	Listed   func(node string) bool
+	// Live reports whether another node is ready and has been heard lately. It is asked only if that decides something.
+	Live func(node string) bool
+	// Covers reports whether the node would offer a path, if there were a file or a group.
+	Covers  func(path string) bool
+	Retired []Ending // whose series it has ended
+}
+
+// Propose returns the change that follows from all of a node's offers, or nil if there is none.
+func (r *Record) Propose(by Proposer, offers []Offer) *rulestore.Commit {
+	d := r.draft(by)
+	maps.DeleteFunc(d.Proposals, func(node string, p *Proposal) bool {
+		return node == by.Name || !by.Listed(node) && (p.Cluster != by.Cluster || p.Topology <= by.Topology) // Or else this node has yet to hear of it.
+	})
+	var files, stored []Offer
+	for _, o := range offers {
+		if o.Stored {
+			stored = append(stored, o)
+		} else {
+			files = append(files, o)
+		}
+	}
+	d.takeStored(stored)
+	d.takeFiles(files)
+	d.forget(by.Retired)
+	if d.revised {
+		d.noteHistory()
+	}
+	return d.commit()
+}
+
+// takeStored puts the API's groups in force as they are, since all nodes have the same.
+func (d *draft) takeStored(offers []Offer) {
+	offered := map[uint64]bool{}
+	for _, o := range offers {
+		id := xxhash.Sum64String(o.Path)
+		offered[id] = true
+		if f := d.Files[id]; o.Refused == 0 && (f.GetHash() != o.Hash || o.Tenant != "" && f.Tenant != o.Tenant) {
+			d.enact(id, o, d.Epoch)
+		}
+	}
+	for id, f := range d.Files {
+		if f.Stored && !offered[id] && d.by.Covers(string(f.Path)) {
+			d.remove(id)
+		}
+	}
+}
+
+func (d *draft) enact(id uint64, o Offer, proposed uint64) {
+	f := &File{Path: []byte(o.Path), Tenant: o.Tenant, Stored: o.Stored, Hash: o.Hash, Text: o.Text, Proposed: proposed}
+	for _, g := range o.Groups {
+		f.Groups, d.outlines[g.Id] = append(f.Groups, g.Id), g
+	}
+	d.Files[id], d.revised = f, true
+}
+
+func (d *draft) remove(id uint64) {
+	delete(d.Files, id)
+	d.revised = true
+}
+
+// A follower is another node's holding.
+type follower struct {
+	*Holding
+	node string
+}
+
+// A disk is the proposer's files, beside those of the other nodes.
+type disk struct {
+	*draft
+	before    map[string]*Holding // by path
+	holdings  []*Holding
+	followers map[uint64][]follower // by file
+	badSince  map[string]uint64     // by path, the epoch at which some node got it, if that has no file for it
+	atPath    map[string][]uint64   // the files, in order
+}
+
+func (d *draft) takeFiles(offers []Offer) {
+	k := d.disk()
+	var unplaced []Offer
+	had := map[string]*Holding{}
+	for _, o := range offers {
+		h := k.hold(o)
+		if had[o.Path] = h; h.File == 0 {
+			unplaced = append(unplaced, o)
+		}
+	}
+	gone := k.gone(had, slices.ContainsFunc(unplaced, func(o Offer) bool { return o.Refused != 0 }))
+	givenUp := k.givenUp(gone, len(unplaced) > 0)
+	waiting := map[*Holding]string{} // with their tenants
+	for _, o := range unplaced {
+		if h := had[o.Path]; o.Hash == 0 || givenUp.overlaps(o.Groups) {
+			waiting[h] = o.Tenant
+		} else {
+			h.File = xxhash.Sum64(fmt.Append(nil, d.Epoch, " ", o.Path))
+			d.enact(h.File, o, h.Epoch)
+		}
+	}
+	k.holdings = append(k.holdings, k.mayBeRenamed(gone, waiting)...)
+	k.removeUnfollowed()
+	if len(k.holdings) > 0 {
+		slices.SortFunc(k.holdings, func(a, b *Holding) int { return bytes.Compare(a.Path, b.Path) })
+		p := &Proposal{Holdings: k.holdings, Cluster: d.by.Cluster, Topology: d.by.Topology}
+		if old := d.last.Proposals[d.by.Name]; old != nil && old.Cluster == p.Cluster {
+			p.Topology = min(p.Topology, old.Topology)
+		}
+		d.Proposals[d.by.Name] = p
+	}
+}
+
+func (d *draft) disk() *disk {
+	k := &disk{draft: d, before: map[string]*Holding{}, followers: map[uint64][]follower{}, badSince: map[string]uint64{}, atPath: map[string][]uint64{}}
+	for _, h := range d.last.Proposals[d.by.Name].GetHoldings() {
+		k.before[string(h.Path)] = h
+	}
+	for node, p := range d.Proposals {
+		for _, h := range p.Holdings {
+			k.followers[h.File] = append(k.followers[h.File], follower{h, node})
+		}
+	}
+	for _, p := range d.last.Proposals {
+		for _, h := range p.Holdings {
+			if h.File == 0 {
+				k.badSince[string(h.Path)] = max(k.badSince[string(h.Path)], h.Epoch)
+			}
+		}
+	}
+	for id, f := range d.Files {
+		if path := string(f.Path); !f.Stored {
+			k.atPath[path] = append(k.atPath[path], id)
+			slices.Sort(k.atPath[path])
+		}
+	}
+	return k
+}
+
+// hold notes an offer, and puts it in force if its path has a file and rule 1 allows that.
+func (k *disk) hold(o Offer) *Holding {
+	old := k.before[o.Path]
+	h := &Holding{Path: []byte(o.Path), Hash: cmp.Or(o.Hash, old.GetHash()), Epoch: k.Epoch, Refused: o.Refused}
+	if old != nil && !old.Gone && old.Hash == h.Hash {
+		h.Epoch = old.Epoch
+	} else if len(k.before) == 0 && o.Hash == 0 { // That the node is new does not make a bad path so.
+		h.Epoch = cmp.Or(k.badSince[o.Path], h.Epoch)
+	}
+	h.File = k.fileFor(o, old.GetFile())
+	k.holdings = append(k.holdings, h)
+	switch f := k.Files[h.File]; {
+	case f == nil || o.Refused != 0:
+	case f.Hash == o.Hash && f.Tenant == "" && o.Tenant != "": // Tenants have been switched on.
+		k.enact(h.File, o, f.Proposed)
+	case f.Hash != o.Hash && !k.keepsText(h.File, h.Epoch > f.Proposed):
+		k.enact(h.File, o, h.Epoch)
+	}
+	return h
+}
+
+// fileFor is rule 5. It returns 0 if the offer needs a file of its own.
+func (k *disk) fileFor(o Offer, followed uint64) uint64 {
+	ids := k.atPath[o.Path]
+	if i := slices.Index(ids, followed); i > 0 {
+		ids = slices.Concat([]uint64{followed}, ids)
+	}
+	for _, fits := range []func(uint64) bool{
+		func(id uint64) bool { return k.Files[id].Hash == o.Hash },
+		func(id uint64) bool { return sharesGroup(k.Files[id], o.Groups) },
+		func(id uint64) bool { return id == followed || o.Hash == 0 },
+		func(id uint64) bool { return !k.keepsPath(id) },
+	} {
+		if i := slices.IndexFunc(ids, fits); i >= 0 {
+			return ids[i]
+		}
+	}
+	return 0
+}
+
+func sharesGroup(f *File, groups []*Group) bool {
+	ids := make(map[uint64]bool, len(f.Groups))
+	for _, id := range f.Groups {
+		ids[id] = true
+	}
+	return slices.ContainsFunc(groups, func(g *Group) bool { return ids[g.Id] })
+}
+
+// keepsText reports whether another node keeps a file's text in force against one that is newer, or not.
+func (k *disk) keepsText(id uint64, newer bool) bool {
+	return slices.ContainsFunc(k.followers[id], func(f follower) bool {
+		return !f.Gone && f.Hash == k.Files[id].Hash && (!newer || f.Refused == 0 && k.by.Live(f.node))
+	})
+}
+
+// keepsPath reports whether a live node follows a file, and has its path.
+func (k *disk) keepsPath(id uint64) bool {
+	return slices.ContainsFunc(k.followers[id], func(f follower) bool { return !f.Gone && k.by.Live(f.node) })
+}
+
+// gone returns the files that the node has followed, and whose paths it lacks. A node that comes
+// with a bad path may replace another, so it counts as having followed all that its patterns match.
+func (k *disk) gone(had map[string]*Holding, hasBadPath bool) (gone []*Holding) {
+	for path, ids := range k.atPath {
+		switch old := k.before[path]; {
+		case had[path] != nil:
+		case old.GetGone() && k.Files[old.File] != nil:
+			gone = append(gone, old)
+		case k.Files[old.GetFile()] != nil:
+			gone = append(gone, &Holding{Path: old.Path, File: old.File, Hash: old.Hash, Refused: old.Refused, Epoch: k.Epoch, Gone: true})
+		case len(k.before) == 0 && hasBadPath && k.by.Covers(path):
+			gone = append(gone, &Holding{Path: []byte(path), File: ids[0], Hash: k.Files[ids[0]].Hash, Epoch: k.Epoch, Gone: true})
+		}
+	}
+	return gone
+}
+
+// mayBeRenamed returns those of the paths that are gone for which one that waits may be a new name. If it has just the text of some,
+// it is theirs. Otherwise it may be that of any which went no later than it came, and whose text is under no other path now.
+func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Holding {
+	text := func(h *Holding) uint64 { return cmp.Or(h.Refused, h.Hash) }
+	went, waits, placed, unexplained := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[string]uint64{}
+	for _, h := range gone {
+		went[text(h)] = true
+	}
+	for _, h := range k.holdings {
+		tenant, is := waiting[h]
+		switch {
+		case !is:
+			placed[text(h)] = true
+		case went[text(h)]:
+			waits[text(h)] = true
+		default:
+			unexplained[tenant] = max(unexplained[tenant], h.Epoch)
+		}
+	}
+	return slices.DeleteFunc(gone, func(h *Holding) bool {
+		return !waits[text(h)] && (placed[text(h)] || unexplained[k.Files[h.File].Tenant] < h.Epoch)
+	})
+}
+
+// contents are the names of some groups, and the names and definitions of their rules.
+type contents map[content]bool
+
+type content struct {
+	tenant           string
+	name, definition uint64
+}
+
+func (c contents) add(g *Group) {
+	c[content{g.Tenant, g.Name, 0}] = true
+	for _, r := range g.Rules {
+		c[content{g.Tenant, r.Name, r.Definition}] = true
+	}
+}
+
+func (c contents) overlaps(groups []*Group) bool {
+	return len(c) > 0 && slices.ContainsFunc(groups, func(g *Group) bool {
+		return c[content{g.Tenant, g.Name, 0}] || slices.ContainsFunc(g.Rules, func(r *Rule) bool { return c[content{g.Tenant, r.Name, r.Definition}] })
+	})
+}
+
+// givenUp returns what is in the texts that the node no longer has, and that other nodes keep in force.
+func (k *disk) givenUp(gone []*Holding, wanted bool) contents {
+	found := contents{}
+	for _, h := range slices.Concat(k.holdings, gone) {
+		if f := k.Files[h.File]; wanted && f != nil && (h.Gone && k.keepsPath(h.File) || !h.Gone && h.Refused == 0 && h.Hash != f.Hash) {
+			for _, id := range f.Groups {
+				found.add(k.Groups[id])
+			}
+		}
+	}
+	return found
+}
+
+// removeUnfollowed is rule 3.
+func (k *disk) removeUnfollowed() {
+	follows := map[uint64]bool{}
+	for _, h := range k.holdings {
+		follows[h.File] = true
+	}
+	for path, ids := range k.atPath {
+		for _, id := range ids {
+			if letsGo := k.before[path].GetFile() == id; !follows[id] && (len(k.followers[id]) == 0 || letsGo && !k.keepsPath(id)) {
+				k.remove(id)
+			}
+		}
+	}
+}
+
+// changed returns a copy of a message, after a change.
+func changed[M proto.Message](m M, change func(M)) M {
+	m = proto.CloneOf(m)
+	change(m)
+	return m
+}
