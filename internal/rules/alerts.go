@@ -62,6 +62,8 @@ func (e *evaluation) advance(ctx context.Context, r *rule, result promql.Vector)
 	}
 	x := e.expander(r)
 	defer x.Close()
+	x.replaced = e.group.ruler.config.Pool.Open()
+	e.keep(x.replaced)
 	forLabels, cancel := context.WithTimeout(ctx, e.group.ruler.config.Timeout)
 	defer cancel()
 	before, next, seen := r.alerts(), alerts{}, make([]*alert, len(result))
@@ -243,7 +245,7 @@ func (g *group) notify(ctx context.Context, r *rule, batch []*prom.Alert) (sent 
 	for _, a := range batch {
 		a.ValidUntil = later.Add(g.validity())
 	}
-	expr := r.Query().String()
+	expr := r.text.Query
 	if ctx.Err() != nil || !g.ruler.awake() { // This comes last, since the node may stand still anywhere.
 		return false
 	}

@@ -112,7 +112,7 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 		return
 	}
 	own := alertsCopy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
-	own.Source = copySource{g.spec.Tenant, r.Query().String(), g.spec.FileHash, g.spec.Stored, r.text.Definition}
+	own.Source = copySource{g.spec.Tenant, r.text.Query, g.spec.FileHash, g.spec.Stored, r.text.Definition}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
 	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.

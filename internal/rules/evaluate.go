@@ -220,7 +220,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		if e.hurry {
 			wait = 0
 		}
-		vector, account, err := e.queryWith(ctx, text, at, query.Options{Rule: true, Strong: r.selects, NoStore: !r.selects, Linger: wait})
+		vector, account, err := e.queryWith(ctx, r.text.TreeBytes, text, at, query.Options{Rule: true, Strong: r.selects, NoStore: !r.selects, Linger: wait})
 		if err != nil {
 			return nil, err
 		}
@@ -228,9 +228,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 			account.Close() // Others may be waiting for the memory.
 			return nil, err
 		}
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.accounts = append(e.accounts, account)
+		e.keep(account)
 		return vector, nil
 	}
 	err = g.whileWanted(ctx, r, func(ctx context.Context) (err error) {
@@ -238,7 +236,7 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 			result, err = r.Eval(ctx, g.offset, e.at, own, g.ruler.config.ExternalURL, g.spec.Limit)
 			return err
 		}
-		vector, err := own(ctx, r.Query().String(), e.at.Add(-g.offset))
+		vector, err := own(ctx, r.text.Query, e.at.Add(-g.offset))
 		if err == nil {
 			next, err = e.advance(ctx, r, vector)
 		}
@@ -263,16 +261,21 @@ func (g *group) safely(work func() error) (err error) {
 }
 
 // query returns a result, and the account that holds it. It sees every sample that has been acknowledged, since what it misses is missed for good.
-func (e *evaluation) query(ctx context.Context, text string, at time.Time, wait time.Duration) (promql.Vector, *budget.Account, error) {
-	return e.queryWith(ctx, text, at, query.Options{Rule: true, Strong: true, Linger: wait})
+func (e *evaluation) query(ctx context.Context, planBytes int64, text string, at time.Time, wait time.Duration) (promql.Vector, *budget.Account, error) {
+	return e.queryWith(ctx, planBytes, text, at, query.Options{Rule: true, Strong: true, Linger: wait})
 }
 
-func (e *evaluation) queryWith(ctx context.Context, text string, at time.Time, options query.Options) (vector promql.Vector, held *budget.Account, err error) {
+func (e *evaluation) queryWith(ctx context.Context, planBytes int64, text string, at time.Time, options query.Options) (vector promql.Vector, held *budget.Account, err error) {
 	r := e.group.ruler
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
 	request := query.Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: options}
 	var cpuSeconds float64
+	endTurn, err := r.turnToPlan(ctx, planBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer endTurn()
 	err = retry(ctx, func() error {
 		return r.queries.do(ctx, func() (err error) {
 			account := r.config.Pool.Open()
@@ -281,6 +284,10 @@ func (e *evaluation) queryWith(ctx context.Context, text string, at time.Time, o
 					account.Close()
 				}
 			}()
+			if err := account.Reserve(planBytes); err != nil {
+				return err
+			}
+			defer account.Release(planBytes)
 			if vector, cpuSeconds, err = r.cluster.of(e.group.spec.Tenant).query(ctx, request, account); err == nil {
 				held = account
 			}
@@ -291,6 +298,13 @@ func (e *evaluation) queryWith(ctx context.Context, text string, at time.Time, o
 	defer e.mu.Unlock()
 	e.cpuSeconds += cpuSeconds
 	return vector, held, err
+}
+
+// keep has an account closed by release.
+func (e *evaluation) keep(account *budget.Account) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.accounts = append(e.accounts, account)
 }
 
 // release gives back the memory of the results, and returns their price on the stores.

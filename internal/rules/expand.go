@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/rules/templates"
 )
 
@@ -20,7 +21,8 @@ const leastTemplateTime, mostTemplateTime = 10 * time.Second, 30 * time.Second
 // An expander gives the alerts of one rule their labels and annotations, for one evaluation.
 type expander struct {
 	templates.Expander
-	rule *rule
+	rule     *rule
+	replaced *budget.Account // holds the annotations that it replaces, which the rule has until it has stored the next; may be nil
 }
 
 func (e *evaluation) expander(r *rule) *expander {
@@ -28,7 +30,7 @@ func (e *evaluation) expander(r *rule) *expander {
 	return &expander{rule: r, Expander: templates.Expander{
 		Rule: r.Name(), ExternalURL: g.ruler.config.ExternalURL, ExternalLabels: g.ruler.config.ExternalLabels, Pool: g.ruler.config.Pool, Logger: g.logger, OutOfReach: outOfReach,
 		Query: func(ctx context.Context, text string, at time.Time) (promql.Vector, *budget.Account, error) {
-			return e.query(ctx, text, at, 0)
+			return e.query(ctx, plan.TextBytes(len(text), plan.Depth(text)), text, at, 0)
 		},
 		Keep: func(bytes int64) error { return g.memory.admit(r, r.admitted+bytes) },
 	}}
@@ -55,8 +57,12 @@ func validText(text string) string {
 	return string([]rune(text))
 }
 
-// annotate expands an alert's annotations. One whose template is cut short stays as it was, if it was at all.
+// annotate expands an alert's annotations. One whose template is cut short stays as it was, if it was at all. Without memory for both, all do.
 func (x *expander) annotate(ctx context.Context, a *alert, sample promql.Sample) {
+	if x.replaced.Reserve(int64(a.Annotations.ByteSize())) != nil {
+		a.annotatedAt = time.Time{}
+		return
+	}
 	b := labels.NewScratchBuilder(len(x.rule.annotationTemplates))
 	a.annotatedAt = a.seenAt
 	for _, t := range x.rule.annotationTemplates {

@@ -144,7 +144,9 @@ func (g *group) install(s *rulefile.Group) (gone []*rule) {
 		}
 		g.rules = append(g.rules, r)
 	}
+	g.ruler.parsing.Lock() // It compiles their selectors.
 	g.batches = batchesOf(s, g.rules)
+	g.ruler.parsing.Unlock()
 	g.linkNamesakes()
 	g.history = nil
 	g.followHistory()

@@ -144,7 +144,7 @@ func (g *group) repeatable() (records bool) {
 		return false
 	}
 	for _, r := range g.rules {
-		if r.alerting == nil && (r.text.ReadsAlerts() || r.readsAhead) {
+		if r.alerting == nil && (r.text.ReadsAlerts || r.readsAhead) {
 			return false
 		}
 		records = records || r.alerting == nil

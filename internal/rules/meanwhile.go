@@ -142,6 +142,8 @@ func (g *group) finishMeanwhile(ctx context.Context) (wait time.Duration, owed b
 
 // alertsOnSenders returns the alerting rules that read no rule's results. What is recorded for these times is not what the rules would give now.
 func (g *group) alertsOnSenders() []*rule {
+	g.ruler.parsing.Lock() // It compiles their selectors.
+	defer g.ruler.parsing.Unlock()
 	return slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return r.alerting == nil || g.ruler.ruleSet().ReadsResults(r.text) })
 }
 
@@ -231,7 +233,7 @@ func (g *group) hasSamplesAfter(ctx context.Context, r *rule, from time.Time) (f
 	ahead := model.Duration(g.due.Sub(from).Truncate(time.Millisecond))
 	e := &evaluation{group: g}
 	for _, selector := range r.text.Selectors {
-		vector, account, err := e.query(ctx, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, 0)
+		vector, account, err := e.query(ctx, r.text.TreeBytes, fmt.Sprintf("count(last_over_time(%s[%s]))", &parser.VectorSelector{LabelMatchers: selector}, ahead), g.due, 0)
 		if outOfReach(err) {
 			return false, err
 		} else if err != nil {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -15,6 +16,18 @@ import (
 
 // keptShare is the part of a node's pool, one in so many, that all its groups may keep between evaluations.
 const keptShare = 3
+
+// The plans of rules' queries that take over largePlan wait their turn for one part in planShare of the pool. So they leave room for all others.
+const largePlan, planShare = 64 << 10, 8
+
+// turnToPlan waits until a query whose plan takes so many bytes may begin.
+func (r *Ruler) turnToPlan(ctx context.Context, bytes int64) (end func(), _ error) {
+	if bytes <= largePlan {
+		return func() {}, nil
+	}
+	bytes = min(bytes, r.config.Pool.Size()/planShare)
+	return func() { r.planning.Release(bytes) }, r.planning.Acquire(ctx, bytes)
+}
 
 // A footprint estimates what a group keeps for one sample of a rule's result.
 type footprint struct {

@@ -20,7 +20,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/rules/record"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // numbered returns a format so many times, each with its number.
@@ -76,7 +75,7 @@ func TestLoadedRulesTakeAboutWhatIsCounted(t *testing.T) {
 	}
 }
 
-func TestKnownAnEvaluationReservesItsPlanAndItsLastAnnotations(t *testing.T) {
+func TestAnEvaluationReservesItsPlanAndItsLastAnnotations(t *testing.T) {
 	const size = 100_000
 	// held returns what requests hold while the last rule of a group waits for its answer.
 	held := func(rules string) (bytes int64) {
@@ -101,7 +100,6 @@ func TestKnownAnEvaluationReservesItsPlanAndItsLastAnnotations(t *testing.T) {
 		"plan":        `{record: x, expr: 'ALERTS{a=~"(a|[b-y]+z){400}"}'}`,
 		"annotations": `{alert: A, expr: vector(1), annotations: {a: '{{ printf "%0100000d" 1 }}'}},` + reader,
 	} {
-		bytes := held(rules)
-		t.Run(name, func(t *testing.T) { known.Bug(t, "RG6", func(t known.T) { require.Greater(t, bytes, int64(size)) }) })
+		require.Greater(t, held(rules), int64(size), name)
 	}
 }

@@ -252,7 +252,7 @@ func (g *group) resultFits(ctx context.Context, r *rule) bool {
 	if now, _ := g.ruler.cluster.Clocks(); g.due.After(now) {
 		return false
 	}
-	result, account, err := (&evaluation{group: g}).query(ctx, r.Query().String(), g.due.Add(-g.offset), 0)
+	result, account, err := (&evaluation{group: g}).query(ctx, r.text.TreeBytes, r.text.Query, g.due.Add(-g.offset), 0)
 	if err != nil {
 		return false
 	}

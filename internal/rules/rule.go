@@ -62,6 +62,14 @@ type rule struct {
 	overdrawn bool  // alerts or series that have ended take it past that
 }
 
+// A printed stands in for a rule's tree, which the library only prints.
+type printed struct {
+	*parser.StringLiteral
+	text string
+}
+
+func (p printed) String() string { return p.text }
+
 // compileRule is newRule for one rule at a time, since parsing a template may take far more than is kept.
 func (r *Ruler) compileRule(text *rulefile.Rule) *rule {
 	r.parsing.Lock()
@@ -70,7 +78,7 @@ func (r *Ruler) compileRule(text *rulefile.Rule) *rule {
 }
 
 func newRule(config *Config, text *rulefile.Rule) *rule {
-	expr, own := text.Parsed, text.AllLabels
+	expr, own := printed{text: text.Query}, text.AllLabels
 	r := &rule{Rule: prom.NewRecordingRule(text.Record, expr, own), text: text, series: seriesSet{}, speaksUntil: new(atomic.Pointer[time.Time])}
 	if text.Alert != "" {
 		r.alerting = prom.NewAlertingRule(text.Alert, expr, time.Duration(text.For), time.Duration(text.KeepFiringFor), own,
@@ -78,7 +86,7 @@ func newRule(config *Config, text *rulefile.Rule) *rule {
 		r.Rule, r.listing, r.labelTemplates, r.annotationTemplates = r.alerting, true, templates.Of(own), templates.Of(r.alerting.Annotations())
 	}
 	r.shown.Store(&alerts{})
-	r.selects = len(parser.ExtractSelectors(expr)) > 0
+	r.selects = len(text.Selectors) > 0
 	r.footprint = footprintOf(r.Rule)
 	return r
 }

@@ -65,6 +65,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/promql/parser"
+	weighted "golang.org/x/sync/semaphore"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
@@ -129,8 +130,9 @@ type Ruler struct {
 	metrics             metrics
 	queries, catchingUp semaphore
 	filling, trials     semaphore
-	kept                *budget.Account // what all groups keep between evaluations
-	refusals            atomic.Uint64   // how often that had no room
+	planning            *weighted.Weighted // see turnToPlan
+	kept                *budget.Account    // what all groups keep between evaluations
+	refusals            atomic.Uint64      // how often that had no room
 	backlog             backlog
 	sightings           sightings
 	copies              *copies
@@ -214,8 +216,9 @@ func start(config Config, c cluster) *Ruler {
 	r := &Ruler{
 		config: config, cluster: c, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
-		kept:   config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
-		copies: openCopies(&config), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),
+		planning: weighted.NewWeighted(config.Pool.Size() / planShare),
+		kept:     config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
+		copies:   openCopies(&config), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, holes: map[uint64]hole{},
 	}

@@ -289,7 +289,7 @@ func (f Filter) statusOf(rule *rule) (RuleStatus, bool) {
 	if f.Type != "" && f.Type != s.Type || f.OnlyActive && (s.Alerting == nil || len(s.Alerts) == 0) {
 		return s, false
 	}
-	s.Name, s.Query, s.Labels, s.Health = rule.Name(), rule.Query().String(), rule.Labels(), string(rule.Health())
+	s.Name, s.Query, s.Labels, s.Health = rule.Name(), rule.text.Query, rule.Labels(), string(rule.Health())
 	s.EvaluationTime, s.LastEvaluation = rule.GetEvaluationDuration().Seconds(), rule.GetEvaluationTimestamp()
 	if err := rule.LastError(); err != nil {
 		s.LastError = err.Error()

@@ -100,7 +100,7 @@ func (g *group) try(ctx context.Context, r *rule, set seriesSet) (seriesSet, err
 		return nil, why
 	}
 	e := &evaluation{group: g, at: now}
-	vector, account, err := e.query(ctx, r.Query().String(), now.Add(-g.offset), 0)
+	vector, account, err := e.query(ctx, r.text.TreeBytes, r.text.Query, now.Add(-g.offset), 0)
 	if err != nil {
 		return nil, err
 	}

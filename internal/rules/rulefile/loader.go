@@ -65,7 +65,7 @@ type file struct {
 	// These are as of when it was last good.
 	hash     uint64 // of its text
 	groups   []*Group
-	bytes    int64 // what those take
+	size     size // of those
 	parsedAt time.Time
 	offer    record.Offer // of a file of the node's own
 }
@@ -125,7 +125,7 @@ func (f *Loader) LoadIfChanged(agree func([]record.Offer) []*record.File) *Set {
 		offers = append(offers, own[path].offer)
 	}
 	inForce, paths := f.byPath(agree(offers))
-	loaded, differs, waits := f.update(f.loaded, paths, func(path string, old file, others int64) file { return f.load(path, inForce[path], old, others) })
+	loaded, differs, waits := f.update(f.loaded, paths, func(path string, old file, others size) file { return f.load(path, inForce[path], old, others) })
 	if f.loaded = loaded; !ownWaits && !waits {
 		f.Pool.EndClaim()
 	}
@@ -164,16 +164,16 @@ func (f *Loader) byPath(texts []*record.File) (map[string]*record.File, []string
 	return found, slices.SortedFunc(maps.Keys(found), func(a, b string) int { return cmp.Or(cmp.Compare(size(a), size(b)), cmp.Compare(a, b)) })
 }
 
-// update returns a shelf with some paths, each as read gives it while the others take so many bytes. It has reads give way to those that wait for memory.
-func (f *Loader) update(before shelf, paths []string, read func(path string, old file, others int64) file) (after shelf, changed, waits bool) {
-	var total int64
+// update returns a shelf with some paths, each as read gives it while the others have some size. It has reads give way to those that wait for memory.
+func (f *Loader) update(before shelf, paths []string, read func(path string, old file, others size) file) (after shelf, changed, waits bool) {
+	var total size
 	for _, path := range paths {
-		total += before[path].bytes
+		total = total.plus(before[path].size)
 	}
 	after = shelf{}
 	for _, path := range paths {
 		old := before[path]
-		now := read(path, old, total-old.bytes)
+		now := read(path, old, total.minus(old.size))
 		lacked, busy := errors.AsType[busyError](now.problem)
 		if now.claims, now.needs = 0, 0; now.content == old.content {
 			now.claims, now.needs = old.claims, old.needs
@@ -186,7 +186,7 @@ func (f *Loader) update(before shelf, paths []string, read func(path string, old
 				f.Pool.MakeRoom(max(now.needs, (f.Pool.Size()-f.Pool.Lasting().Held())/2))
 			}
 		}
-		after[path], total = now, total-old.bytes+now.bytes
+		after[path], total = now, total.minus(old.size).plus(now.size)
 		changed = changed || now.content != old.content || fmt.Sprint(now.problem) != fmt.Sprint(old.problem)
 	}
 	return after, changed || len(after) != len(before), waits
@@ -198,8 +198,8 @@ func (old file) isSettled(content string, room int64) bool {
 }
 
 // check parses a file of the node's own if it has changed, which its size and time do not say.
-func (f *Loader) check(path string, old file, others int64) file {
-	l := f.newLoading(f.part(loadedPart) - others)
+func (f *Loader) check(path string, old file, others size) file {
+	l := f.newLoading(f.part(loadedPart) - others.counted)
 	defer l.close()
 	stored, isStored := f.stored[path]
 	hash, text, err := stored.Hash, []byte(nil), error(nil)
@@ -234,15 +234,15 @@ func (f *Loader) check(path string, old file, others int64) file {
 }
 
 // load returns the groups of a text in force. They come from the check of the node's own file, if that has the same text.
-func (f *Loader) load(path string, inForce *record.File, old file, others int64) file {
-	l := f.newLoading(f.part(loadedPart) - others)
+func (f *Loader) load(path string, inForce *record.File, old file, others size) file {
+	l := f.newLoading(f.part(loadedPart) - others.counted)
 	defer l.close()
 	own, content := f.own[path], fmt.Sprint(inForce.Hash, nil)
-	isSpare := own.hash == inForce.Hash && !own.parsedAt.IsZero() && own.bytes <= l.room
+	isSpare := own.hash == inForce.Hash && !own.parsedAt.IsZero() && own.size.counted <= l.room
 	if old.isSettled(content, l.room) && (old.problem == nil || !isSpare) {
 		return old
 	}
-	now := file{from: own.from, content: content, groups: own.groups, bytes: own.bytes}
+	now := file{from: own.from, content: content, groups: own.groups, size: own.size}
 	switch stored, isStored := f.stored[path]; {
 	case isSpare:
 	case isStored && stored.Hash != inForce.Hash: // The record has yet to follow the API.
@@ -261,16 +261,16 @@ func (f *Loader) load(path string, inForce *record.File, old file, others int64)
 }
 
 // take parses a text unless there is an error already, and has the pool hold its groups. If it is refused, the file keeps those that it had.
-func (f *Loader) take(l *loading, old file, others int64, from origin, content string, text []byte, err error) file {
+func (f *Loader) take(l *loading, old file, others size, from origin, content string, text []byte, err error) file {
 	var groups []*Group
 	if err == nil {
 		groups, err = f.parse(l, from, text)
 	}
 	if err == nil {
-		err = errors.Join(l.hold(0), f.keep(max(others+l.kept, f.held)))
+		err = errors.Join(l.hold(0), f.keep(max(others.kept+l.size.kept, f.held)))
 	}
 	if err == nil {
-		return file{from: from, content: content, groups: groups, bytes: l.kept, parsedAt: time.Now()}
+		return file{from: from, content: content, groups: groups, size: l.size, parsedAt: time.Now()}
 	}
 	err = &Refusal{from.tenant, fmt.Errorf("%s: %w", from.title, err)}
 	if content != old.content || err.Error() != fmt.Sprint(old.problem) {
@@ -284,13 +284,13 @@ func (f *Loader) take(l *loading, old file, others int64, from origin, content s
 func (f *Loader) dropSpare() {
 	var total int64
 	for _, one := range f.loaded {
-		total += one.bytes
+		total += one.size.kept
 	}
 	for path, own := range f.own {
 		if own.parsedAt.IsZero() {
 			continue
 		}
-		with := total + own.bytes
+		with := total + own.size.kept
 		if f.loaded[path].hash != own.hash && time.Since(own.parsedAt) < spareTime && with <= f.part(loadedPart) && f.keep(max(with, f.held)) == nil {
 			total = with
 			continue

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/rules/record"
@@ -94,7 +93,7 @@ func (f *Loader) parse(l *loading, from origin, text []byte) (groups []*Group, e
 }
 
 func (f *Loader) newGroup(l *loading, from origin, text groupText) (*Group, error) {
-	if err := l.count(groupBytes + int64(len(text.Name)) + int64(labels.FromMap(text.Labels).ByteSize())); err != nil {
+	if err := l.count(groupBytes+int64(len(text.Name)), 0); err != nil {
 		return nil, err
 	}
 	idAt := func(path string) uint64 {
@@ -114,7 +113,8 @@ func (f *Loader) newGroup(l *loading, from origin, text groupText) (*Group, erro
 		if r.Record == samples.RuleState || r.AllLabels.Has(model.MetricNameLabel) {
 			return nil, fmt.Errorf("group %q: the metric %s and the label %s are reserved", text.Name, samples.RuleState, model.MetricNameLabel)
 		}
-		if err := l.count(bytesOf(r.Rule, r.AllLabels)); err != nil {
+		// Each rule has its own copy of its group's labels.
+		if err := cmp.Or(l.count(bytesOf(r.Rule, r.AllLabels), 0), l.hold(l.held+beyondAnItem(int64(r.AllLabels.ByteSize())+int64(len(r.Identity))))); err != nil {
 			return nil, err
 		}
 		g.Rules = append(g.Rules, r)

@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
-	"github.com/prometheus/prometheus/promql/parser"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
@@ -43,11 +42,10 @@ type Group struct {
 // A Rule is a rule's text, and what follows from that.
 type Rule struct {
 	rulefmt.Rule
+	*Expression
 	Edition
-	Former    Edition // the same on a node without --tenants
-	Identity  string  // what the rule keeps through an edit, as in Prometheus
-	Parsed    parser.Expr
-	Selectors [][]*labels.Matcher
+	Former    Edition       // the same on a node without --tenants
+	Identity  string        // what the rule keeps through an edit, as in Prometheus
 	AllLabels labels.Labels // its own and its group's
 	tenant    string
 }
@@ -58,23 +56,11 @@ type Edition struct {
 	Definition uint64 // a hash of what decides when its alerts fire, which a float holds exactly
 }
 
-func newRule(g *Group, groupLabels map[string]string, text rulefmt.Rule, expr parser.Expr) *Rule {
-	r := &Rule{Rule: text, Parsed: expr, Selectors: selectorsOf(expr), AllLabels: prom.FromMaps(groupLabels, text.Labels), tenant: g.Tenant}
+func newRule(g *Group, groupLabels map[string]string, text rulefmt.Rule, expr *Expression) *Rule {
+	r := &Rule{Rule: text, Expression: expr, AllLabels: prom.FromMaps(groupLabels, text.Labels), tenant: g.Tenant}
 	identity := r.Alert + "/" + r.Record + r.AllLabels.String()
 	r.Identity, r.Edition, r.Former = identity+g.Tenant, r.editionFor(identity, g.Tenant), r.editionFor(identity, "")
 	return r
-}
-
-// selectorsOf returns those that an expression has, and the one that info() implies.
-func selectorsOf(expr parser.Expr) [][]*labels.Matcher {
-	selectors := parser.ExtractSelectors(expr)
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if call, ok := node.(*parser.Call); ok && call.Func.Name == "info" {
-			selectors = append(selectors, SelectorOf(labels.FromStrings(model.MetricNameLabel, "target_info")))
-		}
-		return nil
-	})
-	return selectors
 }
 
 func (r *Rule) editionFor(identity, tenant string) Edition {
@@ -109,15 +95,6 @@ func (r *Rule) knownLabels() labels.Labels {
 // Fits reports whether a series has all the labels that the rule gives to its own. It does not look at the metric.
 func (r *Rule) Fits(series labels.Labels) bool { return SelectorOf(r.knownLabels()).Matches(series) }
 
-// ReadsAlerts reports whether the rule's expression may read the series of any alert.
-func (r *Rule) ReadsAlerts() bool { return slices.ContainsFunc(r.Selectors, mayMatchAlerts) }
-
-// mayMatchAlerts reports the same of a selector.
-func mayMatchAlerts(selector []*labels.Matcher) bool {
-	return MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.AlertsMetric)) ||
-		MayMatch(selector, labels.FromStrings(model.MetricNameLabel, rulestate.ActiveAtMetric))
-}
-
 // SelectorOf selects the series that have some labels, and maybe others.
 func SelectorOf(known labels.Labels) (selector labels.Selector) {
 	known.Range(func(l labels.Label) {
@@ -134,8 +111,8 @@ type Set struct {
 	Bytes   int64    // about what the rules take on a node that evaluates them all
 	Refused []error  // a *Refusal for each of the node's files, and each text in force, that it has refused
 
-	fileBytes   int64               // the part of Bytes that is not of stored groups
-	storedBytes map[uint64]int64    // of those that are loaded, by their hash
+	fileBytes   int64               // the room that all but the stored groups take
+	storedBytes map[uint64]int64    // that of those which are loaded, by their hash
 	namesakes   map[uint64][]Placed // by key
 	editions    map[Edition]bool
 	hasAlerts   bool
@@ -165,9 +142,9 @@ func newSet(own, loaded shelf) *Set {
 		set.noteProblems(own[path], f)
 		set.add(f)
 		if !strings.HasPrefix(path, storedMark) {
-			set.fileBytes += f.bytes
+			set.fileBytes += f.size.counted
 		} else if f.problem == nil {
-			set.storedBytes[f.hash] = f.bytes
+			set.storedBytes[f.hash] = f.size.counted
 		}
 	}
 	set.IDs = slices.Sorted(maps.Keys(set.Groups))
@@ -192,7 +169,7 @@ func (set *Set) noteProblems(own, loaded file) {
 }
 
 func (set *Set) add(f file) {
-	set.Bytes += f.bytes
+	set.Bytes += f.size.kept
 	for _, g := range f.groups {
 		set.Groups[g.ID] = g
 		for _, r := range g.Rules {

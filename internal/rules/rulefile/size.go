@@ -71,6 +71,16 @@ func (f *Loader) keep(total int64) error {
 	return nil
 }
 
+// beyondAnItem returns the part of a rule's expression or labels that itemBytes does not cover.
+func beyondAnItem(bytes int64) int64 { return max(bytes-itemBytes, 0) }
+
+// A size is what some rules take. Their trees count toward the room for all rules, which so bounds the work
+// of parsing them. But the pool holds only what is kept.
+type size struct{ counted, kept int64 }
+
+func (s size) plus(other size) size  { return size{s.counted + other.counted, s.kept + other.kept} }
+func (s size) minus(other size) size { return size{s.counted - other.counted, s.kept - other.kept} }
+
 // A loading is the memory for parsing one file.
 type loading struct {
 	parser.Parser
@@ -80,9 +90,9 @@ type loading struct {
 	template  int64 // the longest that is allowed
 	room      int64 // for what is kept of the file
 	loadedMax int64 // the same for all files
-	kept      int64
+	size      size
 	longName  int64                  // the longest name of an alert, if it is long
-	parsed    map[string]parser.Expr // by their text
+	parsed    map[string]*Expression // by their text
 	refusal   error                  // of an expression, which the library would only report as one problem of many
 
 	hasLaterDocuments bool
@@ -90,7 +100,7 @@ type loading struct {
 
 func (f *Loader) newLoading(room int64) *loading {
 	share := f.Pool.Share(f.part(ownPart))
-	return &loading{Parser: f.Parser, parsed: map[string]parser.Expr{}, share: share, own: f.part(ownPart), most: share.Left(), template: f.Pool.Size() / templateCopies, room: room, loadedMax: f.part(loadedPart)}
+	return &loading{Parser: f.Parser, parsed: map[string]*Expression{}, share: share, own: f.part(ownPart), most: share.Left(), template: f.Pool.Size() / templateCopies, room: room, loadedMax: f.part(loadedPart)}
 }
 
 func (l *loading) fits(size int64) error {
@@ -116,9 +126,9 @@ func (l *loading) hold(size int64) error {
 
 func (l *loading) close() { l.share.Release(l.held) }
 
-// count adds to what would be kept of the file.
-func (l *loading) count(size int64) error {
-	if l.kept += size; l.kept > l.room {
+// count adds to the size of the file.
+func (l *loading) count(kept, tree int64) error {
+	if l.size = l.size.plus(size{max(kept, tree), kept}); l.size.counted > l.room {
 		return fmt.Errorf("once parsed, its rules take over %s, which is what other files leave of the %s for them all: %w",
 			humanize.IBytes(uint64(l.room)), humanize.IBytes(uint64(l.loadedMax)), errNoRoom)
 	}
@@ -244,7 +254,7 @@ func (l *loading) checkKeys(n *yaml.Node) error {
 	return nil
 }
 
-// ParseExpr is called by the library for each rule, and counts what a group would keep of the expression.
+// ParseExpr is called by the library for each rule, and notes what is kept of the expression.
 func (l *loading) ParseExpr(text string) (expr parser.Expr, err error) {
 	if l.refusal != nil {
 		return nil, l.refusal
@@ -254,11 +264,13 @@ func (l *loading) ParseExpr(text string) (expr parser.Expr, err error) {
 		return nil, l.refusal
 	}
 	if expr, err = l.Parser.ParseExpr(text); err == nil {
-		l.parsed[text] = expr
-		stack := plan.TextBytes(0, depth)
-		l.refusal = l.count(int64(len(text)) + stack + reachable(reflect.ValueOf(expr), map[uintptr]bool{}))
+		e := expressionOf(expr, depth)
+		kept := e.bytes()
+		l.parsed[text], held = e, held+beyondAnItem(kept)
+		l.refusal = l.count(int64(len(text))+kept, int64(len(text))+e.TreeBytes)
 	}
-	return expr, errors.Join(err, l.hold(held))
+	l.refusal = cmp.Or(l.refusal, l.hold(held))
+	return expr, cmp.Or(err, l.refusal)
 }
 
 // reachable returns the bytes that a value refers to. Nothing else tells what a compiled regular expression takes.

@@ -320,7 +320,7 @@ func TestALargeFileIsLoadedAsSoonAsTheReadsThatHadBegunHaveEnded(t *testing.T) {
 			require.Empty(t, f.load(ordinary(5)).Refused)
 			other := f.Pool.Open()
 			if keptOutFor > 0 {
-				require.NoError(t, other.Reserve(f.Pool.Size()/4))
+				require.NoError(t, other.Reserve(f.Pool.Size()*3/8))
 			}
 			end := f.crowd()
 			set := f.load(ordinary(5) + "# edited")

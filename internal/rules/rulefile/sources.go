@@ -6,8 +6,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Which groups read which is a graph with two kinds of vertex. A group leads to its selectors, and a selector to the
@@ -111,12 +109,12 @@ func (set *Set) graphOf(counts func(*Rule) bool) map[uint64]*vertex {
 }
 
 // vertexOf returns a selector's vertex. A tenant's selectors share one if they differ only in labels that no rule sets.
-func (set *Set) vertexOf(tenant string, selector []*labels.Matcher, known map[string]*vertex, byGroup map[uint64]*vertex) *vertex {
-	selector = slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return !set.writers.names[m.Name] })
+func (set *Set) vertexOf(tenant string, selector Selector, known map[string]*vertex, byGroup map[uint64]*vertex) *vertex {
+	selector = selector.on(set.writers.names)
 	key := fmt.Sprint(tenant, selector)
 	if known[key] == nil {
 		var groups []*vertex
-		for w := range set.writers.matching(tenant, selector) {
+		for w := range set.writers.matching(tenant, selector.compile()) {
 			groups = append(groups, byGroup[w.group.ID])
 		}
 		slices.SortFunc(groups, func(a, b *vertex) int { return cmp.Compare(a.group.ID, b.group.ID) })

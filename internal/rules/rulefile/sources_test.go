@@ -17,7 +17,7 @@ func readsPlainly(reader, source *Group) bool {
 		for _, metric := range w.metrics() {
 			known := labels.NewBuilder(w.knownLabels()).Set("__name__", metric).Labels()
 			for _, r := range reader.Rules {
-				if slices.ContainsFunc(r.Selectors, func(s []*labels.Matcher) bool { return MayMatch(s, known) }) {
+				if slices.ContainsFunc(r.Selectors, func(s Selector) bool { return mayMatch(s.compile(), known) }) {
 					return true
 				}
 			}

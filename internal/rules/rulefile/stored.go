@@ -93,5 +93,5 @@ func (f *Loader) try(s Stored, room int64) (_ []*Group, size int64, _ error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	return groups, l.kept, nil
+	return groups, l.size.counted, nil
 }

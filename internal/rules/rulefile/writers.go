@@ -65,7 +65,7 @@ func (index *Writers) shapeOf(shapes map[string]*shape, known labels.Labels) *sh
 func (index *Writers) ReadBy(r *Rule) iter.Seq[*Rule] {
 	return func(yield func(*Rule) bool) {
 		for _, selector := range r.Selectors {
-			for w := range index.matching(r.tenant, selector) {
+			for w := range index.matching(r.tenant, selector.on(index.names).compile()) {
 				if !yield(w.rule) {
 					return
 				}
@@ -79,7 +79,7 @@ func (index *Writers) matching(tenant string, selector []*labels.Matcher) iter.S
 	return func(yield func(*writer) bool) {
 		for _, s := range index.shapes[tenant] {
 			for _, w := range s.candidates(selector) {
-				if MayMatch(selector, w.labels) && !yield(w) {
+				if mayMatch(selector, w.labels) && !yield(w) {
 					return
 				}
 			}
@@ -122,8 +122,8 @@ func (s *shape) candidates(selector []*labels.Matcher) []*writer {
 	return best
 }
 
-// MayMatch reports whether a selector could match a series that has some labels, and maybe others.
-func MayMatch(selector []*labels.Matcher, known labels.Labels) bool {
+// mayMatch reports whether a selector could match a series that has some labels, and maybe others.
+func mayMatch(selector []*labels.Matcher, known labels.Labels) bool {
 	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool {
 		value := known.Get(m.Name)
 		return value != "" && !m.Matches(value)
