@@ -26,7 +26,7 @@ Their nine tests were expected to fail. A model that reviewed the open bugs foun
 - **Two texts at one path that share no group both run,** as in 0.3.0.
 - **A removed group waits in the record,** not in a node's memory.
 
-Under cluster version 3 each node runs the same code on a record of its own, in memory. It writes only the marks, from which 0.3.0 can tell that a group's alerting rules are unchanged.
+Under cluster version 3 each node runs the same code on a record of its own, in memory. Of the five kinds of series it writes only the definitions, which carry alerts over a restart.
 `go test ./internal/rules -v3` shows what is weaker there. Each test that fails has a change by a restart, an uneven rollout or a bad file.
 
 ## Cost
@@ -40,6 +40,8 @@ A new group no longer reaches back 15 s. A text that drops a group is believed, 
 - A group that waited for the record at its start took that for an outage, and recalled its alerts from one replica. It so adopted the alerts of a rule that had lost a label. Such a wait is now silent for 10 s.
 - A rule that was put back into a running group read its old state. Alertmanager then heard of ends that Prometheus's manager does not send, in 2 of 11 stories.
 - A commit was stamped just before a whole second, and arrived just after. Both editions recorded for that second, in 1 of 8 stories. Commits now avoid the 300 ms around it.
+- A hash in the group's mark stood in for the definitions at first. The folders of 0.2.0 lack it, so a pending alert lost the time of the upgrade.
+- A node stopped within an evaluation, and the next repeated it after an edit. A rule's old and new series then had a sample at one time. The new rules now leave such an evaluation out.
 - Keeping every deleted file while a new one waits also kept one that had been renamed beside it. The texts' hashes now tell.
 
 ## Wrong guesses

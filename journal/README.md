@@ -322,6 +322,7 @@ Add a line here for each new entry; a test checks that.
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
 | [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
+| [741](741-keep-rules-as-text.md) | Keep rules as text, and reserve each parse |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
@@ -611,6 +612,7 @@ Where one is mended in part, its entry says what remains.
 | [RS4](bug-RS4-readers-of-a-bad-file-go-on.md) | Rules that read a bad file's results go on without them |
 | [VF4](bug-VF4-many-namesakes-that-move-get-stale-markers.md) | Moving over 32 rules of one name cut holes in their series |
 | [WR3](bug-WR3-alerts-on-a-bad-files-alerts.md) | Alerts on a bad file's `ALERTS` were resolved, or paged |
+| [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | Very large rules take query nodes past their memory limit |
 
 ## Open bugs and limits
 
@@ -710,7 +712,6 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
 | [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
-| [RG6](bug-RG6-a-long-stress-passes-the-memory-limit.md) | Very large rules take query nodes past their memory limit |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |

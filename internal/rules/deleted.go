@@ -46,6 +46,13 @@ func (set seriesSet) state() seriesSet {
 	return state
 }
 
+// public returns the others.
+func (set seriesSet) public() seriesSet {
+	public := maps.Clone(set)
+	public.remove(set.state())
+	return public
+}
+
 // deletedSince reports whether any series may have been deleted after a sample with some time was written.
 func (r *Ruler) deletedSince() func(time.Time) bool {
 	at := r.cluster.View().DeletedAt

@@ -109,7 +109,7 @@ func (g *group) endingOrphans(ctx context.Context) (_ seriesSet, unreachable err
 		maps.DeleteFunc(d.series, func(key string, _ series) bool { return !g.orphans.has(key) })
 	}
 	g.dismissed = nil
-	g.dismiss(ctx, slices.DeleteFunc(again, func(d departure) bool { return len(d.series) == len(d.series.state()) }))
+	g.dismiss(ctx, slices.DeleteFunc(again, func(d departure) bool { return len(d.series.public()) == 0 }))
 	if len(g.orphans) == 0 {
 		return nil, nil
 	}

@@ -1,14 +1,18 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/rules/record"
@@ -54,27 +58,47 @@ func (g *group) inForceAt(r *rule, at time.Time) bool {
 	return !at.Before(g.ruler.timeOfStamp(since))
 }
 
-// definitionsHash stands for the definitions of some alerting rules in the group's mark.
-func (g *group) definitionsHash(chosen func(*rule) bool) int {
-	var sum uint64
-	for _, r := range g.rules {
-		if r.alerting != nil && chosen(r) {
-			sum += r.text.Definition
-		}
+// wasBegunBeforeAnEdit reports whether the group's earlier rules have stored a part of an evaluation, as on a node that then stopped.
+// The rules that have replaced them leave that one out, or a sum would count both.
+func (g *group) wasBegunBeforeAnEdit(at time.Time) bool {
+	if g.history.GetRevised() == g.history.GetBegan() || !at.Before(g.ruler.timeOfStamp(g.history.Revised)) {
+		return false
 	}
-	return int(sum % (1 << (53 - writerBits)))
+	hasResult := func(set seriesSet) bool { return len(set.before(at.Add(-g.offset))) < len(set) }
+	return hasResult(g.orphans.public()) || slices.ContainsFunc(g.rules, func(r *rule) bool { return r.at.Before(at) && hasResult(r.series) })
 }
 
-// trustMark is for a group that ran before the record began, as under cluster version 3. Its alerting
-// rules were in force by then if its last mark has just those that it has now.
-func (g *group) trustMark() {
-	m := g.lastRead
-	if m.count == 0 || m.left || m.count != g.definitionsHash(func(*rule) bool { return true }) {
-		return
+// definitionSamples say which alerting rules are in force at an evaluation that the cluster's record does not cover, as under cluster version 3.
+func (g *group) definitionSamples(at time.Time, rules ...*rule) (samples promql.Vector) {
+	if g.version >= version.V4 && !at.Before(g.ruler.timeOfStamp(g.history.GetBegan())) {
+		return nil
 	}
-	for _, r := range g.rules {
-		r.inForce = r.inForce || !r.wasAbsent && !r.at.Before(m.at) && r.history.GetDefined() == g.history.GetBegan()
+	for _, r := range rules {
+		if r.inForce && r.alerting != nil {
+			samples = append(samples, promql.Sample{Metric: g.stateSeries(r.key, definitionPart), T: at.UnixMilli(), F: float64(r.text.Definition)})
+		}
 	}
+	return samples
+}
+
+// readDefinitions is for a group that ran before the record had it. It finds the rules that were in force at its last evaluation.
+func (g *group) readDefinitions(ctx context.Context, until time.Time) (unreachable error) {
+	unknown := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool {
+		return r.wasAbsent || r.history.GetDefined() != g.history.GetBegan() || g.inForceAt(r, cmp.Or(r.meanwhileAt, g.due))
+	})
+	if len(unknown) == 0 || g.stored.IsZero() {
+		return nil
+	}
+	found := map[uint64]bool{}
+	err := g.ruler.read(ctx, g.spec.Tenant, g.stored, until, true, g.stateSelector(definitionPart), func(s promql.Series) {
+		if last := len(s.Floats) - 1; last >= 0 && !value.IsStaleNaN(s.Floats[last].F) {
+			found[uint64(s.Floats[last].F)] = true
+		}
+	})
+	for _, r := range unknown {
+		r.inForce = found[r.text.Definition] || found[r.text.Former.Definition]
+	}
+	return ifOutOfReach(err)
 }
 
 // errReplaced ends an evaluation, which is then made again with the rules that the group has now.

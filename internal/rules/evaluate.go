@@ -45,6 +45,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	for _, r := range g.rules {
 		r.inForce = g.inForceAt(r, e.at)
 	}
+	begun := g.wasBegunBeforeAnEdit(e.at)
 	var stopped atomic.Bool
 	e.order = newWriteOrder(g.rules)
 	errs := g.inOrder(func(r *rule) error {
@@ -56,6 +57,8 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 		case !r.resumed || !r.at.Before(e.at): // Resume has said why not, or the rule has made this evaluation.
 			return nil
 		case !r.inForce && (r.at.IsZero() || r.wasAbsent): // It has no alerts to carry.
+			return nil
+		case begun && r.alerting == nil && e.at.Before(g.ruler.timeOfStamp(max(r.history.GetJoined(), r.history.GetDefined()))):
 			return nil
 		}
 		err := e.evaluate(ctx, r)
@@ -76,19 +79,26 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	for _, r := range g.rules {
 		maps.DeleteFunc(g.orphans, func(key string, _ series) bool { return r.series[key].last >= e.at.Add(-g.offset).UnixMilli() })
 	}
-	ending, err := g.endingOrphans(ctx)
-	unreachable = cmp.Or(unreachable, err)
+	var ending seriesSet
+	if !begun {
+		var err error
+		ending, err = g.endingOrphans(ctx)
+		unreachable = cmp.Or(unreachable, err)
+	}
 	whole := !e.stopsAt(unreachable)
 	g.unwritten = append(g.unwritten, e.marks...)
 	if whole {
-		g.unwritten = slices.Concat(g.unwritten, promql.Vector{g.groupMark(e.at)}, ending.staleMarkers(e.at.Add(-g.offset)))
+		g.unwritten = slices.Concat(g.unwritten, g.definitionSamples(e.at, g.rules...), promql.Vector{g.groupMark(e.at)}, ending.staleMarkers(e.at.Add(-g.offset)))
 	}
 	if unreachable == nil && len(madeBefore) == 0 && e.marksMayWait(time.Since(began)) {
 		return nil
 	}
 	conflict, err := g.writeMarks(ctx)
 	if whole && !outOfReach(err) {
-		if g.orphans = (seriesSet{}); !conflict && !e.second.Load() {
+		if !begun {
+			g.orphans = seriesSet{}
+		}
+		if !conflict && !e.second.Load() {
 			g.stored = e.at
 			g.announce(ctx, madeBefore, e.at.Add(g.interval))
 		}

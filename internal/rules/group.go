@@ -59,7 +59,6 @@ type group struct {
 	assignedAt  time.Time // when this node was given the group
 	oldestState time.Time // what was stored before then does not count
 
-	lastRead mark    // the last of its own marks that was news
 	departed reading // the furthest of any rule that has left
 
 	phase phase

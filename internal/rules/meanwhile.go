@@ -287,6 +287,7 @@ func (e *evaluation) storeMeanwhile(ctx context.Context, r *rule, next alerts, e
 		return false, err
 	}
 	samples := append(ending.staleMarkers(e.at.Add(-g.offset)), promql.Sample{Metric: g.stateSeries(r.key, meanwhilePart), T: stateAt.UnixMilli(), F: float64(e.at.UnixMilli())})
+	samples = append(samples, g.definitionSamples(stateAt, r)...)
 	err = store(ctx, g, samples, next.toStore(), func(a *alert) promql.Sample { return g.member(r, a, stateAt) })
 	if outOfReach(err) {
 		return false, err

@@ -405,3 +405,25 @@ func TestManyNamesakesThatLeaveOneGroupKeepTheirSeries(t *testing.T) {
 		}
 	}
 }
+
+// The node stops between the results of an evaluation and its marks, and starts with the edit.
+func TestAnEvaluationThatAnEditInterruptsCountsNoRuleTwice(t *testing.T) {
+	const rules = `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1), labels: {of: %s}}]}]`
+	inWorld(t, func(w *world) {
+		w.save("rules", rules, "old")
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.killAll()
+		points := w.points("x", time.Time{})
+		begun := timeOf(points[len(points)-1].T).Add(10 * time.Second)
+		time.Sleep(time.Until(begun))
+		w.put(begun, 1, "x", "of", "old")
+		w.save("rules", rules, "new")
+		w.start("a")
+		time.Sleep(2 * time.Minute)
+		next := begun.Add(10 * time.Second)
+		require.Equal(w, next.UnixMilli(), w.points(`x{of="new"}`, time.Time{})[0].T)
+		require.Equal(w, next.UnixMilli(), w.points(`x{of="old"}`, begun.Add(time.Millisecond))[0].T)
+		require.True(w, w.isStale(`x{of="old"}`))
+	})
+}

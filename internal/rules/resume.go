@@ -48,7 +48,7 @@ func (g *group) resume(ctx context.Context) error {
 		if whole.left && !g.placed() && g.history.Succeeds { // Another group may have stood in for it.
 			g.due = latest(g.due, g.firstDue())
 		}
-		g.stored, g.lastRead = whole.at, mark{at: whole.at, left: whole.left, count: whole.count}
+		g.stored = whole.at
 	} else if !g.placed() { // It is new, and owes nothing for an outage that came before it.
 		g.due = g.firstDue()
 	}
@@ -69,7 +69,7 @@ func (g *group) resume(ctx context.Context) error {
 		}
 	}
 	g.dismiss(ctx, departures)
-	g.trustMark()
+	errs = append(errs, g.readDefinitions(ctx, later.Add(clockTolerance)))
 	if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
 		return errs[i]
 	}

@@ -42,8 +42,9 @@ const (
 
 	wholeGroup                  = "all" // as a rule
 	markPart, memberPart        = "mark", rulestate.MemberPart
-	listingPart                 = "listing"   // the mark of a rule that has members
-	meanwhilePart               = "meanwhile" // see meanwhile.go
+	listingPart                 = "listing"    // the mark of a rule that has members
+	definitionPart              = "definition" // see edits.go
+	meanwhilePart               = "meanwhile"  // see meanwhile.go
 	markParts                   = markPart + "|" + listingPart
 	writerBits, membersInAWrite = 24, 2000
 )
@@ -60,7 +61,7 @@ type mark struct {
 	common   labels.Labels // the rule's labels, and its metric if it records
 	listing  bool
 	left     bool // the rule or the group has been gone since
-	count    int  // of the group's own, see definitionsHash
+	count    int  // of its members or series
 	writer   uint32
 	interval time.Duration   // of the group's own, if that is known
 	all      []promql.FPoint // of the group's own, those that were read with it
@@ -105,7 +106,7 @@ func (g *group) groupMark(at time.Time) promql.Sample {
 	if g.version >= version.V4 { // Until then it must meet that of release 0.3.0.
 		own = g.stateSeries(wholeGroup, markPart, intervalLabel, fmt.Sprint(g.interval.Milliseconds()))
 	}
-	return promql.Sample{Metric: own, T: at.UnixMilli(), F: float64(uint64(g.definitionsHash(func(r *rule) bool { return r.inForce }))<<writerBits | uint64(g.writer))}
+	return promql.Sample{Metric: own, T: at.UnixMilli(), F: float64(g.writer)}
 }
 
 func (g *group) markOf(r *rule, at time.Time, count int) promql.Sample {

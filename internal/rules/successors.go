@@ -37,7 +37,7 @@ type successor struct {
 
 // successors returns those of some groups that go on with any series of a rule that is gone.
 func (r *Ruler) successors(ctx context.Context, d departure, among func(*rulefile.Group) bool) (found []successor) {
-	if len(d.series) == len(d.series.state()) {
+	if len(d.series.public()) == 0 {
 		return nil
 	}
 	namesakes := r.ruleSet().Namesakes(identityOf(d.key))
