@@ -109,7 +109,8 @@ func (c *haCluster) startNode() *haNode {
 	require.NoError(c.t, err)
 	n := query.New(query.Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), CacheBytes: 1 << 24, Now: time.Now})
 	router := ingest.New(ingest.Config{
-		Splits: n, Holders: n.Holders, Histories: n, Seal: n, Peers: peers, HA: ha, Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
+		Splits: n, Holders: n.Holders, Histories: n, Seal: n, AwaitVersion: n.AwaitVersion, Peers: peers, HA: ha,
+		Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
 	})
 	node := &haNode{n, router, sync.OnceFunc(func() {
 		router.Close()
