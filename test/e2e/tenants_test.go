@@ -24,6 +24,7 @@ import (
 	"golang.org/x/crypto/bcrypt"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -294,7 +295,7 @@ func TestAPasswordIsBoundToItsTenants(t *testing.T) {
 			"backfill a": of(as, "a").Backfill(harness.Sample(now, 1, "y")),
 			"backfill b": of(as, "b").Backfill(harness.Sample(now, 1, "y")),
 			"limits":     as.Do(http.MethodPatch, "/api/v1/settings?tenant=a&max-series=10", nil),
-			"backup":     as.Do(http.MethodPost, "/api/v1/backup", nil),
+			"backup":     as.With(api.BackupVersionHeader, fmt.Sprint(version.Newest)).Do(http.MethodPost, "/api/v1/backup", nil),
 			"tenants":    as.Get("/api/v1/status/tenants"),
 			"flags":      as.Get("/api/v1/status/flags"),
 			"metrics":    as.Get("/metrics"),
