@@ -15,7 +15,7 @@ import (
 //	polling    -> joined       maySpare: one voter is silent, and marks prove the logs of all others current
 //	any        -> recovering   steerRecovery: an operator has asked, and every replica has given a pledge
 //	recovering -> joined       fork: it has the best log in reach
-//	any        -> polling      pollAgain: its log is damaged, a fork has ended its history, or its recovery is refused
+//	any        -> polling      pollAgain: its log is damaged, a fork has ended its history, its recovery is refused, or its store has a namesake
 //	any        -> yielding     giveWay: its history has lost to another
 //	yielding   -> retired      steerYielding: its files are set aside, and a new Group has taken its place
 //	any        -> retired      retire: neither the topology nor the group wants it

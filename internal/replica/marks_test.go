@@ -156,3 +156,100 @@ func TestAReplacedMachineThatStartsAgainLosesNothing(t *testing.T) {
 	w.run(20 * time.Second)
 	require.False(t, a.status(0).Serving)
 }
+
+// freeze stops a store's machine, and returns what wakes it in the place of whatever then runs under that name.
+func (s *store) freeze() (wake func()) {
+	frozen, left := s.process, machine{s.disk, s.marks}
+	s.kill()
+	return func() {
+		s.disk, s.marks, s.process = left.disk, left.marks, frozen
+		frozen.inbox = nil
+		frozen.keepTicking()
+	}
+}
+
+// A store's successor takes writes with b alone. The frozen machine then wakes beside c, which has met the successor.
+func TestAReplacedMachineThatWakesLosesNothing(t *testing.T) {
+	for _, story := range []string{"c has run all along", "c has restarted", "c has rebooted", "c reboots last", "it has never heard c"} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(story, ", seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				w, a, b, c := busyWorld(t, seed)
+				if seed%2 == 1 { // the machine of a follower
+					a, b = b, a
+				}
+				if story == "it has never heard c" {
+					w.isolate("c", true, true)
+					w.run(demoteAfter + 5*time.Second)
+					a.reboot()
+					w.untilBack(8*time.Second, a, b)
+				}
+				wake := a.freeze()
+				clear(w.cut)
+				a.disk, a.marks = emptyDisk(), nil
+				a.start()
+				w.requireHealthy(time.Minute)
+				switch story {
+				case "c has restarted":
+					c.restartWith(c.disk)
+				case "c has rebooted":
+					c.reboot()
+				}
+				w.requireHealthy(time.Minute)
+				w.isolate("c", true, true)
+				w.run(3 * time.Second)
+				w.untilWritesSucceed()
+				a.kill()
+				clear(w.cut)
+				w.isolate(b.name, true, true)
+				w.run(time.Second)
+				acknowledged, waits := b.served(0), a
+				if story == "c reboots last" { // and so has nothing to tell
+					c.reboot()
+					waits = c
+				}
+				w.manyHistories = true // Until it is told, it serves what it had.
+				wake()
+				w.requireNoWritesFor(20 * time.Second)
+				require.Equal(t, awaitingLogs+b.name, waits.status(0).Problem)
+				clear(w.cut)
+				w.untilWhole()
+				w.run(5 * time.Second) // c serves while it catches up
+				w.requireServed(0, acknowledged)
+			})
+		}
+	}
+}
+
+// A peer's reboot, and the store's own, move the counts too.
+func TestRestartsAreNotTakenForANamesake(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1)
+	for range 2 {
+		a.reboot()
+		w.requireHealthy(20 * time.Second)
+	}
+	for _, meanwhile := range []func(){
+		c.reboot,
+		func() { c.restartWith(emptyDisk()) },
+		func() {
+			w.isolate("c", true, true)
+			w.run(5 * time.Second)
+			b.startOn(b.stopCleanly())
+		},
+		func() {
+			w.isolate("c", true, true)
+			w.run(demoteAfter + 5*time.Second)
+			a.reboot()
+		},
+	} {
+		first, incarnation := a.process, a.process.incarnation
+		if meanwhile(); a.process != first {
+			incarnation = a.process.incarnation
+		}
+		w.run(5 * time.Second)
+		clear(w.cut)
+		w.requireHealthy(time.Minute)
+		require.Equal(t, incarnation, a.process.incarnation)
+	}
+}

@@ -297,7 +297,7 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	if _, met := findPeer(c.peers, from); empty && !met {
 		return nil // or two strangers could keep reminding each other
 	}
-	c.hearWitness(from, v.witness)
+	c.hearWitness(from, v)
 	p := c.peer(from)
 	if !empty {
 		p.spokeAt = c.ticks

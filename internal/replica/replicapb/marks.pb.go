@@ -215,6 +215,7 @@ type PeerMark struct {
 	Changes       uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`                         // how often that id or the run has changed
 	OwnChanges    uint64                 `protobuf:"varint,4,opt,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"` // the highest Witness.changes that the peer has sent under that id
 	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	Answered      bool                   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"` // the peer has heard this store under these marks, so own_changes includes that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +283,13 @@ func (x *PeerMark) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *PeerMark) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
 }
 
 // A Witness is part of every envelope between two stores.
@@ -390,14 +398,15 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12$\n" +
 	"\rconfiguration\x18\a \x01(\x04R\rconfiguration\x12!\n" +
 	"\fborn_through\x18\b \x01(\x04R\vbornThrough\x12\x18\n" +
-	"\avoucher\x18\t \x01(\tR\avoucher\"{\n" +
+	"\avoucher\x18\t \x01(\tR\avoucher\"\x97\x01\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x1f\n" +
 	"\vown_changes\x18\x04 \x01(\x04R\n" +
 	"ownChanges\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"\x95\x01\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x1a\n" +
+	"\banswered\x18\x06 \x01(\bR\banswered\"\x95\x01\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
