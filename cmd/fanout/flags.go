@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/shm"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -51,7 +52,7 @@ type storeFlags struct {
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
-	cmd.Flag("marks-dir", "A directory in memory, where a store keeps the marks that prove its disk current after a restart. It must never be backed up or reverted.").Default("/dev/shm").SetValue(optional(&f.marksDir, typed.Path))
+	cmd.Flag("marks-dir", "A directory in memory, where a store keeps the marks that prove its disk current after a restart. It must never be backed up or reverted.").Default(shm.DefaultDir).SetValue(optional(&f.marksDir, typed.Path))
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.

@@ -87,6 +87,7 @@ func (g *Group) setAside() error {
 	})
 	if err == nil {
 		g.yield.copied = true
+		g.core.dropLastMark(g.shard)
 		g.logger.Error("the replica may have writes that the shard now lacks, so its data has been set aside; see \"Copies that were set aside\" in the manual",
 			"reason", g.yield.reason, "keptIn", path, "lastIndex", max(g.log.last().index, g.applied))
 	}

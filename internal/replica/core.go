@@ -125,7 +125,8 @@ type core struct {
 	cramped  bool  // see roomToSplit
 
 	marks               replicapb.Marks
-	changesAfterParting map[string]uint64 // by peer; see resumeAfterParting
+	changesAfterParting map[string]uint64    // by peer; see resumeAfterParting
+	lastMarks           []*replicapb.LogMark // of each shard that has had one on this machine, in order; see shortfall.go
 
 	file    *wal.Log
 	archive archive

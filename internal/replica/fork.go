@@ -189,7 +189,7 @@ func (g *Group) whyStuck() string {
 	if backs := g.log.backs; backs.term != 0 {
 		return fmt.Sprintf("shard %d waits for %s to finish `fanout recover`: keep that store running, or start it, even on an empty disk", g.shard, backs.store)
 	}
-	if g.survey().poll().showsLoss(g.knownCommit) {
+	if g.survey().poll().showsLoss(g.leastCommit()) {
 		if g.newestConfiguration().index == 0 && g.machine.Durable() == 0 { // It has heard only from stores that are as empty.
 			if split := g.core.topology.SplitOf(g.shard); split != nil {
 				return fmt.Sprintf("shard %d has yet to split off shard %d and come here, unless it has lost all its disks", g.shard, split.Parent)
@@ -198,7 +198,7 @@ func (g *Group) whyStuck() string {
 				return fmt.Sprintf("shard %d has yet to come here from a store that has it, unless it has lost all its disks", g.shard)
 			}
 		}
-		return fmt.Sprintf("two disks of shard %d are gone, and writes that only they held may be lost: "+
+		return fmt.Sprintf("two disks of shard %d are gone or have gone back to old copies, and writes that only they held may be lost: "+
 			"put one back, or accept that and run `fanout recover --shard %[1]d` on the store that still has its data", g.shard)
 	}
 	if r := g.log.configuration(); g.phase == joined && len(r.voters) == 2 {

@@ -267,8 +267,8 @@ func TestTheLatestDiskIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
 		latest := a.disk
 		c.disk.log.Full = false
 		c.kill()
-		a.restartWith(oldA)
-		b.restartWith(oldB)
+		a.rebootWith(oldA)
+		b.rebootWith(oldB)
 		c.start()
 		w.run(how.found)
 		a.restartWith(latest.clone())
@@ -315,8 +315,8 @@ func TestTheLatestDiskIsSetAsideHoweverItCatchesUp(t *testing.T) {
 				a.saveAll()
 			}
 			latest, committed := a.disk, w.committedOn(a.disk, 0)
-			a.restartWith(oldA)
-			b.restartWith(oldB)
+			a.rebootWith(oldA)
+			b.rebootWith(oldB)
 			c.start()
 			w.untilWhole()
 			how.meanwhile(w, a, c)
@@ -639,7 +639,7 @@ func TestOldDisksPassTheLatestTermWhateverTheyDraw(t *testing.T) {
 		s.kill()
 	}
 	for i, s := range w.stores {
-		s.restartWith(old[i])
+		s.rebootWith(old[i])
 		s.process.incarnation &^= (termSpread - 1) << 1
 	}
 	w.untilBack(10*time.Second, w.stores...)

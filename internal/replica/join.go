@@ -95,6 +95,7 @@ func (s survey) poll() poll {
 		// Only one store may know whether the fork or the old history went on, and it need not be a voter of either.
 		ask(s.listedStores())
 	}
+	var polled []*report
 	for i := 0; i < len(asked); i++ {
 		r := s.of(asked[i])
 		if asked[i] == s.self {
@@ -104,12 +105,16 @@ func (s survey) poll() poll {
 			continue
 		}
 		p.term, p.best, p.anyJoined = max(p.term, r.term), later(p.best, r.last), p.anyJoined || r.phase == joined
+		polled = append(polled, r)
+		if newest.before(r.proposed) { // it may be committed, unknown to all who have reported
+			ask(r.proposed.voters)
+		}
+	}
+	own.lost = own.lost || p.best.before(s.marked) // see shortfall.go
+	for _, r := range polled {
 		// A folder from `fanout init` on which the shard did not begin has taken the place of one that is lost.
 		if r.lost || newest.index == 0 || r.founder != 0 && newest.identity != 0 && !slices.Contains(newest.founders, r.founder) {
 			p.lost++
-		}
-		if newest.before(r.proposed) { // it may be committed, unknown to all who have reported
-			ask(r.proposed.voters)
 		}
 	}
 	if s.founds() {
@@ -200,7 +205,7 @@ func (g *Group) join() {
 		g.enter()
 		return
 	}
-	if len(p.silent) == 0 && !p.showsLoss(g.knownCommit) && (g.phase == polling || p.best.before(g.rejoinAt)) {
+	if len(p.silent) == 0 && !p.showsLoss(g.leastCommit()) && (g.phase == polling || p.best.before(g.rejoinAt)) {
 		if g.phase == polling && !p.anyJoined && p.best.term > foundingTerm {
 			// Were two disks old copies, the next term could be one that the shard has had already, and
 			// the logs of the two would pass for the same when the latest disk is found. Or that disk would have the better log, and both others give way.

@@ -185,8 +185,8 @@ func TestARunningReplicaIsSetAsideIfTheShardWentOnWithoutIt(t *testing.T) {
 	w.run(time.Second)
 	acknowledged := c.served(0)
 	w.isolate("c", true, true)
-	a.restartWith(oldA)
-	b.restartWith(oldB)
+	a.rebootWith(oldA)
+	b.rebootWith(oldB)
 	w.run(time.Second)
 	clear(w.cut)
 	w.run(3 * time.Second)
@@ -243,7 +243,7 @@ func TestTheLastCopyOfAShardThatHasMovedIsKept(t *testing.T) {
 // retiredAfterRevival has c take a few writes in a revived group, which then loses its other two disks. Only then does c
 // hear of the move. It returns the writes that are neither served nor on c.
 func retiredAfterRevival(t *testing.T, restarts int, last ...func(c *store)) (lost []string) {
-	w, a := revivedWorld(t, 1)
+	w, a := revivedWorld(t, 1, true)
 	b, c := w.store("b"), w.store("c")
 	before := c.writesOn(c.disk, 0)
 	w.until("c takes writes", 10*time.Second, func() bool { return len(w.committedOn(c.disk, 0)) > len(before) })
@@ -366,8 +366,8 @@ func TestTheLastReplicaOfARevivedGroupIsSetAsideBeforeItHasAppliedAnything(t *te
 			}
 			w.until("the shard has left", 3*time.Minute, func() bool { return a.process.group(0) == nil && b.process.group(0) == nil })
 			a.layout, b.layout = first, first
-			a.restartWith(oldA)
-			b.restartWith(oldB)
+			a.rebootWith(oldA)
+			b.rebootWith(oldB)
 			for _, s := range []*store{a, b} {
 				delete(w.cut, [2]string{"c", s.name})
 				delete(w.cut, [2]string{s.name, "c"})

@@ -25,6 +25,7 @@ func (c *core) loadMarks(saved []byte) {
 		c.marks = replicapb.Marks{}
 	}
 	c.marks.Id = cmp.Or(c.marks.Id, c.incarnation)
+	c.noteLastMarks(slices.Concat(c.marks.Earlier, c.marks.Logs))
 	for _, m := range c.marks.Logs {
 		if g := c.group(int(m.Shard)); g != nil {
 			g.current, g.bornThrough = g.log.reaches(m), m.BornThrough
@@ -56,13 +57,20 @@ func (g *Group) isCurrent() bool {
 // saveMarks must follow every write to the log, before any message that rests on that write.
 func (c *core) saveMarks() {
 	c.noteBirths()
-	c.marks.Logs = c.marks.Logs[:0]
+	c.marks.Logs, c.marks.Earlier = c.marks.Logs[:0], c.marks.Earlier[:0]
 	for _, g := range c.held() {
 		if l, r := g.log, g.log.configuration(); g.isCurrent() {
 			c.marks.Logs = append(c.marks.Logs, &replicapb.LogMark{
 				Shard: uint32(g.shard), History: r.identity, Configuration: r.index,
 				Term: l.term, Vote: l.vote, LastTerm: l.last().term, LastIndex: l.last().index, BornThrough: g.bornThrough, Voucher: g.voucher,
+				CommitTerm: l.baseAt(l.commit).term, CommitIndex: l.commit,
 			})
+		}
+	}
+	c.noteLastMarks(c.marks.Logs)
+	for _, m := range c.lastMarks {
+		if !slices.Contains(c.marks.Logs, m) {
+			c.marks.Earlier = append(c.marks.Earlier, m)
 		}
 	}
 	c.host.saveMarks(wire.Marshal(&c.marks))

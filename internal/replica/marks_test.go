@@ -12,9 +12,11 @@ import (
 )
 
 // reboot restarts a store with its own disk, and without its marks.
-func (s *store) reboot() {
+func (s *store) reboot() { s.rebootWith(s.disk) }
+
+func (s *store) rebootWith(d disk) {
 	s.marks = nil
-	s.restartWith(s.disk)
+	s.restartWith(d)
 }
 
 // A machine is what a store leaves behind when it moves.

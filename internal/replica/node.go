@@ -46,6 +46,8 @@ type Config struct {
 	Delete func(shard int) error
 	// Marks is what SaveMarks was last given by the store's previous process, if that ran on this machine and this folder.
 	Marks []byte
+	// OthersMarks is the same, if another folder was then in this one's place.
+	OthersMarks []byte
 	// SaveMarks must not return while older marks could still be found. It may be nil.
 	SaveMarks func(marks []byte)
 
@@ -106,6 +108,7 @@ func Start(cfg Config) (*Node, error) {
 	if err := n.startCore(n.logDisk()); err != nil {
 		return nil, err
 	}
+	n.core.heedOthersMarks(cfg.OthersMarks)
 	_ = os.Remove(n.partingFile()) // If it stays, peers void it.
 	n.finishWipes()
 	if cfg.Registerer != nil {

@@ -455,7 +455,7 @@ func (l *log) lacksEntries() bool { return l.lost || l.damage != nil }
 func (g *Group) report() *report {
 	l := g.log
 	r := l.report(g.phase)
-	r.summary, r.found, r.knownCommit, r.applied = g.summary(), g.found, later(g.ownCommit(), g.knownCommit), g.applied
+	r.summary, r.found, r.knownCommit, r.applied = g.summary(), g.found, later(g.ownCommit(), g.leastCommit()), g.applied
 	r.placement, r.need, r.writeRate, r.clock = placementOf(g.wanted), g.need(), uint64(g.writes.perSecond), g.clock.get()
 	r.syncTime, r.slowestSync, r.listing = g.core.syncs.slow, g.core.syncs.slowest, g.core.listing
 	r.lateness = g.core.lateness
@@ -470,7 +470,7 @@ func (g *Group) report() *report {
 
 func (g *Group) summary() summary {
 	h := summary{
-		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lacksEntries(), phase: g.phase,
+		term: g.log.term, changes: g.log.configuration().index, lost: g.log.lacksEntries() || g.fallsShort(), phase: g.phase,
 		leading: g.leads(), sound: g.sound(), rank: g.rank(), caughtUp: g.caughtUp(), recovers: g.recovery.reported(),
 		hearsAll: g.hearsAll(), current: g.isCurrent(), sluggish: g.sluggish(),
 	}

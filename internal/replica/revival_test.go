@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,15 +24,16 @@ func (s *store) expectServed(bug string, writes []string) {
 	})
 }
 
-func TestKnownTwoOldDisksLoseNothing(t *testing.T) {
+// Only their marks have a trace of the writes, and those do not outlast a reboot.
+func TestKnownTwoOldDisksOnRebootedMachinesLoseNothing(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)
 	w.manyHistories = true
 	oldA, oldB := a.disk.clone(), b.disk.clone()
 	c.kill()
 	w.run(time.Second)
-	a.restartWith(oldA)
-	b.restartWith(oldB)
+	a.rebootWith(oldA)
+	b.rebootWith(oldB)
 	c.start()
 	a.expectServed("H19", w.books[0].writes)
 }
@@ -88,7 +90,7 @@ func TestEditsOfTheTopologyLeaveTwoVotersFreeToRestart(t *testing.T) {
 
 // revivedWorld has moved shard 0 to d, e and f. Then a, b and c start with the first topology: a with an old disk, b
 // with an empty one, and c as it was when it stopped, before the move.
-func revivedWorld(t *testing.T, seed uint64) (w *world, a *store) {
+func revivedWorld(t *testing.T, seed uint64, rebooted bool) (w *world, a *store) {
 	w, a, b, c := busyWorld(t, seed, "d", "e", "f")
 	w.manyHistories = true
 	w.listAllBut("d", "e", "f")
@@ -104,6 +106,9 @@ func revivedWorld(t *testing.T, seed uint64) (w *world, a *store) {
 		s.layout = first
 	}
 	a.disk, b.disk = old, emptyDisk()
+	if rebooted {
+		a.marks, b.marks = nil, nil
+	}
 	for _, s := range w.stores[:3] {
 		s.start()
 	}
@@ -112,14 +117,26 @@ func revivedWorld(t *testing.T, seed uint64) (w *world, a *store) {
 
 func TestKnownRetiredStoresReviveNothing(t *testing.T) {
 	t.Parallel()
-	w, a := revivedWorld(t, 1)
+	w, a := revivedWorld(t, 1, true)
 	a.expectServed("H21", w.books[0].writes)
+}
+
+func TestRetiredStoresWithMarksReviveNothing(t *testing.T) {
+	t.Parallel()
+	w, a := revivedWorld(t, 1, false)
+	w.run(20 * time.Second)
+	require.Contains(t, a.status(0).Problem, "have gone back to old copies")
+	w.listAllBut()
+	w.until("the old stores let go", time.Minute, func() bool {
+		return !slices.ContainsFunc(w.stores[:3], func(s *store) bool { return s.process.group(0) != nil })
+	})
+	require.True(t, w.store("d").status(0).Serving)
 }
 
 func TestWhatARevivedGroupHasTakenIsSetAside(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		w, a := revivedWorld(t, seed)
+		w, a := revivedWorld(t, seed, true)
 		w.run(time.Duration(1+10*seed) * time.Second)
 		require.True(t, a.status(0).Serving)
 		acknowledged := w.books[0].writes

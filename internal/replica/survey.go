@@ -57,11 +57,13 @@ type survey struct {
 	wanted   []string
 	topology *topology.Topology
 	roll     *rollCall
-	recovers bool // an operator has asked this replica to
+	recovers bool     // an operator has asked this replica to
+	marked   position // see Group.marked
 }
 
 func (g *Group) survey() survey {
-	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.roll, g.recovery.term != 0}
+	marked, _ := g.marked()
+	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.roll, g.recovery.term != 0, marked}
 }
 
 func (s survey) lists(store string) bool {

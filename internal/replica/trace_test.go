@@ -19,9 +19,9 @@ func partedWorld(t *testing.T) (w *world, c *store, latest disk, lacking map[str
 	oldA, oldB := a.disk.clone(), b.disk.clone()
 	w.run(2 * time.Second)
 	latest = c.disk
-	a.restartWith(oldA)
-	b.restartWith(oldB)
-	c.restartWith(emptyDisk())
+	a.rebootWith(oldA)
+	b.rebootWith(oldB)
+	c.rebootWith(emptyDisk())
 	w.run(20 * time.Second)
 	l, served := w.logOn(latest, 0), a.served(0)
 	lacking = w.writesUpTo(l, l.commit, simState{})
@@ -176,8 +176,8 @@ func sleepThroughAMove(t *testing.T, how sleep, last string) (kept bool) {
 	w.until("the shard has left", 9*time.Second, func() bool { return b.process.group(0) == nil && c.process.group(0) == nil })
 	w.run(a.process.busyUntil - w.time - 2*tick + how.hearsAfter)
 	b.layout, c.layout = first, first
-	b.restartWith(oldB)
-	c.restartWith(oldC)
+	b.rebootWith(oldB)
+	c.rebootWith(oldC)
 	delete(w.cut, [2]string{"a", "b"})
 	delete(w.cut, [2]string{"b", "a"})
 	require.True(t, a.process.group(0).leads())
@@ -247,11 +247,11 @@ func TestALeaderThatSleptThroughAMoveLosesNoWrite(t *testing.T) {
 	}
 }
 
-// goOnWithoutLastWrite has the shard go on from two old disks and c's log, which lacks one write. It returns the folders with that write.
-func goOnWithoutLastWrite(t *testing.T) (w *world, latest map[*store]disk) {
+// acknowledgeLastWrite stops all stores just after a write that c lacks. It returns the others' folders, from before and with that write.
+func acknowledgeLastWrite(t *testing.T) (w *world, old, latest map[*store]disk) {
 	w, a, b, c := busyWorld(t, 1)
 	w.manyHistories = true
-	oldA, oldB := a.disk.clone(), b.disk.clone()
+	old = map[*store]disk{a: a.disk.clone(), b: b.disk.clone()}
 	w.until("c has all that was committed", time.Second, func() bool { return c.process.group(0).log.last() == a.process.group(0).log.last() })
 	c.kill()
 	acknowledged := false
@@ -268,9 +268,16 @@ func goOnWithoutLastWrite(t *testing.T) (w *world, latest map[*store]disk) {
 		require.True(t, w.writesOn(d, 0)["last"])
 		require.False(t, w.committedOn(d, 0)["last"])
 	}
-	a.restartWith(oldA)
-	b.restartWith(oldB)
-	c.start()
+	return w, old, latest
+}
+
+// goOnWithoutLastWrite has the shard go on from two old disks, on machines that have rebooted. It returns the folders with the last write.
+func goOnWithoutLastWrite(t *testing.T) (w *world, latest map[*store]disk) {
+	w, old, latest := acknowledgeLastWrite(t)
+	for _, s := range w.stores[:2] {
+		s.rebootWith(old[s])
+	}
+	w.store("c").start()
 	w.untilWritesSucceed()
 	return w, latest
 }

@@ -8,9 +8,9 @@ import (
 
 // openMarks returns the marks that the store's last process has left in shared memory.
 // A store that cannot keep marks still runs, but after a restart it must hear from both of its peers.
-func (n *Node) openMarks() (marks []byte) {
+func (n *Node) openMarks() (marks markfile.Found) {
 	if n.config.MarksDir == "" {
-		return nil
+		return marks
 	}
 	var err error
 	if n.marks, marks, err = markfile.Open(n.config.MarksDir, n.config.Dir); err != nil {

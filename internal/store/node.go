@@ -94,6 +94,7 @@ func Open(config Config) (*Node, error) {
 	n.topology.Store(config.Topology)
 	n.purges = make(chan struct{}, 1)
 	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
+	marks := n.openMarks()
 	raft := replica.Config{
 		Name:       config.Name,
 		Dir:        RaftDir(config.Dir),
@@ -106,7 +107,8 @@ func Open(config Config) (*Node, error) {
 		Logger:     config.Logger,
 		Registerer: config.Registerer,
 
-		Marks:       n.openMarks(),
+		Marks:       marks.Own,
+		OthersMarks: marks.Others,
 		SaveMarks:   n.saveMarks,
 		CatchUpRate: config.CatchUpRate,
 		LogBytes:    logBytes(config.HeadBytes),

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/shm"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -30,6 +31,12 @@ func (f *Folder) prepare(cfg Config, ports *Ports) (*Cluster, error) {
 		n := &nodes[i]
 		if err := checkIdle(f.Data(n.Name)); err != nil {
 			return nil, fmt.Errorf("%s is still running: %w", n.Name, err)
+		}
+		// An operator may put back a copy of the whole folder. If only some stores have gone back, the query nodes in it refuse them.
+		if cfg.MarksDir != "" {
+			if err := shm.Forget(cfg.MarksDir, f.Data(n.Name)); err != nil {
+				return nil, err
+			}
 		}
 		if err := ports.claimFor(n); err != nil {
 			return nil, err

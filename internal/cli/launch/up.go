@@ -25,6 +25,8 @@ type Config struct {
 	// A query node on loopback also gets LocalFlags. One that other machines can reach gets ExposedFlags, and an admin port.
 	LocalFlags, ExposedFlags []string
 	Init                     InitFunc
+	// MarksDir is where those flags have the nodes keep their marks, or "". Each run begins without any.
+	MarksDir string
 	// Configure, unless it is nil, is given a query node once all nodes are ready,
 	// and before the cluster is published.
 	Configure func(context.Context, *Node) error

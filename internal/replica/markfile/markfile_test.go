@@ -7,16 +7,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/shm"
 )
 
 // run starts a store's process, which saves some marks. It returns those that the process found.
-func run(t *testing.T, shared, folder, marks string) string {
+func run(t *testing.T, shared, folder, marks string) Found {
 	f, found, err := Open(shared, folder)
 	require.NoError(t, err)
 	require.NoError(t, Claim(folder, f))
 	require.NoError(t, f.Save([]byte(marks)))
 	require.NoError(t, f.Close())
-	return string(found)
+	return found
 }
 
 func filesIn(t *testing.T, shared string) []string {
@@ -28,8 +30,8 @@ func filesIn(t *testing.T, shared string) []string {
 func TestAProcessFindsTheLastMarks(t *testing.T) {
 	shared, folder := t.TempDir(), t.TempDir()
 	require.Empty(t, run(t, shared, folder, "the long first ones"))
-	require.Equal(t, "the long first ones", run(t, shared, folder, "short"))
-	require.Equal(t, "short", run(t, shared, folder, "third"))
+	require.Equal(t, Found{Own: []byte("the long first ones")}, run(t, shared, folder, "short"))
+	require.Equal(t, Found{Own: []byte("short")}, run(t, shared, folder, "third"))
 }
 
 func TestNoMarksPassForAnotherFolder(t *testing.T) {
@@ -64,8 +66,10 @@ func TestNoMarksPassForAnotherFolder(t *testing.T) {
 			shared, folder := t.TempDir(), t.TempDir()
 			run(t, shared, folder, "first")
 			folder = harm(t, shared, folder)
-			require.Empty(t, run(t, shared, folder, "second"))
-			require.Equal(t, "second", run(t, shared, folder, "third"))
+			found := run(t, shared, folder, "second")
+			require.Empty(t, found.Own)
+			require.Equal(t, name != "it has moved" && name != "the file is torn", string(found.Others) == "first")
+			require.Equal(t, Found{Own: []byte("second")}, run(t, shared, folder, "third"))
 		})
 	}
 }
@@ -78,7 +82,7 @@ func TestMarksDoNotPileUp(t *testing.T) {
 		run(t, shared, folder, "gone")
 		require.NoError(t, os.RemoveAll(folder))
 	}
-	require.Equal(t, "kept", run(t, shared, kept, "kept"))
+	require.Equal(t, Found{Own: []byte("kept")}, run(t, shared, kept, "kept"))
 	require.Len(t, filesIn(t, shared), 1)
 }
 
@@ -104,4 +108,17 @@ func TestADirectoryThatAnotherUserCouldWriteIsRefused(t *testing.T) {
 			require.ErrorContains(t, err, "only this user can write")
 		})
 	}
+}
+
+func TestAnothersMarksOutlastAStartThatSavesNone(t *testing.T) {
+	shared, folder := t.TempDir(), t.TempDir()
+	run(t, shared, folder, "first")
+	require.NoError(t, Claim(folder, nil))
+	f, _, err := Open(shared, folder)
+	require.NoError(t, err)
+	require.NoError(t, Claim(folder, f))
+	require.NoError(t, f.Close())
+	require.Equal(t, Found{Others: []byte("first")}, run(t, shared, folder, "second"))
+	require.NoError(t, shm.Forget(shared, folder))
+	require.Empty(t, run(t, shared, folder, "third"))
 }

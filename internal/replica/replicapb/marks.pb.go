@@ -29,6 +29,7 @@ type Marks struct {
 	Peers         []*PeerMark            `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	Parting       bool                   `protobuf:"varint,4,opt,name=parting,proto3" json:"parting,omitempty"` // the store has stopped, and has put a copy of these on its disk
 	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`        // drawn at random by each process that takes up parting marks
+	Earlier       []*LogMark             `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`  // the last of each other log, which may count against it, and never for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +99,13 @@ func (x *Marks) GetRun() uint64 {
 	return 0
 }
 
+func (x *Marks) GetEarlier() []*LogMark {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // A LogMark covers all that a replica has promised to its peers.
 type LogMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -110,6 +118,8 @@ type LogMark struct {
 	Configuration uint64                 `protobuf:"varint,7,opt,name=configuration,proto3" json:"configuration,omitempty"`                // the index of the last one that it knew to be committed
 	BornThrough   uint64                 `protobuf:"varint,8,opt,name=born_through,json=bornThrough,proto3" json:"born_through,omitempty"` // no split beyond this index has led to a replica on this store
 	Voucher       string                 `protobuf:"bytes,9,opt,name=voucher,proto3" json:"voucher,omitempty"`                             // a voter that must not be spared, since it alone can void a parting copy of this mark
+	CommitTerm    uint64                 `protobuf:"varint,10,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`   // of the last entry that it knew to be committed
+	CommitIndex   uint64                 `protobuf:"varint,11,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +215,20 @@ func (x *LogMark) GetVoucher() string {
 		return x.Voucher
 	}
 	return ""
+}
+
+func (x *LogMark) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
+func (x *LogMark) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // A PeerMark is what a store has heard of another store's marks.
@@ -381,13 +405,14 @@ var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\n" +
-	"&internal/replica/replicapb/marks.proto\x12\x0efanout.replica\"\xa0\x01\n" +
+	"&internal/replica/replicapb/marks.proto\x12\x0efanout.replica\"\xd3\x01\n" +
 	"\x05Marks\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\x04logs\x18\x02 \x03(\v2\x17.fanout.replica.LogMarkR\x04logs\x12.\n" +
 	"\x05peers\x18\x03 \x03(\v2\x18.fanout.replica.PeerMarkR\x05peers\x12\x18\n" +
 	"\aparting\x18\x04 \x01(\bR\aparting\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"\x80\x02\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x121\n" +
+	"\aearlier\x18\x06 \x03(\v2\x17.fanout.replica.LogMarkR\aearlier\"\xc4\x02\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x12\n" +
@@ -398,7 +423,11 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12$\n" +
 	"\rconfiguration\x18\a \x01(\x04R\rconfiguration\x12!\n" +
 	"\fborn_through\x18\b \x01(\x04R\vbornThrough\x12\x18\n" +
-	"\avoucher\x18\t \x01(\tR\avoucher\"\x97\x01\n" +
+	"\avoucher\x18\t \x01(\tR\avoucher\x12\x1f\n" +
+	"\vcommit_term\x18\n" +
+	" \x01(\x04R\n" +
+	"commitTerm\x12!\n" +
+	"\fcommit_index\x18\v \x01(\x04R\vcommitIndex\"\x97\x01\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -437,11 +466,12 @@ var file_internal_replica_replicapb_marks_proto_goTypes = []any{
 var file_internal_replica_replicapb_marks_proto_depIdxs = []int32{
 	1, // 0: fanout.replica.Marks.logs:type_name -> fanout.replica.LogMark
 	2, // 1: fanout.replica.Marks.peers:type_name -> fanout.replica.PeerMark
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 2: fanout.replica.Marks.earlier:type_name -> fanout.replica.LogMark
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_marks_proto_init() }
