@@ -26,12 +26,14 @@ type commonFlags struct {
 	logLevel, logFormat string
 	profiling           bool
 	routePrefix         string
+	marksDir            string
 }
 
 func (f *commonFlags) add(cmd flagger) {
 	cmd.Flag("log-level", "The least level that is logged: debug, info, warn or error.").Default("info").EnumVar(&f.logLevel, "debug", "info", "warn", "error")
 	cmd.Flag("log-format", "logfmt or json.").Default("logfmt").EnumVar(&f.logFormat, "logfmt", "json")
 	cmd.Flag("web.route-prefix", "Also serve every path under this one, such as /prometheus.").PlaceHolder("PATH").SetValue(optional(&f.routePrefix, typed.RoutePrefix))
+	cmd.Flag("marks-dir", "A directory in memory, where a store keeps the marks that prove its disk current after a restart, and a query node its last receipts. It must never be backed up or reverted.").Default(shm.DefaultDir).SetValue(optional(&f.marksDir, typed.Path))
 	cmd.Flag("enable-profiling", "Serve Go's profiles under /debug/pprof/.").BoolVar(&f.profiling)
 }
 
@@ -47,12 +49,10 @@ func (f *commonFlags) logger() *slog.Logger {
 // storeFlags are the flags of a store that `fanout up` takes too.
 type storeFlags struct {
 	catchUpRate int64
-	marksDir    string
 }
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
-	cmd.Flag("marks-dir", "A directory in memory, where a store keeps the marks that prove its disk current after a restart. It must never be backed up or reverted.").Default(shm.DefaultDir).SetValue(optional(&f.marksDir, typed.Path))
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.

@@ -45,7 +45,7 @@ func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
-		CatchUpRate: f.catchUpRate, MarksDir: f.marksDir,
+		CatchUpRate: f.catchUpRate, MarksDir: n.marksDir,
 	})
 	if err != nil {
 		return nil, err
@@ -87,14 +87,18 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	if err := query.ResumeVersion(n.data, n.peers.Version()); err != nil {
 		return nil, err
 	}
+	memoryPath := filepath.Join(n.data, feed.MemoryFile)
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
-		MemoryPath: filepath.Join(n.data, feed.MemoryFile), Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
+		MemoryPath: memoryPath, Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
 		ShortOfCores: query.ShortOfCores, HasTenants: f.access.HasTenants,
 	})
 	if err := reads.MemoryError(); err != nil {
 		reads.Close()
 		return nil, err
+	}
+	if n.marksDir != "" {
+		reads.KeepReceipts(n.marksDir, memoryPath)
 	}
 	described := metadata.Open(metadata.Config{
 		Name: n.name, File: filepath.Join(n.data, "metadata.json"), Bytes: min(int64(n.memory)/128, 32<<20),

@@ -64,7 +64,7 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill"}, toQueries.args(), toAll.args()),
 		}
 		cfg.LocalFlags, cfg.ExposedFlags = []string{"--enable-settings", "--enable-topology"}, exposed.args()
-		cfg.Logger, cfg.MarksDir = common.logger(), stores.marksDir
+		cfg.Logger, cfg.MarksDir = common.logger(), common.marksDir
 		cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }
 		return launch.Up(ctx, cfg)
 	}

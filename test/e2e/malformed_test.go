@@ -60,6 +60,9 @@ func (c *tampered) requireUnharmed() {
 	}
 	for i, p := range c.nodes {
 		p.Stop(0)
+		if slices.Contains(c.argvs[i], "query") { // as after a reboot, or it would rightly go on holding the stores to a changed receipt
+			c.argvs[i] = append(c.argvs[i], "--marks-dir", c.t.TempDir())
+		}
 		c.nodes[i] = harness.Start(c.t, c.argvs[i]...)
 	}
 	for name := range c.Methods {

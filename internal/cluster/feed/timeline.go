@@ -66,16 +66,16 @@ func (l Timeline) upTo(end Era) Timeline {
 	return append(l[:i:i], end)
 }
 
-func (r *shardRecord) confirm(end Era) {
-	if end.ID > r.confirmed.ID || end.ID == r.confirmed.ID && end.Entries > r.confirmed.Entries {
+func (w *Watcher) confirm(shard int, end Era) {
+	if r := &w.shards[shard]; end.ID > r.confirmed.ID || end.ID == r.confirmed.ID && end.Entries > r.confirmed.Entries {
 		r.confirmed = end
+		w.receipts.note(shard, r)
 	}
 }
 
 // confirmReads holds a shard to all that has been read of its current era.
 func (w *Watcher) confirmReads(shard int) {
-	known := &w.shards[shard]
-	known.confirm(w.frontier.readIn(shard, known.timeline.End().ID))
+	w.confirm(shard, w.frontier.readIn(shard, w.shards[shard].timeline.End().ID))
 }
 
 // committed returns the timeline, with what receipts and reads have shown since the last report.
@@ -148,7 +148,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 		if known.timeline.End().ID != era && !known.timeline.Reaches(end) {
 			return false
 		}
-		known.confirm(end)
+		w.confirm(shard, end)
 		return true
 	}
 	if heard() {

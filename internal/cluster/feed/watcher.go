@@ -28,6 +28,7 @@ const (
 type Watcher struct {
 	memoryErr error // see MemoryError
 	remembers bool  // it keeps a MemoryFile
+	resumed   bool  // and has found one at its start
 
 	name    string
 	cluster string
@@ -73,6 +74,7 @@ type Watcher struct {
 	relayedClock clockCopy // another query node's copy of the shards' clock
 
 	settings heardSettings
+	receipts receipts
 
 	// See idle.go.
 	usedAt         time.Time         // of the last read or write
@@ -133,6 +135,7 @@ func Watch(name, memoryPath string, t *topology.Topology, peers *transport.Peers
 		recalled, w.memoryErr = readMemories(memoryPath, t)
 	}
 	if w.remembers = memoryPath != "" && w.memoryErr == nil; w.remembers {
+		w.resumed = len(recalled) > 0
 		w.makeRecords(max(len(recalled), len(t.Shards)))
 		for shard := range w.shards {
 			r := &w.shards[shard]
@@ -164,6 +167,9 @@ func (w *Watcher) Close() {
 	}
 	w.close()
 	w.polls.Wait()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_ = w.receipts.close() // They are in memory, so an error loses none.
 }
 
 // SetTopology follows nodes that were added or removed.
