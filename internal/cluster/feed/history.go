@@ -20,6 +20,8 @@ const (
 		"start them all, and do as they say of their second history; or " + acceptTheLoss
 	abandoned = "its folder is of a history that this query node has seen the shard leave, and lacks the writes since: " +
 		"put back the stores' latest folders, or go back to the copy that one has set aside; or " + acceptTheLoss
+	loneFork = "it has been through a `fanout recover` or `restore` that this query node has never heard of, and one store's word is not enough for that: " +
+		"bring a second store of the shard into reach, or a query node that has used it"
 )
 
 // vet returns a replica's report, or what is left of it if the replica must not be used.
@@ -31,6 +33,8 @@ func (w *Watcher) vet(s *store, r Replica) Replica {
 		return r.refused(cmp.Or(r.Problem, otherHistory))
 	case w.tooEarlyFor(r) || !slices.Contains(w.shards[r.Shard].placed, s) && w.awaitsOwnStores(r.Shard):
 		return r.doubted("this node has yet to hear the shard's other stores")
+	case w.isUnconfirmedFork(r):
+		return r.doubted(cmp.Or(r.Problem, loneFork))
 	}
 	if why := w.objection(r); why != "" {
 		return r.refused(why)
@@ -51,6 +55,28 @@ func (r Replica) doubted(why string) Replica {
 // unvouched reports whether a history is new to this node, and none of the stores that should have the shard has it.
 func (w *Watcher) unvouched(shard int, history uint64) bool {
 	return history != 0 && history != w.shards[shard].history && history != w.shards[shard].recalled.history && w.ownStoresWith(shard, history) == 0
+}
+
+// isUnconfirmedFork reports whether a node that knows nothing of a shard has only one store's word for a history that an operator began.
+// That store may have forked with others that the shard has left, while the two that are out of reach have the writes.
+func (w *Watcher) isUnconfirmedFork(r Replica) bool {
+	known := &w.shards[r.Shard]
+	if known.history != 0 || known.recalled.history != 0 || r.Root == 0 || r.History == r.Root {
+		return false
+	}
+	return w.ownStoresWith(r.Shard, r.History) < 2 && !w.isAsBorn(r)
+}
+
+// isAsBorn reports whether a child has the history that its split gave it, from a parent's that is known, or that has never forked.
+func (w *Watcher) isAsBorn(r Replica) bool {
+	splits := 0
+	for b, born := w.Layout().BirthOf(r.Shard); born; b, born = w.Layout().BirthOf(b.Parent) {
+		splits++
+		if splits == 1 && r.comesStraightFrom(w.memoryOf(b.Parent).history) {
+			return true
+		}
+	}
+	return splits > 0 && len(r.Ancestors) == 8*splits
 }
 
 // ownStoresWith counts the stores that should have a shard, and were last heard to have that history of it.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"io"
 	"math"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // watcherOfFour returns a node that polls nobody, the stores that should have its one shard, and one that the shard has left.
@@ -92,16 +92,63 @@ func TestANewNodeGoesByTheLogOfTheShardsOwnStores(t *testing.T) {
 	})
 }
 
-// One of the shard's own stores serves a fork, with a quorum of stores that the shard has left. The other two have the writes, and are out of reach.
-func TestKnownANewNodeBelievesNoLoneStoreWithAFork(t *testing.T) {
-	var read bool
-	bubble.Test(t, func(t *testing.T) {
-		w, own, _ := watcherOfFour()
-		for _, s := range own[1:] {
-			w.take(s, report{}, monotonic.Now(), io.EOF)
+// One of the shard's own stores may serve a fork, with a quorum of stores that the shard has left. The other two are out of reach.
+func TestANewNodeBelievesNoLoneStoreWithAFork(t *testing.T) {
+	fork := Replica{History: 2, Root: 1, Ancestors: ofFirst, Progress: Progress{Serving: true, SafeTime: 1000}}
+	hear := func(w *Watcher, s *store, r Replica) { w.take(s, report{replicas: []Replica{r}}, monotonic.Now(), nil) }
+	for name, c := range map[string]struct {
+		before func(w *Watcher, own []*store, left *store)
+		used   bool
+	}{
+		"nobody agrees":           {before: func(*Watcher, []*store, *store) {}},
+		"one that has left does":  {before: func(w *Watcher, _ []*store, left *store) { hear(w, left, fork) }},
+		"a second store does":     {before: func(w *Watcher, own []*store, _ *store) { hear(w, own[1], fork) }, used: true},
+		"another query node does": {before: func(w *Watcher, _ []*store, _ *store) { w.takeOver(map[int]memory{0: {history: 2, root: 1}}, nil) }, used: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w, own, left := watcherOfFour()
+				for _, s := range own[1:] {
+					w.take(s, report{}, monotonic.Now(), io.EOF)
+				}
+				hear(w, own[0], fork)
+				require.Equal(t, loneFork, own[0].replicas[0].Problem)
+				c.before(w, own, left)
+				hear(w, own[0], fork)
+				require.Equal(t, c.used, own[0].replicas[0].Serving)
+			})
+		})
+	}
+}
+
+func TestASplitIsNotTakenForAFork(t *testing.T) {
+	ancestors := func(histories ...uint64) (packed []byte) {
+		for _, history := range histories {
+			packed = binary.LittleEndian.AppendUint64(packed, history)
 		}
-		w.take(own[0], report{replicas: []Replica{{History: 2, Root: 1, Progress: Progress{Serving: true, SafeTime: 1000}}}}, monotonic.Now(), nil)
-		read = own[0].replicas[0].Serving
-	})
-	known.Bug(t, "HX3", func(t known.T) { require.False(t, read, "the fork is read") })
+		return packed
+	}
+	for name, c := range map[string]struct {
+		shard     int
+		ancestors []byte
+		parent    uint64 // the history of shard 0, if the node knows it
+		fork      bool
+	}{
+		"a child":                          {shard: 1, ancestors: ancestors(1)},
+		"a grandchild":                     {shard: 2, ancestors: ancestors(1, 5)},
+		"a child that was recovered":       {shard: 1, ancestors: ancestors(1, 5), parent: 1, fork: true},
+		"a child of a fork":                {shard: 1, ancestors: ancestors(1, 2), fork: true},
+		"a child of a fork that is known":  {shard: 1, ancestors: ancestors(1, 2), parent: 2},
+		"a child from before a known fork": {shard: 1, ancestors: ancestors(1), parent: 2},
+	} {
+		w, _, _ := watcherOfFour()
+		w.makeRecords(3)
+		for parent := range 2 {
+			half := w.Layout().Range(parent)
+			half.First += (half.Last - half.First) / 2
+			w.setLayout(w.Layout().With(topology.Birth{Parent: parent, Child: parent + 1, Range: half}))
+		}
+		w.shards[0].history = c.parent
+		require.Equal(t, c.fork, w.isUnconfirmedFork(Replica{Shard: c.shard, History: 9, Root: 1, Ancestors: string(c.ancestors)}), name)
+	}
 }

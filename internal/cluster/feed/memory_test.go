@@ -196,6 +196,8 @@ func TestANodeIsNotHeldToAForkThatOnlyOneStoreHasHad(t *testing.T) {
 			return !s.replicas[0].outvoted && w.shards[0].history == history
 		}
 		time.Sleep(Lease)
+		require.True(t, hear(own[0], 1, ""))
+		time.Sleep(2 * Lease)
 		require.True(t, hear(own[0], 2, ofFirst))
 		time.Sleep(2 * Lease)
 		hear(own[1], 1, "")
