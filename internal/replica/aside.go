@@ -114,6 +114,11 @@ func (g *Group) copyLog(disk wal.Disk, saved uint64) (err error) {
 			return err
 		}
 	}
+	if saved < start.index && !g.yield.apart {
+		if err := g.keepLogAfterGap(); err != nil {
+			return err
+		}
+	}
 	for last.index < l.last().index {
 		var records [][]byte
 		entries, _ := l.Entries(last.index+1, l.last().index+1, copyBytes)

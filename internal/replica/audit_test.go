@@ -203,6 +203,17 @@ func (m *simMachine) Shows(trace []byte, lead, index uint64) bool {
 	return false
 }
 
+func (m *simMachine) Keep(entries []Entry, _ bool) error {
+	s := m.process.store
+	if s.disk.log.Full || s.cannotKeep {
+		return syscall.ENOSPC
+	}
+	for _, e := range entries {
+		s.kept = append(s.kept, string(e.Data))
+	}
+	return nil
+}
+
 func (m *simMachine) Unloaded() bool { return m.Durable() == 0 && m.process.store.unloaded[m.shard] }
 
 func (m *simMachine) Wipe() error {

@@ -231,6 +231,9 @@ func (g *Group) restartLogAt(at base) {
 	l := g.log
 	g.outrunAt, g.resumeAt = 0, base{}
 	if at.index > l.base.index && !l.has(at.position) {
+		if !g.mayDropFrom(l.commit + 1) {
+			return // Its peers still outrun it, so it comes here again.
+		}
 		g.stopRaft()
 		if r := g.newestConfiguration(); r.fork.term > at.configuration.fork.term {
 			l.boundFor = r

@@ -45,6 +45,9 @@ type Group struct {
 	// A leader begins no move before the tick movesAt, unless awaitedChild has been born.
 	awaitedChild, movesAt int
 	erasedThrough         uint64 // as in Status
+	// unproven says that no mark has proved the log current, and what it was found with has yet to be kept (keep.go).
+	unproven bool
+	keepAt   int // the tick from which to try that again
 
 	rejoin
 	election
@@ -241,6 +244,9 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 		// Raft would acknowledge up to its commit index without a look. One message ends no history, so a repair decides.
 		if m.GetTerm() >= g.log.term && g.log.contradicts(m) {
 			g.pollAgain()
+			return nil
+		}
+		if m.GetTerm() >= g.log.term && !g.mayOverwrite(m.Entries) {
 			return nil
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

@@ -212,7 +212,7 @@ func (g *Group) join() {
 			p.term += leastSkip + g.core.incarnation>>1%termSpread
 		}
 		if g.phase == polling && !g.current {
-			g.bornThrough = max(g.bornThrough, p.best.index)
+			g.bornThrough, g.unproven = max(g.bornThrough, p.best.index), true
 		}
 		g.phase, g.rejoinAt, g.current = repairing, p.best, false
 		g.log.enterTerm(p.term, idOf(g.core.name))

@@ -80,7 +80,7 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 	case x.start.index > after && (g.isAwaited() || held > l.commit) && !g.peersShowLog(min(held, x.start.index)):
 		g.askAt = g.core.ticks + 1
 		return nil
-	case x.start.index > after && g.isAwaited() && !g.sparesChildren(x.start.configuration.births):
+	case x.start.index > after && g.isAwaited() && (!g.sparesChildren(x.start.configuration.births) || !g.mayDropFrom(l.commit+1)):
 		g.askAt = g.core.ticks + 1
 		return nil
 	case x.start.index > after && g.isAwaited() && !g.hasUnjudgedFiles():
@@ -101,6 +101,10 @@ func (g *Group) takeExcerpt(x excerpt, after uint64) error {
 		if fresh = x.entries[i:]; fresh[0].GetIndex() <= held {
 			return g.contradicted(fresh[0].GetIndex())
 		}
+	}
+	if !g.mayOverwrite(fresh) {
+		g.askAt = g.core.ticks + 1
+		return nil
 	}
 	l.enterTerm(x.last.term, idOf(g.core.name))
 	matched := x.previous.index + uint64(len(x.entries))

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // partedWorld has gone on from two old disks, and has cut its logs. It returns c's latest folder, and the writes in its log that the shard lacks.
@@ -398,13 +396,55 @@ func TestAFolderThatIsPutBackIsJudgedByItsPollThoughReportsAreDropped(t *testing
 	require.True(t, b.keepsLastWrite())
 }
 
-func TestKnownAFolderThatIsPutBackAloneKeepsItsLastWrite(t *testing.T) {
+func TestAFolderThatIsPutBackAloneKeepsItsLastWrite(t *testing.T) {
 	t.Parallel()
-	w, latest := goOnWithoutLastWrite(t)
-	a := w.store("a")
-	a.restartWith(latest[a])
-	w.untilWhole()
-	known.Bug(t, "GM2", func(t known.T) { require.True(t, a.keepsLastWrite()) })
+	for name, meanwhile := range map[string]func(w *world){
+		"its log is repaired":   func(*world) {},
+		"it fetches entries":    func(w *world) { w.run(time.Minute) },
+		"it fetches a snapshot": func(w *world) { w.diskBytes = 0; w.run(time.Minute) },
+		"it is one of two voters": func(w *world) {
+			w.store("c").kill()
+			w.run(time.Minute)
+		},
+	} {
+		for _, back := range []string{"a", "b"} {
+			t.Run(name+", on "+back, func(t *testing.T) {
+				w, latest := goOnWithoutLastWrite(t)
+				s := w.store(back)
+				meanwhile(w)
+				s.cannotKeep = true
+				s.restartWith(latest[s])
+				w.run(5 * time.Second)
+				require.True(t, s.keepsLastWrite())
+				s.cannotKeep = false
+				w.run(5 * time.Second)
+				w.store("c").start()
+				w.untilWhole()
+				require.Contains(t, s.kept, "last")
+				require.Empty(t, s.aside[0])
+			})
+		}
+	}
+}
+
+func TestALeaderKeepsWhatItLeftUnfinishedOnlyIfItHasNoMark(t *testing.T) {
+	t.Parallel()
+	for _, reboots := range []bool{false, true} {
+		w, a, _, _ := busyWorld(t, 1)
+		w.isolate("a", true, true)
+		w.write(0)
+		w.run(5 * time.Second)
+		if reboots {
+			a.marks = nil
+		}
+		a.restartWith(a.disk)
+		clear(w.cut)
+		w.requireHealthy(20 * time.Second)
+		require.Equal(t, reboots, len(a.kept) > 0)
+		for _, b := range w.books {
+			require.False(t, slices.ContainsFunc(b.writes, func(data string) bool { return slices.Contains(a.kept, data) }))
+		}
+	}
 }
 
 // GU5. The archive has what b lacks.
@@ -435,7 +475,7 @@ func TestACopyHasTheArchivedEntriesThatItsSamplesLack(t *testing.T) {
 	}
 }
 
-func TestKnownACopyLoadsALogThatBeginsBeyondItsSamples(t *testing.T) {
+func TestTheWritesOfALogThatBeginsBeyondItsSamplesAreKept(t *testing.T) {
 	t.Parallel()
 	w, _, _, c := busyWorld(t, 1)
 	w.diskBytes = 0
@@ -449,5 +489,9 @@ func TestKnownACopyLoadsALogThatBeginsBeyondItsSamples(t *testing.T) {
 	c.start()
 	c.process.do(func() { c.process.group(0).giveWay(notShown, configuration{}) })
 	w.until("c has made a copy", time.Second, func() bool { return len(c.aside[0]) == 1 })
-	known.Bug(t, "GU5", func(t known.T) { require.Len(t, w.writesOn(c.aside[0][0], 0), len(writes)) })
+	loaded := w.writesOn(c.aside[0][0], 0)
+	require.Less(t, len(loaded), len(writes))
+	for data := range writes {
+		require.True(t, loaded[data] || slices.Contains(c.kept, data), data)
+	}
 }

@@ -206,11 +206,13 @@ type store struct {
 	marks        []byte             // in its machine's memory, which a power cut clears
 	layout       *topology.Topology // its copy
 	skew         time.Duration
-	spoilt       bool                 // its machines' files fail their checksums when they are reloaded
-	failsAt      splitStep            // if set, that step of every split fails
-	nearlyFull   bool                 // its disk has room for the log, and little else
-	unloaded     map[int]bool         // by shard: it keeps the files of a machine that cannot load
-	aside        map[int][]disk       // by shard, the copies that it has set aside on any of its disks
+	spoilt       bool           // its machines' files fail their checksums when they are reloaded
+	failsAt      splitStep      // if set, that step of every split fails
+	nearlyFull   bool           // its disk has room for the log, and little else
+	unloaded     map[int]bool   // by shard: it keeps the files of a machine that cannot load
+	aside        map[int][]disk // by shard, the copies that it has set aside on any of its disks
+	kept         []string       // the writes that it has dropped from its logs, and kept for an operator
+	cannotKeep   bool
 	excuses      []int                // the shards for which an operator has run `fanout recover`
 	interrupted  bool                 // and has not waited for it
 	answers      []error              // what came of that

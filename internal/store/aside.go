@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/store/dropped"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
@@ -84,4 +87,15 @@ func (id identity) moveAside(dir, label string, now time.Time, folders ...string
 		}
 	}
 	return path, nil
+}
+
+// droppedDir is the folder of package dropped.
+func (n *Node) droppedDir() string { return filepath.Join(n.config.Dir, "dropped") }
+
+// leftovers answers deletion.Leftovers, which only a purge asks.
+func (n *Node) leftovers(ctx context.Context, of tenant.Scope, _ int64) (string, error) {
+	if err := dropped.Purge(n.droppedDir(), of); err != nil {
+		return "", err
+	}
+	return n.raft.Leftovers(ctx)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
@@ -24,7 +23,7 @@ func (n *Node) serveDeletions() {
 	n.config.Server.Handle(deletion.MethodPurged, n.handlePurged)
 	n.config.Server.Handle(deletion.MethodRecent, n.handleRecent)
 	n.config.Server.Handle(deletion.MethodSerials, n.handleSerials)
-	deletion.ServeLeftovers(n.config.Server, func(ctx context.Context, _ tenant.Scope, _ int64) (string, error) { return n.raft.Leftovers(ctx) })
+	deletion.ServeLeftovers(n.config.Server, n.leftovers)
 	n.config.Server.Share(deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodPurge, deletion.MethodPurged, deletion.MethodRecent, deletion.MethodSerials, deletion.MethodLeftovers)
 }
 

@@ -173,6 +173,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		SetAside:  n.moveAside,
 
 		ExemplarMemory: n.exemplars,
+		DroppedDir:     n.droppedDir(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)

@@ -48,6 +48,8 @@ type Config struct {
 	OnCorrupt      func(error) // a read met a bad checksum
 	// SetAside moves a folder to where it is kept until an operator deletes it, and returns that place.
 	SetAside func(folder string) (string, error)
+	// DroppedDir is for the samples of entries that will never be applied (keep.go).
+	DroppedDir string
 }
 
 // A Machine is one replica's copy of a shard. It implements replica.Machine.
