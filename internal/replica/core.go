@@ -127,6 +127,7 @@ type core struct {
 	marks               replicapb.Marks
 	changesAfterParting map[string]uint64    // by peer; see resumeAfterParting
 	lastMarks           []*replicapb.LogMark // of each shard that has had one on this machine, in order; see shortfall.go
+	writtenAtSerial     int64                // see advanceSerial
 
 	file    *wal.Log
 	archive archive
@@ -340,6 +341,7 @@ func (c *core) tick() {
 		c.measureRoom()
 	}
 	c.compact()
+	c.advanceSerial()
 }
 
 // starved reports whether this process has lately been short of CPU or disk.

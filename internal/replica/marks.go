@@ -17,7 +17,6 @@ import (
 // Marks are out of date if the store has run on another machine since they were written. That process had other marks,
 // and had to poll every voter. So each store counts how often a peer's marks have been exchanged, and a store
 // gives up its marks if a peer's count has risen. No replica relies on a mark until another voter has told it that count.
-// The count is in every envelope, so a process that was frozen meanwhile hears it too, before it acts on anything that the peer has written since.
 
 // loadMarks takes up the marks that the store's last process on this machine has left, or else the parting marks on its disk (parting.go).
 func (c *core) loadMarks(saved []byte) {
@@ -86,7 +85,10 @@ func (c *core) peerMark(name string) *replicapb.PeerMark {
 }
 
 func (c *core) witnessFor(name string) *replicapb.Witness {
-	return &replicapb.Witness{Id: c.marks.Id, Run: c.marks.Run, Changes: c.peerMark(name).Changes, Topology: c.recorded, Cramped: c.cramped}
+	m := c.peerMark(name)
+	return &replicapb.Witness{
+		Id: c.marks.Id, Run: c.marks.Run, Serial: c.marks.Serial, Changes: m.Changes, HeardSerial: m.Serial, Topology: c.recorded, Cramped: c.cramped,
+	}
 }
 
 // hearWitness takes in what an envelope says of marks, before anything is sent in reply. A peer that
@@ -95,6 +97,7 @@ func (c *core) hearWitness(from string, v *envelope) {
 	m, w := c.peerMark(from), v.witness
 	exchanged := w.GetId() != m.Id || w.GetRun() != m.Run
 	answers := v.echo == c.incarnation
+	c.hearSerials(m, w, answers)
 	if !exchanged && w.GetChanges() <= m.OwnChanges && (m.Answered || !answers) {
 		return
 	}
@@ -117,47 +120,6 @@ func (c *core) hearWitness(from string, v *envelope) {
 		}
 	}
 	c.saveMarks()
-}
-
-// ownExchanges returns how far a peer's count can have got if it has met no other process under this store's name.
-// Under new marks its count starts again, unless they are parting marks from its disk, whose id is that of their run.
-func (c *core) ownExchanges(m *replicapb.PeerMark, w *replicapb.Witness) uint64 {
-	if w.GetId() != m.Id && w.GetId() != w.GetRun() {
-		return 1
-	}
-	return max(1, m.OwnChanges, c.changesAfterParting[m.Name])
-}
-
-// yieldToNamesake acts on a peer's word that it has met another process under this store's name, as when a machine is replaced
-// while it is only frozen. That process may have made promises, so this one starts over as if its disk were an old copy.
-//
-// If the peer has not answered these marks before, the other process may as well be an earlier one. A poll then goes on, and only a
-// replica that has joined without that peer starts over, if the two could now be a quorum.
-func (c *core) yieldToNamesake(from string, answered bool, reports map[int]*report) {
-	yielded := false
-	for _, g := range c.held() {
-		if !answered && (g.phase != joined || !g.mayHaveVote(from, reports[g.shard])) {
-			continue
-		}
-		yielded = true
-		switch g.phase {
-		case joined, repairing:
-			g.logger.Warn("a peer has met another process under this store's name, so the replica compares logs again", "peer", from)
-			g.pollAgain()
-		case nascent:
-			g.current, g.rejoinAt = false, position{}
-		}
-	}
-	if yielded {
-		c.newIncarnation() // The reports that it has may be from before that process.
-	}
-}
-
-// mayHaveVote reports whether a store is a voter by this replica's log, or by a later configuration in its own report, which may be nil.
-func (g *Group) mayHaveVote(name string, r *report) bool {
-	own := g.log.configurationAt(g.log.last().index)
-	votesLater := func(r configuration) bool { return own.before(r) && r.votes(name) }
-	return own.votes(name) || r != nil && (votesLater(r.configuration) || votesLater(r.proposed))
 }
 
 // maySpare reports whether a replica that is polling may join without the one store that has not answered.

@@ -121,6 +121,52 @@ func TestALogFallsShortOfAMarkThatCoversAnyMore(t *testing.T) {
 	}
 }
 
+// The third store has heard the machine since its snapshot, and then missed the last writes.
+func TestAMachineThatIsRestoredWithItsMemoryIsToldSo(t *testing.T) {
+	for _, story := range []string{"c has run all along", "c has restarted", "c has rebooted"} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(story, ", seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				w, a, b, c := busyWorld(t, seed)
+				if seed%2 == 1 { // the machine of a follower
+					a, b = b, a
+				}
+				wake := a.freeze()
+				a.restartWith(a.disk.clone()) // as the machine that goes on after the snapshot
+				w.requireHealthy(time.Minute)
+				w.run(5 * time.Second)
+				switch story {
+				case "c has restarted":
+					c.restartWith(c.disk)
+				case "c has rebooted":
+					c.reboot()
+				}
+				w.requireHealthy(time.Minute)
+				w.isolate("c", true, true)
+				w.run(3 * time.Second)
+				w.untilWritesSucceed()
+				a.kill()
+				b.kill()
+				clear(w.cut)
+				w.manyHistories = true // Until it is told, it serves what it had.
+				acknowledged := w.writesOn(b.disk, 0)
+				w.run(time.Second)
+				wake()
+				if seed >= 2 {
+					a.restartWith(a.disk)
+				}
+				w.requireNoWritesFor(20 * time.Second)
+				require.Equal(t, awaitingLogs+b.name, a.status(0).Problem)
+				b.start()
+				w.untilWhole()
+				w.run(5 * time.Second)
+				w.requireServed(0, acknowledged)
+			})
+		}
+	}
+}
+
+// The third store has heard nothing of the machine since its snapshot.
 func TestKnownAMachineThatIsRestoredWithItsMemoryLosesNothing(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1)

@@ -30,6 +30,7 @@ type Marks struct {
 	Parting       bool                   `protobuf:"varint,4,opt,name=parting,proto3" json:"parting,omitempty"` // the store has stopped, and has put a copy of these on its disk
 	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`        // drawn at random by each process that takes up parting marks
 	Earlier       []*LogMark             `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`  // the last of each other log, which may count against it, and never for it
+	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`   // counts the ticks in which the store has written to its log under this id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +105,13 @@ func (x *Marks) GetEarlier() []*LogMark {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Marks) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 // A LogMark covers all that a replica has promised to its peers.
@@ -240,6 +248,7 @@ type PeerMark struct {
 	OwnChanges    uint64                 `protobuf:"varint,4,opt,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"` // the highest Witness.changes that the peer has sent under that id
 	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
 	Answered      bool                   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"` // the peer has heard this store under these marks, so own_changes includes that
+	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`     // the highest that the peer has sent under that id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,15 +325,24 @@ func (x *PeerMark) GetAnswered() bool {
 	return false
 }
 
+func (x *PeerMark) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // A Witness is part of every envelope between two stores.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                 // of the sender's marks
-	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`        // how often the sender has seen the id of the receiver's marks change
-	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"`     // the checksum of the sender's topology, or 0 if that has been edited by hand
-	Cramped       bool                   `protobuf:"varint,4,opt,name=cramped,proto3" json:"cramped,omitempty"`        // the sender's disk may have no room for a split
-	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`               // of the sender's marks
-	Seconds       []uint32               `protobuf:"varint,6,rep,packed,name=seconds,proto3" json:"seconds,omitempty"` // the shards for which the sender offers a peer's seed, and lacks its files
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`                                     // of the sender's marks
+	Changes       uint64                 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`                            // how often the sender has seen the id of the receiver's marks change
+	Topology      uint64                 `protobuf:"fixed64,3,opt,name=topology,proto3" json:"topology,omitempty"`                         // the checksum of the sender's topology, or 0 if that has been edited by hand
+	Cramped       bool                   `protobuf:"varint,4,opt,name=cramped,proto3" json:"cramped,omitempty"`                            // the sender's disk may have no room for a split
+	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`                                   // of the sender's marks
+	Seconds       []uint32               `protobuf:"varint,6,rep,packed,name=seconds,proto3" json:"seconds,omitempty"`                     // the shards for which the sender offers a peer's seed, and lacks its files
+	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`                              // of the sender's marks
+	HeardSerial   uint64                 `protobuf:"varint,8,opt,name=heard_serial,json=heardSerial,proto3" json:"heard_serial,omitempty"` // the highest that the sender has heard of the receiver's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,18 +419,33 @@ func (x *Witness) GetSeconds() []uint32 {
 	return nil
 }
 
+func (x *Witness) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Witness) GetHeardSerial() uint64 {
+	if x != nil {
+		return x.HeardSerial
+	}
+	return 0
+}
+
 var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\n" +
-	"&internal/replica/replicapb/marks.proto\x12\x0efanout.replica\"\xd3\x01\n" +
+	"&internal/replica/replicapb/marks.proto\x12\x0efanout.replica\"\xeb\x01\n" +
 	"\x05Marks\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
 	"\x04logs\x18\x02 \x03(\v2\x17.fanout.replica.LogMarkR\x04logs\x12.\n" +
 	"\x05peers\x18\x03 \x03(\v2\x18.fanout.replica.PeerMarkR\x05peers\x12\x18\n" +
 	"\aparting\x18\x04 \x01(\bR\aparting\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x121\n" +
-	"\aearlier\x18\x06 \x03(\v2\x17.fanout.replica.LogMarkR\aearlier\"\xc4\x02\n" +
+	"\aearlier\x18\x06 \x03(\v2\x17.fanout.replica.LogMarkR\aearlier\x12\x16\n" +
+	"\x06serial\x18\a \x01(\x04R\x06serial\"\xc4\x02\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x12\n" +
@@ -427,7 +460,7 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\vcommit_term\x18\n" +
 	" \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
-	"\fcommit_index\x18\v \x01(\x04R\vcommitIndex\"\x97\x01\n" +
+	"\fcommit_index\x18\v \x01(\x04R\vcommitIndex\"\xaf\x01\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -435,14 +468,17 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\vown_changes\x18\x04 \x01(\x04R\n" +
 	"ownChanges\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x1a\n" +
-	"\banswered\x18\x06 \x01(\bR\banswered\"\x95\x01\n" +
+	"\banswered\x18\x06 \x01(\bR\banswered\x12\x16\n" +
+	"\x06serial\x18\a \x01(\x04R\x06serial\"\xd0\x01\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
 	"\btopology\x18\x03 \x01(\x06R\btopology\x12\x18\n" +
 	"\acramped\x18\x04 \x01(\bR\acramped\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x18\n" +
-	"\aseconds\x18\x06 \x03(\rR\asecondsB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
+	"\aseconds\x18\x06 \x03(\rR\aseconds\x12\x16\n" +
+	"\x06serial\x18\a \x01(\x04R\x06serial\x12!\n" +
+	"\fheard_serial\x18\b \x01(\x04R\vheardSerialB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_marks_proto_rawDescOnce sync.Once

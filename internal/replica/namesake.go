@@ -1,0 +1,75 @@
+package replica
+
+import "github.com/fanoutdb/fanout/internal/replica/replicapb"
+
+// A running process can be out of date too. Its machine may have been replaced while it was only frozen, or restored from a snapshot with its
+// memory. Either way a namesake has made promises that it knows nothing of. Only its peers can tell, and they do in every envelope,
+// which the process reads before it acts on the rest:
+//
+//   - A successor has other marks, so it has raised their count of exchanges (marks.go).
+//   - The machine that went on after the snapshot has the same marks, so those have a serial, which rises as the log is written.
+
+// advanceSerial is called at each tick.
+func (c *core) advanceSerial() {
+	if written := c.written.Load(); written != c.writtenAtSerial {
+		c.writtenAtSerial = written
+		c.marks.Serial++
+		c.saveMarks()
+	}
+}
+
+// hearSerials goes by what a peer has heard only if that answers this process, since it may otherwise be of other marks.
+func (c *core) hearSerials(m *replicapb.PeerMark, w *replicapb.Witness, answers bool) {
+	if w.GetId() != m.Id {
+		m.Serial = 0
+	}
+	m.Serial = max(m.Serial, w.GetSerial())
+	if answers && w.GetHeardSerial() > c.marks.Serial {
+		c.marks.Serial = w.GetHeardSerial()
+		c.yieldToNamesake(m.Name, true, nil)
+		for _, g := range c.held() {
+			g.current = false
+		}
+		c.saveMarks()
+	}
+}
+
+// ownExchanges returns how far a peer's count can have got if it has met no other process under this store's name.
+// Under new marks its count starts again, unless they are parting marks from its disk, whose id is that of their run.
+func (c *core) ownExchanges(m *replicapb.PeerMark, w *replicapb.Witness) uint64 {
+	if w.GetId() != m.Id && w.GetId() != w.GetRun() {
+		return 1
+	}
+	return max(1, m.OwnChanges, c.changesAfterParting[m.Name])
+}
+
+// yieldToNamesake acts on a peer's word that it has met another process under this store's name. This one starts over, as if its disk were an old copy.
+//
+// If the peer has not answered these marks before, the other process may as well be an earlier one. A poll then goes on, and only a
+// replica that has joined without that peer starts over, if the two could now be a quorum.
+func (c *core) yieldToNamesake(from string, answered bool, reports map[int]*report) {
+	yielded := false
+	for _, g := range c.held() {
+		if !answered && (g.phase != joined || !g.mayHaveVote(from, reports[g.shard])) {
+			continue
+		}
+		yielded = true
+		switch g.phase {
+		case joined, repairing:
+			g.logger.Warn("a peer has met another or a later process under this store's name, so the replica compares logs again", "peer", from)
+			g.pollAgain()
+		case nascent:
+			g.current, g.rejoinAt = false, position{}
+		}
+	}
+	if yielded {
+		c.newIncarnation() // The reports that it has may be from before that process.
+	}
+}
+
+// mayHaveVote reports whether a store is a voter by this replica's log, or by a later configuration in its own report, which may be nil.
+func (g *Group) mayHaveVote(name string, r *report) bool {
+	own := g.log.configurationAt(g.log.last().index)
+	votesLater := func(r configuration) bool { return own.before(r) && r.votes(name) }
+	return own.votes(name) || r != nil && (votesLater(r.configuration) || votesLater(r.proposed))
+}
