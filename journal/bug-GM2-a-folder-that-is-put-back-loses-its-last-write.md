@@ -27,3 +27,5 @@ So whatever peers record about folders, a rule that keeps the write here also le
   `TestStoresThatAreSlowOnlyWhileTheyLeadStopGivingWay` then fail.
 - A replica is set aside before it overwrites a write that it found in its log at its start. Only counted, not built: that is so here, but also in 3 of 60 seeds of `TestSimulation`, which lose nothing.
   So an ordinary outage would leave a copy of a shard for an operator to judge, and a full store could not rejoin. The entries alone would be small, but cannot be read without the samples before them ([GU5](bug-GU5-a-copy-with-a-gap.md)).
+
+**Fixed** by [732](732-keep-what-a-replica-drops.md), which keeps those entries' samples (`replica.TestAFolderThatIsPutBackAloneKeepsItsLastWrite`).

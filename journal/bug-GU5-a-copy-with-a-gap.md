@@ -10,3 +10,5 @@ that peer must have lost them too. Nothing is erased: the copy's log has the lat
 **Cost.** Such a copy is larger by those entries, and the store's other shards wait while they are written.
 
 **Test.** `replica.TestACopyHasTheArchivedEntriesThatItsSamplesLack`; `TestKnownACopyLoadsALogThatBeginsBeyondItsSamples` is expected to fail.
+
+**Fixed** by [732](732-keep-what-a-replica-drops.md), for the series that the copy can name (`replica.TestTheWritesOfALogThatBeginsBeyondItsSamplesAreKept`).

@@ -21,3 +21,5 @@ It now also counts once no two stores have moved the file for 5 s, if the file h
 
 **What stays.** A query node that reaches no other that remembers, and is new, has lost its folder, was killed before it had saved those writes, or starts after over 32 more changes of leader ([HZ2](essay-query-node-memory.md#going-back)), has nothing to compare. Every disk and message is then as in a healthy run, so no fix is possible. `TestKnownTwoOldDisksLoseNothing` shows it.
 Seeds 8000008 and 8000062 of `TestOperatorsLoseNothing` reach it too. The test means to put back no outdated folder, but overlooks one from before a recovery that kept all of its log. To rule those out would drop cases that must work, so it is unchanged.
+
+This argument overlooked the marks in the stores' memory. Since [731](731-hold-a-poll-to-the-marks.md), it holds only if both machines have rebooted, and the test is `TestKnownTwoOldDisksOnRebootedMachinesLoseNothing`.

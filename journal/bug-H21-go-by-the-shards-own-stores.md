@@ -10,3 +10,5 @@ When the revived group learns of the move, its replicas set their data aside bef
 **Test.** `feed.TestANewNodeGoesByTheLogOfTheShardsOwnStores`, `replica.TestWhatARevivedGroupHasTakenIsSetAside`.
 
 **What stays.** A query node that has the old topology too uses the revived group, unless it has ever heard the log go on beyond those disks ([H19](bug-H19-remember-what-two-old-disks-lack.md)). Nothing in their reach differs from an empty disk beside a dead store, so that cannot be prevented; `TestKnownRetiredStoresReviveNothing` shows it.
+
+Since [731](731-hold-a-poll-to-the-marks.md), that also takes a reboot of the machines with the bad disks, whose marks otherwise stop the group.

@@ -13,3 +13,5 @@
 A restarted node takes another history than it had only from two of the shard's stores (`feed.TestARestartedNodeHoldsReplicasToWhatItHadHeard`). So one that was down during a recovery cannot read the last replica alone, until it has heard a second.
 
 **What stays.** A query node with an empty folder that reaches just one of the shard's own stores believes it, as P25 demands. That is wrong only if this store serves a fork, with a quorum of stores that the shard has left. `feed.TestKnownANewNodeBelievesNoLoneStoreWithAFork` shows it.
+
+**Fixed** by [731](731-hold-a-poll-to-the-marks.md), which narrows P25 by that case (`feed.TestANewNodeBelievesNoLoneStoreWithAFork`).

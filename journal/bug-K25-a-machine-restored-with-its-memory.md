@@ -11,3 +11,5 @@
 **Failed attempt.** With marks ignored, the test passes, since it starts the process again. But `TestAKilledStoreRejoinsBesideOneThatHasJustGoneSilent` then fails, and that takes only ordinary faults.
 
 **Test.** `replica.TestKnownAMachineThatIsRestoredWithItsMemoryLosesNothing`.
+
+This holds only if the third store has not heard from the machine since the snapshot. [730](730-a-process-that-wakes-heeds-its-peers.md) mends the other case.

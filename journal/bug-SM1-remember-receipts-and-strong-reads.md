@@ -21,3 +21,5 @@ We had each receipt wait for two reports and a sync of the file. With three shar
 We did not keep that. It covered neither plain reads nor a node with one store in reach, and by reading, a query node's hung disk would stop all its writes. Every receipt also cost three polls and a pass over all shards.
 
 **Test.** `feed.TestANodeHoldsReplicasToAReceiptThatNoReportHasShown`. Two older tests expected the node to empty its cache and answer without a write that it had served. They now expect the refusal: `query.TestOldCopiesTakeAWriteThatWasReadOutOfTheCache`, and one case of `feed.TestANodeForgetsWhatItHasReadIfTheLogGoesOnWithoutIt`.
+
+**Fixed** by [731](731-hold-a-poll-to-the-marks.md): receipts outlast a kill (`feed.TestAReceiptOutlastsAKill`).
