@@ -189,7 +189,11 @@ func (g *Group) whyStuck() string {
 	if backs := g.log.backs; backs.term != 0 {
 		return fmt.Sprintf("shard %d waits for %s to finish `fanout recover`: keep that store running, or start it, even on an empty disk", g.shard, backs.store)
 	}
-	if g.survey().poll().showsLoss(g.leastCommit()) {
+	commit := g.leastCommit()
+	if g.phase == joined { // Its peers' reports may be of any age. If their disks have gone back, they poll, and say so themselves.
+		commit = position{}
+	}
+	if g.survey().poll().showsLoss(commit) {
 		if g.newestConfiguration().index == 0 && g.machine.Durable() == 0 { // It has heard only from stores that are as empty.
 			if split := g.core.topology.SplitOf(g.shard); split != nil {
 				return fmt.Sprintf("shard %d has yet to split off shard %d and come here, unless it has lost all its disks", g.shard, split.Parent)

@@ -40,3 +40,23 @@ func TestALossyStoreHoldsNoWriteForLong(t *testing.T) {
 	}
 	require.Less(t, longest, 5*time.Second)
 }
+
+// On a link that comes and goes, an old connection can deliver its reports after a new one has told of a later commit.
+func TestOldReportsAreNotTakenForLostDisks(t *testing.T) {
+	t.Parallel()
+	w, _, _, c := busyWorld(t, 1)
+	old := map[*peer]*report{}
+	for _, p := range c.process.peers {
+		old[p] = p.reports[0]
+	}
+	c.disk.log.Full = true // so that it hears of commits that it lacks
+	w.run(2 * time.Second)
+	w.isolate("c", true, true)
+	w.run(tick)
+	c.disk.log.Full = false
+	for p, r := range old {
+		p.reports[0] = r
+	}
+	w.run(5 * time.Second)
+	require.NotContains(t, c.status(0).Problem, "disks")
+}
