@@ -91,3 +91,7 @@ func InitOldest(t *testing.T, layout *topology.Topology, name string) (dir strin
 	require.NoError(t, id.found(dir, layout))
 	return dir
 }
+
+func (n *Node) Decide(ctx context.Context, change func(settings.Settings) settings.Settings) (settings.Settings, error) {
+	return n.decide(ctx, change)
+}

@@ -257,10 +257,13 @@ func (n *Node) decide(ctx context.Context, change func(settings.Settings) settin
 	}
 	// An entry that changes nothing shows that this store still leads, and follows any change whose caller has left.
 	s, err := r.ProposeSettings(ctx, r.Settings())
-	if next := change(s); err == nil && next != s {
+	if err != nil {
+		return s, err
+	}
+	if next := change(s); next != s {
 		return r.ProposeSettings(ctx, next)
 	}
-	return s, err
+	return s, nil
 }
 
 func encodeSettings(s settings.Settings) []byte {

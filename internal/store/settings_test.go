@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -65,5 +66,28 @@ func TestSettingsComeFromALeaderThatTheShardIsLeaving(t *testing.T) {
 		decided, err := c.Stores[3].AskDecided(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, c.Stores[leader].Shard(settings.DecidingShard).Settings(), decided)
+	})
+}
+
+// They would be empty, and so pass for those of a deciding shard that has gone back.
+func TestSettingsThatCannotBeReadAreNotJudged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.Start(t)
+		time.Sleep(time.Second)
+		var leader *storetest.Store
+		for _, s := range c.Stores {
+			if s.Shard(settings.DecidingShard).Status().Leader {
+				leader = s
+			} else {
+				s.Stop()
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := leader.Decide(ctx, func(s settings.Settings) settings.Settings {
+			t.Errorf("it judges %v", s)
+			return s
+		})
+		require.Error(t, err)
 	})
 }
