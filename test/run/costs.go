@@ -20,12 +20,6 @@ type cost struct{ seconds, cores float64 }
 // unknownCluster is what a cluster is taken to cost until it has been measured.
 var unknownCluster = cost{seconds: 120, cores: 1.5}
 
-// isSlow reports whether a quick run leaves the job out. It keeps the faults, of which it has only a few brief ones,
-// and the test that builds the programs before any cluster runs.
-func (j *job) isSlow() bool {
-	return j.expected.seconds >= slowSeconds && !strings.HasPrefix(j.test, faultsTest) && j.pkg != "test/harness"
-}
-
 func readCosts() (map[string]cost, error) {
 	text, err := os.ReadFile(costsFile)
 	costs := map[string]cost{}
@@ -48,6 +42,7 @@ func loadCosts(jobs []*job) error {
 		if j.startsCluster() && j.expected == (cost{}) {
 			j.expected = unknownCluster
 		}
+		j.slow = j.slow || j.expected.seconds >= slowSeconds && !strings.HasPrefix(j.test, faultsTest)
 	}
 	return err
 }

@@ -19,6 +19,7 @@ type job struct {
 	race      bool
 	stage     stage
 	least     int  // the fewest cores that it needs, whatever it uses on average
+	slow      bool // a quick run leaves it out
 	mustPass  bool // a skip is a failure
 	expected  cost
 

@@ -58,7 +58,7 @@ func run(ctx context.Context) error {
 		return fmt.Errorf("no test matches %q", *only)
 	}
 	if all := len(jobs); !*slow && !*thorough && *only == "" {
-		jobs = slices.DeleteFunc(jobs, (*job).isSlow)
+		jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.slow })
 		progress.say("leaving out %d slow tests, which TESTFLAGS=-slow adds", all-len(jobs))
 	}
 	if err := compile(ctx, jobs); err != nil {

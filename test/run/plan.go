@@ -20,6 +20,9 @@ var (
 	// startsClusters has the tests that hold real nodes to deadlines, or weigh them.
 	startsClusters = regexp.MustCompile(`^(test/(e2e|faults|release|upgrade)/|cmd/fanout/scaled?_)`)
 
+	// basics has those of them that a quick run may keep. They need no edited build, each of which takes two cores most of a minute.
+	basics = regexp.MustCompile(`^test/(e2e/(api|exact|up)|faults/faults)_test\.go `)
+
 	// dealsFaults has those of them that run the fault checker, other than faultsTest.
 	dealsFaults = regexp.MustCompile(`^test/upgrade/rolling_test\.go Test(\w+FailsNoRequest|PlantedFlawsAreCaught)$`)
 
@@ -105,6 +108,7 @@ func jobsIn(file string, syntax *ast.File, thorough bool) (jobs []*job) {
 		default:
 			j.stage = sharing
 		}
+		j.slow = j.startsCluster() && !basics.MatchString(id)
 		if thorough && alsoPlain.MatchString(id) {
 			plain := j
 			plain.mustPass = true
