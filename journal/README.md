@@ -326,6 +326,7 @@ Add a line here for each new entry; a test checks that.
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
 | [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
 | [741](741-keep-rules-as-text.md) | Keep rules as text, and reserve each parse |
+| [754](754-run-rules-at-the-senders-time.md) | Run rules at the senders' time while all dispute the clocks |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |

@@ -45,6 +45,7 @@ type backlog struct {
 	watchedAt    int64
 	self         uint64
 	catchingUp   int64 // when some node's group was last seen to be catching up
+	dispute      dispute
 
 	writable time.Time // every shard is taken to have accepted writes until then
 	movedAt  time.Time // when that last changed
@@ -71,6 +72,8 @@ func (b *backlog) horizon(v *feed.View, now time.Time, lead, offset, lateWindow 
 	switch {
 	case writable.Before(now) && time.Since(b.movedAt) > newsAge:
 		return time.Time{}, errStalled
+	case v.ClocksDoubted && (from != 0 || v.Heard-v.Uptime.Through > patience.Milliseconds()): // The outage may have begun on fast clocks too.
+		return earliest(writable, urgent(v, lateWindow).Add(offset)), errBacklog
 	case from != 0:
 		return earliest(writable, latest(timeOf(from).Add(-lead), urgent(v, lateWindow).Add(offset))), errBacklog
 	}
@@ -114,6 +117,7 @@ func (b *backlog) prolong(v *feed.View) {
 // awaited returns where the backlog begins, or 0 if it is in. The caller holds mu.
 func (b *backlog) awaited(v *feed.View) int64 {
 	u, now := v.Uptime, v.Uptime.Through
+	b.dispute.observe(v)
 	if b.ended > now+clockTolerance.Milliseconds() { // The stores have restarted with their clocks set back.
 		b.from, b.ended, b.expected, b.watches = 0, 0, 0, nil
 	}
@@ -132,19 +136,27 @@ func (b *backlog) awaited(v *feed.View) int64 {
 		b.self, b.watches = rand.Uint64(), map[uint64]*rulespb.Watch{}
 		// A node that has just started must watch the senders for a while, unless another tells it the outcome.
 		b.began, b.ended, b.senders, b.expected = u.Began, u.Ended, senders{}, max(b.expected, now+patience.Milliseconds())
+		if v.ClocksDoubted { // However long ago the outage was, they may still dispute the clocks.
+			b.deadline = max(b.deadline, now+patience.Milliseconds())
+		}
 	}
 	if b.from == 0 {
 		return 0
 	}
 	if now != b.watchedAt { // It looks at every queue.
 		b.watchedAt = now
-		b.setWatch(max(b.senders.expected(), v.Disputed+mostRetryWait.Milliseconds())) // If all senders seem late, the clocks may be fast.
+		b.setWatch(b.senders.expected())
 	}
 	expected := max(u.Ended+b.retryWait(b.ended), b.expected)
 	for _, w := range b.watches {
 		expected = max(expected, w.Until)
 	}
-	if now >= min(b.deadline, expected) {
+	switch {
+	case now < min(b.deadline, expected):
+	case b.dispute.enforce(): // A group that has just read the clock must not go on by that reading.
+		b.deadline = now + time.Second.Milliseconds()
+		b.expected = b.deadline
+	default:
 		b.end(now)
 	}
 	return b.from
@@ -189,15 +201,17 @@ func (b *backlog) news() *rulespb.Backlog {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.from != 0 {
-		return &rulespb.Backlog{Expected: b.expected, Watches: maps.Clone(b.watches)}
+		return &rulespb.Backlog{Expected: b.expected, Watches: maps.Clone(b.watches), Dispute: b.dispute.news()}
 	}
-	return &rulespb.Backlog{OutageEnded: b.ended, WaitEnded: b.deadline, CatchingUp: b.catchingUp}
+	return &rulespb.Backlog{OutageEnded: b.ended, WaitEnded: b.deadline, CatchingUp: b.catchingUp, Dispute: b.dispute.news()}
 }
 
 // follow takes in another node's news, since each sees only the senders that write through it.
 func (b *backlog) follow(v *feed.View, news *rulespb.Backlog) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.dispute.observe(v)
+	b.dispute.follow(news.GetDispute())
 	most := v.Uptime.Through + (mostRetryWait + 2*patience).Milliseconds()
 	b.expected = max(b.expected, min(news.GetExpected(), most))
 	b.catchingUp = min(max(b.catchingUp, news.GetCatchingUp()), v.Uptime.Through)
@@ -209,7 +223,7 @@ func (b *backlog) follow(v *feed.View, news *rulespb.Backlog) {
 			b.watches[id] = &rulespb.Watch{Version: w.Version, Until: min(w.Until, most)}
 		}
 	}
-	if news.GetOutageEnded() > v.Uptime.Began {
+	if news.GetOutageEnded() > v.Uptime.Began && !b.dispute.enforce() {
 		b.end(min(v.Uptime.Through, news.GetWaitEnded()))
 	}
 }

@@ -19,6 +19,7 @@
 //	members.go   which node evaluates each group, and how far it has got
 //	backlog.go   how far rules may go, during and after an outage
 //	senders.go   which senders are catching up
+//	dispute.go   the time of rules while all senders are far behind the clocks
 //	group.go     a group on its node, and when it is due
 //	phase.go     what a group does next, as a pure function
 //	step.go      the work of each phase
@@ -214,7 +215,7 @@ func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, err
 
 func start(config Config, c cluster) *Ruler {
 	r := &Ruler{
-		config: config, cluster: c, metrics: newMetrics(config.Registerer),
+		config: config, metrics: newMetrics(config.Registerer),
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
 		planning: weighted.NewWeighted(config.Pool.Size() / planShare),
 		kept:     config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
@@ -222,6 +223,7 @@ func start(config Config, c cluster) *Ruler {
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, holes: map[uint64]hole{},
 	}
+	r.cluster = disputedCluster{c, &r.backlog.dispute}
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
@@ -299,14 +301,20 @@ func (r *Ruler) horizon(offset time.Duration) (time.Time, error) {
 // a correction of the wall clocks backwards, they stay so for good.
 func (r *Ruler) present() (now time.Time, lead time.Duration) {
 	now, later := r.cluster.Clocks()
-	if gap := later.Sub(now); gap > clockTolerance && r.cluster.Wall().Sub(now) < gap/2 {
+	if gap := later.Sub(now); gap > clockTolerance && (r.cluster.Wall().Sub(now) < gap/2 || r.goesBySenders()) {
 		return now, gap
 	}
 	return now, 0
 }
 
+func (r *Ruler) goesBySenders() bool {
+	_, inForce := r.backlog.dispute.present()
+	return inForce
+}
+
 // delivered takes note of a request that a sender has made to this node.
 func (r *Ruler) delivered(d ingest.Delivery) {
+	r.backlog.dispute.note(d.Newest)
 	now, lead := r.present()
 	r.sightings.note(d, now)
 	d.Oldest, d.Newest = d.Oldest+lead.Milliseconds(), d.Newest+lead.Milliseconds()
@@ -315,7 +323,12 @@ func (r *Ruler) delivered(d ingest.Delivery) {
 
 // clockProblem returns an error while the wall clock and the shards' clock disagree.
 func (r *Ruler) clockProblem() error {
-	if earlier, later := r.cluster.Clocks(); later.Sub(earlier) > clockTolerance {
+	earlier, later := r.cluster.Clocks()
+	if r.goesBySenders() {
+		return fmt.Errorf("since the whole cluster started, every sender has been behind its clocks, now by %s, and rules go by the senders' newest sample: "+
+			"set the clocks right or, if they are, see why the senders are late", later.Sub(earlier).Round(time.Second))
+	}
+	if later.Sub(earlier) > clockTolerance {
 		return fmt.Errorf("the wall clock of %s and the shards' clocks are %s apart, and rules go by the earlier: "+
 			"set the wall clock right or, if it is right and ahead, run `fanout settings --confirm-gap`; if it is right and behind, rules go on once it has passed their last evaluation, and alerts on the senders' own series as soon as those follow it", r.config.Name, later.Sub(earlier).Round(time.Second))
 	}

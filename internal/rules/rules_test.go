@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // watchful reads only the last seconds of a sender, so any evaluation that runs before its samples are in shows.
@@ -178,37 +177,6 @@ func TestTheWaitForSendersIsBounded(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		w.loseQuorum(30 * time.Minute)
 		time.Sleep(mostWait - time.Minute)
-		w.requireFiring()
-		time.Sleep(2 * time.Minute)
-		w.requireFiring("Absent")
-	})
-}
-
-func (w *world) disputeClocks(lasts time.Duration) {
-	w.send(sender{name: "up", backoff: time.Hour})
-	w.save("rules", `groups: [{name: g, interval: 10s, rules: [{alert: Absent, expr: 'absent(up)'}]}]`)
-	w.start("a")
-	time.Sleep(2 * time.Minute)
-	w.loseQuorum(30 * time.Minute) // as it seems after a restart on fast clocks
-	for range lasts / time.Second {
-		time.Sleep(time.Second)
-		w.set(func() { w.view.Disputed = w.view.Uptime.Through })
-	}
-}
-
-// Senders that are late for good look just the same.
-func TestKnownRulesWaitForAsLongAsTheClocksAreDisputed(t *testing.T) {
-	recorded := 0
-	inWorld(t, func(w *world) {
-		w.disputeClocks(mostWait + 2*time.Minute)
-		recorded = len(w.points("ALERTS", time.Time{}))
-	})
-	known.Bug(t, "RD8", func(t known.T) { require.Zero(t, recorded) })
-}
-
-func TestRulesWaitWhileEverySenderDisputesTheClocks(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.disputeClocks(5 * time.Minute)
 		w.requireFiring()
 		time.Sleep(2 * time.Minute)
 		w.requireFiring("Absent")

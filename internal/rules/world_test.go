@@ -215,8 +215,10 @@ func (w *world) tick() {
 		stood, clock := v.Uptime.Through, min(v.Heard, w.writable+3000)
 		v.Uptime = v.Uptime.Advance(stood, clock)
 		inStep := clock - w.lateWindow.Milliseconds()
-		if v.Seal = min(inStep, v.Seal+2*min(clock-stood, tick.Milliseconds())); stood == 0 {
+		if stood == 0 {
 			v.Seal = inStep
+		} else if !v.ClocksDoubted {
+			v.Seal = min(inStep, v.Seal+2*min(clock-stood, tick.Milliseconds()))
 		}
 	}
 	if len(w.rulers) > 0 && !w.untold {

@@ -41,8 +41,8 @@ type View struct {
 	HiddenBefore int64
 	Uneven       *Unevenness
 	Uptime       Uptime
-	// Disputed is Uptime.Through at this node's last write, if no sender has agreed with the clocks since the whole cluster started; or 0.
-	Disputed int64
+	// ClocksDoubted says that no sender has agreed with the clocks since the whole cluster started.
+	ClocksDoubted bool
 	// Timelines says which log of each shard all of this is about, and how far that was heard. Generation rises when
 	// one of them is replaced by a log that does not continue it. Nothing from an earlier generation may be used.
 	Timelines  []Timeline
@@ -159,9 +159,7 @@ func (w *Watcher) build(now time.Time) *View {
 	histories := ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.history })
 	v.Timelines, v.Histories, v.Generation = w.timelines(), digestIn(layout, histories), w.generation
 	v.historyOf, v.Frontier = histories, w.frontier
-	if !w.trustsClocks.Load() {
-		v.Disputed = w.disputed.Load()
-	}
+	v.ClocksDoubted = !w.trustsClocks.Load()
 	v.Roots = ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.root })
 	v.Seal, v.SealedThrough, v.Present, v.HiddenBefore = math.MaxInt64, math.MaxInt64, math.MaxInt64, math.MinInt64
 	v.Due = math.MaxInt64

@@ -42,7 +42,6 @@ type Watcher struct {
 
 	covering     atomic.Int64   // calls of Cover that are waiting
 	trustsClocks atomic.Bool    // every shard's clock is trusted, so Delivered has nothing to do
-	disputed     atomic.Int64   // see View.Disputed
 	rounds       chan *round    // has nextRound, until that begins
 	consulted    chan time.Time // has the time at which consult last asked, unless it is asking
 

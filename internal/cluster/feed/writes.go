@@ -58,8 +58,6 @@ func (w *Watcher) Delivered(newest int64) {
 	for shard, holders := range v.Shards {
 		if clock := &w.shards[shard].clock; !clock.at.IsZero() && newest >= clock.read(now)-aheadOfWalls(holders, now)-timely {
 			clock.trusted = true
-		} else if !clock.trusted {
-			w.disputed.Store(v.Uptime.Through)
 		}
 	}
 }

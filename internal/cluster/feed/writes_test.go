@@ -90,18 +90,16 @@ func TestLateWritesDisputeTheClocksUntilATimelyOneComes(t *testing.T) {
 		w.mu.Lock()
 		w.settings.Settings = settings.Defaults()
 		w.mu.Unlock()
-		disputedAfter := func(newest, through int64) int64 {
-			stores[0].change(func() { stores[0].uptime.Through = through })
+		doubtedAfter := func(newest int64) bool {
 			stores[0].heardWrites()
 			w.Delivered(newest)
 			stores[0].heardWrites()
-			return w.View().Disputed
+			return w.View().ClocksDoubted
 		}
-		require.Zero(t, disputedAfter(began+hour, began), "a sender that is ahead is no sign of fast clocks")
-		require.Equal(t, began+1, disputedAfter(began-3*hour, began+1))
-		require.Equal(t, began+2, disputedAfter(began-3*hour, began+2))
-		require.Zero(t, disputedAfter(began, began+3))
-		require.Zero(t, disputedAfter(began-3*hour, began+4))
+		require.True(t, doubtedAfter(began+hour), "a sender that is ahead does not agree")
+		require.True(t, doubtedAfter(began-3*hour))
+		require.False(t, doubtedAfter(began))
+		require.False(t, doubtedAfter(began-3*hour))
 	})
 }
 

@@ -278,9 +278,10 @@ type Backlog struct {
 	Expected int64             `protobuf:"varint,1,opt,name=expected,proto3" json:"expected,omitempty"`
 	Watches  map[uint64]*Watch `protobuf:"bytes,2,rep,name=watches,proto3" json:"watches,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by a random number for each node's run
 	// These are set afterwards.
-	OutageEnded   int64 `protobuf:"varint,3,opt,name=outage_ended,json=outageEnded,proto3" json:"outage_ended,omitempty"`
-	WaitEnded     int64 `protobuf:"varint,4,opt,name=wait_ended,json=waitEnded,proto3" json:"wait_ended,omitempty"`
-	CatchingUp    int64 `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"` // when some node's group was last seen to be catching up
+	OutageEnded   int64    `protobuf:"varint,3,opt,name=outage_ended,json=outageEnded,proto3" json:"outage_ended,omitempty"`
+	WaitEnded     int64    `protobuf:"varint,4,opt,name=wait_ended,json=waitEnded,proto3" json:"wait_ended,omitempty"`
+	CatchingUp    int64    `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"` // when some node's group was last seen to be catching up
+	Dispute       *Dispute `protobuf:"bytes,6,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +351,82 @@ func (x *Backlog) GetCatchingUp() int64 {
 	return 0
 }
 
+func (x *Backlog) GetDispute() *Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return nil
+}
+
+// A Dispute is a time in which all senders are far behind the cluster's clocks.
+type Dispute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Began         int64                  `protobuf:"varint,1,opt,name=began,proto3" json:"began,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Newest        int64                  `protobuf:"varint,3,opt,name=newest,proto3" json:"newest,omitempty"`                  // the senders' time
+	InForce       bool                   `protobuf:"varint,4,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"` // rules go by that
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_internal_rules_rulespb_hello_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Dispute) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *Dispute) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Dispute) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Dispute) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
 // A Watch says until when a node expects more from the senders that it follows. Its next version may say less.
 type Watch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +438,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[4]
+	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +450,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[4]
+	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +463,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_rules_rulespb_hello_proto_rawDescGZIP(), []int{4}
+	return file_internal_rules_rulespb_hello_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Watch) GetVersion() int64 {
@@ -414,7 +491,7 @@ type Sightings struct {
 
 func (x *Sightings) Reset() {
 	*x = Sightings{}
-	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[5]
+	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +503,7 @@ func (x *Sightings) String() string {
 func (*Sightings) ProtoMessage() {}
 
 func (x *Sightings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[5]
+	mi := &file_internal_rules_rulespb_hello_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +516,7 @@ func (x *Sightings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sightings.ProtoReflect.Descriptor instead.
 func (*Sightings) Descriptor() ([]byte, []int) {
-	return file_internal_rules_rulespb_hello_proto_rawDescGZIP(), []int{5}
+	return file_internal_rules_rulespb_hello_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sightings) GetPresentAge() int64 {
@@ -487,7 +564,7 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +
 	"\x06recipe\x18\x03 \x01(\x06R\x06recipe\x12\x18\n" +
-	"\abridged\x18\x04 \x01(\bR\abridged\"\x97\x02\n" +
+	"\abridged\x18\x04 \x01(\bR\abridged\"\xc8\x02\n" +
 	"\aBacklog\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\x03R\bexpected\x12<\n" +
 	"\awatches\x18\x02 \x03(\v2\".fanout.rules.Backlog.WatchesEntryR\awatches\x12!\n" +
@@ -495,10 +572,16 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\n" +
 	"wait_ended\x18\x04 \x01(\x03R\twaitEnded\x12\x1f\n" +
 	"\vcatching_up\x18\x05 \x01(\x03R\n" +
-	"catchingUp\x1aO\n" +
+	"catchingUp\x12/\n" +
+	"\adispute\x18\x06 \x01(\v2\x15.fanout.rules.DisputeR\adispute\x1aO\n" +
 	"\fWatchesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.fanout.rules.WatchR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fanout.rules.WatchR\x05value:\x028\x01\"h\n" +
+	"\aDispute\x12\x14\n" +
+	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
+	"\x06newest\x18\x03 \x01(\x03R\x06newest\x12\x19\n" +
+	"\bin_force\x18\x04 \x01(\bR\ainForce\"7\n" +
 	"\x05Watch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"I\n" +
@@ -519,32 +602,34 @@ func file_internal_rules_rulespb_hello_proto_rawDescGZIP() []byte {
 	return file_internal_rules_rulespb_hello_proto_rawDescData
 }
 
-var file_internal_rules_rulespb_hello_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_rules_rulespb_hello_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_rules_rulespb_hello_proto_goTypes = []any{
 	(*Hello)(nil),     // 0: fanout.rules.Hello
 	(*Progress)(nil),  // 1: fanout.rules.Progress
 	(*Hole)(nil),      // 2: fanout.rules.Hole
 	(*Backlog)(nil),   // 3: fanout.rules.Backlog
-	(*Watch)(nil),     // 4: fanout.rules.Watch
-	(*Sightings)(nil), // 5: fanout.rules.Sightings
-	nil,               // 6: fanout.rules.Hello.ProgressEntry
-	nil,               // 7: fanout.rules.Hello.HolesEntry
-	nil,               // 8: fanout.rules.Backlog.WatchesEntry
+	(*Dispute)(nil),   // 4: fanout.rules.Dispute
+	(*Watch)(nil),     // 5: fanout.rules.Watch
+	(*Sightings)(nil), // 6: fanout.rules.Sightings
+	nil,               // 7: fanout.rules.Hello.ProgressEntry
+	nil,               // 8: fanout.rules.Hello.HolesEntry
+	nil,               // 9: fanout.rules.Backlog.WatchesEntry
 }
 var file_internal_rules_rulespb_hello_proto_depIdxs = []int32{
-	6, // 0: fanout.rules.Hello.progress:type_name -> fanout.rules.Hello.ProgressEntry
-	7, // 1: fanout.rules.Hello.holes:type_name -> fanout.rules.Hello.HolesEntry
+	7, // 0: fanout.rules.Hello.progress:type_name -> fanout.rules.Hello.ProgressEntry
+	8, // 1: fanout.rules.Hello.holes:type_name -> fanout.rules.Hello.HolesEntry
 	3, // 2: fanout.rules.Hello.backlog:type_name -> fanout.rules.Backlog
-	5, // 3: fanout.rules.Hello.sightings:type_name -> fanout.rules.Sightings
-	8, // 4: fanout.rules.Backlog.watches:type_name -> fanout.rules.Backlog.WatchesEntry
-	1, // 5: fanout.rules.Hello.ProgressEntry.value:type_name -> fanout.rules.Progress
-	2, // 6: fanout.rules.Hello.HolesEntry.value:type_name -> fanout.rules.Hole
-	4, // 7: fanout.rules.Backlog.WatchesEntry.value:type_name -> fanout.rules.Watch
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 3: fanout.rules.Hello.sightings:type_name -> fanout.rules.Sightings
+	9, // 4: fanout.rules.Backlog.watches:type_name -> fanout.rules.Backlog.WatchesEntry
+	4, // 5: fanout.rules.Backlog.dispute:type_name -> fanout.rules.Dispute
+	1, // 6: fanout.rules.Hello.ProgressEntry.value:type_name -> fanout.rules.Progress
+	2, // 7: fanout.rules.Hello.HolesEntry.value:type_name -> fanout.rules.Hole
+	5, // 8: fanout.rules.Backlog.WatchesEntry.value:type_name -> fanout.rules.Watch
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_rulespb_hello_proto_init() }
@@ -558,7 +643,7 @@ func file_internal_rules_rulespb_hello_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_rulespb_hello_proto_rawDesc), len(file_internal_rules_rulespb_hello_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
