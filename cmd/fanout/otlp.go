@@ -10,7 +10,10 @@ import (
 )
 
 // otlpFlags are the otlp section of Prometheus's configuration.
-type otlpFlags struct{ config.OTLPConfig }
+type otlpFlags struct {
+	config.OTLPConfig
+	strategyChosen bool
+}
 
 func (f *otlpFlags) add(cmd flagger) {
 	f.OTLPConfig = config.DefaultOTLPConfig
@@ -20,8 +23,9 @@ func (f *otlpFlags) add(cmd flagger) {
 	cmd.Flag("otlp.promote-all-resource-attributes", "Promote every resource attribute that is not ignored.").BoolVar(&f.PromoteAllResourceAttributes)
 	cmd.Flag("otlp.ignore-resource-attributes", "The exceptions to --otlp.promote-all-resource-attributes.").
 		PlaceHolder("NAME,...").SetValue(list(&f.IgnoreResourceAttributes, attributes))
-	cmd.Flag("otlp.translation-strategy", "How names are written: UnderscoreEscapingWithSuffixes, UnderscoreEscapingWithoutSuffixes (as in Mimir), NoUTF8EscapingWithSuffixes or NoTranslation.").
-		Default(string(f.TranslationStrategy)).EnumVar((*string)(&f.TranslationStrategy),
+	cmd.Flag("otlp.translation-strategy", "How names are written: UnderscoreEscapingWithSuffixes, UnderscoreEscapingWithoutSuffixes (as in Mimir), NoUTF8EscapingWithSuffixes or NoTranslation. "+
+		"If it is not given, Mimir's path has Mimir's names, except in a cluster from before 0.4.0.").
+		Default(string(f.TranslationStrategy)).IsSetByUser(&f.strategyChosen).EnumVar((*string)(&f.TranslationStrategy),
 		string(otlptranslator.UnderscoreEscapingWithSuffixes), string(otlptranslator.UnderscoreEscapingWithoutSuffixes),
 		string(otlptranslator.NoUTF8EscapingWithSuffixes), string(otlptranslator.NoTranslation))
 	cmd.Flag("otlp.keep-identifying-resource-attributes", "Keep service.name, service.namespace and service.instance.id as labels of target_info.").BoolVar(&f.KeepIdentifyingResourceAttributes)

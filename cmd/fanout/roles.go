@@ -116,7 +116,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	writes := ingest.New(ingest.Config{
 		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: ingest.CoreWaits, Starved: reads.GiveWay, AwaitVersion: reads.AwaitVersion,
 		Splits: reads, Holders: reads.Holders, Pending: reads.HAPending, Histories: reads, Seal: reads, Tenants: senders, Peers: n.peers, Pool: n.pool, HA: f.ha, HASites: f.haSites, Metadata: described, Exemplars: traced,
-		OTLP: otlp.Options{Naming: &f.otlp.OTLPConfig, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
+		OTLP: otlp.Options{Naming: &f.otlp.OTLPConfig, StrategyChosen: f.otlp.strategyChosen, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
 		self, _ := n.current.Load().Node(n.name)

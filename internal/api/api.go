@@ -134,7 +134,7 @@ func (s *server) routes() {
 	s.route("read", s.serve(s.remoteRead), post)
 	// Senders may keep the paths of Mimir, Cortex and Thanos, and the default path of OTLP.
 	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
-	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/otlp/v1/metrics", s.Ingest.ServeOTLP, post), "POST /otlp/v1/metrics", "POST /v1/metrics")
+	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/otlp/v1/metrics", s.serveOTLP, post), "POST "+mimirsOTLPPath, "POST /v1/metrics")
 	s.handle(OneTenant, administering, backfillPath, only(s.EnableBackfill, "--enable-backfill", takingOnly(s.Ingest.ServeBackfill)), post)
 	s.deletionRoutes()
 

@@ -277,6 +277,8 @@ func (h *handoff) serveAny(ctx context.Context, request []byte) ([]byte, error) 
 		return h.serveAs(ctx, d, sender, decode.RemoteWrite, encoding)
 	case h.router.otlp.Translation:
 		return h.serveAs(ctx, d, sender, h.router.otlp.Protocol, encoding)
+	case h.router.otlp.AsMimir().Translation:
+		return h.serveAs(ctx, d, sender, h.router.otlp.AsMimir().Protocol, encoding)
 	}
 	return nil, failure.New(failure.BadData, "%s has other flags for OTLP", h.name)
 }

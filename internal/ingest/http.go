@@ -41,6 +41,11 @@ func (r *Router) ServeOTLP(w http.ResponseWriter, req *http.Request) {
 	r.tellSeal(r.serve(w, req, r.otlp.Protocol, false))
 }
 
+// ServeOTLPAsMimir is ServeOTLP with the names of otlp.Receiver.AsMimir.
+func (r *Router) ServeOTLPAsMimir(w http.ResponseWriter, req *http.Request) {
+	r.tellSeal(r.serve(w, req, r.otlp.AsMimir().Protocol, false))
+}
+
 // ServeBackfill serves remote write, for samples of any age inside retention. It is an operator's, so no tenant's limit applies.
 func (r *Router) ServeBackfill(w http.ResponseWriter, req *http.Request) {
 	_, _ = r.serve(w, req, decode.RemoteWrite, true)

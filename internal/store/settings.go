@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
@@ -286,6 +287,9 @@ func decodeSettings(b []byte) (settings.Settings, error) {
 func (n *Node) firstSettings(id int) settings.Settings {
 	s := settings.Initial(n.config.Flags)
 	s.ClusterVersion = n.config.Peers.Version().Get()
+	if s.ClusterVersion >= version.V4 { // Release 0.3.0 would drop it.
+		s.FoundedAt = s.ClusterVersion
+	}
 	if id == settings.DecidingShard {
 		s.Version = 1
 	}

@@ -73,6 +73,8 @@ type Settings struct {
 
 	// ClusterVersion is the one that the cluster was founded at, or that an upgrade has raised it to. It is 0 in settings from version 1.
 	ClusterVersion version.Cluster
+	// FoundedAt is the cluster version that it began with, or 0 if that was before version 4. A changed default applies only to the clusters founded since.
+	FoundedAt version.Cluster
 }
 
 // A Field is one setting. Its name is that of its flag, and of its HTTP parameter.

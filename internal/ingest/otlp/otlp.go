@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/config"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 )
@@ -19,6 +20,8 @@ import (
 // Options say how OTLP becomes series. The zero value gives Prometheus's defaults.
 type Options struct {
 	Naming *config.OTLPConfig // the otlp section of Prometheus's configuration
+	// StrategyChosen says that the operator has given Naming's strategy, so that it holds at Mimir's path too.
+	StrategyChosen bool
 	// Lookback is that of queries. Each point must find a sample of target_info within it.
 	Lookback time.Duration
 }
@@ -28,14 +31,27 @@ type Receiver struct {
 	naming   config.OTLPConfig
 	settings translator.Settings
 	senders  *senderWatch
+	asMimir  *Receiver
 	// Translation is equal on nodes that make the same samples of a request.
 	Translation string
 }
 
 // New returns a receiver, and registers its metrics.
 func New(o Options, logger *slog.Logger, registerer prometheus.Registerer) *Receiver {
-	c := *cmp.Or(o.Naming, &config.DefaultOTLPConfig)
-	return &Receiver{naming: c, senders: newSenderWatch(logger, registerer), Translation: fmt.Sprintf("%#v %s", c, o.Lookback), settings: translator.Settings{
+	c, senders := *cmp.Or(o.Naming, &config.DefaultOTLPConfig), newSenderWatch(logger, registerer)
+	r := newReceiver(c, o.Lookback, senders)
+	if !o.StrategyChosen {
+		c.TranslationStrategy = otlptranslator.UnderscoreEscapingWithoutSuffixes
+	}
+	r.asMimir = newReceiver(c, o.Lookback, senders)
+	return r
+}
+
+// AsMimir returns the receiver that adds no suffixes to names, as Mimir does by default, unless the operator has chosen a strategy.
+func (o *Receiver) AsMimir() *Receiver { return o.asMimir }
+
+func newReceiver(c config.OTLPConfig, lookback time.Duration, senders *senderWatch) *Receiver {
+	return &Receiver{naming: c, senders: senders, Translation: fmt.Sprintf("%#v %s", c, lookback), settings: translator.Settings{
 		AddMetricSuffixes:                    c.TranslationStrategy.ShouldAddSuffixes(),
 		AllowUTF8:                            !c.TranslationStrategy.ShouldEscape(),
 		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(c),
@@ -44,7 +60,7 @@ func New(o Options, logger *slog.Logger, registerer prometheus.Registerer) *Rece
 		PromoteScopeMetadata:                 c.PromoteScopeMetadata,
 		LabelNameUnderscoreSanitization:      c.LabelNameUnderscoreSanitization,
 		LabelNamePreserveMultipleUnderscores: c.LabelNamePreserveMultipleUnderscores,
-		LookbackDelta:                        cmp.Or(o.Lookback, 5*time.Minute),
+		LookbackDelta:                        cmp.Or(lookback, 5*time.Minute),
 	}}
 }
 

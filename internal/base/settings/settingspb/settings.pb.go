@@ -38,6 +38,7 @@ type Settings struct {
 	StoresRules          bool                   `protobuf:"varint,14,opt,name=stores_rules,json=storesRules,proto3" json:"stores_rules,omitempty"`
 	HasTenants           bool                   `protobuf:"varint,16,opt,name=has_tenants,json=hasTenants,proto3" json:"has_tenants,omitempty"`
 	Floors               []*Floor               `protobuf:"bytes,20,rep,name=floors,proto3" json:"floors,omitempty"`                                        // from cluster version 3 on; newest first
+	FoundedAt            uint32                 `protobuf:"varint,21,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`                // from cluster version 4 on
 	PartialBefore        int64                  `protobuf:"varint,30,opt,name=partial_before,json=partialBefore,proto3" json:"partial_before,omitempty"`    // from cluster version 4 on
 	ExemplarMemory       int64                  `protobuf:"varint,31,opt,name=exemplar_memory,json=exemplarMemory,proto3" json:"exemplar_memory,omitempty"` // likewise
 	unknownFields        protoimpl.UnknownFields
@@ -170,6 +171,13 @@ func (x *Settings) GetFloors() []*Floor {
 		return x.Floors
 	}
 	return nil
+}
+
+func (x *Settings) GetFoundedAt() uint32 {
+	if x != nil {
+		return x.FoundedAt
+	}
+	return 0
 }
 
 func (x *Settings) GetPartialBefore() int64 {
@@ -338,7 +346,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x86\x05\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xa5\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -356,7 +364,9 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\fstores_rules\x18\x0e \x01(\bR\vstoresRules\x12\x1f\n" +
 	"\vhas_tenants\x18\x10 \x01(\bR\n" +
 	"hasTenants\x12.\n" +
-	"\x06floors\x18\x14 \x03(\v2\x16.fanout.settings.FloorR\x06floors\x12%\n" +
+	"\x06floors\x18\x14 \x03(\v2\x16.fanout.settings.FloorR\x06floors\x12\x1d\n" +
+	"\n" +
+	"founded_at\x18\x15 \x01(\rR\tfoundedAt\x12%\n" +
 	"\x0epartial_before\x18\x1e \x01(\x03R\rpartialBefore\x12'\n" +
 	"\x0fexemplar_memory\x18\x1f \x01(\x03R\x0eexemplarMemory\"9\n" +
 	"\x05Floor\x12\x18\n" +
