@@ -29,13 +29,17 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("wait", "Wait up to this long for the cluster to be whole, and to stay so for 3 s.").PlaceHolder("10m").SetValue(duration{&wait, 0})
 	all := cmd.Flag("all", "List every store, shard and problem, even in a cluster of over 30 stores.").Bool()
 	version := cmd.Flag("topology-version", "Count the cluster as whole only under this version of the topology, or a later one.").PlaceHolder("N").Int()
-	atMost := cmd.Flag("topology-at-most", "Check only that the topology has not gone past this version. No answer counts as success.").PlaceHolder("N").Int()
+	var next topologyGuard
+	next.add(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
-		if *atMost != 0 {
+		if next.version != 0 {
 			if wait != 0 || *version != 0 {
 				return errors.New("--topology-at-most does not check that the cluster is whole, so it takes neither --wait nor --topology-version")
 			}
-			return checkTopologyAtMost(ctx, c, *atMost)
+			return next.check(ctx, c)
+		}
+		if next.stores != nil || next.running != "" {
+			return errors.New("--keeping-stores and --running-topology need --topology-at-most")
 		}
 		s := statusAsker{c, terminal.PrintShortStatus, *version}
 		if *all {
@@ -46,19 +50,6 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		return s.awaitWhole(ctx, wait)
 	})
-}
-
-// checkTopologyAtMost guards a rollback of the Helm chart. It lets one through if the cluster does not answer, since that may be what the rollback mends.
-func checkTopologyAtMost(ctx context.Context, c *client.Client, version int) error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	var status api.ClusterStatus
-	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
-		fmt.Println("Cannot see the cluster's topology:", err)
-	} else if status.TopologyVersion > version {
-		return fmt.Errorf("the cluster has version %d of the topology, and cannot go back to %d: that would stop stores that have shards", status.TopologyVersion, version)
-	}
-	return nil
 }
 
 type statusAsker struct {

@@ -23,7 +23,7 @@ import (
 )
 
 // The chart's containers run from the image's files, with the arguments and the mounts that the chart gives them.
-// They found a cluster, go through the steps of an upgrade, refill a disk that was replaced, and refuse a rollback past a change of the topology.
+// They found a cluster, go through the steps of an upgrade, refill a disk that was replaced, and refuse every way back past a change of the topology.
 func TestTheChartsContainersMakeACluster(t *testing.T) {
 	t.Parallel()
 	topology := topologyFile(t, "--kubernetes", helmRelease)
@@ -62,22 +62,25 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 	require.Contains(t, k.run(job, job.Spec.Containers[0]), "have a leader and 3 replicas")
 	requireRecorded()
 
-	guard := every[*batch.Job](upgraded)["metrics-guard"]
-	require.Equal(t, "pre-rollback", guard.Annotations["helm.sh/hook"])
-	rollBack := func() (string, error) {
-		return harness.Run(t, k.command(guard.Spec.Template, guard.Spec.Template.Spec.Containers[0])...)
+	changeTo := func(all manifests, refusal string) {
+		guard := every[*batch.Job](all)["metrics-guard"]
+		require.Equal(t, "pre-upgrade,pre-rollback", guard.Annotations["helm.sh/hook"])
+		out, err := harness.Run(t, k.command(guard.Spec.Template, guard.Spec.Template.Spec.Containers[0])...)
+		require.Equal(t, refusal != "", err != nil, out)
+		require.Contains(t, out, refusal)
 	}
-	out, err := rollBack()
-	require.NoError(t, err, out)
+	changeTo(upgraded, "")
+	text, err := os.ReadFile(topology)
+	require.NoError(t, err)
+	fork := render(t, file(t, strings.NewReplacer("version: 1", "version: 9", "store-c-0", "store-d-0", "zone: c", "zone: d").Replace(string(text))), "--set", "zones.d=south,rollout.enabled=false")
+	changeTo(fork, "would stop metrics-store-c-0, which has shards")
 	harness.MustRun(t, harness.Program("fanout-quick"), "rebalance", "--topology", topology)
 	require.Empty(t, k.rollOut(render(t, topology, "--set-file", rules, "--set", "image.tag=next")))
-	out, err = rollBack()
-	require.Error(t, err)
-	require.Contains(t, out, "cannot go back to 1")
+	changeTo(upgraded, "cannot go back to 1")
 	k.running["metrics-query-0"].process.Stop(0)
 	k.running["metrics-query-1"].process.Stop(0)
-	out, err = rollBack()
-	require.NoError(t, err, out)
+	changeTo(upgraded, "")
+	changeTo(fork, "would stop the stores [metrics-store-c-0]")
 }
 
 // podsOf returns the pods of all StatefulSets, in the order of their names.

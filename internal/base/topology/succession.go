@@ -2,8 +2,10 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 )
 
 // Digest is the same for two topologies only if they say the same, however their files are laid out.
@@ -26,7 +28,30 @@ func (t *Topology) CheckReplaces(inUse *Topology) error {
 	case t.Version == inUse.Version && !bytes.Equal(t.Digest(), inUse.Digest()):
 		return ErrTwoOfVersion(t.Version)
 	}
-	return t.CheckShardsAfter(inUse)
+	return cmp.Or(t.CheckShardsAfter(inUse), t.checkKeepsStores(inUse))
+}
+
+// checkKeepsStores refuses a topology that has never heard of stores which have shards, such as an old one under a new version.
+// One that has removed them remembers that in its Past, unless that was done by hand. Such an edit may take a replica
+// from a shard, but not its quorum. If versions lie between the two, nothing can be told.
+func (t *Topology) checkKeepsStores(inUse *Topology) error {
+	mayLose := Replicas
+	if t.Recorded() != 0 && len(t.Past.Unknown) == 0 {
+		mayLose = 0
+	} else if t.Version == inUse.Version+1 {
+		mayLose = Replicas / 2
+	}
+	listed := map[string]bool{}
+	for _, n := range t.Nodes {
+		listed[n.Name] = true
+	}
+	for shard, holders := range inUse.Shards[:min(len(inUse.Shards), len(t.Shards))] {
+		lost := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return listed[name] || slices.Contains(t.Past.Left[shard], name) })
+		if len(lost) > mayLose {
+			return fmt.Errorf("it lacks the stores %v, which have shard %d in version %d: make each change from the topology that is in use, and retire a store before you remove it", lost, shard, inUse.Version)
+		}
+	}
+	return nil
 }
 
 // ErrTwoOfVersion refuses a second topology under one version.

@@ -3,41 +3,6 @@ After an upgrade, this Job restarts the outdated pods: the first zone's stores, 
 Each step is an init container, so they run in order, and it waits for a whole cluster before and after each.
 It may be run again after any failure, since it leaves current pods alone.
 */}}
-{{- define "fanout.status" -}}
-image: {{ include "fanout.image" . }}
-{{ include "fanout.containerSecurity" . }}
-resources: {{ toJson .Values.rollout.resources }}
-{{- if .Values.http.clientSecret }}
-volumeMounts: [{name: client, mountPath: /client}]
-{{- end }}
-args:
-  - status
-  - --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
-  {{- if .Values.http.clientSecret }}
-  - --http.config.file=/client/client.yaml
-  {{- end }}
-{{- end }}
-
-{{- define "fanout.awaitWhole" -}}
-{{ include "fanout.status" . }}
-  - {{ print "--wait=" (required "set rollout.wait to a duration such as 30m" .Values.rollout.wait) | quote }}
-  - --topology-version={{ (fromYaml .Values.topology).version | int }}
-{{- end }}
-
-{{- define "fanout.jobPod" -}}
-metadata:
-  labels: {app.kubernetes.io/name: fanout-rollout, app.kubernetes.io/instance: {{ quote .Release.Name }}}
-spec:
-  restartPolicy: Never
-  enableServiceLinks: false
-  {{- include "fanout.podSecurity" . | nindent 2 }}
-  nodeSelector: {{ toJson .Values.query.nodeSelector }}
-  tolerations: {{ toJson .Values.query.tolerations }}
-  {{- with .Values.http.clientSecret }}
-  volumes: [{name: client, secret: {secretName: {{ quote . }}, defaultMode: 0440}}]
-  {{- end }}
-{{- end }}
-
 {{- if .Values.rollout.enabled }}
 {{- $name := print .Release.Name "-rollout" }}
 {{- $zones := list }}
@@ -78,24 +43,6 @@ spec:
       containers:
         - name: await-end
           {{- include "fanout.awaitWhole" . | nindent 10 }}
----
-# An earlier revision has no pods for the stores that were added since.
-apiVersion: batch/v1
-kind: Job
-metadata:
-  name: {{ .Release.Name }}-guard
-  annotations:
-    helm.sh/hook: pre-rollback
-    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
-spec:
-  backoffLimit: 0
-  template:
-    {{- include "fanout.jobPod" . | nindent 4 }}
-      automountServiceAccountToken: false
-      containers:
-        - name: check
-          {{- include "fanout.status" . | nindent 10 }}
-            - --topology-at-most={{ (fromYaml .Values.topology).version | int }}
 ---
 apiVersion: v1
 kind: ServiceAccount
