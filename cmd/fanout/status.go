@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"time"
 
@@ -29,19 +30,21 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("wait", "Wait up to this long for the cluster to be whole, and to stay so for 3 s.").PlaceHolder("10m").SetValue(duration{&wait, 0})
 	all := cmd.Flag("all", "List every store, shard and problem, even in a cluster of over 30 stores.").Bool()
 	version := cmd.Flag("topology-version", "Count the cluster as whole only under this version of the topology, or a later one.").PlaceHolder("N").Int()
+	eitherScheme := cmd.Flag("either-scheme", "Ask again by HTTP if the node turns out to have no TLS, and the reverse, as while TLS is turned on or off.").Bool()
 	var next topologyGuard
 	next.add(cmd)
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
+		ask := func(ctx context.Context) (api.ClusterStatus, error) { return askStatus(ctx, c, *eitherScheme) }
 		if next.version != 0 {
 			if wait != 0 || *version != 0 {
 				return errors.New("--topology-at-most does not check that the cluster is whole, so it takes neither --wait nor --topology-version")
 			}
-			return next.check(ctx, c)
+			return next.check(ctx, ask)
 		}
 		if next.stores != nil || next.running != "" {
 			return errors.New("--keeping-stores and --running-topology need --topology-at-most")
 		}
-		s := statusAsker{c, terminal.PrintShortStatus, *version}
+		s := statusAsker{ask, terminal.PrintShortStatus, *version}
 		if *all {
 			s.print = terminal.PrintStatus
 		}
@@ -52,15 +55,34 @@ func statusCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	})
 }
 
+func askStatus(ctx context.Context, c *client.Client, eitherScheme bool) (status api.ClusterStatus, err error) {
+	_, err = c.Get(ctx, "status/cluster", nil, &status)
+	refusal, refused := errors.AsType[*client.StatusError](err)
+	switch {
+	case !eitherScheme:
+	case errors.Is(err, http.ErrSchemeMismatch):
+		return askStatus(ctx, withScheme(*c, "http"), false)
+	case refused && refusal.Code == http.StatusBadRequest && c.URL.Scheme == "http": // That is how a server with TLS answers.
+		return askStatus(ctx, withScheme(*c, "https"), false)
+	}
+	return status, err
+}
+
+func withScheme(c client.Client, scheme string) *client.Client {
+	c.URL = new(*c.URL)
+	c.URL.Scheme = scheme
+	return &c
+}
+
 type statusAsker struct {
-	client  *client.Client
+	ask     func(context.Context) (api.ClusterStatus, error)
 	print   func(io.Writer, api.ClusterStatus) (whole bool)
 	version int // the least of the topology
 }
 
 func (s statusAsker) show(ctx context.Context, out io.Writer) error {
-	var status api.ClusterStatus
-	if _, err := s.client.Get(ctx, "status/cluster", nil, &status); err != nil {
+	status, err := s.ask(ctx)
+	if err != nil {
 		return err
 	}
 	if !s.print(out, status) {

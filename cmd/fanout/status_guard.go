@@ -10,7 +10,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
-	"github.com/fanoutdb/fanout/internal/cli/client"
 )
 
 // A topologyGuard runs before the Helm chart makes its pods from some topology. Kubernetes would stop
@@ -29,12 +28,12 @@ func (g *topologyGuard) add(cmd *kingpin.CmdClause) {
 }
 
 // check goes by the running file if the cluster does not answer. It then lets through a change that removes no store, since that may be what mends it.
-func (g *topologyGuard) check(ctx context.Context, c *client.Client) error {
+func (g *topologyGuard) check(ctx context.Context, ask func(context.Context) (api.ClusterStatus, error)) error {
 	removed := g.removedStores()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var status api.ClusterStatus
-	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
+	status, err := ask(ctx)
+	if err != nil {
 		if len(removed) > 0 {
 			return fmt.Errorf("this would stop the stores %v, and the cluster cannot say whether they have shards: %w", removed, err)
 		}

@@ -167,6 +167,20 @@ func TestTheChartOpensTheSettingsOnlyToAdminsOrOnRequest(t *testing.T) {
 	}
 }
 
+func TestTheRolloutTakesEitherSchemeUntilTheQueryNodesHaveRestarted(t *testing.T) {
+	t.Parallel()
+	job := every[*batch.Job](render(t, topologyFile(t, "--kubernetes", helmRelease), "--set", "http.tls=true"))["metrics-rollout"].Spec.Template.Spec
+	oldQueryNodes := 2
+	for _, step := range slices.Concat(job.InitContainers, job.Containers) {
+		if step.Command == nil {
+			require.Equal(t, oldQueryNodes > 0, slices.Contains(step.Args, "--either-scheme"), step.Name)
+		} else if strings.Contains(step.Args[len(step.Args)-1], "metrics-query") {
+			oldQueryNodes--
+		}
+	}
+	require.Zero(t, oldQueryNodes)
+}
+
 func TestTheChartRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	good := topologyFile(t, "--kubernetes", helmRelease)

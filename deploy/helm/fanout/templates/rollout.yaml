@@ -33,6 +33,9 @@ spec:
         {{- range $step, $pods := concat (list (first $zones)) $queries (rest $zones) }}
         - name: await-{{ $step }}
           {{- include "fanout.awaitWhole" $ | nindent 10 }}
+            {{- if le $step (len $queries) }}{{/* Some query node is not yet restarted, so it may have the other http.tls. */}}
+            - --either-scheme
+            {{- end }}
         - name: restart-{{ $step }}
           image: {{ quote $.Values.rollout.kubectlImage }}
           {{- include "fanout.containerSecurity" $ | nindent 10 }}
