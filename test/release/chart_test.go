@@ -181,6 +181,32 @@ func TestTheRolloutTakesEitherSchemeUntilTheQueryNodesHaveRestarted(t *testing.T
 	require.Zero(t, oldQueryNodes)
 }
 
+func TestAKeyWithNoValueIsEmptyOrIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile(root + "/deploy/helm/fanout/values.yaml")
+	require.NoError(t, err)
+	var defaults map[string]any
+	require.NoError(t, yaml.Unmarshal(text, &defaults))
+	topology := topologyFile(t, "--kubernetes", helmRelease)
+	var check func(prefix string, values map[string]any)
+	check = func(prefix string, values map[string]any) {
+		for key, value := range values {
+			out, err := harness.Run(t, helm(t, topology, "--set", prefix+key+"=null")...)
+			if err != nil {
+				require.NotRegexp(t, `executing "|nil pointer|reflect`, out, prefix+key)
+				require.Contains(t, out, key)
+				require.NotContains(t, []string{"rules", "alertmanager", "http"}, strings.Split(prefix+key, ".")[0], out)
+			}
+			require.NotContains(t, out, "<no value>", prefix+key)
+			if inner, ok := value.(map[string]any); ok && key != "resources" {
+				check(prefix+key+".", inner)
+			}
+		}
+	}
+	check("", defaults)
+	render(t, topology, "--values", file(t, "store: {nodeSelector: }\nquery: {extraArgs: [--tenants]}\nrules: {files: , tenants: {a: , b: {files: , configMaps: }}}"))
+}
+
 func TestTheChartRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	good := topologyFile(t, "--kubernetes", helmRelease)

@@ -1,3 +1,15 @@
+{{/* Helm drops the default of a key that is given with no value. Each template begins with this, which makes such a key an empty one. */}}
+{{- define "fanout.fillEmptyKeys" -}}
+{{- range $key := list "zones" "rules" "alertmanager" "http" }}{{ $_ := set $.Values $key (get $.Values $key | default dict) }}{{ end }}
+{{- $_ := set .Values.http "tls" (.Values.http.tls | default false) }}
+{{- $_ := set .Values.rules "files" (.Values.rules.files | default dict) }}
+{{- range $name, $rules := .Values.rules.tenants }}{{ $_ := set $.Values.rules.tenants $name ($rules | default dict) }}{{ end }}
+{{- range $role := list .Values.store .Values.query }}
+  {{- range $key := list "nodeSelector" "podAnnotations" }}{{ $_ := set $role $key (get $role $key | default dict) }}{{ end }}
+  {{- range $key := list "extraArgs" "tolerations" }}{{ $_ := set $role $key (get $role $key | default list) }}{{ end }}
+{{- end }}
+{{- end }}
+
 {{/* The labels that select all of this cluster's nodes. */}}
 {{- define "fanout.selector" -}}
 app.kubernetes.io/name: fanout

@@ -1,3 +1,4 @@
+{{- include "fanout.fillEmptyKeys" . -}}
 # Running nodes follow these files as they change.
 apiVersion: v1
 kind: ConfigMap

@@ -1,3 +1,4 @@
+{{- include "fanout.fillEmptyKeys" . -}}
 {{- /*
 An earlier topology has no pods for the stores that were added since, and Kubernetes would stop those in all zones at once.
 This Job refuses such a change. It runs before anything is applied, so its ConfigMap still has the topology of the running pods.

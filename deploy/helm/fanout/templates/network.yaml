@@ -1,3 +1,4 @@
+{{- include "fanout.fillEmptyKeys" . -}}
 # The address for Grafana and Prometheus.
 apiVersion: v1
 kind: Service

@@ -1,3 +1,4 @@
+{{- include "fanout.fillEmptyKeys" . -}}
 {{- range $name, $set := include "fanout.sets" . | fromYaml }}
 {{- $pod := dict "root" $ "set" $set }}
 {{- $own := get $.Values $set.role }}

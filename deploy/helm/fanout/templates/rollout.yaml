@@ -1,3 +1,4 @@
+{{- include "fanout.fillEmptyKeys" . -}}
 {{- /*
 After an upgrade, this Job restarts the outdated pods: the first zone's stores, then the query nodes one by one, then each other zone.
 Each step is an init container, so they run in order, and it waits for a whole cluster before and after each.
