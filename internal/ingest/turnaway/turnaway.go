@@ -96,15 +96,15 @@ func (l *Log) RefuseWith(w http.ResponseWriter, r *http.Request, reason Reason, 
 }
 
 // IsSender reports whether a request looks like remote write or OTLP, even if its path is wrong.
-// Backfill is left out: its client is a command, which should fail at once.
+// Backfill is left out: its client is a command, which should fail at once. So are other signals, which have no samples to lose.
 func IsSender(r *http.Request) bool {
 	if r.Method != http.MethodPost && r.Method != http.MethodPut {
 		return false
 	}
 	switch path.Base(r.URL.Path) {
 	case "write", "push", "receive":
-		return true
-	case "read", "backfill":
+		return !strings.Contains(r.URL.Path, "/loki/api/")
+	case "read", "backfill", "traces", "spans", "logs", "profiles":
 		return false
 	}
 	if r.Header.Get("X-Prometheus-Remote-Read-Version") != "" {

@@ -29,3 +29,14 @@ func TestAnOTLPErrorSurvivesTextThatWasCutInsideACharacter(t *testing.T) {
 	Reply(reply, httptest.NewRequest(http.MethodPost, "/otlp/v1/metrics", nil), http.StatusUnauthorized, "naï"[:3])
 	require.JSONEq(t, `{"code": 16, "message": "na"}`, reply.Body.String())
 }
+
+func TestOnlyWhatMayHaveSamplesIsTakenForASender(t *testing.T) {
+	for path, want := range map[string]bool{
+		"/wrong": true, "/wrong/v1/metrics": true, "/wrong/push": true, "/api/v1/read": false,
+		"/v1/traces": false, "/api/v1/otlp/v1/logs/": false, "/v1development/profiles": false, "/api/v2/spans": false, "/loki/api/v1/push": false,
+	} {
+		r := httptest.NewRequest(http.MethodPost, path, nil)
+		r.Header.Set("Content-Type", protobufType)
+		require.Equal(t, want, IsSender(r), path)
+	}
+}
