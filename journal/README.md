@@ -13,6 +13,7 @@ Add a line here for each new entry; a test checks that.
 | [004](004-the-baseline.md) | Measure everything against a whole, slow first version |
 | [051](051-measure-every-shape-on-the-same-data.md) | Measure every shape of query, with all subjects holding the same untidy data |
 | [052](052-lay-packages-out-by-role.md) | Lay the packages out by role, and return what a cached value rests on |
+| [750](750-split-ingest.md) | Give decoding, OTLP, administration and the way to leaders a package each |
 | [017](017-stateless-dataset-and-batched-oracle.md) | Generate samples without state, and judge answers by Prometheus's engine in batches |
 | [166](166-check-answers-by-receipts.md) | Check answers by each write's receipt |
 | [167](167-time-builds-on-the-slice.md) | Time builds on the slice |
@@ -261,12 +262,15 @@ Add a line here for each new entry; a test checks that.
 | [266](266-make-up-for-an-outage-while-the-clock-is-set-back.md) | Make up for an outage while the clock is set back |
 | [088](088-back-up-files-and-restore-an-old-disk.md) | Back up a replica's own files, and restore them as an old disk |
 | [103](103-refuse-every-origin-and-open-the-probes.md) | Refuse every request with an Origin outside the routes that read, and answer probes without a password |
+| [752](752-shorten-the-default-offset-near-the-lookback.md) | Shorten the default offset for intervals near the lookback |
+| [754](754-run-rules-at-the-senders-time.md) | Run rules at the senders' time while all dispute the clocks |
 
 | | Upgrades |
 | --- | --- |
 | [130](130-one-cluster-version-in-every-entry.md) | One cluster version, in every entry |
 | [131](131-an-answer-is-the-query-nodes-own.md) | During an upgrade, an answer is the query node's own |
 | [132](132-report-replicas-that-disagree.md) | Report replicas that disagree, and do not stop them |
+| [753](753-refuse-every-way-back-past-a-topology.md) | Refuse every way back that drops stores with shards |
 
 | | Moving in, and clients |
 | --- | --- |
@@ -296,6 +300,8 @@ Add a line here for each new entry; a test checks that.
 | [345](345-audit-the-release-after-its-last-fix.md) | Audit release 0.2.0 after its last fix |
 | [162](162-notice-otlp-senders-by-their-resource.md) | Two OTLP senders of one series are noticed by their resource |
 | [165](165-follow-people-through-grafana.md) | Follow people through Grafana |
+| [751](751-an-admin-port-on-loopback.md) | Change settings at a port on loopback, and at no open address by default |
+| [755](755-mimirs-names-at-mimirs-path.md) | Give OTLP metrics Mimir's names at Mimir's path, in new clusters |
 
 | | Proof before a drop |
 | --- | --- |
@@ -326,7 +332,6 @@ Add a line here for each new entry; a test checks that.
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
 | [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
 | [741](741-keep-rules-as-text.md) | Keep rules as text, and reserve each parse |
-| [754](754-run-rules-at-the-senders-time.md) | Run rules at the senders' time while all dispute the clocks |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
