@@ -23,5 +23,4 @@ spec:
           {{- include "fanout.status" . | nindent 10 }}
             - --topology-at-most={{ int $topology.version }}
             - {{ print "--keeping-stores=" (join "," $stores) | quote }}
-            - --either-scheme
             - --running-topology=/etc/fanout/topology.yaml
