@@ -79,6 +79,7 @@ Add a line here for each new entry; a test checks that.
 | [730](730-a-process-that-wakes-heeds-its-peers.md) | A process that wakes out of date heeds its peers |
 | [731](731-hold-a-poll-to-the-marks.md) | Hold a poll to the marks, and keep receipts in shared memory |
 | [732](732-keep-what-a-replica-drops.md) | Keep the samples that a replica drops, as requests to backfill |
+| [733](733-check-the-verdicts-on-open-bugs.md) | Check each "impossible" and each "no bug" |
 | [039](039-search-every-placement-of-faults.md) | Search every placement of a few faults, over the real core |
 | [091](091-fork-only-with-every-quorum.md) | Begin a new history only with a store of every quorum |
 | [092](092-let-the-log-join-before-the-samples.md) | Copy entries one way and files one way, and let one of two voters join before its samples arrive |

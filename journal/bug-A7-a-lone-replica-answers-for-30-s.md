@@ -7,3 +7,5 @@
 **Cost.** With two replicas of a shard down, the late window cannot be read after 30 s.
 
 **What stays.** In those 30 s the cut-off side can lack a late sample that the other shows. It cannot tell cut-off peers from dead ones, for which P25 demands an answer. `feed.TestKnownANodeThatIsCutOffWithAZoneMissesWhatTheOthersDo` shows it.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

@@ -17,3 +17,5 @@ Removing the bound was tried. It finds the peak, but the test's request of 24 se
 **Cost.** With room, a request takes at most one count. At the limit a timely one takes two, a late one about 15, and one such as that 220.
 
 **Tests.** `tenancy.TestSeriesThatAreNeverActiveTogetherTakeNoRoomFromEachOther`, `TestALimitOnSeriesIsExactAtEveryMoment`, and `TestKnownASearchOfManyCountsFindsAShortPeak`, which is expected to fail.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

@@ -11,3 +11,5 @@
 **Failed attempt.** Refusals for a tenant's rate were made to hold the seal. In `e2e.TestATenantOverItsRateHoldsUpNobodysSeal`, another tenant's seal then stood still until the test gave up after 3 minutes. A bounded hold only puts the loss off, since a sender that stays over its rate falls behind without bound.
 
 **Test.** `ingest.TestKnownTheSealWaitsForATenantOverItsRate`.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

@@ -13,3 +13,5 @@ Only the old answer or a 503 for good would keep P17.
 **The upgrade from 0.2.0 changes no function.** Both releases have evaluator 7 and the same Prometheus. In `upgrade.TestAnUpgradeFromTheLastReleaseChangesNoSealedAnswer`, 161 queries that call every stable function give the same bytes through both query nodes at each step. The exception is amd64 without FMA, where [SG1](bug-SG1-bytes-depend-on-fma.md) changes the last bits of `exp` and `^`.
 
 **Test.** `upgrade.TestKnownQueryNodesOfTwoReleasesAgreeOnASealedWindow`, with a made-up next release.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

@@ -8,3 +8,5 @@ Found by a model that tested the fixes of rules that move and return, on `f8cfa0
 - **Not chosen:** To pause for a group that stays. Two groups may record one metric with offsets of 0 and 1 h, and the second must not be silent for an hour. While both are loaded both record, each at its own offset, as in Prometheus.
 - **Test:** `TestARenameWithALargerOffsetRecordsNothingAmongOldResults`, `TestAGroupThatIsAddedBesideItsOldSelfDoesNotReachBack`.
 - **Partly undone:** The pause silenced unrelated groups ([RS1](bug-RS1-a-new-group-with-an-offset-is-silent.md)). It stays only for a group without alerts that keeps its metrics and expressions. For others the bug is open, and `TestKnownAnEditedGroupWithANewNameAndALargerOffsetRecordsNothingAmongOldResults` is expected to fail.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

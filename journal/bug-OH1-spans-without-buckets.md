@@ -13,3 +13,5 @@ Prometheus does not always fail on an empty span: after one, it added buckets of
 Stores of 0.2.0 would then decline every `rate` during the upgrade, and a large one would fail while its release lacks a replica.
 
 **Test:** `TestKnownSpansWithoutBucketsChangeNoAnswer` in `test/e2e`.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

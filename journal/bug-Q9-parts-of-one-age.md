@@ -65,3 +65,5 @@ A busy node does none of this.
 **What stays** (`query.TestKnownABusyNodesAnswerLacksASampleThatAnotherHad`). On a busy node, or without two replicas, a sample can come and go until 2 s after the last write into its step, and so for up to 3.5 or 20 s while a sender goes on.
 For as long, it can be in some steps of an answer and not in others. Serving no stale step under load was tried, and broke promise 5 (8.6 s, and 1.4% failed). A leader that is lost may have shown a write whose commit its followers
 learn of only after the election, and P27 forbids waiting for that. A slow ratio, a rule, or one that a write overtakes in every try can have that write on one side only: stores keep no versions.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

@@ -26,3 +26,5 @@ It stays if all query nodes restart. The marks then show where it is ([RV3](essa
   Holding it back while such an alert is live was not built. It would still page for an incident that is over, and contradict the stored `ALERTS`.
 
 A group that needs nine tenths of its interval takes nine times as long as the outage to make up for it, in any order. So no schedule fills every hole before the seal.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

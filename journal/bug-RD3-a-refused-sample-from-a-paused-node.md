@@ -17,3 +17,5 @@ For a proxy there can be none: as in K6, a proxy's copy has the same bytes, at t
 **Cost.** A paused node no longer stores the writes of senders that have given up on it.
 
 **Tests.** `ingest.TestAnOldWriteStoresNothingThatALimitHasRefusedSince`, `TestARequestIsAsOldAsItsSocketSays`, `TestALimitThatGetsRoomFailsNoWriteOfOtherMetrics`, `TestAWriteThatAPauseHasHeldStoresNothingThatATenantsLimitHasRefused` and `TestAWriteThatItsSenderHasGivenUpBeginsNoSeriesOfALimitedTenant`. `TestKnownAWriteThatAProxyHasHeldStoresNothingThatATenantsLimitHasRefused` is expected to fail.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

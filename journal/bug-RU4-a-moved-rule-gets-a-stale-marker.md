@@ -8,3 +8,5 @@ Found by a model that tested the fixes of rules, on `0eb8c8c2`.
 - **What failed:** Every removed rule's series were left alone for two intervals. A move in two steps then kept them, but the markers differed from Prometheus's in 10 of 10 stories of `TestEditedRulesAreThoseOfPrometheussManager`. Dating them as it does would not be enough, since other rules would have read the series meanwhile.
 - **What is left:** A rule that is in no group at an evaluation has been removed, and its series end, as in Prometheus. Nothing shows by then that it will return.
 - **Test:** `TestARuleThatIsCopiedAndThenRemovedKeepsItsSeries`. `TestKnownARuleThatIsInNoGroupForSecondsKeepsItsSeries` is expected to fail.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

@@ -7,3 +7,5 @@
 **Open, and no fix is possible** while a group's rules are evaluated together: if each waits for the other ([RV4](essay-rules-catching-up.md#readers-and-holes)), neither ever runs. A Prometheus that has been stopped for 5 minutes does the same.
 
 **Test.** `rules.TestKnownGroupsThatReadEachOtherGoOnAfterAHole`.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

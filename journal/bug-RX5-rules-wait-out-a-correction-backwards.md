@@ -15,3 +15,5 @@ They record no samples. Their state is stored in the milliseconds after the last
 `TestKnownAlertsOnRecordedSeriesGoOnAfterACorrectionBackwards`.
 
 At first an outage during the wait was not made up for. [266](266-make-up-for-an-outage-while-the-clock-is-set-back.md) mends that.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.

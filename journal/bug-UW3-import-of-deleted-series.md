@@ -18,3 +18,5 @@ The source and the cluster's samples are the same, yet the import must leave it 
 **Cost:** One search for each sample of a replica. It was not measured.
 
 **Test:** `TestOnlyCoveredSamplesCountAsNotNeeded` in `internal/cli/importer`, and for what is open `TestKnownAStandbyBringsBackABriefDeletedSeries`.
+
+What is left is **no bug** ([733](733-check-the-verdicts-on-open-bugs.md)), so no test is expected to fail for it any more.
