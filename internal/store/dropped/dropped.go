@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
@@ -47,7 +48,7 @@ func NewWriter(dir, name string) *Writer {
 // Add takes a sample of the series that is stored under a key. It leaves out what no client has sent.
 func (w *Writer) Add(key []byte, r *write.Record) error {
 	source := samples.KeyValue(key, pairs.StoredLabel)
-	if samples.KeyValue(key, labels.MetricName) == samples.RuleState || source != "" && pairs.ParseSource(source).StandIn {
+	if samples.KeyValue(key, model.MetricNameLabel) == samples.RuleState || source != "" && pairs.ParseSource(source).StandIn {
 		return nil
 	}
 	s := w.series[string(key)]

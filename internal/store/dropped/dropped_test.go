@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
@@ -47,7 +48,7 @@ func TestFilesHaveWhatEachTenantHadSent(t *testing.T) {
 	w := NewWriter(dir, "x")
 	require.NoError(t, w.Add(keyOf("cluster", "eu", pairs.StoredLabel, source.Value()), &write.Record{T: 5, F: 1}))
 	require.NoError(t, w.Add(keyOf("cluster", "eu", pairs.StoredLabel, standIn.Value()), &write.Record{T: 5}))
-	require.NoError(t, w.Add(keyOf(labels.MetricName, samples.RuleState), &write.Record{T: 5}))
+	require.NoError(t, w.Add(keyOf(model.MetricNameLabel, samples.RuleState), &write.Record{T: 5}))
 	require.NoError(t, w.Add(keyOf("job", "j", tenant.StoredLabel, "team"), &write.Record{T: 5, Histogram: encoded}))
 	require.NoError(t, w.Flush())
 	require.Equal(t, []prompb.TimeSeries{{
