@@ -42,19 +42,20 @@ type Merger struct {
 // the series', the series without a sender if there is one, and with StandIn set, the copies of its Rival.
 func (m *Merger) Merge(dst []Pick, copies []Copy, kind Kind, mint, maxt int64) []Pick {
 	m.kind = kind
-	m.gather(copies)
+	from, to := needed(copies, kind, mint, maxt)
+	m.gather(copies, from, to)
 	m.findHolds()
 	return m.pick(dst, mint, maxt)
 }
 
-// gather makes a reader for each sender that has a copy, or that leads while the series may show.
-func (m *Merger) gather(copies []Copy) {
+// gather makes a reader for each sender that has a copy, or that leads while the series may show. It takes the samples in [from, to].
+func (m *Merger) gather(copies []Copy, from, to int64) {
 	m.plain.reset(Source{}, nil)
 	m.readers = m.readers[:0]
 	first, last := latest, earliest
 	for i, c := range copies {
 		if len(c.T) > 0 {
-			m.readerOf(c.Group, c.Sender, c.Turns).add(c, i)
+			m.readerOf(c.Group, c.Sender, c.Turns).add(c, i, from, to)
 			first, last = min(first, c.T[0]), max(last, c.T[len(c.T)-1])
 		}
 	}

@@ -1,6 +1,7 @@
 package pairs_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -214,6 +215,38 @@ func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
 			if s.Alone(mint, maxt, from, until, others) {
 				requireSame(t, own.Within(mint, maxt), pairstest.Merge(new(pairs.Merger), copies, d.kind, turns, mint, maxt))
 			}
+		}
+	})
+}
+
+// Most of a real series is calm, which lets Merge leave out samples. So here each sender is steady but for a few minutes.
+func TestAWindowAfterACalmReadsAsInTheModel(t *testing.T) {
+	var merger pairs.Merger
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		from := d.length/2 + d.Int64N(d.length/4)
+		to := from + d.Int64N(20*d.interval)
+		for _, source := range slices.SortedFunc(maps.Keys(d.copies), func(a, b pairs.Source) int { return cmp.Compare(a.Value(), b.Value()) }) {
+			var steady pairstest.History
+			calmTo := from - d.Int64N(3*d.interval)
+			calmFrom := d.Int64N(calmTo)
+			for at := calmFrom; at < calmTo; at += d.interval {
+				steady = append(steady, pairstest.Sample{T: at, V: 1})
+			}
+			own := d.copies[source]
+			d.copies[source] = slices.Concat(own.Within(0, calmFrom-1), steady, own.Within(calmTo, d.length))
+			if pulses := d.pulses[source.Group]; pulses[source.Sender] != nil {
+				for at := calmFrom; at < calmTo; at += second {
+					pulses[source.Sender] = append(pulses[source.Sender], pairs.Pulse(at))
+				}
+				pulses[source.Sender] = slices.Compact(slices.Sorted(slices.Values(pulses[source.Sender])))
+			}
+		}
+		turns := d.turnsBy(d.length * 2)
+		want := pairstest.View(d.copies, d.kind, turns)
+		for range 20 {
+			mint := from - 5*d.interval + d.Int64N(to-from+5*d.interval)
+			maxt := mint + d.Int64N(20*d.interval)
+			requireSame(t, want.Within(mint, maxt), pairstest.Merge(&merger, d.copies, d.kind, turns, mint, maxt))
 		}
 	})
 }

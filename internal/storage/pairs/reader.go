@@ -63,12 +63,13 @@ func (r *reader) reset(source Source, turns Turns) {
 	}
 }
 
-// add takes the copy that has some place among Merge's.
-func (r *reader) add(c Copy, place int) {
+// add takes some times of the copy that has some place among Merge's.
+func (r *reader) add(c Copy, place int, from, to int64) {
 	hasOthers := len(r.events) > 0
 	r.events = slices.Grow(r.events, len(c.T))
-	for i, t := range c.T {
-		e := event{Pick{t, int32(place), int32(i)}, value.IsStaleNaN(c.V[i]), c.V[i] == 0}
+	first, _ := slices.BinarySearch(c.T, from)
+	for i := first; i < len(c.T) && c.T[i] <= to; i++ {
+		e := event{Pick{c.T[i], int32(place), int32(i)}, value.IsStaleNaN(c.V[i]), c.V[i] == 0}
 		if c.StandIn {
 			e.Copy, e.Index = Made, 0
 		}

@@ -126,8 +126,6 @@ func (s *copyStory) drawCopy(shown labels.Labels, sender storySender, from, to, 
 			continue
 		case trouble > 0 && sample.F == 1:
 			sample.F = 0
-		case trouble > 0 && source.Sender == "":
-			continue
 		case trouble > 0 || slot >= to && source.Sender != "":
 			sample.F = marker
 		case shown.Get("__name__") == "native":
