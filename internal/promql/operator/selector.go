@@ -69,6 +69,7 @@ func (s *base) selector() (operator, error) {
 	s.out = w.spareOut
 	leaf.mint, leaf.maxt = s.node.Window(s.grid, s.lookback)
 	leaf.reader.ReserveFrom(s.account)
+	leaf.reader.Evaluates = true
 	if w.kernel != nil && !w.pinned && w.at.Lookback == 0 && fewSteps(s.grid) {
 		leaf.across = kernel.LookupAcross(leaf.function())
 	} else if w.kernel != nil && !w.pinned && w.at.Lookback == 0 {

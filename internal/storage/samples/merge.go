@@ -82,7 +82,7 @@ func (r *Reader) readerOf(which *Reader, times timeRange) *Reader {
 	return which
 }
 
-// isMerged reports whether a series of a Joined view has copies, and if so makes it the one that the merger reads.
+// isMerged reports whether a series of a Joined view must be merged, and if so makes it the one that the merger reads.
 func (r *Reader) isMerged(id ID) bool {
 	m, v := r.merger, r.view
 	at := v.kin.place(id, m.place)
@@ -96,7 +96,20 @@ func (r *Reader) isMerged(id ID) bool {
 			m.relatives, isCopied = append(m.relatives, one), isCopied || one.id != id || one.Sender != ""
 		}
 	}
-	return isCopied
+	return isCopied && !(r.Evaluates && r.isLoneLeader(id, around))
+}
+
+// isLoneLeader reports whether a copy is the merger's only relative, and leads for all its life in some times. Then
+// the merged series has all that it has, but for stale markers that end nothing. Many groups have just one sender.
+func (r *Reader) isLoneLeader(id ID, around timeRange) bool {
+	relatives := r.merger.relatives
+	if len(relatives) != 1 || relatives[0].id != id || relatives[0].StandIn {
+		return false
+	}
+	one := &relatives[0]
+	life := around.clip(one.span.widened(0, madeWithin))
+	sender, _, until := r.view.turns.Of(one.Group).Leader(life.from)
+	return sender == one.Sender && until > life.to
 }
 
 // readMerged is read for the merger's series.

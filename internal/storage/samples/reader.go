@@ -24,6 +24,8 @@ type Reader struct {
 	Histograms bool
 	// MinT and MaxT are the window, less what has expired.
 	MinT, MaxT int64
+	// Evaluates, which Reset leaves as it is, says that a stale marker which ends nothing makes no difference to the caller.
+	Evaluates bool
 
 	view      *View // nil in a flush or a compaction, which read only some sources
 	cursors   []cursor

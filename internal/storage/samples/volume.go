@@ -16,7 +16,7 @@ type Volume struct {
 	Tabled     float64 // the samples for which there are tables of cells
 	// Lived is the sum, over the series that have histograms, of the share of the window between their first and last samples.
 	Lived float64
-	// Copied is the series that have copies, and Merged the samples of those that are in no stretch for want of one leader.
+	// Copied is the series that have several copies, and Merged the samples of those that are in no stretch for want of one leader.
 	Copied, Merged float64
 }
 
@@ -142,12 +142,13 @@ func (v *View) estimateCopies(id ID, window timeRange) (longest ID, merging Volu
 		if one.Sender == "" {
 			continue
 		}
-		lived, merging.Copied = lived.cover(times), 1
+		lived = lived.cover(times)
 		for from, until := range v.leadsOf(&one, times) {
 			leads, led = leads+1, led+times.clip(timeRange{from, until - 1}).millis()
 		}
 	}
 	merged := max(lived.millis()-led, 0) + max(leads-1, 0)*(pairs.Foresight+pairs.Hindsight)
+	merging.Copied = min(max(copies-1, 0), 1)
 	merging.Merged = copies * merged / usualInterval
 	return id, merging
 }

@@ -69,7 +69,7 @@ func (w pairWeek) open(b *testing.B, shard int) *samples.DB {
 	db, err := samples.Open(dir, samples.Options{})
 	require.NoError(b, err)
 	b.Cleanup(func() { db.Close() })
-	if len(w.senders) > 1 {
+	if w.senders[0] != "" {
 		db.SetTurns(&samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: ledger.Turns()}})
 	}
 	return db
@@ -80,7 +80,7 @@ func BenchmarkPairs(b *testing.B) {
 	const hour, flagship = 60 * minute, `sum by (region) (rate(x_total[5m]))`
 	pair := []string{"a", "b"}
 	for _, w := range []pairWeek{
-		{"lone", []string{""}, 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0},
+		{"lone", []string{""}, 0, 0}, {"group_of_one", pair[:1], 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0},
 		{"lone_failing", []string{""}, 0, 1000}, {"failing", pair, 0, 1000},
 	} {
 		b.Run(w.name, func(b *testing.B) {

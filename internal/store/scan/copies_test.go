@@ -60,7 +60,7 @@ func drawCopyStory(rng *rand.Rand) *copyStory {
 	s := &copyStory{Rand: rng, start: 20_000*day - hours*30*minute, end: 20_000*day + hours*30*minute}
 	for _, cluster := range []string{"x", "y"} {
 		var senders []storySender
-		for _, name := range chunktest.Pick(rng, []string{"a", "b"}, []string{"a", "b"}, []string{"a", "b", "c"}, []string{"a", "b", "p-shard-1-0"}) {
+		for _, name := range chunktest.Pick(rng, []string{"a"}, []string{"a", "b"}, []string{"a", "b"}, []string{"a", "b", "c"}, []string{"a", "b", "p-shard-1-0"}) {
 			one := storySender{Source: sourceOf(cluster, name), dotted: chunktest.Pick(rng, s.start, s.end, s.anyTime())}
 			for range rng.IntN(3) {
 				from := s.anyTime()
