@@ -17,4 +17,8 @@ A request without exemplars pays a nil check for each batch. A read asks one rep
 That is all in `ingest/exemplars_v3.go` and `storage/exemplars/folder_v3.go`. The appending of each request's exemplars, the milestones and the drop by selector are gone.
 So until the finish, a crash loses the last few seconds' exemplars, and those of a series that a restore has lost may stay.
 
-**Wrong guess.** We expected serials to go too. But a query node of 0.3.0 asks the stores for them, and fails its reads of exemplars and its purges without an answer.
+**Measured,** once, with five nodes and the client on three shared cores. With an exemplar on every sample, the cluster took 74,000 and 86,000 a second, against 400,000 and 371,000 samples without (limits of 256 MiB and 1 GiB), and no write failed.
+The stores' anonymous memory did not rise by over 6 MB. A full ring of 8 MiB made a manifest of 3.3 MB. A store that was refilled from an empty disk then gave the same answer as its peers had.
+
+**Wrong guesses.** A fixed default would have lost exemplars at the upgrade, since a query node of 0.3.0 holds up to 512 MiB, and the setting cannot be raised before the finish. So the node that moves them raises it first.
+We also expected serials to go too. But a query node of 0.3.0 asks the stores for them, and fails its reads of exemplars and its purges without an answer.

@@ -105,7 +105,10 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Pool: n.pool, Logger: n.log,
 		Now: func() time.Time { earlier, _ := reads.Clocks(); return earlier },
 	})
-	traced := ingest.HeldExemplarsConfig{Dir: filepath.Join(n.data, "exemplars"), Bytes: min(int64(n.memory)/32, 512<<20)}
+	traced := ingest.HeldExemplarsConfig{
+		Dir: filepath.Join(n.data, "exemplars"), Bytes: min(int64(n.memory)/32, 512<<20),
+		Watcher: reads.Watcher, QueryNodes: func() int { return len(n.current.Load().WithRole(topology.Query)) },
+	}
 	var tenants *tenancy.Directory
 	var senders ingest.Tenants
 	if f.access.HasTenants {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 )
@@ -144,8 +145,10 @@ func TestHeldExemplarsOutlastARestartAndMoveToTheirShards(t *testing.T) {
 		requireStatus(t, http.StatusNoContent, c.backfill(deleted))
 		require.Empty(t, c.traces())
 		require.NoError(t, c.router.leaders.Peers.Version().Raise(version.V4))
+		config.Watcher, config.QueryNodes = c.watch("query-1"), func() int { return 100 }
 		c.router.held = holdExemplars(c.router, config)
 		require.Equal(t, want, c.traces())
+		require.Greater(t, config.Watcher.Settings().ExemplarMemory, int64(settings.DefaultExemplarMemory), "a hundred such nodes need more room")
 		require.Zero(t, c.router.held.ring.Bytes())
 		require.NoDirExists(t, config.Dir)
 	})

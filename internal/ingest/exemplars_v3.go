@@ -14,10 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
@@ -33,13 +35,18 @@ import (
 
 const (
 	settleEvery, leastSavePause = time.Second, 5 * time.Second
-	sweptAtOnce, movedAtOnce    = 4096, 1000
+	// mostRoomMade is for about 400,000 exemplars in each shard. More would make its checkpoints slow without an operator's word.
+	mostRoomMade             = 64 << 20
+	sweptAtOnce, movedAtOnce = 4096, 1000
 )
 
 // HeldExemplarsConfig says where a query node saves the exemplars of cluster version 3, if anywhere, and how many it holds.
 type HeldExemplarsConfig struct {
 	Dir   string
 	Bytes int64
+	// Watcher and QueryNodes, unless nil, let it raise the cluster's setting, so that the shards have room for those that it holds.
+	Watcher    *feed.Watcher
+	QueryNodes func() int
 }
 
 type heldExemplars struct {
@@ -236,9 +243,27 @@ func (h *heldExemplars) serialsOf(ctx context.Context, census deletion.Census) (
 	return serials, err
 }
 
+// makeRoom takes every query node to hold as many as this one.
+func (h *heldExemplars) makeRoom(ctx context.Context) error {
+	if h.Watcher == nil {
+		return nil
+	}
+	const slack, mebibyte = 1.25, 1 << 20
+	share := slack * float64(h.ring.Bytes()) * float64(h.QueryNodes()) / float64(h.router.leaders.Splits.Layout().Len())
+	need := min(int64(math.Ceil(share/mebibyte))*mebibyte, mostRoomMade)
+	if need <= max(h.Watcher.Settings().ExemplarMemory, settings.DefaultExemplarMemory) {
+		return nil
+	}
+	h.router.logger.Info("raising --exemplar-memory, so that the shards can take this node's exemplars", "bytes", need)
+	return h.router.admin.RaiseExemplarMemory(ctx, h.Watcher, need)
+}
+
 // moveToShards writes the exemplars as if they had been sent when their sweep began, so that they undo no deletion since.
 // After an error all are written again, which a shard knows for the same.
 func (h *heldExemplars) moveToShards(ctx context.Context, began time.Time) error {
+	if err := h.makeRoom(ctx); err != nil {
+		return err
+	}
 	h.takeUnsaved()
 	var some []exemplars.Item
 	for item := range h.ring.All() {

@@ -71,6 +71,15 @@ func (c *Client) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cl
 	return err
 }
 
+// RaiseExemplarMemory is ChangeSettings for that setting, and never lowers it. The cluster must have reached version 4.
+func (c *Client) RaiseExemplarMemory(ctx context.Context, w *feed.Watcher, bytes int64) error {
+	_, err := c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+		s.ExemplarMemory = max(s.ExemplarMemory, bytes)
+		return s
+	})
+	return err
+}
+
 // KeepVersion finishes an upgrade again whenever a restore has taken the stores back to before it, since this node cannot
 // follow them there, and a new one would. It returns when ctx ends.
 func (c *Client) KeepVersion(ctx context.Context, w *feed.Watcher, current func() *topology.Topology) {

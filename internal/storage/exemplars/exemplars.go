@@ -70,8 +70,8 @@ func (c contents) item(e entry) Item { return Item{c.series[e.place], e.serial, 
 
 var seed = maphash.MakeSeed()
 
-func newShelf() *shelf {
-	return &shelf{places: map[uint64]int32{}, has: map[uint64]struct{}{}, bytes: shelfBytes}
+func newShelf(entries int) *shelf {
+	return &shelf{contents: contents{entries: make([]entry, 0, entries)}, places: map[uint64]int32{}, has: make(map[uint64]struct{}, entries), bytes: shelfBytes}
 }
 
 // add calls keep for the key of a series that is new to the shelf.
@@ -98,7 +98,7 @@ func (r *Ring) Add(item Item, limit int64) {
 	owner := samples.KeyValue(item.Series, tenant.StoredLabel)
 	s := r.shelves[owner]
 	if s == nil {
-		s = newShelf()
+		s = newShelf(0)
 		if r.shelves == nil {
 			r.shelves = map[string]*shelf{}
 		}
@@ -131,7 +131,7 @@ func (r *Ring) trim(limit int64) {
 
 // refill replaces a shelf by one with only some of its entries, so that no memory stays behind uncounted.
 func (r *Ring) refill(owner string, kept []entry) {
-	old, s := r.shelves[owner], newShelf()
+	old, s := r.shelves[owner], newShelf(len(kept))
 	r.bytes -= old.bytes
 	if len(kept) == 0 {
 		delete(r.shelves, owner)
