@@ -71,13 +71,14 @@ func (p pulses) before(t int64) int64 {
 const (
 	longestLife     = Patience + 2*lookback
 	longestForgiven = turnBack + Spacing + second
-	fewPauses       = 8
+	// A sender with fewer pauses than these may not have been through all its targets once, or twice.
+	firstPauses, earlyPauses = 3, 8
 )
 
 // endOfLife returns until when a pulse keeps its sender alive, given the pulse after it.
 //
 // A sender may pause for Patience and twice its usual pause, since one with few targets pauses for longer when it loses one.
-// A new sender, whose pauses are not known yet, may pause for longestForgiven. Where a takeover could still be undone at the
+// A new sender, whose pauses are not known yet, may pause for up to longestForgiven. Where a takeover could still be undone at the
 // end of such a pause, it comes sooner, so that queries for the present need not wait.
 func (p pulses) endOfLife(pulse, next int64) int64 {
 	var longest, usual, count int64 // The usual pause is the second longest, so that one outage does not pass for an interval.
@@ -87,8 +88,11 @@ func (p pulses) endOfLife(pulse, next int64) int64 {
 		count++
 	}
 	allowed := Patience + 2*usual
-	if count < fewPauses {
+	switch {
+	case count < firstPauses:
 		allowed = max(allowed, longestForgiven)
+	case count < earlyPauses:
+		allowed = max(allowed, min(longestForgiven, Patience+2*longest))
 	}
 	if allowed > longestForgiven || next-pulse <= allowed {
 		return pulse + allowed

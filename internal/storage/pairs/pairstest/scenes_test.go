@@ -111,6 +111,7 @@ func TestScenes(t *testing.T) {
 		{name: "but not beside the leader's", a: "53 651 1253", b: "52 652 1252", want: "a53 a651 a1253"},
 		{name: "a takeover", aAway: dies, a: "0-60", b: "7-127", want: "a0-60 b82-127"},
 		{name: "nothing is handed back", aAway: "63-134", a: "0-60 135-210", b: "7-217", want: "a0-60 b82-217"},
+		{name: "nor to a leader that left in its first seconds", aAway: "6-50", a: "0", b: "22 x37", want: "a0 x16 b22 x37"},
 		{name: "the old state ends with the new leader's scrape", aAway: dies, a: "0-60", b: "7-52 x67", want: "a0-60 x82"},
 		{name: "and the new one begins then", aAway: dies, b: "67-127", want: "b82-127"},
 		{name: "a brief series after a takeover", aAway: dies, b: "97 x112", want: "b97 x112"},

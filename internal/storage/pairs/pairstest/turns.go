@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	longestForgiven = 61 * Second
-	fewPauses       = 8
+	longestForgiven          = 61 * Second
+	firstPauses, earlyPauses = 3, 8
 )
 
 // Turns takes all of each sender's pulses, in ascending order.
@@ -71,8 +71,10 @@ func endOfLife(pulses []int64, n int) int64 {
 		usual = pauses[len(pauses)-2] // not the longest, so that one outage does not pass for an interval
 	}
 	allowed := patience + 2*usual
-	if len(pauses) < fewPauses {
+	if len(pauses) < firstPauses {
 		allowed = max(allowed, longestForgiven)
+	} else if len(pauses) < earlyPauses {
+		allowed = max(allowed, min(longestForgiven, patience+2*slices.Max(pauses)))
 	}
 	if returns := n+1 < len(pulses) && pulses[n+1]-pulses[n] <= allowed; returns || allowed > longestForgiven {
 		return pulses[n] + allowed
