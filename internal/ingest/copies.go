@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
@@ -98,29 +97,24 @@ func (r *request) completeCopies() error {
 	return r.sortPulses()
 }
 
-var quantileHash = topology.HashName(model.QuantileLabel)
-
 // addStandIn returns the index of a new series that stands in for a copy, or 0 if that needs none.
 //
-// Prometheus 2 and 3 spell a whole quantile differently, and that label is hashed. So the two spellings of one series
-// are in different shards, each with its history. A stand-in tells the other shard when this sender has had a sample.
+// Senders may differ in how they spell a whole quantile, or in an alert's state. Those labels are hashed, so the two
+// forms of one series are in different shards. A stand-in tells the other shard when this sender has had a sample.
 func (r *request) addStandIn(of int32, source pairs.Source) (int32, error) {
 	original := r.series[of]
-	quantile := samples.KeyValue(r.at(original.key), model.QuantileLabel)
-	if quantile == "" {
-		return 0, nil
-	}
-	other, respelled := pairs.OtherSpelling(quantile)
-	if !respelled {
+	label := func(name string) string { return samples.KeyValue(r.at(original.key), name) }
+	name, other, ok := pairs.Counterpart(label)
+	if !ok {
 		return 0, nil
 	}
 	source.StandIn = true
-	key := samples.SetLabel(slices.Clone(r.at(original.key)), model.QuantileLabel, other)
+	key := samples.SetLabel(slices.Clone(r.at(original.key)), name, other)
 	key = samples.SetLabel(key, pairs.StoredLabel, source.Value())
 	if err := r.reserve(seriesBytes + int64(len(key))); err != nil {
 		return 0, err
 	}
-	hash := original.hash - quantileHash.With(quantile) + quantileHash.With(other)
+	hash := original.hash - topology.HashName(name).With(label(name)) + topology.HashName(name).With(other)
 	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), hash: hash, standIn: true}), append(r.standsFor, of)
 	return int32(len(r.series) - 1), nil
 }

@@ -141,7 +141,7 @@ func (m *Merger) look(t int64) (again int64) {
 			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
 		case r.last.ends && holderShows:
 			again = min(again, overdue)
-		case r.last.ends, m.kind == Pending:
+		case r.last.ends:
 		case r.last.T == t && t >= r.since+wait && !(m.kind == Result && r.isGhost(order[:i])):
 			r.lasted, h = t, hold{from: max(r.since, t-runBack), reader: r}
 		case r.last.T == t && r.isSlow(order[:i]) && plain.last.T < r.before.T:

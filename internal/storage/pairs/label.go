@@ -28,7 +28,7 @@ type Sender string
 type Source struct {
 	Group  Group
 	Sender Sender
-	// StandIn marks a copy that stands for the sender's series with the OtherSpelling of its quantile, which is
+	// StandIn marks a copy that stands for the sender's series that is its Counterpart, and may be
 	// in another shard. It has a stale marker for each of that series' samples. Only Merge may read it.
 	StandIn bool
 }
@@ -104,6 +104,26 @@ func OtherSpelling(value string) (other string, ok bool) {
 	return bare + ".0", true
 }
 
+// Counterpart returns a label by which another sender may have the same series with another value: an alert's other state, or
+// the OtherSpelling of a quantile. It takes a function that returns the values of the series' labels. Such labels are hashed,
+// so each of the series' samples also writes a stale marker into a stand-in with that value.
+func Counterpart(label func(name string) string) (name, other string, ok bool) {
+	if label(model.MetricNameLabel) == "ALERTS" {
+		switch label(alertStateLabel) {
+		case "pending":
+			return alertStateLabel, "firing", true
+		case "firing":
+			return alertStateLabel, "pending", true
+		}
+	}
+	if quantile := label(model.QuantileLabel); quantile != "" {
+		other, ok = OtherSpelling(quantile)
+	}
+	return model.QuantileLabel, other, ok
+}
+
+const alertStateLabel = "alertstate"
+
 // Shown returns the labels of the merged series that a stored one is a copy of.
 func Shown(stored labels.Labels) labels.Labels {
 	if !stored.Has(StoredLabel) {
@@ -128,7 +148,6 @@ type Kind uint8
 const (
 	Ordinary Kind = iota
 	Up            // a 0 does not interrupt another sender's run of 1s
-	Pending       // only the leader's shows, since a restarted sender's pending alert would count beside the firing one
 	Result        // of a rule, which in a restarted sender may read series that have ended
 )
 
@@ -137,8 +156,6 @@ func KindOf(label func(name string) string) Kind {
 	switch metric := label(model.MetricNameLabel); {
 	case metric == "up":
 		return Up
-	case metric == "ALERTS" && label("alertstate") == "pending":
-		return Pending
 	case metric == "ALERTS" || metric == "ALERTS_FOR_STATE" || strings.Contains(metric, ":"):
 		return Result
 	}

@@ -41,7 +41,7 @@ func forDrawings(t *testing.T, test func(t *testing.T, d *drawing)) {
 
 func draw(seed uint64) *drawing {
 	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 0)), copies: map[pairs.Source]pairstest.History{}, pulses: map[pairs.Group]map[pairs.Sender][]int64{}}
-	d.interval, d.kind = []int64{2, 5, 15, 30, 60, 120, 240, 300, 600}[d.IntN(9)]*second, pairs.Kind(d.IntN(4))
+	d.interval, d.kind = []int64{2, 5, 15, 30, 60, 120, 240, 300, 600}[d.IntN(9)]*second, pairs.Kind(d.IntN(3))
 	d.length = max(120*d.interval, 40*pairstest.Minute)
 	for _, sender := range []pairs.Sender{"a", "b", "c"}[:2+d.IntN(2)] {
 		d.add(pairs.Source{Group: 1, Sender: sender})

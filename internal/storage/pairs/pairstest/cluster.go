@@ -84,9 +84,9 @@ func (c *Cluster) Write(all ...Sent) {
 			c.pulses[source.Group] = map[pairs.Sender][]int64{}
 		}
 		c.pulses[source.Group][source.Sender] = append(c.pulses[source.Group][source.Sender], pairs.Pulse(s.T))
-		if other, ok := pairs.OtherSpelling(shown.Get("quantile")); ok {
+		if name, other, ok := pairs.Counterpart(shown.Get); ok {
 			source.StandIn = true
-			shown = labels.NewBuilder(shown).Set("quantile", other).Labels()
+			shown = labels.NewBuilder(shown).Set(name, other).Labels()
 			c.store(shown.String(), shown, source, Marker(s.T))
 		}
 	}

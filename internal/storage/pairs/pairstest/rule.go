@@ -174,7 +174,7 @@ func (m *merge) look(t int64) (again int64) {
 			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
 		case r.last.Ends() && h.shows(t):
 			again = min(again, overdue)
-		case r.last.Ends(), m.kind == pairs.Pending:
+		case r.last.Ends():
 		case r.last.T == t && t >= r.since+wait && !m.isGhost(r, order[:i]):
 			r.lasted, h = t, hold{from: max(r.since, t-runBack), reader: r}
 		case r.last.T == t && isSlow(r, order[:i]) && m.plain.last.T < r.before.T:

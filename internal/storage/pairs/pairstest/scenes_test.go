@@ -124,7 +124,7 @@ func TestScenes(t *testing.T) {
 		{name: "one failed scrape shows", a: "0-60 x75 90-120", b: "7-127", want: "a0-60 x75 a90-120"},
 		{name: "three are filled", a: "0-60 x75 120-150", b: "7-157", want: "a0-60 x75 b82-112 a135-150"},
 		{name: "and so is their up", series: "up", a: "0-60 o75-105 120-150", b: "7-157", want: "a0-60 b82-112 a135-150"},
-		{name: "a standby's pending alert", series: "ALERTS alertstate=pending", b: "52-127", want: ""},
+		{name: "a standby's pending alert", series: "ALERTS alertstate=pending", b: "52-127", want: "b52-127"},
 		{name: "a standby's firing alert", series: "ALERTS alertstate=firing", b: "52-127", want: "b52-127"},
 		{name: "a result that a restarted standby repeats", series: "phase:pods", bAway: "83-105", a: "0-75 x90", b: "7-82 112-382 x397", want: "a0-75 x90"},
 		{name: "unless it goes on for good", series: "phase:pods", bAway: "83-105", a: "0-75 x90", b: "7-82 112-502", want: "a0-75 x90 b292-502"},
@@ -149,6 +149,15 @@ func TestAWholeNumberShowsInTheLeadersSpelling(t *testing.T) {
 		require.Equal(t, "a0-60 x82", read(t, c, bare))
 		require.Equal(t, "b82-127", read(t, c, dotted))
 	}
+}
+
+// The standby restarts on an empty disk, so its alert is pending again.
+func TestAnAlertShowsInTheLeadersState(t *testing.T) {
+	const pending, firing = "ALERTS alertstate=pending", "ALERTS alertstate=firing"
+	c := scene{series: firing, bAway: "53-90", a: "0-300", b: "7-52 217-307"}.cluster()
+	writeCopy(c, pending, "b", "97-202 x217")
+	require.Equal(t, "a0-300", read(t, c, firing))
+	require.Empty(t, read(t, c, pending))
 }
 
 // Each of these has the bytes of another scene, which needs the other answer. docs/ha-pairs.md names those.
