@@ -1,4 +1,4 @@
-# FB2: a paused node keeps deleted exemplars whose series has no sample (partly open)
+# FB2: a paused node keeps deleted exemplars whose series has no sample
 
 **Found by** a model that tested the fixes of purges.
 

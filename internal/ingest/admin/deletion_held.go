@@ -54,7 +54,6 @@ func (h *holdUp) isLong() bool {
 }
 
 // vet fails if the deletion has been held up, and selects a series that its first survey did not see.
-// A leader of release 0.2.0 counts every series as seen.
 func (h *holdUp) vet(ctx context.Context, lookup []byte, atFirst *round) error {
 	if !h.isLong() {
 		return nil

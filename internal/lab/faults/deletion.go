@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -110,13 +113,31 @@ func (e *eraser) round(value float64) error {
 	if err := e.check(value, false); err != nil {
 		return err
 	}
+	var batch client.Batch
+	batch.Add(erasable("live", leakedToken), []int64{time.Now().UnixMilli()}, []float64{value})
+	live := batch.Take()
+	writeLive := func() (*client.Reply, error) { return e.any.Write(e.ctx, live) }
+	if reply, err := e.insist(writeLive); err != nil && !isRefusal(reply) { // A long outage may have sealed its time.
+		return err
+	}
 	_, err := e.insist(func() (*client.Reply, error) {
 		return e.any.Post(e.ctx, "/api/v1/admin/tsdb/delete_series", url.Values{"match[]": {leakedSelector}})
 	})
 	if err != nil {
 		return err
 	}
+	if reply, err := e.insist(writeLive); !isRefusal(reply) {
+		return cmp.Or(err, errors.New("a late copy of a deleted write has been taken"))
+	}
 	return e.check(0, false)
+}
+
+func isRefusal(reply *client.Reply) bool {
+	return reply != nil && reply.Status == http.StatusBadRequest
+}
+
+func erasable(i, token string) []labels.Label {
+	return []labels.Label{{Name: "__name__", Value: "erasable"}, {Name: "i", Value: i}, {Name: "token", Value: token}}
 }
 
 // insist repeats a request for as long as the cluster is unavailable.
@@ -133,14 +154,36 @@ func (e *eraser) insist(send func() (*client.Reply, error)) (reply *client.Reply
 	return reply, reply.Err()
 }
 
+// write gives each series an exemplar too, which has the token and the value.
 func (e *eraser) write(token string, value float64) error {
-	var batch client.Batch
+	var request prompb.WriteRequest
 	for i := range erasableSeries {
-		pairs := []labels.Label{{Name: "__name__", Value: "erasable"}, {Name: "i", Value: fmt.Sprint(i)}, {Name: "token", Value: token}}
-		batch.Add(pairs, []int64{e.at - time.Hour.Milliseconds(), e.at}, []float64{value, value})
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+			Labels:    prompb.FromLabels(labels.New(erasable(fmt.Sprint(i), token)...), nil),
+			Samples:   []prompb.Sample{{Timestamp: e.at - time.Hour.Milliseconds(), Value: value}, {Timestamp: e.at, Value: value}},
+			Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: traceOf(token, value)}}, Timestamp: e.at}},
+		})
 	}
-	request := batch.Take()
-	_, err := e.insist(func() (*client.Reply, error) { return e.any.Backfill(e.ctx, request) })
+	message, err := request.Marshal()
+	if err == nil {
+		_, err = e.insist(func() (*client.Reply, error) { return e.any.Backfill(e.ctx, snappy.Encode(nil, message)) })
+	}
+	return err
+}
+
+func traceOf(token string, value float64) string { return fmt.Sprintf("%s/%v/", token, value) }
+
+// checkExemplars demands those of the harmless series, and of the leaked ones only those of the last write.
+func (e *eraser) checkExemplars(node *client.Client, value float64) error {
+	reply, err := e.insist(func() (*client.Reply, error) { return node.Get(e.ctx, "/api/v1/query_exemplars?query=erasable") })
+	if err != nil {
+		return err
+	}
+	found, err := reply.Body()
+	count, leaked := func(text string) int { return bytes.Count(found, []byte(text)) }, erasableSeries*int(min(value, 1))
+	if err == nil && (count(traceOf(harmlessToken, 1)) != erasableSeries || count(traceOf(leakedToken, value)) != leaked || count("trace_id") != erasableSeries+leaked) {
+		return fmt.Errorf("a deletion or a write does not show: with the value %v, the exemplars are %s", value, found)
+	}
 	return err
 }
 
@@ -166,6 +209,9 @@ func (e *eraser) check(value float64, noStore bool) error {
 		}
 		if tokens, err := reply.Body(); err != nil || bytes.Contains(tokens, []byte(leakedToken)) != (value != 0) {
 			return fmt.Errorf("a deletion or a write does not show: with the value %v, the tokens are %s", value, tokens)
+		}
+		if err := e.checkExemplars(node, value); err != nil {
+			return err
 		}
 	}
 	return nil
