@@ -244,6 +244,7 @@ Add a line here for each new entry; a test checks that.
 | [077](077-frames-on-plain-tcp.md) | Keep our own frames, and put them on plain TCP |
 | [078](078-one-account-of-a-peers-health.md) | Keep one account of a peer's health |
 | [079](079-let-an-idle-store-sleep.md) | Answer polls at once, and give crowded stores timer slack |
+| [760](760-a-query-lasts-as-long-as-its-work.md) | A query is listed, limited and charged for as long as its work lasts |
 
 | | Around the engine |
 | --- | --- |

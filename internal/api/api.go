@@ -26,6 +26,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/running"
 	"github.com/fanoutdb/fanout/internal/rules"
 )
 
@@ -71,7 +72,6 @@ type server struct {
 	started time.Time
 	spooler *spooler
 	forms   *upload.Set
-	running running
 	costs   costLedger
 	claims  tenantClaims
 
@@ -106,8 +106,9 @@ func New(cfg Config) *http.ServeMux {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fanout_queries_running",
 		Help: "Queries and look-ups that this node is working on.",
-	}, func() float64 { return float64(s.running.count()) })
+	}, func() float64 { return float64(s.Query.Running.Len()) })
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
+	s.Query.OnUnclaimedCost(func(d running.Description, cost running.Cost) { s.charge(d, 0, cost) })
 	offer(s, methodCosts, s.costsOf)
 	offer(s, methodSenders, s.Ingest.Senders)
 	offer(s, methodUsage, s.usageOf)

@@ -51,7 +51,7 @@ func (s *server) beginBackup(c *call) error {
 		t := s.Topology()
 		point := BackupPoint{Cluster: t.Cluster, Time: s.Now().UTC(), Shards: make([]ShardPoint, len(t.Shards)), Splits: t.Splits}
 		anybody, _ := tenant.Parse(tenant.Anonymous, "") // It reads no series.
-		options := query.Options{Tenants: anybody, Strong: true, Client: c.client}
+		options := query.Options{Tenants: anybody, Strong: true, Client: c.client, Payer: c.payer}
 		read, err := s.Query.Begin(ctx, minTime, point.Time.UnixMilli(), options, c.account) // It fails soon without a quorum, and says why.
 		if err == nil {
 			point.SetAside, err = s.Ingest.SetAside(ctx)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 const (
@@ -129,10 +130,9 @@ type costLedger struct {
 	}
 }
 
-// note adds one request. The dashboard and the panel are in headers that Grafana sends.
-func (l *costLedger) note(now time.Time, c *call, query string, cpuSeconds float64) {
-	cost := Cost{Requests: 1, CPUSeconds: cpuSeconds, Tenant: c.tenants.String()}
-	if cpuSeconds == 0 || len(cost.Tenant) > costText {
+// note adds a cost, which has no names yet, to each table that has a place for it.
+func (l *costLedger) note(now time.Time, asker running.Asker, query string, cost Cost) {
+	if len(cost.Tenant) > costText {
 		return
 	}
 	query = query[:min(len(query), costText)]
@@ -145,14 +145,14 @@ func (l *costLedger) note(now time.Time, c *call, query string, cpuSeconds float
 	}
 	cost.Name = query
 	p.Queries.add(cost)
-	cost.Name = c.client
+	cost.Name = asker.Client
 	p.Clients.add(cost)
-	cost.Name, cost.Title = nameIn(c.Header, "X-Dashboard-Uid"), nameIn(c.Header, "X-Dashboard-Title")
+	cost.Name, cost.Title = asker.Dashboard, asker.DashboardTitle
 	if cost.Name == "" {
 		return
 	}
 	p.Dashboards.add(cost)
-	cost.Panel, cost.PanelTitle, cost.Query = nameIn(c.Header, "X-Panel-Id"), nameIn(c.Header, "X-Panel-Title"), query
+	cost.Panel, cost.PanelTitle, cost.Query = asker.Panel, asker.PanelTitle, query
 	if cost.Panel != "" {
 		p.Panels.add(cost)
 	}

@@ -120,7 +120,7 @@ func (c *call) lookback() time.Duration {
 }
 
 func (c *call) options() query.Options {
-	o := query.Options{Tenants: c.tenants, Client: c.client}
+	o := query.Options{Tenants: c.tenants, Client: c.client, Payer: c.payer}
 	for _, directives := range c.Header.Values("Cache-Control") {
 		o.NoStore = o.NoStore || strings.Contains(strings.ToLower(directives), "no-store")
 	}

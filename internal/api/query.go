@@ -159,9 +159,12 @@ func (s *server) explain(c *call) error {
 	}
 	root := p.Explain()
 	e := Explanation{Query: r.Text, Steps: p.Grid.Len, Shards: s.Query.Layout().Len(), Plan: root, Text: root.String()}
-	ctx, cancel := context.WithTimeout(c.Context(), costPatience)
+	// No limit counts it, since it comes beside the query that it explains.
+	ctx, cancel := context.WithTimeout(s.list(c, ""), costPatience)
 	defer cancel()
-	if cost, err := s.Query.Estimate(ctx, p, c.client, c.account); err == nil {
+	payer := c.payer
+	defer payer.Leave(nil, func(time.Duration) { s.charge(payer.Description, 1, payer.TakeCost()) })
+	if cost, err := s.Query.Estimate(ctx, p, r.Options, c.account); err == nil {
 		e.Cost = &cost
 	}
 	return c.replyWith(e)

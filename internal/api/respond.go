@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,8 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/query/cache"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // callBytes is what any request takes in stacks and buffers. Reserving it is what
@@ -34,6 +32,7 @@ type call struct {
 	header   http.Header  // the response's, if the call succeeds
 	tenants  tenant.Scope // zero without --tenants, and for an operator
 	client   string
+	payer    *running.Query // for its reads, if it has any
 	account  *budget.Account
 	body     *spool
 	err      error     // the first bad parameter
@@ -52,7 +51,7 @@ func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 			writeFailure(w, err)
 			return
 		}
-		c := &call{Request: r, tenants: tenants, header: http.Header{}, client: s.clientOf(r), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
+		c := &call{Request: r, tenants: tenants, header: http.Header{}, client: s.clientOf(r), payer: new(running.Query), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
 		defer c.body.close()
 		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
 		arrived := monotonic.Now()
@@ -141,45 +140,6 @@ func (r reservedBody) Read(b []byte) (int, error) {
 	const copies = 4 // as the buffer grows, as a string, and unescaped
 	n, err := r.ReadCloser.Read(b)
 	return n, cmp.Or(r.account.Reserve(copies*int64(n)), err)
-}
-
-// read runs work that goes to the stores. Meanwhile the request is listed at /api/v1/queries, can be
-// cancelled, and is subject to its timeout.
-func (s *server) read(c *call, text string, work func(context.Context) (query.Stats, error)) error {
-	timeout := min(s.Timeout, c.timeout())
-	if c.err != nil {
-		return c.err
-	}
-	ctx, cancel := context.WithCancelCause(c.Context())
-	defer cancel(nil)
-	ctx, stop := context.WithTimeout(ctx, timeout)
-	defer stop()
-	c.deadline, _ = ctx.Deadline()
-
-	began := time.Now()
-	defer s.running.remove(s.running.add(c, text, began, cancel))
-	stats, err := s.withinLimits(ctx, c.tenants, work)
-	s.costs.note(s.Now(), c, cmp.Or(text, c.URL.Path), stats.CPUSeconds)
-	switch {
-	case err == nil:
-		err = s.checkTenant(c.Request, false) // Another may have claimed the cluster since the read was let in.
-	case errors.Is(context.Cause(ctx), cache.ErrUnwanted):
-		err = cache.ErrUnwanted
-	case failure.KindOf(err) == failure.Timeout && s.Query.Overloaded(began):
-		err = failure.New(failure.Shed, "the cluster is too busy to answer this query within %s: try again", timeout)
-	case failure.KindOf(err) == failure.Timeout:
-		err = failure.New(failure.Timeout, "query timed out after %s: select less, or raise the timeout parameter or --query-timeout", timeout)
-	}
-	if took := time.Since(began); s.SlowQuery > 0 && took >= s.SlowQuery {
-		log := s.Logger
-		if !c.tenants.IsZero() {
-			log = log.With("tenant", abridge(c.tenants.String()))
-		}
-		log.Warn("slow query", "seconds", took.Seconds(), "path", c.URL.Path, "query", abridge(text),
-			"start", c.Form.Get("start"), "end", c.Form.Get("end"), "step", c.Form.Get("step"), "client", c.RemoteAddr, "user", c.client,
-			"series", stats.Series, "cpuSeconds", stats.CPUSeconds, "networkBytes", stats.NetworkBytes, "hedges", stats.Hedges, "cachedSteps", stats.CachedSteps, "err", err)
-	}
-	return err
 }
 
 const shortText = 4096 // bytes

@@ -121,19 +121,6 @@ func (s *server) checkHeir(ctx context.Context, name string) error {
 	return err
 }
 
-// withinLimits runs a read once its tenants' limits let it in.
-func (s *server) withinLimits(ctx context.Context, tenants tenant.Scope, work func(context.Context) (query.Stats, error)) (stats query.Stats, _ error) {
-	if tenants.IsZero() {
-		return work(ctx)
-	}
-	read, err := s.Tenants.BeginRead(ctx, tenants)
-	if err != nil {
-		return stats, err
-	}
-	defer func() { read.End(stats) }()
-	return work(ctx)
-}
-
 // AnyTenant is the binding of a user who may name every tenant, as a proxy in front of them all must.
 const AnyTenant = "*"
 

@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/querypb"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/query/shuffle"
 )
@@ -43,7 +44,7 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 	task.Encode(&e)
 
 	started := time.Now()
-	reply, err := q.node.callWhile(ctx, q.node.worthWaitingFor, peer, methodTask, e.B)
+	reply, err := q.sendErrand(ctx, q.node.worthWaitingFor, peer, methodTask, &e)
 	if err != nil {
 		q.read.Record(dispatch.Stage{Fragment: "a task that another node did not finish", Work: dispatch.Work{Hedges: 1}})
 		return dispatch.Result{}, err
@@ -75,34 +76,39 @@ func (q *prepared) askHelp(ctx context.Context, peer *transport.Peer, task shuff
 }
 
 // serveTask is the other end of askHelp.
-func (n *Node) serveTask(ctx context.Context, body []byte) ([]byte, error) {
+func (n *Node) serveTask(call context.Context, asker string, body []byte) (reply []byte, err error) {
 	d := wire.NewDecoder(body)
 	view := n.OwnView()
 	if histories := d.Uint64(); d.Err() == nil && histories != view.Histories {
 		return nil, failure.New(failure.Unavailable, "%s goes by other shards, or by another history of some shard", n.config.Name)
 	}
 	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), feed.DecodePin(d, view.Layout), shuffle.DecodeTask(d)
+	message := new(querypb.Errand)
+	d.Message(message)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
 	if !n.Ready() {
 		return nil, failure.New(failure.Unavailable, "%s has not heard from every shard yet", n.config.Name)
 	}
+	ctx, errand := n.beginErrand(call, asker, &request, message)
+	defer errand.end(&reply, &err)
 	account := n.config.Pool.OpenAs(request.class())
 	defer account.Close()
 	p, err := n.planForPeer(request, account)
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: request.Tenants, View: view, Demand: demand, Pin: pin, Request: request.admission(ctx), Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: request.Tenants, View: view, Demand: demand, Pin: pin, Request: request.admission(ctx), Account: account, Payer: request.Payer}
 	result, err := root.Help(ctx, p, task, read, account)
 	if err == nil {
-		err = n.config.Pool.Hold(ctx, result.Size())
+		err = n.config.Pool.Hold(call, result.Size())
 	}
 	if err != nil {
 		return nil, err
 	}
 	var e wire.Encoder
+	e.Message(errand.takeBill())
 	result.Version.Encode(&e, view)
 	read.Stats().Encode(&e)
 	view.Frontier.Ends().Encode(&e)

@@ -17,7 +17,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/querypb"
 	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // Every query node has a cache of its own, but the stores should compute a step once, however many
@@ -85,7 +87,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	ctx, stop := q.whileWanted(ctx)
 	defer stop()
 	defer q.node.askWhyBefore(q.read.Request.Deadline, owner)()
-	reply, err := q.node.callWhile(ctx, wait, owner, methodFill, e.B)
+	reply, err := q.sendErrand(ctx, wait, owner, methodFill, &e)
 	switch kind := failure.KindOf(err); {
 	case kind == failure.Shed && q.node.hasRoomThatOwnerLacks(owner):
 		return root.Part{}, nil
@@ -95,7 +97,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 			return root.Part{}, nil
 		}
 		return root.Part{}, err
-	case kind == failure.Execution:
+	case kind == failure.Execution, err == running.ErrCancelled:
 		return root.Part{}, err // this node would fare no better
 	case err != nil && context.Cause(ctx) == errLeftToOwner:
 		return root.Part{}, errLeftToOwner
@@ -156,14 +158,17 @@ func (n *Node) unlessBusierThan(coreWaiters int, await func(context.Context) (fu
 }
 
 // serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.
-func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
+func (n *Node) serveFill(call context.Context, asker string, body []byte) (reply []byte, err error) {
 	d := wire.NewDecoder(body)
 	request, g, oldestShown, histories := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
 	timeLeft := time.Duration(d.Varint()) // of the client that asked first; 0 for no limit
-	coreWaiters := d.Int()
+	coreWaiters, message := d.Int(), new(querypb.Errand)
+	d.Message(message)
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
+	ctx, errand := n.beginErrand(call, asker, &request, message)
+	defer errand.end(&reply, &err)
 	account := n.config.Pool.OpenAs(request.class())
 	defer account.Close()
 	p, err := n.planForPeer(request, account)
@@ -190,11 +195,13 @@ func (n *Node) serveFill(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil || part.Table == nil {
 		return nil, err
 	}
-	q.noteAsk(g, part.CachedSteps)
-	if err := n.config.Pool.Hold(ctx, part.Size()); err != nil {
+	stats := q.read.Stats()
+	q.noteAsk(g, part.CachedSteps+stats.JoinedSteps)
+	if err := n.config.Pool.Hold(call, part.Size()); err != nil {
 		return nil, err
 	}
-	e, stats := wire.Encoder{B: make([]byte, 0, part.Size())}, q.read.Stats()
+	e := wire.Encoder{B: make([]byte, 0, part.Size())}
+	e.Message(errand.takeBill())
 	stats.CachedSteps = part.CachedSteps
 	stats.Encode(&e)
 	q.read.View.Frontier.Ends().Encode(&e)

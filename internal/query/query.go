@@ -14,7 +14,8 @@
 //
 // Query nodes also work for each other. They compute the steps that another's cache lacks (peerfill.go),
 // and run the tasks of a stage that is too large for one node (help.go, and package
-// shuffle). If one falls silent, the node that asked does the work itself.
+// shuffle). If one falls silent, the node that asked does the work itself. Wherever work runs,
+// the query that it is for is listed and pays for it (errand.go, and package running).
 package query
 
 import (
@@ -47,6 +48,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/query/root"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // Config is what New needs.
@@ -80,6 +82,9 @@ const standingBytes = 16 << 20
 // A Node answers queries.
 type Node struct {
 	*feed.Watcher
+	// Running has the queries that the node works on. Whoever takes a client's request adds it.
+	Running running.List
+
 	config     Config
 	dispatcher *dispatch.Dispatcher
 	queue      *admit.Queue
@@ -94,6 +99,9 @@ type Node struct {
 	repinned   prometheus.Counter
 	took       *prometheus.HistogramVec
 	topology   atomic.Pointer[topology.Topology]
+
+	errands         sync.Map // by their ids
+	chargeUnclaimed atomic.Pointer[func(running.Description, running.Cost)]
 
 	promptRounds, lingeringRounds indexRounds
 
@@ -143,8 +151,9 @@ func New(config Config) *Node {
 	config.Server.Handle(feed.RelayMethod, n.ServeRelay)
 	config.Server.Handle(feed.ForwardMethod, n.ServeForward)
 	config.Server.InTurn(feed.ForwardMethod)
-	config.Server.Handle(methodTask, n.serveTask)
-	config.Server.Handle(methodFill, n.serveFill)
+	config.Server.HandleNamed(methodTask, n.serveTask)
+	config.Server.HandleNamed(methodFill, n.serveFill)
+	config.Server.Handle(methodFollow, n.serveFollow)
 	config.Server.Handle(methodOverloaded, n.serveOverloaded)
 	config.Server.Handle(transport.MethodEcho, n.serveEcho)
 	upgrade.Serve(config.Server, config.Peers.Version(), config.Peers.Version().Get)
@@ -159,8 +168,9 @@ type Options struct {
 	NoStore bool // neither read nor fill any cache
 	Strong  bool // see every write acknowledged before the read began
 
-	Client string // who asks; each client gets a fair share of the stores
-	Rule   bool   // the cluster's own ruler asks: the read goes first, and is never refused
+	Client string         // who asks; each client gets a fair share of the stores
+	Payer  *running.Query // is held and charged by all its work; nil for the cluster's own
+	Rule   bool           // the cluster's own ruler asks: the read goes first, and is never refused
 	// Renewal says that a query node asks, to keep its cache up to date (standing.go). Nobody waits for the read.
 	Renewal bool
 
@@ -253,9 +263,9 @@ func reserveText(r Request, account *budget.Account) error {
 }
 
 // Estimate estimates a plan from the stores' indexes.
-func (n *Node) Estimate(ctx context.Context, p *plan.Plan, client string, account *budget.Account) (root.Estimate, error) {
+func (n *Node) Estimate(ctx context.Context, p *plan.Plan, o Options, account *budget.Account) (root.Estimate, error) {
 	mint, maxt := p.Window()
-	read, err := n.Begin(ctx, mint, maxt, Options{Tenants: p.Tenants, Client: client}, account)
+	read, err := n.Begin(ctx, mint, maxt, Options{Tenants: p.Tenants, Client: o.Client, Payer: o.Payer}, account)
 	if err != nil {
 		return root.Estimate{}, err
 	}
@@ -306,8 +316,8 @@ func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pi
 	if err != nil {
 		return nil, err
 	}
-	q.noteAsk(p.Grid, result.CachedSteps)
 	stats := q.read.Stats()
+	q.noteAsk(p.Grid, result.CachedSteps+stats.JoinedSteps)
 	stats.CachedSteps, stats.Engine = result.CachedSteps, p.LeftToEngine()
 	if !p.Instant && !r.Renewal {
 		n.took.WithLabelValues(sourceOf(stats)).Observe(time.Since(how.arrived).Seconds())
@@ -416,6 +426,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	return root.Sources{Stores: read, Cache: n.cache, AwaitCore: awaitCore, Sharer: n.sharer, Skipper: n.skipper, Reader: cache.Reader{
 		Tenants: read.Tenants, Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
 		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
+		Payer: read.Payer, Trace: read,
 	}}
 }
 
@@ -450,7 +461,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 	if err != nil {
 		return nil, err
 	}
-	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account}
+	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account, Payer: o.Payer}
 	read.Request.Begun.Store(how.tried > 0)
 	if 0 < how.tried && how.tried < mostPins { // It keeps its place in the queues, or its new pin would grow as old there as the last.
 		read.Request.Arrived = how.arrived

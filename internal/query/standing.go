@@ -18,6 +18,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // A standing panel is a range that slides with the clock, and is asked for again and again. A late sender spoils one of
@@ -62,7 +64,8 @@ func (k panelKey) gridAt(now int64) steps.Grid {
 
 type panel struct {
 	panelKey
-	entry plan.Key // in the cache
+	entry plan.Key      // in the cache
+	asker running.Asker // whose dashboard pays for the renewals
 	size  int64
 
 	// standing.mu guards these.
@@ -108,7 +111,7 @@ func (q *prepared) noteAsk(asked steps.Grid, cachedSteps int64) {
 	s.busyAt = monotonic.Now()
 	p := s.panels[key]
 	if isNew := 2*(int64(asked.Len)-cachedSteps) > int64(g.Len); p == nil && !isNew {
-		p = s.add(key, *q.plan.Root.Key)
+		p = s.add(key, *q.plan.Root.Key, r.Payer)
 	}
 	if p != nil {
 		p.renewals, p.asks, p.asked = min(p.renewals+renewalsPerAsk, mostRenewals), p.asks+1, s.busyAt
@@ -117,10 +120,19 @@ func (q *prepared) noteAsk(asked steps.Grid, cachedSteps int64) {
 
 // add returns nil if there is no room. The panel holds none of its request's memory, and no
 // compiled regular expression. Without those, it may be renewed for a write that it does not read.
-func (s *standing) add(key panelKey, entry plan.Key) *panel {
+func (s *standing) add(key panelKey, entry plan.Key, first *running.Query) *panel {
 	const panelBytes, matcherBytes = 512, 80
 	key.text, entry.Text = strings.Clone(key.text), strings.Clone(entry.Text)
 	size := panelBytes + len(key.tenants.Key()) + len(key.text) + len(entry.Text)
+	var asker running.Asker
+	if first != nil {
+		asker = first.Asker
+	}
+	asker.Client = "standing panels"
+	for _, text := range []*string{&asker.Dashboard, &asker.DashboardTitle, &asker.Panel, &asker.PanelTitle} {
+		*text = strings.Clone(*text)
+		size += len(*text)
+	}
 	entry.Selectors = slices.Clone(entry.Selectors)
 	for i, matchers := range entry.Selectors {
 		entry.Selectors[i] = nil
@@ -131,7 +143,7 @@ func (s *standing) add(key panelKey, entry plan.Key) *panel {
 			}
 		}
 	}
-	p := &panel{panelKey: key, entry: entry, size: int64(size)}
+	p := &panel{panelKey: key, entry: entry, asker: asker, size: int64(size)}
 	if p.size > s.room {
 		return nil
 	}
@@ -202,7 +214,7 @@ func sourceOf(stats Stats) string {
 	switch {
 	case stats.Fragments > 0:
 		return fromStores
-	case len(stats.Stages) > 0:
+	case slices.ContainsFunc(stats.Stages, func(s dispatch.Stage) bool { return !s.Joined }):
 		return fromOwner
 	}
 	return fromCache
@@ -211,7 +223,10 @@ func sourceOf(stats Stats) string {
 func (n *Node) renew(ctx context.Context, p *panel, g steps.Grid) (outcome string) {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	r := Request{Text: p.text, Start: g.Start, End: g.End(), Step: g.Step, Lookback: p.lookback, Options: Options{Tenants: p.tenants, Client: "standing panels", Renewal: true}}
+	payer := new(running.Query)
+	ctx = n.Running.Begin(ctx, payer, running.Description{Tenants: p.tenants, Asker: p.asker, Address: n.config.Name, Path: renewalPath, Text: p.text})
+	defer payer.Leave(nil, func(time.Duration) { n.unclaimed(payer.Description, payer.TakeCost()) })
+	r := Request{Text: p.text, Start: g.Start, End: g.End(), Step: g.Step, Lookback: p.lookback, Options: Options{Tenants: p.tenants, Client: p.asker.Client, Payer: payer, Renewal: true}}
 	account := n.config.Pool.OpenAs(r.class())
 	defer account.Close()
 	if reserveText(r, account) == nil {

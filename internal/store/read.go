@@ -104,12 +104,15 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	if err != nil {
 		return result, err
 	}
+	var ranAt time.Time
 	result.Answer, err = scan.Answer(ctx, fragment, shards, account, func(prepare func() (scan.Work, error)) error {
 		ran, err := n.queue.DoOrStop(ctx, stop, job.Ticket, prepare)
 		result.Size, result.Worked = max(result.Size, ran.Size), result.Worked+ran.Worked
-		result.Crowding = n.queue.Crowding()
+		result.CPU += ran.CPU
+		result.Crowding, ranAt = n.queue.Crowding(), time.Now()
 		return err
 	})
+	result.CPU += n.queue.OnCore(time.Since(ranAt)) // to merge its partials
 	if err != nil && context.Cause(ctx) == errHoldsUpWrites {
 		err = errHoldsUpWrites
 	}
@@ -134,7 +137,7 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	}
 	if errors.Is(err, samples.ErrPinLost) {
 		problem := fmt.Sprintf("%s: %v: select less, or raise the stores' --memory-limit", n.config.Name, err)
-		return scatter.Scan{Problem: problem, Miss: pinLost, Size: result.Size, Worked: result.Worked}, nil
+		return scatter.Scan{Problem: problem, Miss: pinLost, Size: result.Size, Worked: result.Worked, CPU: result.CPU}, nil
 	}
 	return result, err
 }

@@ -21,7 +21,7 @@ type Usage struct {
 	Name       string
 	Samples    int64
 	Queries    int64
-	CPUSeconds float64 // the stores' price for those
+	CPUSeconds float64 // what those have cost the stores
 	Running    int64   // reads
 	// Refusals counts the requests that have met each limit, and SurgeRefusals the reads that were held back for too long.
 	Refusals      [settings.LimitCount]int64
@@ -96,7 +96,7 @@ var (
 	byTenant     = []string{"tenant"}
 	samplesDesc  = prometheus.NewDesc("fanout_tenant_samples_total", "Samples that a tenant has sent within its rate.", byTenant, nil)
 	queriesDesc  = prometheus.NewDesc("fanout_tenant_queries_total", "Reads that a tenant has begun.", byTenant, nil)
-	cpuDesc      = prometheus.NewDesc("fanout_tenant_cpu_seconds_total", "The stores' price for a tenant's reads.", byTenant, nil)
+	cpuDesc      = prometheus.NewDesc("fanout_tenant_cpu_seconds_total", "The stores' CPU time for a tenant's reads.", byTenant, nil)
 	refusalsDesc = prometheus.NewDesc("fanout_tenant_refusals_total", "Requests that have met one of their tenant's limits, or were part of its surge.", []string{"tenant", "limit"}, nil)
 )
 

@@ -2,6 +2,7 @@ package tenancy
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -18,7 +19,8 @@ type Read struct {
 	leaveGate func()
 }
 
-// BeginRead counts a read against each of its tenants, or fails with failure.Shed. It may wait. The caller must end the read.
+// BeginRead counts a read against each of its tenants, or fails with failure.Shed. It may wait.
+// The caller must call Answered and End.
 func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Read, err error) {
 	r, table, heldBack := &Read{gate: &d.surges}, d.Limits(), d.surges.holdsBack()
 	for one := range tenants.Each() {
@@ -34,7 +36,8 @@ func (d *Directory) BeginRead(ctx context.Context, tenants tenant.Scope) (_ *Rea
 		}
 	}
 	if err != nil {
-		r.End(query.Stats{})
+		r.Answered(query.Stats{})
+		r.End()
 		return nil, err
 	}
 	return r, nil
@@ -64,14 +67,12 @@ func (r *Read) add(m *meter, limits settings.Limits, heldBack bool) error {
 	return nil
 }
 
-// End notes what the read has cost.
-func (r *Read) End(stats query.Stats) {
+// Answered notes that the read's request has ended, with or without an answer.
+func (r *Read) Answered(stats query.Stats) {
 	isProbe := len(r.meters) > 0
 	for _, m := range r.meters {
 		m.mu.Lock()
 		isProbe = isProbe && time.Since(m.habit.surgedAt) > calmAfter // The first reads of a surge may be slow by themselves.
-		m.usage.Running--
-		m.usage.CPUSeconds += stats.CPUSeconds / float64(len(r.meters))
 		m.mu.Unlock()
 	}
 	if r.leaveGate != nil {
@@ -79,5 +80,25 @@ func (r *Read) End(stats query.Stats) {
 	}
 	if isProbe {
 		r.gate.probe(r.meters[0], stats)
+	}
+}
+
+// End notes that the read no longer runs. That may be long after its request has ended.
+func (r *Read) End() {
+	for _, m := range r.meters {
+		m.mu.Lock()
+		m.usage.Running--
+		m.mu.Unlock()
+	}
+}
+
+// Charge divides the CPU time of a read among its tenants.
+func (d *Directory) Charge(tenants tenant.Scope, cpu time.Duration) {
+	each := slices.Collect(tenants.Each())
+	for _, one := range each {
+		m := d.meters.of(one.String())
+		m.mu.Lock()
+		m.usage.CPUSeconds += cpu.Seconds() / float64(len(each))
+		m.mu.Unlock()
 	}
 }

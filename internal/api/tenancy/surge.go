@@ -192,7 +192,7 @@ func (g *surgeGate) leave() {
 // probe takes in the first small fragment, if any, of a read by a tenant that has no surge.
 func (g *surgeGate) probe(by *meter, stats query.Stats) {
 	for _, stage := range stats.Stages {
-		if stage.Fragments > 0 && !stage.TooLarge && stage.Samples <= probeSamples {
+		if stage.Fragments > 0 && !stage.Joined && !stage.TooLarge && stage.Samples <= probeSamples {
 			g.noteProbe(by, stage.Seconds)
 			return
 		}

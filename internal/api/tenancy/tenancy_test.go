@@ -108,7 +108,8 @@ func (w *world) reads(name string, every, cost, length time.Duration) (took []ti
 				var stats query.Stats
 				stats.Stages = slices.Grow(stats.Stages, 1)[:1]
 				stats.Stages[0].Fragments, stats.Stages[0].Seconds = 1, time.Since(sent).Seconds()
-				read.End(stats)
+				read.Answered(stats)
+				read.End()
 			}
 			mu.Lock()
 			defer mu.Unlock()

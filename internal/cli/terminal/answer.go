@@ -65,6 +65,9 @@ func (a Answer) Print(w io.Writer) error {
 	s := a.Stats.Fanout
 	fmt.Fprintf(table, "\n%s series on %d shards in %.0f ms; %s between nodes, %d hedges, %d steps from the cache.\n",
 		humanize.Comma(int64(s.Series)), s.Shards, 1000*a.Stats.Timings.EvalTotalTime, humanize.IBytes(uint64(s.NetworkBytes)), s.Hedges, s.CachedSteps)
+	if s.JoinedSteps > 0 {
+		fmt.Fprintf(table, "It waited for %d steps that were being computed for another request.\n", s.JoinedSteps)
+	}
 	return table.Flush()
 }
 

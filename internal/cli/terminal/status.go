@@ -195,7 +195,11 @@ func PrintQueries(w io.Writer, queries []api.RunningQuery) {
 	}
 	fmt.Fprintln(table, "ID\tFOR\tCLIENT\tQUERY")
 	for _, q := range queries {
-		fmt.Fprintf(table, "%d\t%.1fs\t%s\t%s\n", q.ID, q.Seconds, q.Client, oneLine(q.Query))
+		client := q.Client
+		if q.Background {
+			client += " (left)"
+		}
+		fmt.Fprintf(table, "%d\t%.1fs\t%s\t%s\n", q.ID, q.Seconds, client, oneLine(q.Query))
 	}
 }
 

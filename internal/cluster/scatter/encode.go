@@ -77,6 +77,9 @@ func decodeClass(d *wire.Decoder) Class {
 
 const crowdingUnit = 1.0 / 32
 
+// hasCPU is set in the byte of a reply's Miss if its CPU time follows, as it does from cluster version 4 on.
+const hasCPU = 1 << 7
+
 type reply struct {
 	size        Class
 	worked      time.Duration
@@ -93,7 +96,7 @@ type reply struct {
 	partial     []byte // empty if every shard is in the count
 }
 
-func encodeReply(s Scan, cost Cost) []byte {
+func encodeReply(s Scan, cost Cost, withCPU bool) []byte {
 	size := int64(128)
 	if s.Partial != nil {
 		size += s.Partial.Size() // which its encoding seldom exceeds
@@ -107,7 +110,12 @@ func encodeReply(s Scan, cost Cost) []byte {
 	e.Varint(cost.NetworkBytes)
 	e.String(s.Problem)
 	s.Shards().Encode(&e)
-	e.Byte(byte(s.Miss))
+	if withCPU {
+		e.Byte(byte(s.Miss) | hasCPU)
+		e.Varint(int64(cost.CPU))
+	} else {
+		e.Byte(byte(s.Miss))
+	}
 	e.Byte(byte(s.Size))
 	e.Varint(int64(s.Worked))
 	e.Byte(byte(min(s.Crowding/crowdingUnit, math.MaxUint8)))
@@ -127,13 +135,19 @@ func decodeReply(b []byte) (reply, error) {
 	if len(b) == 1 {
 		return reply{size: decodeClass(d)}, d.Err()
 	}
-	r := reply{asOf: d.Varint(), ends: feed.DecodeEnds(d), readIndexes: DecodeReadIndexes(d), cost: Cost{d.Varint(), d.Varint(), d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
-	if r.miss = Miss(d.Byte()); r.miss >= misses {
+	r := reply{asOf: d.Varint(), ends: feed.DecodeEnds(d), readIndexes: DecodeReadIndexes(d), cost: Cost{Fragments: d.Varint(), Hedges: d.Varint(), NetworkBytes: d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
+	flagged := d.Byte()
+	if r.miss = Miss(flagged &^ hasCPU); r.miss >= misses {
 		d.Fail(wire.ErrMalformed)
+	}
+	if flagged&hasCPU != 0 {
+		r.cost.CPU = time.Duration(max(d.Varint(), 0))
 	}
 	r.size, r.worked, r.crowding, r.price = decodeClass(d), time.Duration(d.Varint()), crowdingUnit*float64(d.Byte()), cardinality.DecodePrice(d)
 	if d.Bool() {
 		r.count = cardinality.DecodeCount(d)
+	} else if flagged&hasCPU == 0 {
+		r.cost.CPU = time.Duration(r.price.CPU * float64(time.Second))
 	}
 	r.partial = d.B
 	return r, d.Err()

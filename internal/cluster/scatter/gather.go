@@ -56,6 +56,7 @@ type attempt struct {
 	room     [topology.Replicas]*shardJob // for shards
 	started  time.Time
 	call     transport.Call
+	request  []byte // until a reply has told its cost
 	hedged   reason // why others were asked in its place, if they were
 	recalled bool   // its hedges have been cancelled once
 	silent   bool   // at the last check
@@ -259,6 +260,7 @@ func (g *gather) start(calls *transport.Batch, a *attempt) {
 		}
 	}
 	method, request := encodeRequest(g.job, a)
+	a.request = request
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
 	a.call = calls.Begin(g.ctx, a.store, method, request, func(reply []byte, err error) {
@@ -297,6 +299,7 @@ func (g *gather) settle(o outcome) error {
 		r, a.err = decodeReply(o.reply)
 	}
 	if a.err == nil {
+		a.request = nil
 		g.result.Size, g.result.Delay = max(g.result.Size, r.size), max(g.result.Delay, o.came.Sub(a.started)-r.worked)
 		if g.tooHeavy() {
 			return nil

@@ -63,5 +63,8 @@ func (s *Scatterer) serveMerge(ctx context.Context, job Job, routes []route, acc
 		return !slices.ContainsFunc(g.shards, func(t *shardJob) bool { return !t.done && !t.lost() })
 	})
 	r := g.result
+	if err != nil {
+		r.Cost = g.failedCost()
+	}
 	return Scan{Answer: r.Answer, AsOf: r.AsOf, Ends: r.Ends, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
 }

@@ -16,6 +16,7 @@
 //	lag.go        which stores are slower than their like, and what is done about them
 //	pin.go        which state of each shard is read, and which replicas can serve it
 //	readindex.go  how far each log must be applied for a strong read
+//	unreported.go what the calls of a failed job have cost
 //	serve.go      the store's end; encode.go has the bytes between the two
 package scatter
 
@@ -78,12 +79,15 @@ type Cost struct {
 	Fragments    int64 // calls to stores
 	Hedges       int64 // those of them that stood in for another
 	NetworkBytes int64
+	CPU          time.Duration // of the stores, as their replies tell it
+	Unreported   Unreported    // only if the job has failed
 }
 
 func (c *Cost) Add(other Cost) {
 	c.Fragments += other.Fragments
 	c.Hedges += other.Hedges
 	c.NetworkBytes += other.NetworkBytes
+	c.CPU += other.CPU
 }
 
 // A Scatterer is one node's way to the stores. It remembers how much it has hedged.
@@ -121,7 +125,7 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	return s
 }
 
-// Run runs a job on every shard of a view.
+// Run runs a job on every shard of a view. With an error, the result has only its Cost.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
 	routes := s.routes(view)
 	if job.Layout != nil && job.Layout != view.Layout {
@@ -158,7 +162,7 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 		result.Partial = nil
 	}
 	if err != nil {
-		return Result{}, err
+		return Result{Cost: g.failedCost()}, err
 	}
 	return result, nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
@@ -62,6 +63,12 @@ type cluster struct {
 // start runs stores inside a bubble. The view calls them all fit, as it
 // would in the first moment of a fault.
 func start(t *testing.T, stores int, behave behaviour) cluster {
+	return startAt(t, version.Newest, stores, behave)
+}
+
+func startAt(t *testing.T, v version.Cluster, stores int, behave behaviour) cluster {
+	inForce := new(version.InForce)
+	require.NoError(t, inForce.Raise(v))
 	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
 	var network transporttest.Network
@@ -72,6 +79,7 @@ func start(t *testing.T, stores int, behave behaviour) cluster {
 		t.Cleanup(func() { listeners[i].Close() })
 	}
 	scatterer := func(id transport.Identity) *Scatterer {
+		id.Version = inForce
 		peers := transport.NewPeers(id, layout)
 		peers.Dial = network.Dial
 		t.Cleanup(peers.Close)

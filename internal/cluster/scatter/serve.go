@@ -28,14 +28,18 @@ type Scan struct {
 	// Size is the job's, by its price. If its class does not take that, the store has not run it.
 	Size     Class
 	Worked   time.Duration // how long the job took, its time in the queue aside
+	CPU      time.Duration // what it took of the store's cores, also if it has failed
 	Crowding float64       // the store's: see [transport.Crowding]
 }
 
 // A Scanner runs a job on some shards of one store.
 type Scanner func(ctx context.Context, job Job, shards []Shard, account *budget.Account) (Scan, error)
 
-// Serve makes a store answer both calls. Memory comes from pool.
+// Serve makes a store answer both calls, and tell what they have cost. Memory comes from pool.
 func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scanner) {
+	served := newServedCalls()
+	server.Share(methodCost)
+	server.Handle(methodCost, served.serveCost)
 	serve := func(method string, run func(context.Context, Job, []route, *budget.Account) (Scan, Cost, error)) {
 		server.Share(method)
 		server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
@@ -50,6 +54,9 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			}
 			account := pool.Open()
 			defer account.Close()
+			var cost Cost
+			hash := served.begin(request)
+			defer func() { served.end(hash, cost) }()
 			result, cost, err := run(ctx, job, routes, account)
 			if !job.Ticket.Class.Takes(result.Size) {
 				return []byte{byte(result.Size)}, nil
@@ -60,7 +67,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 			if err != nil {
 				return nil, err
 			}
-			return encodeReply(result, cost), nil
+			return encodeReply(result, cost, s.reportsCPU()), nil
 		})
 	}
 	serve(methodScan, func(ctx context.Context, job Job, routes []route, account *budget.Account) (Scan, Cost, error) {
@@ -72,7 +79,7 @@ func (s *Scatterer) Serve(server *transport.Server, pool *budget.Pool, scan Scan
 		if err == nil && result.Partial != nil && result.Partial.Size() > smallMessage {
 			err = account.FitsBeside(result.Partial.Size()) // or else its reply would find the pool busy each time
 		}
-		return result, Cost{}, err
+		return result, Cost{CPU: result.CPU}, err
 	})
 	serve(methodMerge, s.serveMerge)
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // mostFailures is how many flights may fail a reader, with errors that need not be its own, before it computes alone.
@@ -47,6 +48,10 @@ type Reader struct {
 	Account *budget.Account
 	// Follow, unless it is nil, is told of each other reader that waits for one of those, until that calls leave.
 	Follow func() (leave func())
+	// Payer, unless it is nil, is held by each of those computations, and can cancel them.
+	Payer *running.Query
+	// Trace, unless it is nil, has the statistics of its work.
+	Trace Trace
 	// Pressed says that the stores have no room to spare, so steps may be as stale as is ever allowed.
 	Pressed bool
 	// Refreshing says that it reads for another entry, which has no use for steps that are about to be too stale.
@@ -59,6 +64,12 @@ type Reader struct {
 	Newest func() *feed.View
 
 	newest *feed.View // see judging
+}
+
+// A Trace has the statistics of one reader.
+type Trace interface {
+	// Joined notes that the reader has waited while another one computed some of its steps.
+	Joined(leader Trace, steps int)
 }
 
 // judging returns the reader as it judges the entries that it has found so far. Later readers may have computed those.
@@ -159,11 +170,12 @@ func (c *Cache) bytes() int64 {
 	return c.size
 }
 
-// Reuse returns an expression's value over g, and how many of its steps were not computed for this
-// call. compute may outlive the call, and may call Reuse for another key.
+// Reuse returns an expression's value over g, and how many of its steps the cache had
+// already. compute may outlive the call, and may call Reuse for another key.
 func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid, compute Compute) (Value, int, error) {
 	key.Text = r.own(key.Text)
 	var handed *entry // by the last flight that this call waited for
+	joined := 0       // steps that others' flights have computed meanwhile
 	for failures := 0; ; {
 		n := c.find(r, key, g)
 		if n.old == nil && n.isPanel() && !r.Rule && c.awaitFiles(ctx) {
@@ -175,7 +187,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			if n.popular && g.Aligned() && !r.Refreshing {
 				c.refreshAhead(ctx, n, version, compute)
 			}
-			return Value{n.old.table.Pick(g), version}, g.Len, nil
+			return Value{n.old.table.Pick(g), version}, max(g.Len-joined, 0), nil
 		}
 		f, leads := c.board(ctx, n, compute, failures < mostFailures)
 		if f == nil {
@@ -190,10 +202,11 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			return Value{}, 0, err
 		}
 		if leads || f.failsToo(n) {
-			return f.value, g.Len - f.missing, f.err
+			return f.value, max(g.Len-f.missing-joined, 0), f.err
 		}
 		// The flight began before this reader came, so it may lack a write that this one must see.
 		handed = f.entry
+		joined += f.noteJoin(n)
 		if handed == nil || f.value.Version.watermark < f.reader.Watermark { // as from a busy owner, and so may the next be
 			failures++
 		}

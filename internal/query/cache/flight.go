@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // A need is some steps of an expression that a reader wants, and what the cache has of them.
@@ -63,7 +64,7 @@ func (f *flight) serves(other *flight) bool {
 // who came much later: f may have spent most of its time waiting, with nobody to wait for it.
 func (f *flight) failsToo(n need) bool {
 	kind := failure.KindOf(f.err)
-	if kind == failure.Timeout && n.reader.Arrived.Sub(f.began) > time.Second {
+	if kind == failure.Canceled || kind == failure.Timeout && n.reader.Arrived.Sub(f.began) > time.Second {
 		return false
 	}
 	strict := n.reader
@@ -72,6 +73,22 @@ func (f *flight) failsToo(n need) bool {
 		return false // It comes from samples that have since changed.
 	}
 	return kind == failure.Shed || kind == failure.Busy || kind != failure.Internal && f.reader.Query == n.reader.Query && f.grid == n.grid
+}
+
+// noteJoin tells a reader that has waited for f what it computed, and returns how many of those steps the reader lacked.
+func (f *flight) noteJoin(n need) (joined int) {
+	if f.err != nil {
+		return 0
+	}
+	for _, wanted := range n.gaps() {
+		for _, gap := range f.gaps {
+			joined += gap.Within(wanted).Len
+		}
+	}
+	if n.reader.Trace != nil {
+		n.reader.Trace.Joined(f.reader.Trace, joined)
+	}
+	return joined
 }
 
 // Crowd returns for how many panels that the cache lacks altogether several readers are
@@ -143,12 +160,27 @@ func (c *Cache) board(ctx context.Context, n need, compute Compute, mayJoin bool
 	ctx, f.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.flights[key] = append(c.flights[key], f)
 	n.reader.Account.Retain()
-	go c.fly(ctx, f, compute)
+	go c.fly(ctx, f, compute, c.holdPayer(f))
 	return f, true
 }
 
-func (c *Cache) fly(ctx context.Context, f *flight, compute Compute) {
+// holdPayer keeps the query that has begun f listed, for as long as f may go on without any reader.
+func (c *Cache) holdPayer(f *flight) (release func()) {
+	if !f.grid.Aligned() {
+		return f.reader.Payer.Owe()
+	}
+	return f.reader.Payer.Hold(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if f.waiters == 0 {
+			c.land(f, ErrUnwanted)
+		}
+	})
+}
+
+func (c *Cache) fly(ctx context.Context, f *flight, compute Compute, releasePayer func()) {
 	defer close(f.done)
+	defer releasePayer()
 	defer f.reader.Account.Close()
 	defer func() {
 		c.mu.Lock()
@@ -212,7 +244,7 @@ func (c *Cache) land(f *flight, cause error) {
 }
 
 // ErrUnwanted is a cause for cancelling a reader's context. It ends the computations that no other reader waits for.
-var ErrUnwanted = failure.New(failure.Canceled, "query was canceled by an operator")
+var ErrUnwanted = running.ErrCancelled
 
 func (c *Cache) await(ctx context.Context, f *flight) error {
 	select {
@@ -228,7 +260,7 @@ func (c *Cache) leave(f *flight, cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f.waiters--
-	if f.waiters == 0 && (!f.grid.Aligned() || cause == ErrUnwanted) {
+	if f.waiters == 0 && (!f.grid.Aligned() || cause == ErrUnwanted || f.reader.Payer.Cancelled()) {
 		c.land(f, cause)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admit"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // Config is what New needs.
@@ -191,6 +192,7 @@ func (r *Read) scatterAcrossSplits(ctx context.Context, job scatter.Job) (scatte
 	for splits := 0; ; splits++ {
 		view := r.config.View()
 		result, err := r.config.Scatterer.Run(ctx, job, view, r.Account)
+		r.charge(result.Cost)
 		again := failure.KindOf(err) == failure.Unavailable && view.IsSplitting()
 		if missed, ok := errors.AsType[scatter.PinMissed](err); ok {
 			again = missed.Miss == scatter.OtherRange && job.Pins == nil // Only the query can take another pin.
@@ -198,6 +200,19 @@ func (r *Read) scatterAcrossSplits(ctx context.Context, job scatter.Job) (scatte
 		if !again || splits == MostSplits || r.config.AwaitLayout(ctx, job.Demand) != nil {
 			return result, err
 		}
+	}
+}
+
+// charge passes a job's cost on to the payer. Nobody waits while the stores tell that of the calls which were given up.
+func (r *Read) charge(cost scatter.Cost) {
+	payer := r.Payer
+	payer.Charge(running.Cost{CPU: cost.CPU, NetworkBytes: cost.NetworkBytes, Hedges: cost.Hedges})
+	if payer != nil && len(cost.Unreported) > 0 {
+		paid := payer.Owe()
+		go func() {
+			defer paid()
+			payer.Charge(running.Cost{CPU: cost.Unreported.CPU()})
+		}()
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 // A Read is the stores as one request sees them. Fill in the exported fields, and do
@@ -43,6 +44,7 @@ type Read struct {
 	Steps     int           // of the whole query
 	Linger    time.Duration // see scatter.Job
 	Account   *budget.Account
+	Payer     *running.Query      // is charged for all that it sends; may be nil
 	Spend     func(time.Duration) // unless it is nil, is told the stores' price of each stage
 
 	mu     sync.Mutex
@@ -146,6 +148,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
 	}
 	r.Record(stage)
+	r.Payer.Charge(running.Cost{Series: stage.Series})
 	version := cache.VersionOfRead(pin.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), max(stage.Series, 1)).At(pin)
 	return Result{result.Partial, result.Count, result.Price, version, result.NetworkBytes}, nil
 }

@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/query/cache"
 )
 
 // maxStages bounds the stages that Stats lists. Its totals count them all.
@@ -13,6 +15,8 @@ const maxStages = 64
 type Stats struct {
 	Shards      int   `json:"shards"`
 	CachedSteps int64 `json:"cachedSteps"`
+	// JoinedSteps were computed for other requests, while this one waited. Work does not count those stages.
+	JoinedSteps int64 `json:"joinedSteps"`
 	// CaughtUp says that the answer has every sample that was acknowledged, or that any reply had, before the read came.
 	CaughtUp bool `json:"caughtUp"`
 	Work
@@ -28,6 +32,7 @@ type Stage struct {
 	Seconds  float64 `json:"seconds"`
 	Node     string  `json:"node,omitempty"`     // the query node that ran it, if not the one that was asked
 	TooLarge bool    `json:"tooLarge,omitempty"` // the stores answered with its size
+	Joined   bool    `json:"joined,omitempty"`   // it ran for another request
 	Work
 }
 
@@ -68,6 +73,7 @@ func (r *Read) RecordFrom(node string, theirs Stats) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.stats.JoinedSteps += theirs.JoinedSteps
 	r.stats.Fragments += theirs.Fragments
 	r.stats.Hedges += theirs.Hedges
 	r.stats.Skipped += theirs.Skipped
@@ -82,8 +88,32 @@ func (r *Read) RecordFrom(node string, theirs Stats) {
 	}
 }
 
+// Joined makes a Read a cache.Trace. It lists the leader's stages among the read's own.
+func (r *Read) Joined(leader cache.Trace, steps int) {
+	var theirs []Stage
+	if leader, ok := leader.(*Read); ok && leader != r {
+		theirs = leader.Stats().Stages
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stats.JoinedSteps += int64(steps)
+	for _, s := range theirs {
+		own := slices.Contains(r.stats.Stages, s.asOwn()) // The leader may have joined this read too.
+		s.Joined = true
+		if !own && len(r.stats.Stages) < maxStages && !slices.Contains(r.stats.Stages, s) {
+			r.stats.Stages = append(r.stats.Stages, s)
+		}
+	}
+}
+
+func (s Stage) asOwn() Stage {
+	s.Joined = false
+	return s
+}
+
 func (s Stats) Encode(e *wire.Encoder) {
 	e.Varint(s.CachedSteps)
+	e.Varint(s.JoinedSteps)
 	e.Bool(s.CaughtUp)
 	s.Work.encode(e)
 	e.Count(len(s.Stages))
@@ -92,20 +122,21 @@ func (s Stats) Encode(e *wire.Encoder) {
 		e.Int(stage.Steps)
 		e.Varint(int64(stage.Seconds * float64(time.Second)))
 		e.Bool(stage.TooLarge)
+		e.Bool(stage.Joined)
 		stage.Work.encode(e)
 	}
 }
 
 // DecodeStats reads what Encode wrote.
 func DecodeStats(d *wire.Decoder) Stats {
-	s := Stats{CachedSteps: d.Varint(), CaughtUp: d.Bool(), Work: decodeWork(d)}
+	s := Stats{CachedSteps: d.Varint(), JoinedSteps: d.Varint(), CaughtUp: d.Bool(), Work: decodeWork(d)}
 	n := d.Count()
 	if n > maxStages {
 		d.Fail(wire.ErrMalformed)
 		return s
 	}
 	for range n {
-		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), TooLarge: d.Bool(), Work: decodeWork(d)})
+		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), TooLarge: d.Bool(), Joined: d.Bool(), Work: decodeWork(d)})
 	}
 	return s
 }

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,7 @@ const crowdedFrom = 0.5
 // noteDelay sets the number of places. A store with one core has no fewer to give, and rests instead: see pace.
 func (q *Queue[S]) noteDelay(delay float64) {
 	q.crowding.note(delay)
+	q.lastDelay.Store(math.Float64bits(delay))
 	q.stretch = 1
 	places := 0
 	if q.readsAreMuchOfTheLoad() && delay >= crowdedFrom && q.config.Cores > 1 {

@@ -26,3 +26,8 @@ func (c *crowding) average() float64 { return math.Float64frombits(c.bits.Load()
 
 // Crowding returns how long reads have lately waited for a core, for each second that they have run.
 func (q *Queue[S]) Crowding() float64 { return q.crowding.average() }
+
+// OnCore returns about how much of some time a thread has just spent on a core, and not waiting for one.
+func (q *Queue[S]) OnCore(took time.Duration) time.Duration {
+	return time.Duration(float64(took) / (1 + math.Float64frombits(q.lastDelay.Load())))
+}

@@ -66,6 +66,7 @@ type Work[S Scan] struct {
 type Outcome struct {
 	Size   scatter.Class
 	Worked time.Duration // to prepare it, and from its first slice to its last
+	CPU    time.Duration // of all its slices, also if it has failed. Reads that share a slice share its time
 }
 
 // Config is what New needs.
@@ -91,9 +92,10 @@ type Queue[S Scan] struct {
 	closed      chan struct{}
 	inline      chan struct{} // has a token for each read that is being prepared where it arrived
 
-	lastUrgent atomic.Int64 // when a read last came that others should give way to, in Unix nanoseconds
-	places     atomic.Int32 // see crowd.go; 0 unless the machine is crowded
-	unsampled  atomic.Int64 // nanoseconds; see noteInline
+	lastUrgent atomic.Int64  // when a read last came that others should give way to, in Unix nanoseconds
+	places     atomic.Int32  // see crowd.go; 0 unless the machine is crowded
+	unsampled  atomic.Int64  // nanoseconds; see noteInline
+	lastDelay  atomic.Uint64 // the bits of a float; see OnCore
 
 	priced, spent, shared prometheus.Counter
 
@@ -231,6 +233,7 @@ func (q *Queue[S]) tryInline(t *task[S]) (ended bool) {
 		q.addPrice(t.Cost.Seconds())
 	}
 	t.Worked = time.Since(began)
+	t.CPU = q.OnCore(t.Worked)
 	q.spent.Add(t.Worked.Seconds())
 	q.noteInline(t.Worked)
 	return ended
@@ -365,6 +368,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	w.unyielded += took
 	w.charge(s.tasks[0], took)
 	for _, t := range s.tasks {
+		t.CPU += w.OnCore(took) / time.Duration(len(s.tasks))
 		w.release(t, err)
 	}
 	w.leaveBulk()

@@ -5,8 +5,8 @@
 
 /** @typedef {[number, string | {count: string, sum: string}]} Point */
 /** @typedef {{metric?: Labels, value?: Point, histogram?: Point, values?: Point[], histograms?: Point[]}} Series */
-/** @typedef {{fragment: string, node?: string, seconds: number, steps: number, series: number, hedges: number, networkBytes: number}} Run */
-/** @typedef {{series: number, shards: number, fragments: number, networkBytes: number, cachedSteps: number, hedges: number, stages?: Run[]}} Work */
+/** @typedef {{fragment: string, node?: string, joined?: boolean, fragments: number, seconds: number, steps: number, series: number, hedges: number, networkBytes: number}} Run */
+/** @typedef {{series: number, shards: number, fragments: number, networkBytes: number, cachedSteps: number, joinedSteps: number, hedges: number, stages?: Run[]}} Work */
 /** @typedef {{timings: {evalTotalTime: number}, fanout: Work}} Stats */
 /** @typedef {({resultType: "vector" | "matrix", result: Series[]} | {resultType: "scalar" | "string", result: Point}) & {stats: Stats}} Answer */
 /** @typedef {{op: string, where: string, detail: string, steps: number, fragment?: string, notes?: string[], inputs?: Stage[]}} Stage */
@@ -26,7 +26,7 @@
  *   title?: string, panel?: string, panelTitle?: string, query?: string}} Cost
  */
 /** @typedef {Record<"queries" | "clients" | "dashboards" | "panels", Cost[]>} Costs */
-/** @typedef {{path: string, query: string, client: string, tenant?: string, seconds: number}} RunningQuery */
+/** @typedef {{path: string, query: string, client: string, user: string, tenant?: string, seconds: number, background?: boolean}} RunningQuery */
 /** @typedef {{name: string, activeSeries: number, samples: number, queries: number, cpuSeconds: number, refusals: Record<string, number>}} Tenant */
 /** @typedef {{name: string, value: number}} Count */
 /** @typedef {"seriesCountByMetricName" | "seriesCountByJob" | "labelValueCountByLabelName"} CountList */

@@ -4,6 +4,8 @@
 import { code, el } from "../dom.js";
 import { bytes, count, duration, plural } from "../format.js";
 
+/** @typedef {Stats & {ranOthers: boolean}} Shown ranOthers: the stores ran a fragment that is not in the plan, such as one for shared rows. */
+
 const exchanges = ["merge", "gather", "broadcast", "shuffle"];
 /** @param {Stage} stage */
 const place = (stage) => (exchanges.includes(stage.op) ? "exchange" : stage.where);
@@ -16,18 +18,24 @@ const place = (stage) => (exchanges.includes(stage.op) ? "exchange" : stage.wher
  */
 export function drawPlan(parent, plan, stats) {
   const answer = el("div.stage.root", el("h3", "answer"), el("div.figure", duration(stats.timings.evalTotalTime)));
+  const planned = new Set(fragmentsOf(plan));
+  const ranOthers = (stats.fanout.stages ?? []).some((run) => run.fragments > 0 && !planned.has(run.fragment));
+  const shown = { ...stats, ranOthers };
   for (const stacked of [false, true]) {
-    parent.replaceChildren(el("div.branch", el("div.inputs", branch(plan, stats, stacked)), answer));
+    parent.replaceChildren(el("div.branch", el("div.inputs", branch(plan, shown, stacked)), answer));
     if (parent.scrollWidth <= parent.clientWidth) return;
   }
   const tree = /** @type {HTMLElement} */ (parent.firstChild);
   tree.style.zoom = String(Math.max(0.7, parent.clientWidth / (parent.scrollWidth + 10)));
 }
 
+/** @param {Stage} stage @returns {(string | undefined)[]} */
+const fragmentsOf = (stage) => [stage.fragment, ...(stage.inputs ?? []).flatMap(fragmentsOf)];
+
 /**
  * Stacked, a stage shares a card with its only input if both run in one place.
  * @param {Stage} stage
- * @param {Stats} stats
+ * @param {Shown} stats
  * @param {boolean} stacked
  * @returns {HTMLElement}
  */
@@ -40,22 +48,22 @@ function branch(stage, stats, stacked) {
   return el("div.branch", stage.inputs && el("div.inputs", ...stage.inputs.map((input) => branch(input, stats, stacked))), card);
 }
 
-/** @param {Stage} stage @param {Stats} stats */
-function describe(stage, { timings, fanout }) {
+/** @param {Stage} stage @param {Shown} stats */
+function describe(stage, { timings, fanout, ranOthers }) {
   // "cached" means that the stage may be; the figures say whether it was.
   const notes = (stage.notes ?? []).filter((note) => note !== "cached");
   const runs = (fanout.stages ?? []).filter((run) => run.fragment === stage.fragment);
+  const unsent = [el("div.figure.hit", ranOthers ? "from another fragment, or the cache" : "all from the cache")];
   return [
     el("h3", stage.op, place(stage) === "shards" && el("small", `× ${fanout.shards}`)),
     code(stage.inputs?.length === 1 ? stage.detail.replace(/\b_0\b/, "…") : stage.detail),
     ...notes.map((note) => el("small", note)),
-    ...(stage.fragment ? cost(stage, runs, timings.evalTotalTime) : []),
+    ...(!stage.fragment ? [] : runs.length ? cost(stage, runs, timings.evalTotalTime) : unsent),
   ];
 }
 
 /** @param {Stage} stage @param {Run[]} runs @param {number} total seconds */
 function cost(stage, runs, total) {
-  if (!runs.length) return [el("div.figure.hit", "all from the cache")];
   const sum = (/** @type {"steps" | "series" | "hedges" | "networkBytes"} */ field) => runs.reduce((n, run) => n + run[field], 0);
   const seconds = Math.max(...runs.map((run) => run.seconds)); // They run side by side.
   const share = el("i");
@@ -63,10 +71,11 @@ function cost(stage, runs, total) {
   const cached = Math.max(0, stage.steps - sum("steps"));
   const others = [...new Set(runs.flatMap((run) => run.node ?? []))].sort().join(", ");
   const where = !others ? "" : runs.every((run) => run.node) ? ` on ${others}` : ` here and on ${others}`;
+  const whose = runs.some((run) => run.joined) ? " for another request" : "";
   return [
     el("div.figure", `${duration(seconds)} · ${bytes(sum("networkBytes"))}`),
     el("div.share", share),
     el("small", `${count(sum("series"))} series · ${plural(sum("hedges"), "hedge")}`),
-    el("small", `${plural(sum("steps"), "step")} computed${where} · ${count(cached)} cached`),
+    el("small", `${plural(sum("steps"), "step")} computed${where}${whose} · ${count(cached)} cached`),
   ];
 }

@@ -40,11 +40,15 @@ export function hideQuery() {
 }
 
 function submit() {
+  go(formAddress());
+}
+
+function formAddress() {
   /** @type {Record<string, string>} */
   const params = { "g0.expr": editor.get(), "g0.tab": fields.tab.value };
   for (const name of texts) if (fields[name].value) params[`g0.${name}`] = fields[name].value;
   for (const name of switches) if (fields[name].checked) params[`g0.${name}`] = "1";
-  go(address(path(), params));
+  return address(path(), params);
 }
 
 // Steps that divide a day, so that people who ask at different times share cached work.
@@ -144,20 +148,30 @@ function zoom(start, end) {
 
 /** @param {Stats} stats */
 function drawCost({ timings, fanout }) {
+  const joined = (fanout.stages ?? []).filter((run) => run.joined);
+  const total = (/** @type {"series" | "fragments" | "networkBytes" | "hedges"} */ field) => joined.reduce((n, run) => n + run[field], fanout[field]);
   const figures = {
     time: duration(timings.evalTotalTime),
-    "series read": count(fanout.series),
+    "series read": count(total("series")),
     shards: count(fanout.shards),
-    fragments: count(fanout.fragments),
-    "between nodes": bytes(fanout.networkBytes),
+    fragments: count(total("fragments")),
+    "between nodes": bytes(total("networkBytes")),
     "cached steps": count(fanout.cachedSteps),
-    hedges: count(fanout.hedges),
+    ...(fanout.joinedSteps ? { "steps computed for another request": count(fanout.joinedSteps) } : {}),
+    hedges: count(total("hedges")),
   };
   $("cost").replaceChildren(...Object.entries(figures).map(([name, value]) => el("div", el("dt", name), el("dd", value))));
 }
 
-form.onsubmit = (event) => {
-  event.preventDefault();
+// Enter in a field, or a click on the button, first changes the field and then submits the form. That asks once.
+const sameGesture = 1000; // ms
+let lastChange = { address: "", at: 0 };
+form.onchange = (event) => {
+  lastChange = { address: formAddress(), at: event.timeStamp };
   submit();
 };
-form.onchange = submit;
+form.onsubmit = (event) => {
+  event.preventDefault();
+  if (lastChange.address !== formAddress() || event.timeStamp - lastChange.at > sameGesture) submit();
+  lastChange = { address: "", at: 0 };
+};

@@ -94,11 +94,11 @@ export const running = {
   source: () => "queries",
   refreshSeconds: () => 1,
   draw(data) {
-    const shown = searched(data, (q) => [q.tenant, q.query, q.path, q.client]);
+    const shown = searched(data, (q) => [q.tenant, q.query, q.path, q.user, q.client]);
     return [table(shown, [
       tenantColumn(shown),
       { head: "query", kind: "wide", key: (q) => q.query, cell: (q) => queryCell(q.query || q.path, q.tenant) },
-      { head: "client", kind: "word", key: (q) => q.client, cell: (q) => q.client },
+      { head: "client", kind: "text", key: (q) => q.user, cell: (q) => titled(q.user, q.background ? `${q.client}, which has left` : q.client) },
       numberColumn("running for", (q) => q.seconds, duration),
     ], "This query node is running no query.")];
   },
