@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -52,7 +53,7 @@ func (s *server) remoteRead(c *call) error {
 			if i == 0 { // The seal does not move back, so this one holds for all.
 				c.setSealed(read.SealedThrough())
 			}
-			if q.Hints.GetFunc() == "series" && !streams { // Prometheus too sends only labels then. A frame needs a chunk.
+			if q.Hints.GetFunc() == "series" { // Prometheus too sends only labels then.
 				results[i], err = s.readLabels(ctx, l, read, c.account)
 			} else {
 				results[i], err = root.Samples(ctx, l, read, c.account)
@@ -168,6 +169,7 @@ func (c *call) replySamples(results []promql.Matrix) error {
 				return err
 			}
 			result.Series(s.Metric)
+			result.Keep() // The hint "series" asks for no samples.
 			for _, p := range s.Floats {
 				result.Float(p.T, p.F)
 			}
@@ -243,8 +245,13 @@ func (c *call) writeFrame(response *prompb.ChunkedReadResponse) error {
 	return err
 }
 
+// chunked gives a series that has no samples one empty chunk, as Prometheus does.
 func chunked(s promql.Series) (*prompb.ChunkedSeries, error) {
 	series := &prompb.ChunkedSeries{Labels: prompb.FromLabels(s.Metric, nil)}
+	if len(s.Floats)+len(s.Histograms) == 0 {
+		series.Chunks = []prompb.Chunk{{Type: prompb.Chunk_XOR, Data: chunkenc.NewXORChunk().Bytes()}}
+		return series, nil
+	}
 	it := storage.NewSeriesToChunkEncoder(promql.NewStorageSeries(s)).Iterator(nil)
 	for it.Next() {
 		c := it.At()

@@ -228,6 +228,20 @@ func TestRemoteReadReturnsRawSamples(t *testing.T) {
 		require.Equal(t, 1, histograms, kind)
 		require.False(t, set.Next(), kind)
 
+		// Prometheus asks so for its own /api/v1/series.
+		labelsOnly, err := remote.ToQuery(start.UnixMilli(), time.Now().UnixMilli(), []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x")}, nil)
+		require.NoError(t, err)
+		labelsOnly.Hints = &prompb.ReadHints{Func: "series"}
+		listed, err := reader.Read(t.Context(), labelsOnly, true)
+		require.NoError(t, err)
+		for _, job := range []string{"a", "b"} {
+			require.True(t, listed.Next(), listed.Err())
+			require.Equal(t, labels.FromStrings("__name__", "x", "job", job), listed.At().Labels(), kind)
+			require.Equal(t, chunkenc.ValNone, listed.At().Iterator(nil).Next(), kind)
+		}
+		require.False(t, listed.Next(), kind)
+		require.NoError(t, listed.Err())
+
 		request, err := (&prompb.ReadRequest{Queries: []*prompb.Query{q, q}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}).Marshal()
 		require.NoError(t, err)
 		before := sealOf(t, c.Query("1", start))

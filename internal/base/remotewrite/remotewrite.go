@@ -25,9 +25,9 @@ const (
 
 // A Request collects series and their samples. The zero value is empty.
 type Request struct {
-	message    []byte // the series that are finished
-	series     []byte // the current one
-	hasSamples bool
+	message []byte // the series that are finished
+	series  []byte // the current one
+	keeps   bool   // the current one
 }
 
 // Series begins a series. One that gets no sample is left out.
@@ -39,11 +39,14 @@ func (r *Request) Series(l labels.Labels) {
 	})
 }
 
+// Keep has the current series sent even if it gets no sample.
+func (r *Request) Keep() { r.keeps = true }
+
 // Float adds a sample to the current series.
 func (r *Request) Float(t int64, value float64) {
 	b := appendDouble(r.field(seriesSamples, doubleBytes+1+protowire.SizeVarint(uint64(t)))[:0], sampleValue, value)
 	_ = protowire.AppendVarint(protowire.AppendTag(b, sampleTime, protowire.VarintType), uint64(t))
-	r.hasSamples = true
+	r.keeps = true
 }
 
 // Histogram adds a histogram with whole counts to the current series.
@@ -62,7 +65,7 @@ func (r *Request) histogram(h prompb.Histogram) {
 	b := r.field(seriesHistograms, doubleBytes+h.Size())
 	appendDouble(b[:0], histogramSum, sum)
 	_, _ = h.MarshalToSizedBuffer(b[doubleBytes:]) // It cannot fail.
-	r.hasSamples = true
+	r.keeps = true
 }
 
 // Size is about the length of Bytes.
@@ -79,10 +82,10 @@ func (r *Request) Bytes() []byte {
 func (r *Request) Reset() { *r = Request{message: r.message[:0], series: r.series[:0]} }
 
 func (r *Request) endSeries() {
-	if r.hasSamples {
+	if r.keeps {
 		r.message = protowire.AppendBytes(protowire.AppendTag(r.message, requestSeries, protowire.BytesType), r.series)
 	}
-	r.series, r.hasSamples = r.series[:0], false
+	r.series, r.keeps = r.series[:0], false
 }
 
 // field adds a field to the current series, and returns its bytes for the caller to fill.
