@@ -137,6 +137,7 @@ Add a line here for each new entry; a test checks that.
 | [056](056-guess-that-one-to-one-matches-share-a-shard.md) | Guess that series which match one to one share a shard, and check it |
 | [106](106-front-code-and-compress-a-build-side.md) | Front-code and compress a build side, and price the join |
 | [140](140-pin-an-index-of-each-log.md) | Pin an index of each shard's log, and undo what came later |
+| [761](761-count-labels-exactly-while-they-fit.md) | Count labels exactly while they fit |
 
 | | Scanning |
 | --- | --- |

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -29,7 +30,7 @@ func (s *server) tsdbStatus(c *call) error {
 		l.MinT = c.timeOr("start", l.MaxT-headWindow.Milliseconds())
 	}
 	endAt(s.Now())
-	l.Limit = 2*limit + 200 // from each shard, so that one near the end of the list is not missed
+	l.Limit = 2*limit + 200 // at least, from each shard, so that one near the end of the list is not missed
 	options := c.options()
 	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
 		if c.Form.Get("end") == "" {
@@ -47,17 +48,35 @@ func (s *server) tsdbStatus(c *call) error {
 		if err != nil {
 			return read.Stats(), err
 		}
-		values, pairs := tally.ValuesByLabel(), int64(0)
+		values, estimated := tally.ValuesByLabel()
+		var pairs int64
 		for _, n := range values {
 			pairs += n
 		}
-		return read.Stats(), c.replyWith(object{
+		status := object{
 			"headStats":                   object{"numSeries": tally.Series, "numLabelPairs": pairs, "chunkCount": 0, "minTime": l.MinT, "maxTime": l.MaxT},
 			"seriesCountByMetricName":     tally.Metrics.Top(limit),
 			"seriesCountByJob":            tally.Jobs.Top(limit),
 			"seriesCountByLabelValuePair": tally.Pairs.Top(limit),
 			"labelValueCountByLabelName":  values.Top(limit),
 			"memoryInBytesByLabelName":    tally.BytesByLabel.Top(limit),
-		})
+		}
+		return read.Stats(), c.reply(func(e *encoder) { e.marshal(status) }, tallyWarnings(estimated, tally.LacksLabels), nil)
 	})
+}
+
+// tallyWarnings says which numbers are not exact.
+func tallyWarnings(estimated []string, lacksLabels bool) (warnings []string) {
+	const named, remedy = 10, "select fewer series with match[], or raise --memory-limit"
+	if len(estimated) > 0 {
+		names := fmt.Sprintf("%.100q", estimated[:min(len(estimated), named)])
+		if len(estimated) > named {
+			names += fmt.Sprintf(" and %d more", len(estimated)-named)
+		}
+		warnings = append(warnings, fmt.Sprintf("the values of the labels %s do not fit the query's memory, so their number is an estimate, and the series of each may be counted too low: %s", names, remedy))
+	}
+	if lacksLabels {
+		warnings = append(warnings, "the labels' names do not fit the query's memory, so rare ones are missing or counted too low: "+remedy)
+	}
+	return warnings
 }

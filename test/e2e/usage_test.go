@@ -46,8 +46,9 @@ func TestTheLargestAndTheCostliest(t *testing.T) {
 	require.Equal(t, []v1.Stat{{Name: "clicks", Value: 5000}, {Name: "up", Value: 30}}, status.SeriesCountByMetricName)
 	require.Equal(t, []v1.Stat{{Name: "__name__=clicks", Value: 5000}, {Name: "job=shop", Value: 5000}, {Name: "__name__=up", Value: 30}}, status.SeriesCountByLabelValuePair)
 	require.Equal(t, v1.Stat{Name: "__name__", Value: 5000*14 + 30*10}, status.MemoryInBytesByLabelName[0])
-	require.Equal(t, "user", status.LabelValueCountByLabelName[0].Name)
-	require.InEpsilon(t, 5000, status.LabelValueCountByLabelName[0].Value, 0.15)
+	require.Equal(t, v1.Stat{Name: "user", Value: 5000}, status.LabelValueCountByLabelName[0])
+	require.Equal(t, 5034, status.HeadStats.NumLabelPairs)
+	require.NotContains(t, c.Get("/api/v1/status/tsdb").OK().Body, "warnings")
 	require.Equal(t, v1.Stat{Name: "instance", Value: 30}, status.LabelValueCountByLabelName[1])
 
 	costs := c.Get("/api/v1/status/costs").OK().Body
@@ -112,7 +113,9 @@ func TestTheReportNamesARunawayLabelOnSmallStores(t *testing.T) {
 		harness.Eventually(t, func() error { return c.Write(series...).Err() })
 	}
 	var status v1.TSDBResult
-	c.Strong().Get("/api/v1/status/tsdb").OK().Data(&status)
+	reply := c.Strong().Get("/api/v1/status/tsdb").OK()
+	reply.Data(&status)
+	require.Regexp(t, `"warnings":\["the values of the labels \[.*url.* their number is an estimate`, reply.Body)
 	require.Equal(t, []v1.Stat{{Name: "requests", Value: 90_000}}, status.SeriesCountByMetricName)
 	require.Equal(t, "url", status.LabelValueCountByLabelName[0].Name)
 }

@@ -25,6 +25,8 @@ type Counter struct {
 	account *budget.Account
 
 	bytes, reserved, limit int64
+	sent                   int // how many of each kind Encode has
+	forgotLabels           bool
 }
 
 // labelCounts is what a Counter knows of one label.
@@ -53,9 +55,14 @@ func (l *labelCounts) bytesOf(value string) int64 {
 	return int64(entryBytes + len(l.name) + len(value))
 }
 
-// NewCounter returns a counter that reserves its memory from account. It takes a small part of what that may hold, since shards are counted side by side.
-func NewCounter(account *budget.Account) *Counter {
-	return &Counter{labels: map[string]*labelCounts{}, account: account, limit: min(max(account.Ceiling()/64, 1<<20), 16<<20)}
+// BytesPerValue is what a tally allows for each value that a shard sends, on the store and on the query node.
+const BytesPerValue = 256
+
+// NewCounter returns a counter for the sent largest of each kind, which reserves its memory from account.
+// It takes a small part of what that may hold, since shards are counted side by side.
+func NewCounter(sent int, account *budget.Account) *Counter {
+	limit := max(min(account.Ceiling()/64, 16<<20), 1<<20, min(account.Ceiling()/16, BytesPerValue*int64(sent)))
+	return &Counter{labels: map[string]*labelCounts{}, account: account, limit: limit, sent: sent}
 }
 
 // Add counts one label of so many series.
@@ -107,6 +114,7 @@ func (c *Counter) shrinkTo(target int64) {
 		own += l.ownBytes()
 		if own > target/2 {
 			delete(c.labels, l.name)
+			c.forgotLabels = true
 			c.bytes -= l.ownBytes() + l.valueBytes
 		}
 		return own > target/2
@@ -142,9 +150,10 @@ func (l *labelCounts) forgetRarerHalf() (freed int64) {
 	return freed
 }
 
-// Encode returns a tally of so many series, whose labels have been counted, with the n largest of each kind. It stays reserved.
-func (c *Counter) Encode(series, n int) ([]byte, error) {
-	if err := c.account.Reserve(c.bytes); err != nil { // for the tally, which copies the values
+// Encode returns a tally of so many series, whose labels have been counted. It stays reserved.
+func (c *Counter) Encode(series int) ([]byte, error) {
+	n := c.sent
+	if err := c.account.Reserve(c.bytes + min(c.bytes, entryBytes*int64(n))); err != nil { // for the tally, which copies the values and ranks them
 		return nil, err
 	}
 	t := NewTally()
@@ -163,7 +172,7 @@ func (c *Counter) Encode(series, n int) ([]byte, error) {
 	const numberBytes = binary.MaxVarintLen64
 	var tops [][]Ranked
 	size := numberBytes
-	for _, counts := range append(t.lists(), t.ValuesByLabel()) {
+	for _, counts := range append(t.lists(), t.sketchedValues()) {
 		top := counts.Top(n)
 		tops, size = append(tops, top), size+numberBytes
 		for _, r := range top {
@@ -171,8 +180,11 @@ func (c *Counter) Encode(series, n int) ([]byte, error) {
 		}
 	}
 	tops, sketched := tops[:len(tops)-1], tops[len(tops)-1]
+	if c.forgotLabels {
+		sketched, size = append(sketched, Ranked{Name: forgottenLabels}), size+2*numberBytes
+	}
 	for _, label := range sketched {
-		size += binary.MaxVarintLen32 * len(c.labels[label.Name].leastHashes)
+		size += binary.MaxVarintLen32 * len(t.leastHashesByLabel[label.Name])
 	}
 	if err := c.account.Reserve(int64(size)); err != nil {
 		return nil, err
@@ -188,7 +200,7 @@ func (c *Counter) Encode(series, n int) ([]byte, error) {
 	}
 	e.Count(len(sketched))
 	for _, label := range sketched {
-		hashes := c.labels[label.Name].leastHashes
+		hashes := t.leastHashesByLabel[label.Name]
 		e.String(label.Name)
 		e.Count(len(hashes))
 		for _, h := range hashes {

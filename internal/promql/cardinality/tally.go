@@ -16,14 +16,21 @@ const keptHashes = 512
 
 // A Tally says which metrics, jobs and labels have the most series.
 //
-// Each shard sends only its largest. Series are spread by hash, so what is large in the cluster
-// is large on every shard; the counts of what is small can come out too low.
+// Each shard sends its largest of each kind, up to some number. A label of which all shards have sent every value is counted
+// exactly. The bytes of the label, which cover all its series, show whether they have. Of any other label, the number of values
+// comes from a sketch. Series are spread by hash, so its large counts are large on every shard, and only the small ones come out too low.
 type Tally struct {
 	Series               int64
 	Metrics, Jobs, Pairs Counts // of series; a pair is name=value
 	BytesByLabel         Counts // of names and values, over all series
-	leastHashesByLabel   map[string][]uint32
+	// LacksLabels says that the labels' names were too many, so that rare ones are missing or counted too low.
+	LacksLabels bool
+
+	leastHashesByLabel map[string][]uint32
 }
+
+// forgottenLabels stands among the sketches of a counter that has forgotten whole labels. No label has this name.
+const forgottenLabels = ""
 
 // Counts are by name.
 type Counts map[string]int64
@@ -69,38 +76,77 @@ func least(hashes []uint32) []uint32 {
 	return hashes[:min(len(hashes), keptHashes)]
 }
 
-// Merge adds what a Counter has encoded. What that adds to the tally stays reserved in account.
-func (t *Tally) Merge(encoded []byte, account *budget.Account) error {
+// Merge adds what a Counter has encoded, with its sent largest of each kind. What that adds to the tally stays reserved in account.
+func (t *Tally) Merge(encoded []byte, sent int, account *budget.Account) error {
 	d := wire.NewDecoder(encoded)
-	reserve := func(name string, known bool, bytes int) {
-		if !known {
-			if err := account.Reserve(int64(entryBytes + len(name) + bytes)); err != nil {
-				d.Fail(err)
-			}
+	reserve := func(bytes int) {
+		if err := account.Reserve(int64(bytes)); err != nil {
+			d.Fail(err)
 		}
 	}
 	t.Series += d.Varint()
 	for _, counts := range t.lists() {
 		for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 			name := d.String()
-			reserve(name, counts[name] != 0, 0)
+			if counts[name] == 0 {
+				reserve(entryBytes + len(name))
+			}
 			counts[name] += d.Varint()
 		}
 	}
-	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+	sketches := d.Count()
+	t.LacksLabels = t.LacksLabels || sketches >= sent
+	for ; sketches > 0 && d.Err() == nil; sketches-- {
 		name := d.String()
 		hashes, known := t.leastHashesByLabel[name]
-		reserve(name, known, 3*4*keptHashes)
+		if !known {
+			reserve(entryBytes + len(name))
+		}
+		room := cap(hashes)
 		for range d.CountUpTo(keptHashes) {
 			hashes = append(hashes, uint32(d.Uvarint()))
 		}
-		t.leastHashesByLabel[name] = least(hashes)
+		if reserve(4 * (cap(hashes) - room)); name == forgottenLabels {
+			t.LacksLabels = true
+		} else {
+			t.leastHashesByLabel[name] = least(hashes)
+		}
 	}
 	return d.Finish()
 }
 
-// ValuesByLabel estimates the distinct values of each label, from how closely the least of their hashes lie.
-func (t *Tally) ValuesByLabel() Counts {
+// ValuesByLabel returns the number of each label's values, and the labels that are not counted exactly, in order.
+func (t *Tally) ValuesByLabel() (values Counts, estimated []string) {
+	counted, bytes := Counts{}, Counts{}
+	for pair, series := range t.Pairs {
+		name, value := t.split(pair)
+		counted[name]++
+		bytes[name] += series * int64(len(name)+len(value))
+	}
+	values = t.sketchedValues()
+	for name := range values {
+		if bytes[name] == t.BytesByLabel[name] {
+			values[name] = counted[name]
+		} else {
+			values[name], estimated = max(values[name], counted[name]), append(estimated, name)
+		}
+	}
+	slices.Sort(estimated)
+	return values, estimated
+}
+
+// split returns the label and the value of a pair. Either may have an equals sign of its own.
+func (t *Tally) split(pair string) (name, value string) {
+	for i := range len(pair) {
+		if pair[i] == '=' && t.BytesByLabel[pair[:i]] > 0 {
+			return pair[:i], pair[i+1:]
+		}
+	}
+	return "", pair
+}
+
+// sketchedValues estimates the distinct values of each label, from how closely the least of their hashes lie.
+func (t *Tally) sketchedValues() Counts {
 	counts := Counts{}
 	for name, hashes := range t.leastHashesByLabel {
 		if counts[name] = int64(len(hashes)); len(hashes) == keptHashes {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
@@ -99,16 +101,31 @@ func search(ctx context.Context, f *plan.Fragment, stores Stores, account *budge
 	return cache.Value{Table: t, Version: merged.Version}, nil
 }
 
-// Tally counts the series that l selects, by their labels. Each shard sends its l.Limit largest of each kind.
+// Tally counts the series that l selects, by their labels. Each shard sends as many of its values as the account
+// has room for. If that fails, as it may for long values, each sends only its l.Limit largest of each kind.
 func Tally(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (*cardinality.Tally, error) {
+	all := l
+	all.Limit = int(min(account.Spare()/cardinality.BytesPerValue/int64(stores.Shards()), math.MaxInt32-1))
+	if all.Limit > l.Limit {
+		tally, err := tallyOnce(ctx, all, stores, account)
+		if kind := failure.KindOf(err); kind != failure.Execution && kind != failure.Busy {
+			return tally, err
+		}
+		account.ForgetWork()
+	}
+	return tallyOnce(ctx, l, stores, account)
+}
+
+func tallyOnce(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (*cardinality.Tally, error) {
 	merged, err := newStages(stores, account).run(ctx, plan.NewLookup(plan.SendTally, l), false)
 	if err != nil {
 		return nil, err
 	}
 	defer merged.Partial.Release()
-	tally := cardinality.NewTally()
+	tally, kept := cardinality.NewTally(), account.Until(ctx).Scope()
 	for _, record := range merged.Partial.Records() {
-		if err := tally.Merge(record, account); err != nil {
+		if err := tally.Merge(record, l.Limit, kept); err != nil {
+			kept.Close()
 			return nil, err
 		}
 	}

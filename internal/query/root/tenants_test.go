@@ -190,5 +190,7 @@ func lookUps(t *testing.T, c *querytest.Cluster, l plan.Lookup) (all []string) {
 	}
 	tally, err := root.Tally(t.Context(), l, c.Stores(), nil)
 	require.NoError(t, err)
-	return append(all, fmt.Sprint(tally.Series, tally.Pairs, tally.BytesByLabel, tally.ValuesByLabel()))
+	values, estimated := tally.ValuesByLabel()
+	require.Empty(t, estimated)
+	return append(all, fmt.Sprint(tally.Series, tally.Pairs, tally.BytesByLabel, values))
 }

@@ -89,12 +89,12 @@ func lookUp(ctx context.Context, f *plan.Fragment, shard int, view *samples.View
 	case plan.SendCensus:
 		return addCensus(ctx, search, f.Lookup.Name, shard, out)
 	case plan.SendTally:
-		counter := cardinality.NewCounter(scope)
+		counter := cardinality.NewCounter(f.Lookup.Limit, scope)
 		series, err := search.CountLabels(ctx, counter.Add)
 		if err != nil {
 			return err
 		}
-		record, err := counter.Encode(series, f.Lookup.Limit)
+		record, err := counter.Encode(series)
 		if err != nil {
 			return err
 		}
