@@ -138,6 +138,7 @@ Add a line here for each new entry; a test checks that.
 | [106](106-front-code-and-compress-a-build-side.md) | Front-code and compress a build side, and price the join |
 | [140](140-pin-an-index-of-each-log.md) | Pin an index of each shard's log, and undo what came later |
 | [761](761-count-labels-exactly-while-they-fit.md) | Count labels exactly while they fit |
+| [762](762-a-sum-carries-its-order-only-after-a-clash.md) | A sum carries its order only after a clash |
 
 | | Scanning |
 | --- | --- |

@@ -17,3 +17,5 @@ A refusal would lose all the other groups' values for the wording of a warning. 
 
 Both evaluations draw on one budget, and a cached answer has spent less of it. So close to a budget, the same query has one wording uncached and the other cached; `data.result` is the same.
 With 206 series that was so for transfer budgets of 9,600 to 10,200 bytes. A budget of its own would let a query do twice the work, and leave an edge too: two cached answers also differed there.
+
+**Fixed** in 0.4.0: a partial sum carries the first place of each kind of sample, so the second evaluation runs on the shards ([762](762-a-sum-carries-its-order-only-after-a-clash.md)).

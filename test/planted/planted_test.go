@@ -46,7 +46,7 @@ var bugs = map[string][]edit{
 			if r.sign != 0 && j > 0 && heap[j-1].value == s.value { continue }
 `}},
 	"limitk keeps one too few":                   {{"promql/partial/rank.go", "	switch heap := r.heap(cell); {\n", "	if r.sign == 0 && k >= 2 { k-- }\n	switch heap := r.heap(cell); {\n"}},
-	"a mixed sum does not warn":                  {{"promql/partial/total.go", "			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "			_ = annotations.PromQLInfo"}},
+	"a mixed sum does not warn":                  {{"promql/partial/clash.go", "		out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))", "		_ = annotations.PromQLInfo"}},
 	"a rare error has the wrong text":            {{"promql/operator/match.go", `"grouping labels must ensure unique matches"`, `"no"`}},
 	"two metrics of one unit never meet":         {{"promql/plan/unit.go", "return combines || mixed", "return combines"}},
 	"a class lacks a label that is read":         {{"promql/plan/unit.go", "(i == 1 || i == 3 || ", "(i == 1 || "}},

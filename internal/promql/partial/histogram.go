@@ -20,8 +20,9 @@ import (
 // So each cell keeps a sum for each layout that it meets, and Prometheus's own
 // code reconciles them at the end, in the layouts' order.
 type histogramSums struct {
-	meter *meter
-	cells []*layoutSum // the first of each, as far as the last cell that has a histogram
+	meter  *meter
+	tiered bool         // as the spec is
+	cells  []*layoutSum // the first of each, as far as the last cell that has a histogram
 
 	wanted, united []stretch // scratch
 	latest         []stretch // of the sum that grew last, which the next may share
@@ -43,9 +44,9 @@ func (a *layout) equal(b *layout) bool {
 
 type layoutSum struct {
 	layout
-	count int64  // of histograms
-	hints uint8  // a bit for each CounterResetHint met, and those below
-	name  string // the least metric name met, for a warning
+	count int64 // of histograms
+	hints uint8 // a bit for each CounterResetHint met, and those below
+	first place // for a warning
 	buckets
 	next *layoutSum // of the cell, in the order of their layouts
 }
@@ -58,23 +59,9 @@ const (
 
 func (s *histogramSums) has(cell int) bool { return cell < len(s.cells) && s.cells[cell] != nil }
 
-// clash reports whether a cell's histograms cannot be added, or have bounds to reconcile in a sum that floats spoil.
-func (s *histogramSums) clash(cell int, hasFloats bool) bool {
-	first := s.cells[cell] // custom buckets sort first
-	if !histogram.IsCustomBucketsSchema(first.schema) {
-		return false
-	}
-	for sum := first.next; sum != nil; sum = sum.next {
-		if hasFloats || sum.schema != first.schema {
-			return true
-		}
-	}
-	return false
-}
-
 // open counts histograms into the cell's sum for their layout, and returns that
 // sum with room for the buckets in s.wanted, or nil if there is no memory for it.
-func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name string) *layoutSum {
+func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, at place) *layoutSum {
 	if cell >= len(s.cells) {
 		if s.cells = extend(s.meter, s.cells, cell+1, nil); s.meter.err != nil {
 			return nil
@@ -86,16 +73,18 @@ func (s *histogramSums) open(cell int, l layout, count int64, hints uint8, name 
 		link = &(*link).next
 	}
 	if *link == nil || !(*link).equal(&l) {
-		if !s.meter.take(int64(unsafe.Sizeof(layoutSum{})) + int64(8*len(l.bounds)+len(name))) {
+		if !s.meter.take(int64(unsafe.Sizeof(layoutSum{})) + int64(8*len(l.bounds)+len(at.name))) {
 			return nil
 		}
 		l.zeroThreshold += 0 // -0 and +0 are one layout
-		*link = &layoutSum{layout: l, name: name, buckets: buckets{sums: exactSums{meter: s.meter}}, next: *link}
+		*link = &layoutSum{layout: l, first: at, buckets: buckets{sums: exactSums{meter: s.meter}}, next: *link}
 	}
 	sum := *link
 	sum.count += count
 	sum.hints |= hints
-	sum.name = min(sum.name, name)
+	if at.compare(sum.first) < 0 {
+		sum.first = at
+	}
 	if (sum.sums.hi == nil || !sum.covers(s.wanted)) && !s.widen(sum) {
 		return nil
 	}
@@ -129,7 +118,7 @@ func (s *histogramSums) widen(sum *layoutSum) bool {
 	return sum.moveTo(s.latest)
 }
 
-func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) {
+func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, at place) {
 	hints := uint8(1) << h.CounterResetHint
 	if math.Signbit(h.Count) {
 		hints |= minusCount
@@ -138,7 +127,7 @@ func (s *histogramSums) add(cell int, h *histogram.FloatHistogram, name string) 
 		hints |= minusSum
 	}
 	s.wanted = appendStretches(appendStretches(s.wanted[:0], negativeSide, h.NegativeSpans), positiveSide, h.PositiveSpans)
-	sum := s.open(cell, layout{h.Schema, h.ZeroThreshold, h.CustomValues}, 1, hints, name)
+	sum := s.open(cell, layout{h.Schema, h.ZeroThreshold, h.CustomValues}, 1, hints, at)
 	if sum == nil {
 		return
 	}
@@ -167,7 +156,10 @@ func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
 			e.Floats(sum.bounds)
 			e.Int(int(sum.count))
 			e.Byte(sum.hints)
-			e.String(sum.name)
+			e.String(sum.first.name)
+			if s.tiered {
+				e.Varint(sum.first.tier)
+			}
 			e.Count(len(sum.stretches))
 			end := int64(0)
 			for _, st := range sum.stretches {
@@ -184,14 +176,17 @@ func (s *histogramSums) encode(e *wire.Encoder, from, to int) {
 func (s *histogramSums) merge(d *decoder, from, to int) {
 	for cell := range d.cells(from, to) {
 		l := layout{d.schema(), d.Float(), d.Floats()}
-		count, hints, name := int64(d.Int()), d.Byte(), d.String()
+		count, hints, at := int64(d.Int()), d.Byte(), place{name: d.String()}
+		if s.tiered {
+			at.tier = d.Varint()
+		}
 		if s.wanted = d.stretches(s.wanted[:0], &l); !(l.zeroThreshold >= 0) {
 			d.Fail(wire.ErrMalformed)
 		}
 		if d.Err() != nil {
 			return
 		}
-		sum := s.open(cell, l, count, hints, name)
+		sum := s.open(cell, l, count, hints, at)
 		if sum == nil {
 			return
 		}
@@ -232,15 +227,11 @@ func (l *layout) keys(side int64) (first, end int64) {
 	return 0, 0
 }
 
-// finish returns a cell's sum or mean, or nil if its layouts cannot be added.
+// finish returns the sum or mean of a cell whose layouts do not clash.
 func (s *histogramSums) finish(out *result, cell, step int, mean bool) *histogram.FloatHistogram {
 	sums := make([]*layoutSum, 0, 4)
 	for sum := s.cells[cell]; sum != nil; sum = sum.next {
 		sums = append(sums, sum)
-	}
-	if name, mixed := mixedSchemas(sums); mixed {
-		out.raise(step, annotations.NewMixedExponentialCustomHistogramsWarning(name, nowhere))
-		return nil
 	}
 	var count int64
 	var hints uint8
@@ -316,20 +307,6 @@ func addAndDivide(terms []*histogram.FloatHistogram, n float64) (h *histogram.Fl
 		return nil, false, err
 	}
 	return h.Compact(0), reconciled, nil
-}
-
-// mixedSchemas reports whether sums has both custom and exponential buckets.
-// name is the metric that Prometheus would blame if it met them in order of name.
-func mixedSchemas(sums []*layoutSum) (name string, mixed bool) {
-	custom := 0 // their schema sorts first
-	for custom < len(sums) && histogram.IsCustomBucketsSchema(sums[custom].schema) {
-		custom++
-	}
-	if custom == 0 || custom == len(sums) {
-		return "", false
-	}
-	byName := func(a, b *layoutSum) int { return cmp.Compare(a.name, b.name) }
-	return max(slices.MinFunc(sums[:custom], byName).name, slices.MinFunc(sums[custom:], byName).name), true
 }
 
 // quotient returns the sum divided by n.

@@ -34,7 +34,8 @@ type Spec struct {
 	ValueLabel string    // of CountValues
 	Limit      int       // of Strings and LabelSets: keep the least so many; 0 keeps all
 	Operator   int       // for the Site of the annotations that Finish raises
-	// Tiered says that each group keeps the least tier of its rows. A ranking then ranks each tier apart.
+	// Tiered says that each group keeps the least tier of its rows. A ranking then ranks each tier apart,
+	// and a sum warns as if it had met its rows in that order (clash.go).
 	Tiered bool
 	// Replays says that a mean or a variance of a few values has the last bit that Prometheus gives: see few.go.
 	Replays bool
@@ -67,6 +68,7 @@ type Partial struct {
 	state   state
 	groups  []labels.Labels // by handle
 	tiers   []int64         // by handle, if the spec is Tiered
+	tier    int64           // of the row that is being added, likewise
 	handles map[labels.Labels]Handle
 	ignored *steps.Annotation // made when a histogram is first left out
 	records [][]byte
@@ -158,7 +160,10 @@ func (p *Partial) Add(g Handle, row steps.Row) error {
 	if !p.meter.goesOn() {
 		return p.meter.err
 	}
-	p.meetTier(g, row.Tier)
+	if p.spec.Tiered {
+		p.tier = row.Tier
+		p.meetTier(g, row.Tier)
+	}
 	first := p.cell(g, 0)
 	p.state.add(first, row.Floats, row.Labels)
 	for step, h := range row.Histograms {
@@ -169,11 +174,7 @@ func (p *Partial) Add(g Handle, row steps.Row) error {
 	return p.meter.err
 }
 
-func (p *Partial) meetTier(g Handle, tier int64) {
-	if p.spec.Tiered {
-		p.tiers[g] = min(p.tiers[g], tier)
-	}
-}
+func (p *Partial) meetTier(g Handle, tier int64) { p.tiers[g] = min(p.tiers[g], tier) }
 
 // tierLabel sets the tiers of a ranking's group apart. No series has it, as it is not UTF-8.
 const tierLabel = "\xfftier"

@@ -1,23 +1,15 @@
 package partial
 
 import (
-	"errors"
 	"math"
 	"math/big"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
-
-// OrderDecides is the text of an annotation that no client sees. It says that a sum has left a group out, and that
-// Prometheus's reason depends on the order in which it meets the series. The other annotations are right for one order.
-const OrderDecides = "the order of series decides the warning"
-
-var errOrderDecides = errors.New(OrderDecides)
 
 // total is sum and avg.
 type total struct {
@@ -27,10 +19,11 @@ type total struct {
 	counts     counts // of floats, for the mean only
 	few        fewValues
 	histograms histogramSums
+	floatTiers floatTiers
 }
 
 func newTotal(p *Partial, mean bool) *total {
-	return &total{p: p, mean: mean, floats: exactSums{meter: &p.meter}, histograms: histogramSums{meter: &p.meter}}
+	return &total{p: p, mean: mean, floats: exactSums{meter: &p.meter}, histograms: histogramSums{meter: &p.meter, tiered: p.spec.Tiered}}
 }
 
 func (t *total) grow(cells int) {
@@ -38,6 +31,9 @@ func (t *total) grow(cells int) {
 	if t.mean {
 		t.counts = extend(&t.p.meter, t.counts, cells, 0)
 		t.few.grow(t.p, cells)
+	}
+	if t.p.spec.Tiered {
+		t.floatTiers = extend(&t.p.meter, t.floatTiers, cells, never)
 	}
 }
 
@@ -47,10 +43,15 @@ func (t *total) add(first int, values []float64, _ labels.Labels) {
 		t.counts.add(first, values)
 		t.few.add(first, values)
 	}
+	for i := 0; t.p.spec.Tiered && i < len(values); i++ {
+		if !steps.IsAbsent(values[i]) {
+			t.floatTiers[first+i] = min(t.floatTiers[first+i], t.p.tier)
+		}
+	}
 }
 
 func (t *total) addHistogram(cell int, h *histogram.FloatHistogram, series labels.Labels) {
-	t.histograms.add(cell, h, series.Get("__name__"))
+	t.histograms.add(cell, h, place{t.p.tier, series.Get("__name__")})
 }
 
 func (t *total) encode(e *wire.Encoder, from, to int) {
@@ -60,6 +61,7 @@ func (t *total) encode(e *wire.Encoder, from, to int) {
 		t.few.encode(e, from, to)
 	}
 	t.histograms.encode(e, from, to)
+	t.floatTiers.encode(e, from, to)
 }
 
 func (t *total) merge(d *decoder, from, to int) {
@@ -69,6 +71,7 @@ func (t *total) merge(d *decoder, from, to int) {
 		t.few.merge(d, from, to)
 	}
 	t.histograms.merge(d, from, to)
+	t.floatTiers.merge(d, from, to)
 }
 
 func (t *total) finish(out *result, group labels.Labels, from, to int) {
@@ -76,12 +79,8 @@ func (t *total) finish(out *result, group labels.Labels, from, to int) {
 	for cell := from; cell < to && row != nil && out.goesOnAt(cell-from); cell++ {
 		step := cell - from
 		hasFloats, hasHistograms := t.floats.has(cell), t.histograms.has(cell)
-		if hasHistograms && t.histograms.clash(cell, hasFloats) {
-			out.raise(step, errOrderDecides)
-		}
 		switch {
-		case hasFloats && hasHistograms:
-			out.raise(step, annotations.NewMixedFloatsHistogramsAggWarning(nowhere))
+		case hasHistograms && t.clashes(out, cell, step):
 		case hasHistograms:
 			out.setHistogram(row, step, t.histograms.finish(out, cell, step, t.mean))
 		case hasFloats && t.mean:

@@ -31,7 +31,7 @@ func (p *Plan) build(expr parser.Expr, s Span) *Node {
 }
 
 func (p *Plan) operator(expr parser.Expr, s Span) *Node {
-	if quirky(expr, s) {
+	if quirky(expr, s) || p.followsOrder(expr) && tiersFail(expr, s) {
 		return p.raw(expr, s)
 	}
 	b := builder{plan: p, span: s, Node: &Node{
@@ -311,6 +311,9 @@ func (b *builder) aggregate(e *parser.AggregateExpr) {
 		local := e.Without && !slices.ContainsFunc(e.Grouping, topology.Hashed)
 		if !local || e.Op == parser.COUNT_VALUES || b.Tiered {
 			b.Place = Root
+		}
+		if sums(e) && b.plan.followsOrder(e) {
+			b.wantsTiers()
 		}
 	}
 }

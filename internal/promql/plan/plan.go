@@ -113,8 +113,18 @@ type Plan struct {
 	span       Span
 	options    Options
 
+	goal         goal
 	approximable []parser.Expr // the calls whose nodes are Approximate
 }
+
+// A goal is what a plan is made for.
+type goal int
+
+const (
+	forSpeed    goal = iota
+	forWarnings      // its sums meet their series in the order that the query fixes, if it does
+	forEngine
+)
 
 // New plans a query. A step of 0 means an instant query at start. Errors are
 // failure.BadData, and carry Prometheus's own message where it has one.
@@ -126,22 +136,25 @@ func New(text string, start, end, step int64, o Options) (*Plan, error) {
 		o.Lookback = defaultLookback
 	}
 	whole := Span{Start: start, End: end, Step: step}
-	return newPlan(text, whole, o, false)
+	return newPlan(text, whole, o, forSpeed)
 }
 
 // ForEngine returns a plan that leaves all of p's query to Prometheus's engine.
-func (p *Plan) ForEngine() (*Plan, error) { return newPlan(p.Text, p.span, p.options, true) }
+func (p *Plan) ForEngine() (*Plan, error) { return newPlan(p.Text, p.span, p.options, forEngine) }
 
-func newPlan(text string, whole Span, o Options, forEngine bool) (_ *Plan, err error) {
+// ForWarnings returns a plan of the same values as p's, whose sums warn in the query's order. It is dearer, and the cache keeps less of it.
+func (p *Plan) ForWarnings() (*Plan, error) { return newPlan(p.Text, p.span, p.options, forWarnings) }
+
+func newPlan(text string, whole Span, o Options, goal goal) (_ *Plan, err error) {
 	defer upstream.Recover(&err)
 	expr, err := prepare(text, whole, o)
 	if err != nil {
 		return nil, failure.New(failure.BadData, "%w", err)
 	}
 
-	p := &Plan{Text: text, Grid: whole.Grid(), Instant: whole.Step == 0, Lookback: o.Lookback, Tenants: o.Tenants, span: whole, options: o}
+	p := &Plan{Text: text, Grid: whole.Grid(), Instant: whole.Step == 0, Lookback: o.Lookback, Tenants: o.Tenants, span: whole, options: o, goal: goal}
 	p.mint, p.maxt = window(expr, whole, o.Lookback)
-	if forEngine || oddTimes(expr) {
+	if goal == forEngine || oddTimes(expr) {
 		p.Root = p.raw(expr, whole)
 	} else {
 		p.approximable = approximableCalls(expr, allowedErrors)

@@ -22,13 +22,6 @@ func quirky(expr parser.Expr, s Span) bool {
 	if q := subqueryOf(expr); q != nil && keepsStaleOffsets(q, s) {
 		return true
 	}
-	if s.Start == s.End && breaksTies(expr) && contains(expr, heapsAnOrder) {
-		return true
-	}
-	// Tiers pass only through operators that are evaluated at one time.
-	if breaksTies(expr) && (upstream.Query{Expr: expr, Start: s.Start, End: s.End, Step: s.Step}).HasOrderInARange() {
-		return true
-	}
 	switch e := expr.(type) {
 	case *parser.AggregateExpr:
 		return e.Op == parser.COUNT_VALUES && !model.UTF8Validation.IsValidLabelName(stringOf(e.Param))
@@ -90,6 +83,21 @@ func commonOffset(expr parser.Node) (offset time.Duration, common bool) {
 func breaksTies(expr parser.Expr) bool {
 	e, ok := expr.(*parser.AggregateExpr)
 	return orders(expr) || ok && (ranks(e.Op) || e.Op == parser.LIMITK)
+}
+
+func sums(expr parser.Expr) bool {
+	e, ok := expr.(*parser.AggregateExpr)
+	return ok && (e.Op == parser.SUM || e.Op == parser.AVG)
+}
+
+// followsOrder reports whether an operator must meet its series in the order that the query fixes.
+func (p *Plan) followsOrder(expr parser.Expr) bool {
+	return breaksTies(expr) || p.goal == forWarnings && sums(expr)
+}
+
+// tiersFail reports whether tiers cannot give an operator that order. They pass only through operators that are evaluated at one time.
+func tiersFail(expr parser.Expr, s Span) bool {
+	return s.Start == s.End && contains(expr, heapsAnOrder) || upstream.Query{Expr: expr, Start: s.Start, End: s.End, Step: s.Step}.HasOrderInARange()
 }
 
 // heapsAnOrder reports whether a limit_ratio is given series in a fixed order. It passes them on in the order

@@ -10,13 +10,13 @@ import (
 
 // At an instant, Prometheus's engine passes series from one operator to the next in order. The order in
 // which a selector has them is an accident of storage, but "or", a fill, a sort and a ranking each put
-// some before others. That decides the ties of a ranking or a sort above them. So there, rows have a
+// some before others. That decides the ties of a ranking or a sort above them, and the warning of a sum. So there, rows have a
 // tier (steps.Row.Tier): the engine meets lower tiers first, and the rows of one tier in any order.
 
 // rankedTiers is more than the rows that a sort or a ranking can have, each in a tier of its own.
 const rankedTiers = 1 << 32
 
-// wantsTiers is for a ranking or a sort. It has the operators below give their rows tiers, if they can have several.
+// wantsTiers is for an operator that follows the order. It has the operators below give their rows tiers, if they can have several.
 func (b *builder) wantsTiers() {
 	if b.span.Start == b.span.End && b.vectorInput().giveTiers() > 1 {
 		b.Tiered, b.Divisible = true, false

@@ -15,11 +15,14 @@ import (
 //
 // An answer comes wholly from one evaluator, that of the query node which was asked. So a
 // store declines a fragment for which its own evaluator might give another result.
-const EvaluatorVersion = 7
+const EvaluatorVersion = 8
 
 // changedOnly lists, for an evaluator version, the only functions, aggregations and binary operators whose results differ from
 // the version before. A version that is not listed may have changed any result.
-var changedOnly = map[int][]string{}
+var changedOnly = map[int][]string{8: {tieredSum}}
+
+// tieredSum stands in changedOnly for a sum or a mean of rows that have tiers.
+const tieredSum = "sum with tiers"
 
 // unchangedSince returns the oldest evaluator version that is known to give the same results for p as this one.
 func (p *Program) unchangedSince() int {
@@ -35,6 +38,7 @@ func (p *Program) unchangedSince() int {
 
 func (p *Program) uses(operators []string) (found bool) {
 	p.Root.Walk(steps.Grid{}, func(n *Node, _ steps.Grid) {
+		found = found || n.Tiered && sums(n.Expr) && slices.Contains(operators, tieredSum)
 		found = found || contains(n.Expr, func(node parser.Node) bool { return slices.Contains(operators, OperatorName(node)) })
 	})
 	return found

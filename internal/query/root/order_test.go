@@ -9,8 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
-	"github.com/fanoutdb/fanout/test/known"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -194,13 +197,14 @@ func TestASumWarnsInTheQuerysOrder(t *testing.T) {
 	g, samples := generator{Rand: rand.New(rand.NewPCG(9, 9))}, parseSamples(t, clashing, minute)
 	c, twin, j := loaded(t, 2, samples), loaded(t, 5, samples), newJudge(t, samples)
 	twin.Limits.TaskBytes = 64
-	for range 300 {
+	for range 600 {
 		q, pin := suite.Query{Start: 2 * minute, End: 2 * minute}, pick(g, "", "", "", " offset 0.0005", " @ 60")
 		var operands []string
 		for _, i := range g.Perm(6)[:2+g.IntN(5)] {
 			operands = append(operands, "abcdef"[i:i+1]+pin)
 		}
-		expr := fmt.Sprintf(pick(g, "%s", "%s", "-(%s)", `sort_by_label_desc(%s, "i")`, "last_over_time((%s)[1m:1m])"), strings.Join(operands, " or "))
+		expr := fmt.Sprintf(pick(g, "%s", "%s", "-(%s)", `sort_by_label_desc(%s, "i")`, "last_over_time((%s)[1m:1m])",
+			"limit_ratio(1, %s)", "limitk(3, %s)", "sum by (i, g) (%s)", `label_replace(%s, "g", "3", "i", "[ac]")`, "(%s) * on (i) group_left () group by (i) ({i!=''}"+pin+")"), strings.Join(operands, " or "))
 		expr = fmt.Sprintf("%s %s (%s)", pick(g, "sum", "avg"), pick(g, "", "by (g)", "without (i)", "without (le)"), expr)
 		q.Text = fmt.Sprintf(pick(g, "%s", "%s", "1 * %s", "count(%s)", "(%s)[1m:1m]"), expr)
 		if pin == " @ 60" && !strings.Contains(q.Text, "sort") && !strings.HasSuffix(q.Text, "]") {
@@ -216,24 +220,53 @@ func TestASumWarnsInTheQuerysOrder(t *testing.T) {
 	}
 }
 
-// The engine meets the two kinds of histogram before the float, and warns of those. It is not given so many series.
-func TestKnownASumTooLargeForTheEngineWarnsInTheQuerysOrder(t *testing.T) {
+// The engine meets the two kinds of histogram before the float, and warns of those. It could not be given so many series.
+func TestASumTooLargeForTheEngineWarnsInTheQuerysOrder(t *testing.T) {
 	text := clashing
 	for i := range 2000 {
 		text += fmt.Sprintf("\nf{i=\"%d\",g=\"2\"} 1x3", i)
 	}
 	samples := parseSamples(t, text, minute)
-	q := suite.Query{Text: "sum by (g) (b or c or a or f)", Start: minute, End: minute}
-	want, err := suite.Ask(newJudge(t, samples).samples, q, 0)
-	require.NoError(t, err)
+	j := newJudge(t, samples)
+	for text, limits := range map[string]budget.Limits{
+		"sum by (g) (b or c or a or f)":                                        {Transfer: 20_000},
+		"avg by (g) (c or d or a or b or f) * 2":                               {Transfer: 20_000},
+		`sum by (g) (sort_by_label_desc(b or c or a, "i") or sum by (g) (f))`:  {Transfer: 20_000},
+		`sum by (n) (b or c or a or label_replace(f, "n", "$1", "i", "(.*)"))`: {TaskBytes: 4096},
+	} {
+		q := suite.Query{Text: text, Start: minute, End: minute}
+		want, err := suite.Ask(j.samples, q, 0)
+		require.NoError(t, err)
+		require.NotEmpty(t, want.Warnings)
+		c := loaded(t, 2, samples)
+		c.Limits = limits
+		for range 2 { // the second time from the cache
+			answer, err := c.Ask(q)
+			require.NoError(t, err, text)
+			require.True(t, outcomeOf(false, answer, nil).equal(outcomeOf(false, want, nil)), "%s\n%v %v\n%v %v", text, want.Warnings, want.Infos, answer.Warnings, answer.Infos)
+		}
+	}
+
+	// Only the engine can follow this order. Beyond the budget the query is refused, and not given a warning that may be wrong.
 	c := loaded(t, 2, samples)
 	c.Limits.Transfer = 20_000
-	answer, err := c.Ask(q)
-	require.NoError(t, err)
-	require.Equal(t, want.Value.String(), answer.Value.String())
-	require.Len(t, answer.Warnings, 1)
-	require.Empty(t, answer.Infos)
-	known.Bug(t, "QN1", func(t known.T) { require.ElementsMatch(t, want.Warnings, answer.Warnings) })
+	_, err := c.Ask(suite.Query{Text: "sum by (g) (limit_ratio(1, b or c or a or f))", Start: minute, End: minute})
+	require.Equal(t, failure.Execution, failure.KindOf(err))
+	require.ErrorContains(t, err, "its warning depends on their order")
+}
+
+// Other sums go to the stores of the last release as they did.
+func TestOnlyASumWithTiersNeedsEvaluator8(t *testing.T) {
+	c := loaded(t, 2, parseSamples(t, clashing, minute))
+	for text, want := range map[string]bool{"sum(a or f)": false, "sum(b or e)": false, "topk(1, a or f)": false, "sum(b or c)": true, "topk(1, sum by (g) (a or f))": true} {
+		_, err := c.Ask(suite.Query{Text: text, Start: minute, End: minute})
+		require.NoError(t, err)
+		require.Equal(t, want, slices.ContainsFunc(c.Sent, func(f *plan.Fragment) bool {
+			var e wire.Encoder
+			f.Encode(&e)
+			return wire.NewDecoder(e.B).Int() == 8 // the oldest evaluator that agrees
+		}), text)
+	}
 }
 
 // The outer operator fails in most pieces, and its operand in one.

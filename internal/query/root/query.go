@@ -34,13 +34,13 @@ package root
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
@@ -103,6 +103,45 @@ type Result struct {
 func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) (_ *Result, err error) {
 	defer upstream.Recover(&err)
 	r := newRoot(p, from, account)
+	result, annos, err := r.answer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	inDoubt := func(a steps.Annotation) bool {
+		return a.Text == partial.OrderDecides && p.MayFixOrderFor(a.Site.Operator)
+	}
+	if !from.IgnoresWarnings && slices.ContainsFunc(annos, inDoubt) {
+		if result.Warnings, result.Infos, err = r.warningsInOrder(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
+// warningsInOrder is for a query in which a sum has met samples that it cannot add, in an order that the query may fix. It evaluates
+// the query again at the same pin, with that order. To carry it always would slow every sum over an "or", and keep it out of the cache.
+// This has a budget of its own, so that the outcome does not depend on how much of the first evaluation was cached.
+func (r *root) warningsInOrder(ctx context.Context) (warnings, infos []string, _ error) {
+	ordered, err := r.plan.ForWarnings()
+	if err != nil {
+		return nil, nil, err
+	}
+	r.Account.ForgetWork()
+	again := r.anew(ordered)
+	again.Account = r.Account.Scope()
+	defer again.Account.Close()
+	result, _, err := again.answer(ctx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("a sum has met samples that it cannot add, and its warning depends on their order: %w", err)
+	}
+	if result.Runs != nil {
+		result.Runs.Release()
+	}
+	return result.Warnings, result.Infos, nil
+}
+
+// answer evaluates the whole plan.
+func (r *root) answer(ctx context.Context) (*Result, steps.Annotations, error) {
 	for {
 		result, annos, err := r.query(ctx)
 		// If no operator could cut a stage into tasks, it may still fit in memory whole.
@@ -110,46 +149,27 @@ func Query(ctx context.Context, p *plan.Plan, from Sources, account *budget.Acco
 			continue
 		}
 		// One series of an HA sender may be stored on two shards, which only raw samples can join: see partial.Partial.Samples.
-		if errors.Is(err, partial.ErrDuplicate) && p.ScansSender() {
-			if p, err = p.ForEngine(); err == nil {
-				r = newRoot(p, Sources{Stores: from.Stores}, account)
+		if errors.Is(err, partial.ErrDuplicate) && r.plan.ScansSender() {
+			var whole *plan.Plan
+			if whole, err = r.plan.ForEngine(); err == nil {
+				r = r.anew(whole)
 				continue
 			}
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		result.Warnings, result.Infos = operator.Texts(p, annos)
+		result.Warnings, result.Infos = operator.Texts(r.plan, annos)
 		result.CachedSteps = r.cachedSteps.Load()
-		inDoubt := func(a steps.Annotation) bool {
-			return a.Text == partial.OrderDecides && p.MayFixOrderFor(a.Site.Operator)
-		}
-		if !from.IgnoresWarnings && slices.ContainsFunc(annos, inDoubt) {
-			if err := result.annotateByEngine(ctx, p, from, account); err != nil {
-				return nil, err
-			}
-		}
-		return result, nil
+		return result, annos, nil
 	}
 }
 
-// annotateByEngine replaces the annotations with those of Prometheus's engine, which meets series in the query's order
-// as shards cannot. If the raw samples are over a budget they stay: a warning's wording is not worth the values.
-func (result *Result) annotateByEngine(ctx context.Context, p *plan.Plan, from Sources, account *budget.Account) error {
-	whole, err := p.ForEngine()
-	if err != nil {
-		return err
-	}
-	r := newRoot(whole, Sources{Stores: from.Stores}, account) // whose stages are held to the account's limits
-	r.Account = account.Scope()
-	defer r.Account.Close()
-	_, annos, err := r.query(ctx)
-	if err == nil {
-		result.Warnings, result.Infos = operator.Texts(whole, annos)
-	} else if failure.KindOf(err) != failure.Execution {
-		return err
-	}
-	return nil
+// anew returns a root for another plan of r's query, with the same accounts and no cache.
+func (r *root) anew(p *plan.Plan) *root {
+	again := newRoot(p, Sources{Stores: r.from.Stores}, r.stores.account)
+	again.Account = r.Account
+	return again
 }
 
 // QueryPart evaluates some steps of a plan whose root has a key, as its Owner. It returns no table

@@ -178,7 +178,7 @@ func (r *root) stream(ctx context.Context, large tooLarge) (*shuffle.Runs, error
 
 // runs calls check after each task, with the number of them all.
 func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
-	if n.Ordered || n.Tiered || g.Len == 0 {
+	if n.Ordered || n.Tiered && (n.Ranks() || n != r.plan.Root) || g.Len == 0 { // Runs keep no tiers, which the root's rows do not need.
 		return nil, large
 	}
 	runs := &shuffle.Runs{Grid: g}

@@ -78,6 +78,7 @@ func liveCluster(b *testing.B) cluster {
 func BenchmarkFragment(b *testing.B) {
 	c := liveCluster(b)
 	const flagship = `sum by (region) (rate(http_requests_total[5m]))`
+	const either = `sum by (region) (rate(http_requests_total[5m]) or kube_pod_info)`
 	for _, q := range []struct {
 		name, text string
 		steps      int64
@@ -93,6 +94,8 @@ func BenchmarkFragment(b *testing.B) {
 		{"wide_1_join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 1},
 		{"wide_1_ratio", `sum(rate(http_requests_total[5m]) / rate(http_requests_total[5m] offset 10m))`, 1},
 		{"wide_8_ratio", `sum(rate(http_requests_total[5m]) / rate(http_requests_total[5m] offset 10m))`, 8},
+		{"wide_1_or", either, 1},
+		{"wide_1_or_with_tiers", "topk(1, " + either + ")", 1},
 		{"narrow_1", `sum by (status) (rate(http_requests_total{instance=~"10.0.[12].1:.*"}[5m]))`, 1},
 		{"empty", `sum(rate(http_requests_total{job="none"}[5m]))`, 1},
 	} {
