@@ -21,7 +21,7 @@ The room is reckoned at 256 bytes a value, as if no two shards had the same one.
 
 ## Result
 
-RESULTS
+The label of 5,000 values now has 5,000, with no warning (`TestTheLargestAndTheCostliest`). One with 90,000 values of 1 kB, on small stores, is still reported first, with a warning.
 
 `TestATallyIsExactOrSaysWhereItIsNot` holds tallies of drawn labels to plain maps: every count of a label that is not named in a warning must be right.
 

@@ -14,7 +14,7 @@ So a sum with tiers keeps the least tier of its floats, and the least tier and n
 
 | Option | Cost | Verdict |
 | --- | --- | --- |
-| Give tiers to every sum below which the query fixes an order, and delete the second evaluation | COST Rows with tiers are not cached, and `sum(topk by ...)` could no longer be cut into tasks. Stores of 0.3.0 would decline every sum over an `or` | It taxes common rules for data that is broken |
+| Give tiers to every sum below which the query fixes an order, and delete the second evaluation | On a store, 449 to 496 ns a series against 375 to 403 (`BenchmarkFragment/wide_1_or`, three runs). Rows with tiers are not cached, and `sum(topk by ...)` could no longer be cut into tasks. Stores of 0.3.0 would decline every sum over an `or` | It taxes common rules for data that is broken |
 | Give tiers only in a second evaluation, after a clash | None for other queries | **Chosen** |
 
 So the second evaluation stays, but it is pushed down as the first is, reads the same pin, and has a budget of its own.
@@ -26,7 +26,15 @@ The evaluator's version is 8, and differs from 7 only for a sum with tiers. List
 
 ## Result
 
-RESULTS
+`TestASumWarnsInTheQuerysOrder` draws 600 orders, and `TestASumTooLargeForTheEngineWarnsInTheQuerysOrder`, which was expected to fail, now passes.
+The flagship costs what it did. These are CPU nanoseconds a series in `BenchmarkFragment`, the median and range of eight runs, with both builds sharing a core of a busy machine:
+
+| Steps | Before | After |
+| --- | --- | --- |
+| 1 | 285 (272 to 312) | 291 (277 to 309) |
+| 4 | 752 (747 to 773) | 754 (747 to 786) |
+
+A first comparison ran the builds one after the other, and had the new one 10% slower in all six pairs. Other work on the machine was changing its load then.
 
 ## Wrong guesses
 
