@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/scan"
@@ -101,5 +102,58 @@ func BenchmarkPairs(b *testing.B) {
 				b.Run(q.name, func(b *testing.B) { timeFragments(b, c, q.Query) })
 			}
 		})
+	}
+}
+
+// BenchmarkPairsUnkept is for what no kept selection serves, in a shard of 100,000 series that have an hour of samples.
+func BenchmarkPairsUnkept(b *testing.B) {
+	const series, start = 100_000, benchEnd - 60*minute
+	for name, senders := range map[string][]string{"lone": {""}, "healthy": {"a", "b"}} {
+		dir := filepath.Join(b.TempDir(), name)
+		builder, err := samples.NewBuilder(dir)
+		require.NoError(b, err)
+		turns := pairs.Turns{{From: start}}
+		for n, sender := range senders {
+			source := sourceOf("x", sender)
+			turns[0].Order = append(turns[0].Order, source.Sender)
+			var ts []int64
+			for t := int64(start + 7_000*n); t <= benchEnd; t += 15_000 {
+				ts = append(ts, t)
+			}
+			for i := range series {
+				shown := labels.FromStrings("__name__", fmt.Sprint("m", i%500), "instance", fmt.Sprint(i/500), "job", "j", "region", fmt.Sprint(i/500%5))
+				if sender != "" {
+					shown = copyOf(shown, source)
+				}
+				require.NoError(b, builder.Add(shown, ts, make([]float64, len(ts))))
+			}
+		}
+		require.NoError(b, builder.Finish(samples.Checkpoint{}))
+		db, err := samples.Open(dir, samples.Options{})
+		require.NoError(b, err)
+		defer db.Close()
+		if len(senders) > 1 {
+			db.SetTurns(&samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: turns}})
+		}
+		p, err := plan.New(`count by (region) ({job="j"})`, benchEnd, benchEnd, 0, plan.Options{})
+		require.NoError(b, err)
+		lookup := func(output plan.Output, label string, matchers ...[]*labels.Matcher) *plan.Fragment {
+			return plan.NewLookup(output, plan.Lookup{Name: label, Matchers: matchers, MinT: start, MaxT: benchEnd})
+		}
+		region := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "region", "1")}
+		for what, f := range map[string]*plan.Fragment{
+			"selection": plan.NewFragment(&plan.Program{Output: plan.SendState, Root: p.Root, Lookback: p.Lookback}, p.Grid, nil),
+			"names":     lookup(plan.SendLabelNames, ""),
+			"metrics":   lookup(plan.SendLabelValues, "__name__"),
+			"instances": lookup(plan.SendLabelValues, "instance", region),
+			"series":    lookup(plan.SendSeries, "", region),
+		} {
+			b.Run(what+"/"+name, func(b *testing.B) {
+				for b.Loop() {
+					_, err := scan.Answer(b.Context(), f, []scan.Shard{{Samples: db, Selections: scan.NewSelections(1 << 30)}}, nil, scan.Inline)
+					require.NoError(b, err)
+				}
+			})
+		}
 	}
 }
