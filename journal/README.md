@@ -334,6 +334,7 @@ Add a line here for each new entry; a test checks that.
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
+| [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
 | [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
 | [741](741-keep-rules-as-text.md) | Keep rules as text, and reserve each parse |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |
