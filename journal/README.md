@@ -18,6 +18,7 @@ Add a line here for each new entry; a test checks that.
 | [166](166-check-answers-by-receipts.md) | Check answers by each write's receipt |
 | [167](167-time-builds-on-the-slice.md) | Time builds on the slice |
 | [175](175-keep-one-set-of-figures.md) | Keep one set of figures, and the earlier runs here |
+| [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [176](176-compare-builds-with-the-same-seeds.md) | Compare builds with the same seeds |
 
@@ -334,7 +335,6 @@ Add a line here for each new entry; a test checks that.
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
-| [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
 | [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
 | [741](741-keep-rules-as-text.md) | Keep rules as text, and reserve each parse |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |

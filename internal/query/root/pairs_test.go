@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/ingest"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/querytest"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
@@ -89,4 +91,23 @@ func TestKnownASendersSeriesCountsOnceAcrossAChangeOfTheReplicaLabel(t *testing.
 	got, err := splitSender(t).Ask(suite.Query{Text: `count(x{replica="a"})`, Start: 11 * 60_000, End: 11 * 60_000})
 	require.NoError(t, err)
 	known.Bug(t, "HR1", func(t known.T) { require.Equal(t, `{} => 1 @[660000]`, got.Value.String()) })
+}
+
+// A sender merges what it reads back with its own samples, so its twin's would give it false resets.
+func TestAStandbyReadsBackItsOwnSamplesAfterThoseWithoutASender(t *testing.T) {
+	c := querytest.New(t, 3, 1)
+	shown := labels.FromStrings("__name__", "x", "cluster", "c")
+	c.Load([]promql.Sample{{Metric: shown, T: 0, F: 1}})
+	for sender, first := range map[string]int64{"a": 15_000, "b": 22_000} {
+		source := pairs.SourceOf("", nil, []labels.Label{{Name: "replica", Value: sender}})
+		stored := labels.NewBuilder(shown).Set(pairs.StoredLabel, source.Value()).Labels()
+		c.Load([]promql.Sample{{Metric: stored, T: first, F: 2}, {Metric: stored, T: first + 15_000, F: 3}})
+	}
+	for _, shard := range c.Shards {
+		shard.Samples.SetTurns(&samples.Turns{ReplicaLabels: []string{"replica"}})
+	}
+	ha, selector := ingest.HALabels{{Replica: "replica", Cluster: "cluster"}}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "replica", "b")}
+	found, err := root.Samples(t.Context(), plan.Lookup{Matchers: ha.Selectors(selector), MaxT: 60_000}, c.Stores(), nil)
+	require.NoError(t, err)
+	require.Equal(t, promql.Matrix{{Metric: shown, Floats: []promql.FPoint{{T: 0, F: 1}, {T: 22_000, F: 2}, {T: 37_000, F: 3}}}}, ha.Rejoin(selector, found))
 }

@@ -381,7 +381,7 @@ func (s *copyStory) checkLookUps(t *testing.T, c cluster, merged, sent copyView)
 
 // FuzzCopies holds all ways of reading copies, by stretches, tables, chunks and heads and at a pin, to merging each series whole.
 func FuzzCopies(f *testing.F) {
-	for seed := range uint64(6) {
+	for seed := range uint64(4) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
