@@ -125,8 +125,12 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		self, _ := n.current.Load().Node(n.name)
 		f.rules.ExternalURL = &url.URL{Scheme: n.gate.Scheme(), Host: self.HTTP}
 	}
+	sole := f.access.SingleTenant
+	if sole == api.FirstTenant {
+		sole = ""
+	}
 	ruler, err := rules.Start(rules.Config{
-		Options: f.rules, HasTenants: f.access.HasTenants, Name: n.name, Dir: filepath.Join(n.data, "alerts"), Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(),
+		Options: f.rules, HasTenants: f.access.HasTenants, SoleTenant: sole, Name: n.name, Dir: filepath.Join(n.data, "alerts"), Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(),
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Timeout: f.timeout, Logger: n.log, Registerer: n.registry,
 	})
 	if err != nil {

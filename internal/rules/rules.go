@@ -96,6 +96,7 @@ type Config struct {
 	Options
 	Name       string
 	HasTenants bool   // see rulefile.Config
+	SoleTenant string // likewise
 	Dir        string // for copies of the firing alerts
 	Topology   func() *topology.Topology
 	Peers      *transport.Peers
@@ -220,7 +221,7 @@ func start(config Config, c cluster) *Ruler {
 		planning: weighted.NewWeighted(config.Pool.Size() / planShare),
 		kept:     config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies:   openCopies(&config), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),
-		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
+		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, SoleTenant: config.SoleTenant, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, holes: map[uint64]hole{},
 	}
 	r.cluster = disputedCluster{c, &r.backlog.dispute}

@@ -55,7 +55,7 @@ func (f *Loader) parseDialects(l *loading, owner string, text []byte) (groups []
 		groups = append(groups, groupText{RuleGroup: g})
 	}
 	for i, g := range extras.Groups {
-		if err := g.check(owner); err != nil {
+		if err := g.check(cmp.Or(owner, f.SoleTenant)); err != nil {
 			return nil, []error{fmt.Errorf("group %q: %w", g.Name, err)}
 		}
 		groups[i].QueryOffset, groups[i].aligned = cmp.Or(g.QueryOffset, g.EvaluationDelay), g.Aligned
@@ -63,7 +63,7 @@ func (f *Loader) parseDialects(l *loading, owner string, text []byte) (groups []
 	return groups, nil
 }
 
-// check refuses what cannot be honoured. owner is empty in a cluster without tenants, where any one name may be that of its series.
+// check refuses what cannot be honoured. If owner is empty, the cluster's one tenant has no known name, and any one may be it.
 func (g *dialectGroup) check(owner string) error {
 	if g.QueryOffset != nil && g.EvaluationDelay != nil && *g.QueryOffset != *g.EvaluationDelay {
 		return fmt.Errorf("its query_offset is %s and its evaluation_delay %s, but both name the same thing: leave one out", g.QueryOffset, g.EvaluationDelay)

@@ -26,3 +26,11 @@ func TestAFieldOfAnotherRulerThatCannotBeHonouredIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceTenantsMustNameTheSoleTenant(t *testing.T) {
+	f := newFolder(t, 256<<20)
+	f.SoleTenant = "a"
+	set := f.load("groups: [{name: g, source_tenants: [a]}]", "groups: [{name: g, source_tenants: [b]}]")
+	require.Len(t, set.Groups, 1)
+	require.ErrorContains(t, set.Refused[0], `its source_tenants are ["b"]`)
+}

@@ -27,6 +27,7 @@ type Config struct {
 	Patterns   []string // as for filepath.Glob
 	Root       string   // is left out of groups' ids, so that a test's temporary folder does not decide their owners and times
 	HasTenants bool     // each file belongs to the tenant that its folder is named after
+	SoleTenant string   // without those, the name of the cluster's one tenant, if the operator has given it
 	Pool       *budget.Pool
 	Parser     parser.Parser
 	Logger     *slog.Logger
