@@ -114,7 +114,7 @@ func TestAnAlignedGroupReadsAtMultiplesOfItsInterval(t *testing.T) {
 		edited := time.Now()
 		for _, window := range []time.Duration{43 * time.Second, time.Hour} { // The first shortens the default offset.
 			time.Sleep(3 * time.Minute)
-			w.set(func() { w.lateWindow = window })
+			w.newWindow.Store(int64(window))
 		}
 		time.Sleep(2 * time.Minute)
 		w.killOwner()

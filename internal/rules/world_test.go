@@ -68,11 +68,12 @@ type world struct {
 	lingers  time.Duration // 1 or 0
 	rowBytes int64
 
-	stored  atomic.Pointer[rulestore.State]
-	posted  atomic.Bool  // a group has been loaded by the API
-	atV3    atomic.Bool  // the upgrade to cluster version 4 has yet to be finished
-	back    atomic.Int64 // how far the wall clocks have been set back
-	unheard atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
+	stored    atomic.Pointer[rulestore.State]
+	posted    atomic.Bool  // a group has been loaded by the API
+	atV3      atomic.Bool  // the upgrade to cluster version 4 has yet to be finished
+	newWindow atomic.Int64 // unless 0, the late window that running nodes hear of
+	back      atomic.Int64 // how far the wall clocks have been set back
+	unheard   atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
 
 	removed sync.Map // the nodes that the topology lacks, and that another has replaced
 
@@ -518,7 +519,7 @@ func (n fakeNode) Readiness() error {
 }
 
 func (n fakeNode) Settings() settings.Settings {
-	s := settings.Settings{LateWindow: n.lateWindow, ClusterVersion: version.Newest, StoresRules: n.posted.Load()}
+	s := settings.Settings{LateWindow: cmp.Or(time.Duration(n.newWindow.Load()), n.lateWindow), ClusterVersion: version.Newest, StoresRules: n.posted.Load()}
 	if n.atV3.Load() {
 		s.ClusterVersion = version.V3
 	}
