@@ -104,3 +104,15 @@ func TestMergingReservesItsMemory(t *testing.T) {
 		require.LessOrEqual(t, int64(floatBytes*len(r.T)), account.Held())
 	}
 }
+
+// Two samples that are far apart are even too. The next is then awaited for long, but that says nothing once it has come.
+func TestAStretchEndsWhereTheLeaderChangesItsPace(t *testing.T) {
+	p := newPairDB(t)
+	p.BeginEntry(1)
+	p.send("a", 1_000_000, 1_280_000, 280_000)
+	p.send("a", 1_295_000, 1_610_000, 15_000)
+	v, id := p.joined(1)
+	times, err := timesOf(v, id, 0, 1_620_000)
+	require.NoError(t, err)
+	require.Len(t, times, 24)
+}

@@ -121,8 +121,10 @@ func (r *Reader) readEvenness(from *Reader, id ID, reach chunk.Reach) error {
 func (m *merger) aloneIn(even chunk.Even, l lead, window timeRange) timeRange {
 	others := int64(math.MinInt64)
 	for i, one := range m.relatives {
-		if i != l.relative || one.span.to > even.Last {
+		if i != l.relative {
 			others = max(others, one.span.to)
+		} else if one.span.to > even.Last { // The leader goes on at another pace, so its last gaps say nothing of what follows.
+			others = math.MaxInt64
 		}
 	}
 	s := pairs.Stretch(even)
