@@ -87,24 +87,24 @@ groups:
         annotations: {summary: "Two senders write the same series, so rates and counts are wrong. The nodes' logs name a series."}
 
       - alert: FanoutHAGroupsFlapping
-        expr: sum by (job) (rate(fanout_shard_ha_takeovers_total[10m])) > 0.02 * sum by (job) (rate(fanout_shard_ha_scrapes_total[10m]))
-        for: 30m
+        expr: max by (job, group, sender) (changes(fanout_ingest_ha_sender_leads[30m])) > 5
+        for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Targets of HA groups keep changing their elected sender, and each change may leave a gap."}
+        annotations: {summary: "{{ $labels.sender }} keeps gaining and losing the lead of the HA group {{ $labels.group }}, and each change may leave a gap."}
 
       - alert: FanoutHAGroupCrowded
         expr: |
-          group by (job, group, sender) (fanout_ingest_ha_sender_mixed)
-          and on (job, group) count by (job, group) (group by (job, group, sender) (fanout_ingest_ha_sender_mixed)) > 2
+          group by (job, group, id, sender) (fanout_ingest_ha_sender_mixed)
+          and on (job, group, id) count by (job, group, id) (group by (job, group, id, sender) (fanout_ingest_ha_sender_mixed)) > 2
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.sender }} is one of three or more senders in the HA group {{ $labels.group }}. If they are unrelated, series with equal labels keep only one's samples."}
+        annotations: {summary: "{{ $labels.sender }} is one of three or more senders in the HA group {{ $labels.group }}. If they scrape different targets, brief series of all but one do not show: name the external label that tells them apart in --ha-site-labels."}
 
-      - alert: FanoutHASendersCollide
-        expr: max by (job, group, sender) (fanout_ingest_ha_sender_collides) > 0
+      - alert: FanoutHAGroupsWithoutTurns
+        expr: max by (job) (increase(fanout_shard_ha_writes_without_turns_total[10m])) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.sender }} and an unrelated sender in the HA group {{ $labels.group }} write some of the same series, which keep only one's samples. Give each an external label of its own."}
+        annotations: {summary: "A tenant has over 10,000 HA groups, or stores lack the memory for more. In the newest groups, a standby's series show late when the first sender by name is down."}
 
       - alert: FanoutHASenderInTwoGroups
         expr: max by (job, group, sender) (fanout_ingest_ha_sender_mixed) > 0

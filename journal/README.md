@@ -335,6 +335,9 @@ Add a line here for each new entry; a test checks that.
 | [650](650-the-ha-judges-failures-sorted.md) | The HA judge's failures, sorted |
 | [660](660-second-reading.md) | A second reading of the tests that changed after `f34ac67e` |
 | [700](700-the-rule-for-ha-groups.md) | The rule for HA groups |
+| [710](710-every-shard-gets-every-pulse.md) | Every shard gets every pulse, in the batches of samples |
+| [711](711-stand-ins-for-the-other-spelling-of-a-quantile.md) | Stand-ins for the other spelling of a quantile |
+| [712](712-freeze-the-rulings-for-one-upgrade.md) | Freeze the rulings for one upgrade |
 | [740](740-run-rules-from-one-record.md) | Run rules from one replicated record, and let files only propose |
 | [741](741-keep-rules-as-text.md) | Keep rules as text, and reserve each parse |
 | [770](770-read-as-far-back-as-every-shard-is-whole.md) | Read only as far back as every shard is whole |

@@ -7,3 +7,5 @@
   A second attempt had every handover's sweep wait for the new holder's next scrape. The 247 hidden seconds of the test below went, but a replaced series then showed beside its successor (`TestATakeoverNeverShowsTwoVersions`).
   So it takes two sweeps, of which the first spares series that are out of step. Those would count beside their successors until the second.
 - **Test.** `TestKnownASweepHidesNoSeriesThatHasItsOwnTimes` in `internal/ingest` shows it.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

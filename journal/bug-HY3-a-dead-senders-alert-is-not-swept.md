@@ -8,3 +8,5 @@
 - **Still open.** Since [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md), a series whose next sample cannot be foreseen is not swept. `TestKnownADeadSendersNewAlertIsSwept` shows it.
 - **Failed attempt.** Such an alert got its marker at the time of the sweep. That test passed, but an alert whose sender was only cut off was then hidden until its next sample. Up to the sweep, both send the same requests.
 - **Test.** `TestAnAlertThatOnlyADeadSenderHadIsSwept` and `TestADeadStandbysOwnSeriesAreSwept` in `internal/ingest`. `TestASeriesThatOnlyTheStandbyHasIsStoredWhole` now demands that marker, since its standby stops.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

@@ -9,3 +9,5 @@
 - **Cost.** A dead holder's target ends up to 10 s sooner. A sweep has a new field, which only cluster version 3 sets.
 - **Left.** NF3's hole of some milliseconds, and the whole hole in an uneven series.
 - **Test.** `TestAPodThatEndsDuringACutHasNoHole` and `TestAPodThatEndsAsItsHolderDiesIsSweptWhole` in `internal/ingest`. `TestKnownAnUnevenSeriesOfAPodThatEndsDuringACutHasNoHole` shows what is left.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

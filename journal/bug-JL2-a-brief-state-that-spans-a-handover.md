@@ -6,3 +6,5 @@
 - **Attempt.** To store such a tail only from two samples on. That mends the story, but drops the last sample of a series that only the old holder had for 11 scrapes.
 - **Open.** A loss is worse than a double count, so the tail stays.
 - **Test.** `TestKnownABriefStateThatSpansAHandoverCountsOnce` in `internal/ingest`.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

@@ -6,3 +6,5 @@
 - **Attempt.** To spare a series only until its lease ends. The story still fails, since the lease has not ended by the takeover.
 - **Open.** A census has only hashes, so it cannot tell whose labels a series has. Not to spare it would end the series of unrelated senders.
 - **Test.** `TestKnownASweepEndsASeriesThatWasFirstTakenForAnotherTargets` in `internal/ingest`.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

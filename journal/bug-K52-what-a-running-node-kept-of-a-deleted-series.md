@@ -26,3 +26,5 @@ The book would have to keep the turns under hashes of the labels, which sweeps c
 An alert also keeps its labels for as long as it fires.
 
 **Tests.** `e2e.TestAPurgeTakesWhatRulesHaveMadeOfALabel`, `e2e.TestAPurgeLeavesTheLabelNowhereAfterAnyTwoOperations`, `TestAPurgeWaitsForAQueryNodeUnlessThatHasStopped`, `TestAPurgeTakesTheTextOfQueriesThatTheDeletionHasMissed`, `store.TestAStoreAnswersForWhatItHasOfAShardThatHasLeft`, `metadata.TestAnErasedEntryComesBackOnlyFromASender` and `query.TestNoPanelStandsThroughADeletion`.
+
+Cluster version 4 has no such state: see [710](710-every-shard-gets-every-pulse.md). A group's turns have only its senders' names.

@@ -9,3 +9,5 @@
 - **Failed attempt.** Without those markers, that test passed and both of HY3's failed. A dead sender and one that is cut off send the same until the backlog comes, so only a withdrawal mends both.
   Storage can take out only whole series, and a pinned read undoes only additions.
 - **Test.** `ingest.TestASweepLeavesNoHoleIfTheSenderWasOnlyCutOff` and `shard.TestAPacedSweepMarksOnlyJustBeforeASampleThatWasDue`.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

@@ -9,3 +9,5 @@
 - **Still open.** A hash cannot stand for a regular expression or `!=`. So a deletion with only those still gives the same tenant's pleas that are under way one 503, and so does one of over 64 selectors.
 - **Cost.** Up to 80 KiB in a book, and new fields under cluster version 3. A plea that is older than a fence is decoded once more.
 - **Test.** `TestADeletionFailsOnlyAStandbysWriteOfItsSeries` and `TestAFenceCoversOnlyItsTenantsSeries` in `internal/ingest`. `TestKnownADeletionByARegexpFailsNoStandbysWriteOfOtherSeries` shows the rest.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

@@ -9,3 +9,5 @@
 - **Failed attempt.** Letting the labels count at once passed the known test. But a series that lacked the label, and had ended before the upgrade, then got a late standby's samples too: 20 in place of 10 (`TestDeletingAnOlderTargetDoublesNoSeriesThatHasEnded`).
 - **Cost.** An older target takes as much memory as a new one: 128 bytes more, and 24 for each label.
 - **Test.** `TestADeletionForgetsAnOlderTargetOnceTheUpgradeIsSealed`, and for the rest `TestKnownADeletionForgetsAnOlderTargetJustAfterTheUpgrade`, in `internal/ingest`.
+
+Cluster version 4 drops that state 10 minutes after the upgrade: see [712](712-freeze-the-rulings-for-one-upgrade.md).

@@ -11,3 +11,5 @@
 - **Open.** In those 8 the heir restarts in its handback, and a state counts twice for a scrape. In the one that was traced, the sweep spared a state for its sample in a scrape that the turn did not reach yet. To let own series prolong a turn again mends the 8, and breaks 3 stories that were right.
 - **Test.** `TestOwnSeriesInAHandbackHideAndDoubleNothing`, `TestKnownAFailedHandbackBesideOwnSeriesDoublesNoState` and `TestAScrapeThatIsStoredInPartLeavesNoStateBesideItsSuccessor` in `internal/ingest`.
 - **Cost.** One more sweep after a failed handback. It changes how an entry of cluster version 3 is applied.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

@@ -13,3 +13,5 @@ Open. It is a wrong answer, and 0.2.0 has it too.
 
   With that, the known test finds no doubled second at any offset, and its control passes. The HA judge's default seeds give the same result with and without it: 84 tests and subtests pass, and PA1's is skipped (`TestAPairReadsAsOneSender`, its `InRareStories`, `TestALargeGroupReadsAsOneSender` and `TestWorldsKeepTheInvariants`).
 - **Why it is open.** The attempt did not fail. It came too late to be tested with real senders, the end-to-end tests or more seeds, and it changes how an entry of cluster version 3 is applied. The 10 ms are a guess. By reading, it could also keep a marker whose scrape is dropped, if that scrape falls just after the turn's end, and so hide a state until the heir's turn. The known test does not look for that.
+
+This went with the design that caused it. Cluster version 4 stores every sender's samples, and merges them when reading: see [700](700-the-rule-for-ha-groups.md) and [710](710-every-shard-gets-every-pulse.md).

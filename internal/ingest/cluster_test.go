@@ -29,24 +29,25 @@ type cluster struct {
 	t       *testing.T
 	router  *Router
 	pool    *budget.Pool
-	adjust  func(*Router) // unless nil, it is given each new router
-	pending func() []int  // the Config.Pending of each new router
+	adjust  func(*Router)   // unless nil, it is given each new router
+	version version.Cluster // that each new router goes by
 }
 
-func startCluster(t *testing.T) *cluster {
-	return (&cluster{Cluster: storetest.Start(t), t: t}).withRouter()
+func startCluster(t *testing.T) *cluster { return startClusterAt(t, version.Newest) }
+
+// startClusterAt has routers that go by some version. The stores have the newest.
+func startClusterAt(t *testing.T, v version.Cluster) *cluster {
+	return (&cluster{Cluster: storetest.Start(t), t: t, version: v}).withRouter()
 }
 
 // withRouter returns the same stores behind a new router, as on another query node.
 func (c cluster) withRouter() *cluster {
 	t, peers := c.t, c.Peers("query-0")
-	if version.CopiesOn {
-		require.NoError(t, peers.Version().Raise(version.V4))
-	}
+	require.NoError(t, peers.Version().Raise(c.version))
 	c.pool = budget.NewPool("query-0", 64<<20)
 	c.router = New(Config{
 		Shards: 3, Holders: func(id int) []string { return c.Layout.Shards[id] }, Peers: peers, Pool: c.pool,
-		Pending: c.pending, HA: defaultHALabels, Logger: slog.New(slog.DiscardHandler),
+		HA: defaultHALabels, Logger: slog.New(slog.DiscardHandler),
 	})
 	if c.adjust != nil {
 		c.adjust(c.router)

@@ -5,14 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
-	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -20,66 +18,21 @@ import (
 
 // An HA sender's series are stored as copies: ordinary series with one hidden label. See package pairs, and pulses.go.
 
-const (
-	// mostCopiers bounds the HA senders of one request.
-	mostCopiers = 2048
-	// copierBytes is what a request holds for each beside its names, and pulseBytes for each of its samples.
-	copierBytes, pulseBytes = 512, 24
-)
-
-// A copier is an HA sender, as far as one request tells of it.
-type copier struct {
-	*decode.Sender
-	pulses           []int64
-	samples, refused int
-}
-
-// chargeCopy returns the bytes to reserve for the sender of a series.
-func (c *count) chargeCopy(s *decode.Series) int64 {
-	if c.isCopy = s.CopyOf != nil; !c.isCopy || c.recall(xxhash.Sum64String(s.CopyOf.Label)) {
-		return 0
-	}
-	return copierBytes + int64(3*len(s.CopyOf.Label)+len(s.CopyOf.GroupName)+len(s.CopyOf.Name))
-}
-
-// copierOf returns 1 + the index of a series' sender, or 0 if it has none.
-func (r *request) copierOf(s *decode.Series) (uint16, error) {
-	if s.CopyOf == nil {
-		return 0, nil
-	}
-	if n := len(r.copiers); n > 0 && r.copiers[n-1].Sender == s.CopyOf {
-		return uint16(n), nil
-	}
-	if n, ok := r.copierNumbers[s.CopyOf.Label]; ok {
-		return n, nil
-	}
-	if len(r.copiers) == mostCopiers {
-		return 0, decode.ErrTooLarge
-	}
-	if r.copierNumbers == nil {
-		r.copierNumbers = map[string]uint16{}
-	}
-	r.copiers = append(r.copiers, copier{Sender: s.CopyOf})
-	r.copierNumbers[s.CopyOf.Label] = uint16(len(r.copiers))
-	return uint16(len(r.copiers)), nil
-}
-
 // completeCopies follows decoding. It gathers the senders' pulses, and adds the stand-ins.
 func (r *request) completeCopies() error {
-	if len(r.copiers) == 0 {
+	if !r.hasCopies() {
 		return nil
 	}
 	current, standIn := int32(-1), int32(0)
 	for i := range len(r.samples) {
 		s := r.samples[i]
-		if r.series[s.series].copier == 0 {
+		if r.series[s.series].sender == 0 {
 			continue
 		}
-		c := &r.copiers[r.series[s.series].copier-1]
+		c := &r.senders[r.series[s.series].sender-1]
 		if pulse := pairs.Pulse(max(s.t, 0)); len(c.pulses) == 0 || c.pulses[len(c.pulses)-1] != pulse {
 			c.pulses = append(c.pulses, pulse)
 		}
-		c.samples++
 		var err error
 		if s.series != current {
 			current = s.series
@@ -132,7 +85,7 @@ func (r *request) asSent(series *requestSeries) labels.Labels {
 
 // countedAs returns a digest that all copies of a series share. The series has been dealt into a part.
 func (r *request) countedAs(series *requestSeries) samples.Digest {
-	if series.copier == 0 {
+	if series.sender == 0 || !r.hasCopies() {
 		return series.digest
 	}
 	return samples.DigestOf(index.DeleteLabel(slices.Clone(r.at(series.key)), pairs.StoredLabel))
@@ -141,9 +94,12 @@ func (r *request) countedAs(series *requestSeries) samples.Digest {
 // grantKnownCopies grants those copies in some state whose series the tenant has already, since they add none.
 func (r *Router) grantKnownCopies(ctx context.Context, req *request, state grantState) error {
 	const keysAtOnce = 512 << 10 // bytes
+	if !req.hasCopies() {
+		return nil
+	}
 	var asked []*requestSeries
 	for i := range req.series {
-		if series := &req.series[i]; series.copier != 0 && series.grant == state {
+		if series := &req.series[i]; series.sender != 0 && series.grant == state {
 			asked = append(asked, series)
 		}
 	}

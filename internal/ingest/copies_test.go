@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,19 +17,22 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// testCopies runs a test on a cluster that stores copies.
+// testCopies runs a test on a new cluster.
 func testCopies(t *testing.T, test func(t *testing.T, c *cluster)) {
-	bubble.Test(t, func(t *testing.T) {
-		defer func(was bool) { version.CopiesOn = was }(version.CopiesOn)
-		version.CopiesOn = true
-		test(t, startCluster(t))
-	})
+	bubble.Test(t, func(t *testing.T) { test(t, startCluster(t)) })
+}
+
+// from gives some series the labels of an HA sender.
+func from(group, sender string, series ...prompb.TimeSeries) []prompb.TimeSeries {
+	for i := range series {
+		series[i].Labels = append(series[i].Labels, prompb.Label{Name: "cluster", Value: group}, prompb.Label{Name: "__replica__", Value: sender})
+	}
+	return series
 }
 
 // sentBy returns a sample of a series of the group "east", at the present time.
@@ -186,6 +190,26 @@ func TestOnlyRemoteWriteMakesCopies(t *testing.T) {
 	})
 }
 
+func TestOneRequestFromSeveralSenders(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		now := pairs.Pulse(time.Now().UnixMilli())
+		requireStatus(t, http.StatusNoContent, c.write(slices.Concat(
+			from("east", "a", point("east", now, 1)), from("east", "b", point("east", now+1, 2)), from("west", "b", point("west", now, 3)),
+			from("east", "", point("no replica", now, 4)), from("", "x", point("no group ", now, 5)))...))
+
+		reply := c.write(slices.Concat(
+			from("east", "a", point("east", now+day, 6), point("east", now+10_000, 7)),
+			from("east", strings.Repeat("x", 513), point("east", now, 8)))...)
+		requireStatus(t, http.StatusBadRequest, reply)
+		require.Regexp(t, `(?s)refused 2 .*at most 512 bytes.*too far in the future`, reply.Body.String())
+
+		// The sample of tomorrow has not kept the standby out until then.
+		time.Sleep(time.Minute)
+		requireStatus(t, http.StatusNoContent, c.write(from("east", "c", point("east", now+60_000, 9))...))
+		c.requireStored(map[string][]float64{"east": {1, 7, 9}, "west": {3}, "no replica": {4}, "no group x": {5}})
+	})
+}
+
 func TestTenantsAndSitesHaveTheirOwnGroups(t *testing.T) {
 	testCopies(t, func(t *testing.T, c *cluster) {
 		c.router.tenants, c.router.haSites = byHeader{}, []string{"site"}
@@ -198,7 +222,7 @@ func TestTenantsAndSitesHaveTheirOwnGroups(t *testing.T) {
 func TestTooManySendersInOneRequestAreRefused(t *testing.T) {
 	testCopies(t, func(t *testing.T, c *cluster) {
 		var all []prompb.TimeSeries
-		for i := range mostCopiers + 1 {
+		for i := range mostSenders + 1 {
 			all = append(all, sentBy(fmt.Sprint(i), "m"))
 		}
 		requireStatus(t, http.StatusRequestEntityTooLarge, c.write(all...))

@@ -1,47 +1,62 @@
 package ingest
 
 import (
+	"context"
 	"math"
+	"net/http"
+	"sync"
 	"testing"
+	"time"
 
-	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 )
+
+// slowRollCall does something in the first roll call. Once the leaders are known, nothing else asks who is outvoted.
+type slowRollCall struct {
+	leader.Histories
+	meanwhile func()
+}
+
+func (s slowRollCall) Outvoted(int) string {
+	s.meanwhile()
+	return ""
+}
 
 // No step of the deletion fails. One is only slow, as on a node that is cut off.
 func TestADeletionThatWasHeldUpTakesNothingNewer(t *testing.T) {
-	for name, c := range map[string]struct {
-		write   func(s *realStage, start int64)
-		refusal string
-		kept    int
-	}{
-		"nothing": {write: func(*realStage, int64) {}},
-		"a series": {func(s *realStage, start int64) {
-			s.send([]prompb.TimeSeries{reading{target: host, series: "new", sender: "a", t: 15 * second, readAt: 1}.timeSeries(start)})
-		}, "some of its series have begun since it was sent", 1},
-		"samples that are set aside": {func(s *realStage, start int64) { s.scrapeWithOwn(start, 15*second, 60*second, "new") }, "may have been set aside since it was sent", 4},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			bubble.Test(t, func(t *testing.T) {
-				s := newRealStage(t)
-				start := s.now() - minute
-				s.scrapeWithOwn(start, -minute, 0)
-				err := s.deleteSeries("new", math.MinInt64, math.MaxInt64, func() error {
-					s.wait(writeTimeout.Milliseconds())
-					c.write(s, start)
-					return nil
-				})
-				if c.refusal == "" {
-					require.NoError(t, err)
-				} else {
-					require.ErrorContains(t, err, c.refusal)
+	for _, written := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			c := startCluster(t)
+			other, want := c.withRouter(), map[string][]float64{}
+			selector := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "instance", "new")}}
+			var lookup wire.Encoder
+			plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: selector, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
+			deleteSeries := func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				_, err := c.router.Admin().DeleteSeries(ctx, lookup.B)
+				return err
+			}
+			require.NoError(t, deleteSeries())
+			c.router.leaders.Histories = slowRollCall{c.router.leaders.Histories, sync.OnceFunc(func() {
+				time.Sleep(writeTimeout)
+				if written {
+					want["new"] = []float64{1}
+					requireStatus(t, http.StatusNoContent, other.write(point("new", time.Now().UnixMilli(), 1)))
 				}
-				s.wait(2 * minute)
-				require.Len(t, s.stored()["new@"+host], c.kept)
-			})
+			})}
+			if err := deleteSeries(); written {
+				require.ErrorContains(t, err, "some of its series have begun since it was sent")
+			} else {
+				require.NoError(t, err)
+			}
+			c.requireStored(want)
 		})
 	}
 }

@@ -45,8 +45,8 @@ func (r *request) delivery() Delivery {
 		}
 		series := &r.series[s.series]
 		hash := binary.LittleEndian.Uint64(series.digest[:])
-		if series.sender != 0 { // The members of an HA group have the same series, and a standby's get no digest.
-			hash = xxhash.Sum64(r.at(series.key)) ^ uint64(r.senders[series.sender-1].id)
+		if series.sender != 0 && r.batch != nil { // Before cluster version 4 the members of an HA group have the same series, and a standby's get no digest.
+			hash = xxhash.Sum64(r.at(series.key)) ^ uint64(r.senderOfRecord(series))
 		}
 		d.Queue = min(d.Queue, hash)
 	}

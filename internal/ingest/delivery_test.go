@@ -30,17 +30,3 @@ func TestDeliveriesTellSendersApart(t *testing.T) {
 		require.NotEqual(t, seen[3].Queue, seen[4].Queue)
 	})
 }
-
-func TestADeliverySaysThatATakeoverWasPutOff(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startCluster(t)
-		var putOff []bool
-		c.router.Watch(func(d Delivery) { putOff = append(putOff, d.PutOff) })
-		began := time.Now().UnixMilli()
-		requireStatus(t, http.StatusNoContent, c.write(from("east", "a", point("i", began, 1))...))
-		requireStatus(t, http.StatusAccepted, c.write(from("east", "b", point("i", began+1, 2))...))
-		time.Sleep(20 * time.Second)
-		requireStatus(t, http.StatusServiceUnavailable, c.write(from("east", "b", point("i", began+5000, 2), point("i", began+21_000, 2))...))
-		require.Equal(t, []bool{false, false, true}, putOff)
-	})
-}

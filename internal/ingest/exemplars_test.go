@@ -21,9 +21,8 @@ import (
 
 // startTracedCluster has a router that goes by some version, and holds exemplars if that is 3.
 func startTracedCluster(t *testing.T, v version.Cluster) *cluster {
-	c := startWatchedCluster(t)
+	c := startClusterAt(t, v).watched()
 	c.router.held.Bytes = 1 << 20
-	require.NoError(t, c.router.leaders.Peers.Version().Raise(v))
 	require.Equal(t, v, c.router.version())
 	return c
 }

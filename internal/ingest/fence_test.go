@@ -35,8 +35,10 @@ func (c *cluster) watch(name string) *feed.Watcher {
 }
 
 // startWatchedCluster has a router that follows the feed.
-func startWatchedCluster(t *testing.T) *cluster {
-	c := startCluster(t)
+func startWatchedCluster(t *testing.T) *cluster { return startCluster(t).watched() }
+
+// watched returns the same stores behind a router that hears of deletions.
+func (c *cluster) watched() *cluster {
 	w := c.watch("query-0")
 	c.adjust = func(r *Router) {
 		r.leaders.Histories = w

@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -38,15 +40,15 @@ func TestHALabelsArePairedByPosition(t *testing.T) {
 func TestAReplicaLabelIsDroppedOnlyBesideItsGroupsLabel(t *testing.T) {
 	for _, c := range []struct {
 		sent, stored []string
-		group        string
+		inGroup      bool
 	}{
-		{[]string{"prometheus", "prometheus_replica"}, []string{"prometheus"}, "prometheus"},
-		{[]string{"cluster", "prometheus", "prometheus_replica"}, []string{"cluster", "prometheus"}, "prometheus"},
-		{[]string{"__replica__", "cluster", "prometheus", "prometheus_replica"}, []string{"cluster", "prometheus"}, "cluster"},
-		{[]string{"__replica__", "cluster", "prometheus_replica"}, []string{"cluster", "prometheus_replica"}, "cluster"},
-		{[]string{"__replica__", "prometheus"}, []string{"__replica__", "prometheus"}, ""},
+		{[]string{"prometheus", "prometheus_replica"}, []string{"prometheus"}, true},
+		{[]string{"cluster", "prometheus", "prometheus_replica"}, []string{"cluster", "prometheus"}, true},
+		{[]string{"__replica__", "cluster", "prometheus", "prometheus_replica"}, []string{"cluster", "prometheus"}, true},
+		{[]string{"__replica__", "cluster", "prometheus_replica"}, []string{"cluster", "prometheus_replica"}, true},
+		{[]string{"__replica__", "prometheus"}, []string{"__replica__", "prometheus"}, false},
 	} {
-		s, want := decode.Series{Source: decode.Source{HA: defaultHALabels}}, labels.NewBuilder(labels.FromStrings("__name__", "x"))
+		s, want := decode.Series{Source: decode.Source{HA: defaultHALabels, Version: version.Newest}}, labels.NewBuilder(labels.FromStrings("__name__", "x"))
 		s.Add("__name__", "x")
 		for _, name := range c.sent {
 			s.Add(name, "v")
@@ -55,9 +57,9 @@ func TestAReplicaLabelIsDroppedOnlyBesideItsGroupsLabel(t *testing.T) {
 			want.Set(name, "v")
 		}
 		s.Finish()
-		require.Equal(t, want.Labels().String(), samples.KeyLabels(s.Key).String())
+		require.Equal(t, want.Labels().String(), pairs.Shown(samples.KeyLabels(s.Key)).String())
 		require.Equal(t, topology.ShardOf(want.Labels(), 1000), s.Hash.Shard(1000))
-		require.Equal(t, c.group, s.GroupLabel)
+		require.Equal(t, c.inGroup, s.From != nil)
 	}
 }
 

@@ -156,7 +156,9 @@ func (r *Router) take(in arrival) (status int, err error) {
 	if !in.backfill && !samples.flow.backlog {
 		r.strain.noteTimely(time.Since(began))
 	}
-	if err != nil {
+	if errors.Is(err, decode.ErrTooLarge) {
+		return refuseBody(err)
+	} else if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
 	r.report(in.header, samples)
@@ -196,6 +198,9 @@ func (r *Router) report(header http.Header, samples *request) {
 	}
 	if !samples.backfill {
 		r.roster.note(samples.tenant.String(), samples.senderReports(time.Now()))
+	}
+	if samples.hasCopies() && floats+histograms > 0 {
+		r.refreshLeads()
 	}
 	r.keepMetadata(samples)
 	r.held.keep(samples)

@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer, current func() strain) *metric
 			Help: "How long attempts to commit a batch took. A request waits for the slowest of its shards.",
 		}),
 		accepted:     counter("fanout_ingest_samples_accepted_total", "Samples acknowledged to senders, resends included."),
-		standby:      counter("fanout_ingest_samples_standby_total", "Samples from the standby senders of HA groups, which get status 202 and are not stored."),
+		standby:      counter("fanout_ingest_samples_standby_total", "Samples from the standby senders of HA groups that got status 202 and were not stored, as only happens before cluster version 4."),
 		batches:      counter("fanout_ingest_batches_total", "Batches that a shard's leader committed."),
 		retries:      counter("fanout_ingest_batch_failures_total", "Attempts to commit a batch that failed, as they do when a leader changes."),
 		labelResends: counter("fanout_ingest_batch_label_resends_total", "Batches that were sent again with the labels of series that their shard did not have."),

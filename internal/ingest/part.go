@@ -93,7 +93,7 @@ func prefetch(parts []*part) {
 // touchSeries reads both ends of what a record needs of its series.
 func (r *request) touchSeries(s *sample) int32 {
 	series := &r.series[s.series]
-	return series.sender + int32(series.kind)
+	return int32(series.sender) + int32(series.grant)
 }
 
 // isDense reports whether the part has so many of its request's samples that it is quickest to prefetch them all, in order.
@@ -110,11 +110,8 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		runtime.KeepAlive(sum)
 	}
 	for _, s := range p.samples() {
-		record := write.Record{T: s.t, F: s.f, Sender: r.onBehalf}
 		series := &r.series[s.series]
-		if series.sender != 0 {
-			record.Sender = r.senders[series.sender-1].id
-		}
+		record := write.Record{T: s.t, F: s.f, Sender: r.senderOfRecord(series)}
 		switch {
 		case s.series == named:
 		case series.unknown:

@@ -25,22 +25,22 @@ var errPulsesLost = errors.New("a shard has been restored or recovered meanwhile
 
 // sortPulses fails if the pulses would not fit a part.
 func (r *request) sortPulses() error {
-	for i := range r.copiers {
-		c := &r.copiers[i]
+	for i := range r.senders {
+		c := &r.senders[i]
 		slices.Sort(c.pulses)
 		c.pulses = slices.Compact(c.pulses)
 	}
-	if _, size := r.encodePulses(func(_ *copier, pulses []int64) []int64 { return pulses }); size > mostPulseBytes {
+	if _, size := r.encodePulses(func(_ *sender, pulses []int64) []int64 { return pulses }); size > mostPulseBytes {
 		return decode.ErrTooLarge
 	}
 	return nil
 }
 
 // encodePulses returns some of each sender's pulses, and their size.
-func (r *request) encodePulses(pick func(*copier, []int64) []int64) (all []*write.Pulses, size int) {
+func (r *request) encodePulses(pick func(*sender, []int64) []int64) (all []*write.Pulses, size int) {
 	owner := xxhash.Sum64String(r.tenant.Stored())
-	for i := range r.copiers {
-		c := &r.copiers[i]
+	for i := range r.senders {
+		c := &r.senders[i]
 		if times := pick(c, c.pulses); len(times) > 0 {
 			p := &write.Pulses{Group: uint64(c.Group), Sender: string(c.Source.Sender), Tenant: owner}
 			p.SetTimes(times)
@@ -94,11 +94,11 @@ func (k *knownPulses) leaveOut(r *request, generation uint64) {
 	if generation > k.generation {
 		k.generation, k.newer, k.older = generation, nil, nil
 	}
-	r.pulses, r.pulseBytes = r.encodePulses(func(c *copier, pulses []int64) []int64 {
-		sender := xxhash.Sum64String(c.Label)
+	r.pulses, r.pulseBytes = r.encodePulses(func(c *sender, pulses []int64) []int64 {
+		id := xxhash.Sum64String(c.ID)
 		c.pulses = slices.DeleteFunc(pulses, func(t int64) bool {
-			_, isNewer := k.newer[knownPulse{sender, t}]
-			_, isOlder := k.older[knownPulse{sender, t}]
+			_, isNewer := k.newer[knownPulse{id, t}]
+			_, isOlder := k.older[knownPulse{id, t}]
 			return isNewer || isOlder
 		})
 		return c.pulses
@@ -115,13 +115,13 @@ func (k *knownPulses) add(r *request, generation uint64) {
 	if generation != k.generation {
 		return
 	}
-	for _, c := range r.copiers {
-		sender := xxhash.Sum64String(c.Label)
+	for _, c := range r.senders {
+		id := xxhash.Sum64String(c.ID)
 		for _, t := range c.pulses {
 			if k.newer == nil || len(k.newer) >= mostKnownPulses {
 				k.newer, k.older = map[knownPulse]struct{}{}, k.newer
 			}
-			k.newer[knownPulse{sender, t}] = struct{}{}
+			k.newer[knownPulse{id, t}] = struct{}{}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
@@ -18,17 +19,24 @@ func (r *Router) Record(owner tenant.Scope, message []byte, began time.Time) (co
 	}
 	account := r.pool.Open()
 	defer account.Close()
-	samples := newRequest(r.leaders.Splits.Layout(), account)
+	arrived := earlier(began, r.pulse.beat())
+	samples, err := r.decodeOwn(message, decode.Source{Owner: owner.Stored(), Ruler: true}, account)
 	defer samples.release()
-	samples.tenant, samples.sent.arrived = owner, earlier(began, r.pulse.beat())
-	samples.ruler = true
-	d := decode.New(samples, decode.Source{Owner: owner.Stored(), Ruler: true})
-	if err := samples.Fill(func() error { return d.Version1(message) }); err != nil {
+	if err != nil {
 		return false, err
 	}
+	samples.tenant, samples.sent.arrived = owner, arrived
 	if err := r.write(samples); err != nil {
 		return false, failure.New(failure.Unavailable, "%w", err)
 	}
 	r.report(http.Header{}, samples)
 	return samples.conflict, samples.refusals.err()
+}
+
+// decodeOwn reads a message that the cluster has made itself. It returns a request even after an error.
+func (r *Router) decodeOwn(message []byte, from decode.Source, account *budget.Account) (*request, error) {
+	samples := newRequest(r.leaders.Splits.Layout(), account)
+	samples.ruler = true
+	d := decode.New(samples, from)
+	return samples, samples.Fill(func() error { return d.Version1(message) })
 }

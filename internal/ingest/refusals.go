@@ -89,32 +89,19 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 	if r.series[s.series].standIn { // Its sender knows nothing of it.
 		return
 	}
-	if n := r.series[s.series].copier; n != 0 {
-		r.copiers[n-1].refused++
-	}
 	if n := r.series[s.series].sender; n != 0 {
-		if reason == write.Conflict && r.pieceOf[s.series].contested {
-			reason = write.Standby
-		}
-		r.senders[n-1].stored--
-		if reason == write.Standby || reason == write.TakeoverWaits {
-			r.senders[n-1].dropped++
-		}
+		r.senders[n-1].leftOut++
 	}
+	reason, yielded := r.yields(s, reason)
 	r.exemplars.noteLeftOut(r.sentAs(&r.series[s.series]), reason)
 	switch {
-	case reason == write.TakeoverWaits:
-		r.resend = errTakeoverWaits
+	case yielded:
 	case reason == write.Conflict && r.ruler:
 		r.conflict = true
 	case reason == write.Deleted && r.ruler: // An evaluation has been made again, and what it had stored stays deleted.
-	case reason != write.Standby || r.backfill: // A backfill's success means that all of it is stored.
+	default:
 		r.noteRefused(s)
 		r.refuse(reason, func() string { return r.describe(s, p.explain(reason, r.at(r.series[s.series].key))) })
-	case s.histogram == span{}:
-		r.standby.floats++
-	default:
-		r.standby.histograms++
 	}
 }
 

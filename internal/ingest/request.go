@@ -10,7 +10,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
@@ -47,9 +46,8 @@ type request struct {
 	sent           sending
 	handedOff      context.Context // unless nil, it ends when the node that handed the request off takes it back
 	tenant         tenant.Scope
-	needsGrants    bool                      // for its new series
-	tenantIsFull   func(suspected bool) bool // unless nil, it asks whether the tenant is at its limit on series
-	overLimit      string                    // why some of those got none
+	needsGrants    bool   // for its new series
+	overLimit      string // why some of those got none
 	flow           flowKey
 	tag, weight    int64 // see flows
 	patient        bool  // it may wait for a round; see steadiness
@@ -70,21 +68,15 @@ type request struct {
 	metadataTable *metadata.Table // may be nil
 	described     metadata.Entry  // the last that it was given
 
-	copiers        []copier
-	copierNumbers  map[string]uint16 // by label, 1 + the index in copiers
+	senders        []sender          // of HA groups
+	senderNumbers  map[string]uint16 // by ID, 1 + the index in senders
 	pulses         []*write.Pulses   // which every part carries
 	pulseBytes     int               // of those
 	standsFor      []int32           // beside the last series, which are stand-ins
 	standInSamples int               // they are the last
 
-	onBehalf      write.Sender                     // of the series that name no sender
-	senders       []sender                         // of HA groups
-	senderNumbers map[[3]string]int32              // by group label, group and name, 1 + the index in senders
-	pieceOf       []*piece                         // for each series, if any is of an HA group
-	verdicts      []ha.Verdict                     // likewise for each sample
-	standby       struct{ floats, histograms int } // dropped, since their targets have another sender
-	resend        error                            // why some samples must be sent again, if any must
-	conflict      bool                             // one of the ruler's samples met another value
+	ruling
+	conflict bool // one of the ruler's samples met another value
 
 	layout  *topology.Layout // by which new parts are cut
 	parts   []part
@@ -99,8 +91,7 @@ type count struct {
 	series, samples, bytes int         // the lengths that the request's lists need
 	spelled                int         // see Spell
 	charged                [512]uint64 // see recall
-	isCopy                 bool        // the last series is one
-	inGroup                bool        // the last series is of an HA group
+	hasSender              bool        // the last series has
 }
 
 // A span is a stretch of request.bytes.
@@ -109,14 +100,11 @@ type span struct{ start, end int32 }
 type requestSeries struct {
 	key     span
 	hash    topology.Hash
-	sender  int32          // see senderOf
+	sender  uint16         // see senderOf
 	digest  samples.Digest // set once it has a sample in a part
-	kind    decode.SeriesKind
-	unknown bool // to the shard, which must be sent the key
+	unknown bool           // to the shard, which must be sent the key
 	grant   grantState
-	standIn bool   // see addStandIn
-	copier  uint16 // see copierOf
-	family  uint64 // see series
+	standIn bool // see addStandIn
 }
 
 type sample struct {
@@ -186,7 +174,6 @@ func (r *request) Fill(read func() error) error {
 	}
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
-	r.copiers, r.copierNumbers = nil, nil
 	return read()
 }
 
@@ -236,15 +223,15 @@ func (r *request) StartSeries(s *decode.Series) error {
 	}
 	r.counted.series++
 	r.counted.bytes += len(s.Key)
-	size := seriesBytes + int64(len(s.Key)) + r.counted.chargeHA(s) + r.counted.chargeCopy(s)
+	size := seriesBytes + int64(len(s.Key)) + r.counted.chargeSender(s)
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	copier, err := r.copierOf(s)
-	r.series = append(r.series, requestSeries{key: r.keep(s.Key), hash: s.Hash, copier: copier, sender: r.senderOf(s), kind: s.Kind, family: s.Family})
+	sender, err := r.senderOf(s)
+	r.series = append(r.series, requestSeries{key: r.keep(s.Key), hash: s.Hash, sender: sender})
 	return err
 }
 
@@ -257,11 +244,8 @@ func (r *request) Add(t int64, f float64, histogram []byte) error {
 	r.counted.samples++
 	r.counted.bytes += len(histogram)
 	size := sampleBytes + int64(len(histogram))
-	if r.counted.isCopy {
+	if r.counted.hasSender {
 		size += pulseBytes
-	}
-	if r.counted.inGroup {
-		size += scrapeBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
@@ -310,7 +294,7 @@ func (r *request) reserve(n int64) error {
 
 var digesters = sync.Pool{New: func() any { return new(samples.Digester) }}
 
-// split deals the samples into parts. Those of HA senders must have their verdicts.
+// split deals the samples into parts. Before cluster version 4, those of HA senders must have their verdicts.
 func (r *request) split() {
 	digester, digested := digesters.Get().(*samples.Digester), int32(-1)
 	defer digesters.Put(digester)
@@ -322,9 +306,8 @@ func (r *request) split() {
 		s := &r.samples[i]
 		series := &r.series[s.series]
 		if series.sender != 0 {
-			r.senders[series.sender-1].stored++ // until it is left out
-			if reason := r.ruledOut(i); reason != write.Accepted {
-				r.leaveOut(s, reason, &part{})
+			r.senders[series.sender-1].samples++
+			if r.batch != nil && r.leftOutByRuling(i) {
 				continue
 			}
 		}

@@ -30,10 +30,8 @@ type SenderReport struct {
 	Heard, Stored, Dropped time.Time
 	// Mixed is when one request had this sender in another group too. Members of different groups may well have
 	// the same name, but they do not share requests. So that is one sender, with series that have their own group label.
-	Mixed time.Time
-	// Collided is when it sent a series that an unrelated sender of its group has too.
-	Collided time.Time
-	Tenant   string `json:",omitempty"`
+	Mixed  time.Time
+	Tenant string `json:",omitempty"`
 	// Source is the value of pairs.StoredLabel in the sender's copies. It is empty before cluster version 4.
 	Source string `json:",omitempty"`
 }
@@ -48,15 +46,17 @@ func (r *SenderReport) Merge(other SenderReport) {
 	}
 	r.Heard, r.Stored = later(r.Heard, other.Heard), later(r.Stored, other.Stored)
 	r.Dropped, r.Mixed = later(r.Dropped, other.Dropped), later(r.Mixed, other.Mixed)
-	r.Collided, r.Source = later(r.Collided, other.Collided), cmp.Or(r.Source, other.Source)
+	r.Source = cmp.Or(r.Source, other.Source)
 }
 
 // A roster lists the senders of HA groups that have written through this node. It decides nothing.
 type roster struct {
-	mu      sync.Mutex
-	reports map[[3]string]SenderReport // by tenant, group and name
-	listed  map[string]int             // by tenant
-	swept   time.Time
+	mu         sync.Mutex
+	reports    map[[3]string]SenderReport // by tenant, group and name
+	listed     map[string]int             // by tenant
+	swept      time.Time
+	leads      map[pairs.Group]pairs.Sender // as last heard
+	leadsAsked time.Time
 }
 
 // note takes in the senders of a request that has been tallied. Their reports lack only what the list of them tells.
@@ -90,18 +90,10 @@ func timeIf(happened bool, at time.Time) time.Time {
 
 // senderReports is for a request that has been tallied.
 func (r *request) senderReports(now time.Time) (reports []SenderReport) {
-	for _, c := range r.copiers {
-		reports = append(reports, SenderReport{Group: c.GroupName, Name: c.Name, Source: c.Label, Heard: now, Stored: timeIf(c.refused < c.samples, now)})
-	}
-	collides := map[write.Sender]bool{}
-	for _, s := range r.senders {
-		if s.collidesWith != 0 { // The other may have had its ruling before this one was heard.
-			collides[s.id], collides[s.collidesWith] = true, true
-		}
-	}
 	for _, s := range r.senders {
 		reports = append(reports, SenderReport{
-			Group: s.group, Name: s.name, Heard: now, Stored: timeIf(s.stored > 0, now), Dropped: timeIf(s.dropped > 0, now), Collided: timeIf(collides[s.id], now),
+			Group: s.GroupName, Name: s.Name, Source: s.Source.Value(), Heard: now,
+			Stored: timeIf(s.leftOut < s.samples, now), Dropped: timeIf(s.dropped, now),
 		})
 	}
 	return reports
@@ -162,22 +154,50 @@ func (r *Router) LeadingSenders(ctx context.Context, groups []pairs.Group) (map[
 	})
 }
 
+// leadsLife is how long the roster goes by what it has heard of who leads.
+const leadsLife = 10 * time.Second
+
+// refreshLeads follows a write of copies. It keeps the roster's metrics up to date, so that a scrape of those calls no store.
+func (r *Router) refreshLeads() {
+	roster := &r.roster
+	roster.mu.Lock()
+	defer roster.mu.Unlock()
+	if time.Since(roster.leadsAsked) < leadsLife {
+		return
+	}
+	roster.leadsAsked = time.Now()
+	groups := map[pairs.Group]bool{}
+	for _, s := range roster.reports {
+		groups[pairs.ParseSource(s.Source).Group] = true
+	}
+	go func() {
+		if leads, err := r.LeadingSenders(r.ctx, slices.Collect(maps.Keys(groups))); err == nil {
+			roster.mu.Lock()
+			defer roster.mu.Unlock()
+			roster.leads = leads
+		}
+	}()
+}
+
 func describeSenders(name, condition string) *prometheus.Desc {
-	help := "For each sender of an HA group that wrote in the last 5 minutes: 1 if " + condition + ", and otherwise 0."
-	return prometheus.NewDesc(name, help, []string{"group", "sender"}, nil)
+	help := "For each sender of an HA group that wrote in the last 5 minutes: 1 if " + condition + ", and otherwise 0. The id tells apart groups of one name."
+	return prometheus.NewDesc(name, help, []string{"group", "id", "sender"}, nil)
 }
 
 var (
-	mixedDesc    = describeSenders("fanout_ingest_ha_sender_mixed", "a request had it in another group too")
-	collidesDesc = describeSenders("fanout_ingest_ha_sender_collides", "an unrelated sender of the group has one of its series too")
+	mixedDesc = describeSenders("fanout_ingest_ha_sender_mixed", "a request had it in another group too")
+	leadsDesc = describeSenders("fanout_ingest_ha_sender_leads", "it leads its group")
 )
 
 func (r *roster) Describe(descs chan<- *prometheus.Desc) {
 	descs <- mixedDesc
-	descs <- collidesDesc
+	descs <- leadsDesc
 }
 
 func (r *roster) Collect(metrics chan<- prometheus.Metric) {
+	r.mu.Lock()
+	leads := r.leads
+	r.mu.Unlock()
 	for _, s := range r.list() {
 		if time.Since(s.Heard) >= SenderSilentAfter {
 			continue
@@ -185,12 +205,17 @@ func (r *roster) Collect(metrics chan<- prometheus.Metric) {
 		if s.Tenant != "" {
 			s.Group = s.Tenant + "/" + s.Group
 		}
-		for desc, happened := range map[*prometheus.Desc]time.Time{mixedDesc: s.Mixed, collidesDesc: s.Collided} {
-			lately := 0.0
-			if time.Since(happened) < SenderSilentAfter {
-				lately = 1
+		source := pairs.ParseSource(s.Source)
+		show := func(desc *prometheus.Desc, holds bool) {
+			value := 0.0
+			if holds {
+				value = 1
 			}
-			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, lately, s.Group, s.Name)
+			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, s.Group, source.Group.Prefix(), s.Name)
+		}
+		show(mixedDesc, time.Since(s.Mixed) < SenderSilentAfter)
+		if leading := leads[source.Group]; leading != "" {
+			show(leadsDesc, leading == source.Sender)
 		}
 	}
 }

@@ -5,8 +5,8 @@
 // share. Sending a share twice is harmless, because the shard's log knows a
 // duplicate, so any doubt is settled by sending it again.
 //
-// The samples of an HA group first need a verdict from the shard that decides for that group (package ha).
-// A query node remembers no verdicts, so query nodes need not agree on anything.
+// Every sender of an HA group has its samples stored, as copies, and its pulses sent to every shard: see package pairs.
+// A query node decides nothing about them, so query nodes need not agree on anything.
 package ingest
 
 import (
@@ -27,6 +27,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/ha/client"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
@@ -93,8 +94,8 @@ type Router struct {
 	metadata  *metadata.Table
 	parked    atomic.Int64 // bytes of the backfills in outwaitMoves
 	roster    roster
-	deciders  perShard[decider]
-	maybeFull sync.Map // by stored name, the tenants whose HA senders have been refused a series, or put off
+	rulings   *client.Client // for cluster version 3
+	maybeFull sync.Map       // by stored name, the tenants whose HA senders have been refused a series, or put off
 	watcher   atomic.Pointer[func(Delivery)]
 
 	writeQueues, backfillQueues perShard[shardQueue]
@@ -145,7 +146,8 @@ func New(config Config) *Router {
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.leaders = leader.New(r.ctx, leader.Config{Peers: config.Peers, Holders: config.Holders, Splits: splits, Histories: config.Histories})
-	r.admin = admin.New(r.leaders, admin.SetAside{StoreBefore: r.storeParcelsBefore, Erase: r.eraseSetAside}, config.Logger)
+	r.rulings = client.New(r.ctx, rulingHost{r}, r.leaders, r.pool, config.Pending, config.Logger)
+	r.admin = admin.New(r.leaders, r.rulings, config.Logger)
 	r.handoff = newHandoff(r, config)
 	r.metrics = newMetrics(config.Registerer, r.strain.current)
 	if config.Registerer != nil {
@@ -154,9 +156,6 @@ func New(config Config) *Router {
 	r.held = holdExemplars(r, config.Exemplars)
 	if config.Histories != nil { // or else it hears of no deletion
 		go r.pulse.run(r.ctx)
-	}
-	if config.Pending != nil {
-		go r.resumeSweeping(config.Pending)
 	}
 	return r
 }
@@ -201,13 +200,22 @@ func (r *Router) hasRoomFor(samples *request) bool {
 }
 
 func (r *Router) write(samples *request) error {
-	if len(samples.copiers) > 0 {
+	if samples.hasCopies() {
 		return r.writeCopies(samples)
 	}
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
 	return r.commit(samples, writeTimeout)
+}
+
+// prepare deals a request's samples into parts, but for those that a ruling leaves out.
+func (r *Router) prepare(samples *request) error {
+	err := r.rule(samples)
+	if err == nil {
+		samples.split()
+	}
+	return err
 }
 
 // commit hands each part to its shard's queue, and waits for all of them.

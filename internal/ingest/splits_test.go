@@ -59,23 +59,6 @@ func TestARouterThatHasMissedSplitsCutsItsRequestAgain(t *testing.T) {
 	})
 }
 
-func TestEachGroupKeepsItsSenderAcrossSplits(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, groups := startCluster(t), []string{"east", "west", "north", "south", "up", "down"}
-		began := time.Now().UnixMilli()
-		for _, group := range groups {
-			for scrape := range int64(3) {
-				requireStatus(t, http.StatusNoContent, c.write(from(group, "a", spread(began+scrape*1000, 1, nil)...)...))
-			}
-		}
-		c.SplitTo(t, 12)
-		for _, group := range groups {
-			requireStatus(t, http.StatusAccepted, c.behind().write(from(group, "b", spread(began+1001, 2, nil)...)...))
-			requireStatus(t, http.StatusNoContent, c.behind().write(from(group, "a", spread(began+3000, 1, nil)...)...))
-		}
-	})
-}
-
 func TestABackfillAwaitsTheSplitsThatLedToItsShard(t *testing.T) {
 	all := topology.FirstRange(0, 1)
 	r := &request{parts: []part{{Owner: leader.Owner{Shard: 2}}}, layout: topology.FirstLayout(1).With(

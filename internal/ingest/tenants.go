@@ -112,7 +112,7 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 	}
 	if grant.Refusal != "" {
 		req.overLimit = grant.Refusal
-		if len(req.senders) > 0 {
+		if req.batch != nil {
 			r.maybeFull.Store(req.tenant.Stored(), true)
 		}
 	}

@@ -6,15 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
@@ -53,37 +50,6 @@ func (c *cluster) lastValue(name, metric string) (last float64) {
 		}
 	}
 	return last
-}
-
-// All tenants have the same group, senders and series. Only one's standby takes over, and it lacks a series.
-func TestATakeoverSweepsOnlyItsOwnTenant(t *testing.T) {
-	all := []string{"heir", "x", "y"}
-	for _, takingOver := range all[:2] {
-		bubble.Test(t, func(t *testing.T) {
-			c := startCluster(t)
-			c.router.tenants = byHeader{}
-			for range 20 {
-				for i, name := range all {
-					now := time.Now().UnixMilli()
-					extra := point("i", now, float64(1+i))
-					extra.Labels[0].Value = "extra"
-					requireStatus(t, http.StatusNoContent, c.writeAs(name, from("east", []string{"a", "a", "b"}[i], point("i", now, 1), extra)...))
-				}
-				time.Sleep(time.Second)
-			}
-			for range 90 {
-				c.writeAs(takingOver, from("east", "b", point("i", time.Now().UnixMilli(), 1))...)
-				time.Sleep(time.Second)
-			}
-			for i, name := range all {
-				if last := c.lastValue(name, "extra"); name == takingOver {
-					require.True(t, value.IsStaleNaN(last), "%s has %v", name, last)
-				} else {
-					require.Equal(t, float64(1+i), last, name)
-				}
-			}
-		})
-	}
 }
 
 func TestATenantGainsNoTurnsByInventingFlows(t *testing.T) {

@@ -23,21 +23,21 @@ func (n *Node) handleRule(ctx context.Context, body []byte) ([]byte, error) {
 			}
 			request.Erased, request.Deletion = append(request.Erased, r.DeletedTargets(d)...), nil
 		}
-		return r.Rule(ctx, hashes, &request)
+		return r.Rulings().Rule(ctx, hashes, &request)
 	})
 }
 
 func (n *Node) handleProbe(ctx context.Context, body []byte) ([]byte, error) {
 	var probe ha.Probe
 	return n.asLeader(body, &probe, func(r *shard.Replica, _ topology.Range) (*ha.Reply, error) {
-		return r.Holds(ctx, &probe, n.config.Pool)
+		return r.Rulings().Holds(ctx, &probe, n.config.Pool)
 	})
 }
 
 func (n *Node) handleSweep(ctx context.Context, body []byte) ([]byte, error) {
 	var orders ha.Orders
 	return n.asLeader(body, &orders, func(r *shard.Replica, hashes topology.Range) (*ha.Reply, error) {
-		return &ha.Reply{}, r.Sweep(ctx, hashes, orders.Orders, n.config.Pool)
+		return &ha.Reply{}, r.Rulings().Sweep(ctx, hashes, orders.Orders, n.config.Pool)
 	})
 }
 

@@ -52,8 +52,6 @@ func TestStoresEqualTheModelOfHAGroups(t *testing.T) {
 	for seed := *haFirstSeed; seed < *haFirstSeed+*haSeeds; seed++ {
 		t.Run(fmt.Sprint("first-seed=", seed), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				defer func(was bool) { version.CopiesOn = was }(version.CopiesOn)
-				version.CopiesOn = true
 				c := startHACluster(t, seed)
 				steps := []func(){c.split, c.deleteTarget, c.seal, c.seal, c.restartStores, c.restartNode, c.restore, c.backUpOnly}
 				for parts := 4; parts > 0; parts-- {

@@ -35,7 +35,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 	prometheus, promtool := harness.Need(t, "prometheus"), harness.Need(t, "promtool")
 	harness.MustRun(t, promtool, "check", "rules", filepath.Join(root, "deploy/alerts.yaml"))
 	c, addr := small(t, "--alertmanager-url", newReceiver(t).URL), harness.FreeAddress(t)
-	at := time.Now().Add(-65 * time.Second) // A new sender is held until the first has had a minute to bring its targets.
+	at := time.Now()
 	member := func(metric, group, sender string) prompb.TimeSeries {
 		return harness.Sample(at, 1, metric, "instance", "i", "cluster", group, "__replica__", sender)
 	}
@@ -83,7 +83,6 @@ func TestDashboardAndAlerts(t *testing.T) {
 
 	for alert, want := range map[string][]string{
 		"FanoutHAGroupCrowded":      {"crowd a", "crowd b", "crowd c"},
-		"FanoutHASendersCollide":    {"pair a", "pair b"},
 		"FanoutHASenderInTwoGroups": {"crowd c", "own c"},
 	} {
 		awaitValue(t, monitor, "count("+alerts[alert]+")", float64(len(want)))
@@ -93,6 +92,8 @@ func TestDashboardAndAlerts(t *testing.T) {
 		}
 		require.ElementsMatch(t, want, named)
 	}
+
+	awaitValue(t, monitor, `max(fanout_ingest_ha_sender_leads{group="pair",sender="a"}) - max(fanout_ingest_ha_sender_leads{group="pair",sender="b"})`, 1)
 
 	for i, alert := range []string{"FanoutShardShort", "FanoutShardLeaderless", "FanoutShardLost"} {
 		awaitValue(t, monitor, "absent("+alerts[alert]+")", 1)

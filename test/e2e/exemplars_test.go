@@ -101,8 +101,8 @@ func TestExemplarsOfEveryProtocolBelongToTheirSeries(t *testing.T) {
 		up := harness.Sample(now.Add(time.Duration(i)*time.Millisecond), 1, "up", "cluster", "c", "__replica__", replica, "job", "j", "instance", "i")
 		require.Equal(t, "1", a.Write(traced(up, replica)).OK().Header.Get(exemplarsWritten))
 	}
-	require.Contains(t, exemplarsOf(reader, "up"), "elected")
-	require.NotRegexp(t, "standby|__replica__", exemplarsOf(reader, "up"))
+	require.Regexp(t, "elected.*standby", exemplarsOf(reader, "up"))
+	require.NotRegexp(t, "__replica__|__fanout", exemplarsOf(reader, "up"))
 	require.Error(t, a.Write(traced(harness.Sample(now.Add(-9*time.Hour), 1, "sealed"), "x")).Err())
 	require.Equal(t, noExemplars, exemplarsOf(reader, "sealed"))
 

@@ -13,7 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-// Version 2 has another name for a sender with both pairs of HA labels, under which it would be its own standby.
+// Version 3 would store the sender's samples without their sender, and so leave out those that follow closely.
 func TestANodeWithAnEmptyFolderNamesASenderAsTheOthersDo(t *testing.T) {
 	skipAmid(t, "retired", newQueryNodeWaits)
 	t.Parallel()

@@ -26,9 +26,9 @@ var flawedDivisions = map[string]map[string]edit{
 		"the series hashed beforehand are dropped":  {"storage/samples/inherit.go", "0, earlier.Words(yield);", "0, true;"},
 	},
 	"store/shard": {
-		"a parent keeps its child's series":       {"store/shard/split.go", "m.db.Forget(upper.Set)", "_ = upper"},
-		"a batch from before a split is stored":   {"store/shard/apply.go", "err == nil && !a.receipt.Moved", "err == nil"},
-		"a child rules on its parent's HA groups": {"store/shard/parts.go", "	s.Rulings = s.Rulings.Within(b.Range)\n", ""},
+		"a parent keeps its child's series":     {"store/shard/split.go", "m.db.Forget(upper.Set)", "_ = upper"},
+		"a batch from before a split is stored": {"store/shard/apply.go", "err == nil && !a.receipt.Moved", "err == nil"},
+		"a child never gets some pulses":        {"store/shard/apply.go", "len(d.B)+len(a.Pulses) > 0", "len(d.B) > 0"},
 	},
 	"store": {
 		"a child waits for its turn to campaign": {"replica/split.go", "g.eagerCampaigns = silenceTicks", "g.eagerCampaigns = 0"},

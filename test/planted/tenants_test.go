@@ -16,7 +16,7 @@ var leaks = map[string]struct {
 	"rules are fused across tenants":            {"query/root", []edit{{"promql/plan/build.go", "if !p.Tenants.IsZero() {", "if false {"}}},
 	"the heir sees everybody's series":          {"query/root", []edit{{"base/tenant/labels.go", `labels.MatchEqual, StoredLabel, "")`, `labels.MatchRegexp, StoredLabel, ".*")`}}},
 	"a tenant's label picks the shard":          {"query/root", []edit{{"base/topology/hash.go", "|| name == tenant.StoredLabel", "|| name == tenant.Header"}}},
-	"the heir's sweep ends others' series":      {"ingest", []edit{{"cluster/ha/sweep.go", "model.JobLabel, tenant.StoredLabel}", "model.JobLabel, tenant.Header}"}}},
+	"tenants share their HA groups":             {"ingest", []edit{{"ingest/decode/senders.go", "pairs.SourceOf(s.Owner, ", `pairs.SourceOf("", `}}},
 }
 
 func TestLeaksBetweenTenantsAreCaught(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
@@ -29,9 +30,9 @@ type team struct {
 	scrapes int
 }
 
-func (m *team) target(at time.Time, name string, pairs ...string) (series []prompb.TimeSeries) {
+func (m *team) target(at time.Time, name string, more ...string) (series []prompb.TimeSeries) {
 	for i := range seriesOfATarget {
-		series = append(series, harness.Sample(at, m.value, name, append([]string{"i", fmt.Sprint(i)}, pairs...)...))
+		series = append(series, harness.Sample(at, m.value, name, append([]string{"i", fmt.Sprint(i)}, more...)...))
 	}
 	return series
 }
@@ -39,8 +40,8 @@ func (m *team) target(at time.Time, name string, pairs ...string) (series []prom
 func (m *team) scrape() {
 	began := time.Now()
 	for i, sender := range []string{"first", "second"} {
-		at, pairs := began.Add(time.Duration(i)*time.Millisecond), []string{"job", "node", "instance", "host", "cluster", "prod", "__replica__", sender}
-		series := append(m.target(at, "paired", pairs...), harness.Sample(at, 1, "up", pairs...))
+		at, target := began.Add(time.Duration(i)*time.Millisecond), []string{"job", "node", "instance", "host", "cluster", "prod", "__replica__", sender}
+		series := append(m.target(at, "paired", target...), harness.Sample(at, 1, "up", target...))
 		harness.Eventually(m.t, func() error { return m.Write(series...).Err() })
 	}
 	m.scrapes++
@@ -103,7 +104,9 @@ func TestPairsTenantsRulesDeletionsAndSplitsOutlastAnUpgrade(t *testing.T) {
 	use("two zones")
 	replace(c, next, "store-2", "query-0")
 	use("all zones")
+	scraped := time.Now()
 	harness.MustRun(t, next, "upgrade", "--url", c.URL, "--finish")
+	time.Sleep(time.Until(scraped.Add(pairs.Spacing * time.Millisecond))) // or the next scrape would be too close to the last to show
 	use("finished")
 	replace(c, next, "store-0", "store-1", "store-2", "query-0", "query-1")
 	restarted := time.Now()

@@ -1,4 +1,7 @@
-// Package ha decides whose scrapes of each target are kept, among the senders of an HA group.
+// Package ha decides whose scrapes of each target are kept, among the senders of an HA group, before cluster version 4.
+//
+// This folder is frozen. It serves a cluster until its upgrade from release 0.3.0 is finished, and must decide just as that
+// release does. Package pairs has replaced it. Query nodes reach it only by package client, and stores by package server and a Book.
 //
 // One shard's log decides for a whole group. It divides each target's sample time into turns of one
 // sender each, and a verdict is final. So all parts of a scrape meet the same fate, on whichever
@@ -121,6 +124,20 @@ func (b *Book) Advance(now Now) {
 
 // Pending reports whether the book had any sweep or parcel at the start of the last entry.
 func (b *Book) Pending() bool { return b.pending.Load() }
+
+// IdleSince reports whether the book has something, but nothing pending, and no sender has advanced since a stamp.
+func (b *Book) IdleSince(stamp int64) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	for g := range b.groups() {
+		for _, s := range g.senders {
+			if s.Advanced > stamp {
+				return false
+			}
+		}
+	}
+	return b.bytes > 0 && len(b.busy) == 0
+}
 
 // recovering reports whether senders may still be on their way back from an outage of the cluster.
 func (b *Book) recovering() bool { return b.state.Stamp < b.state.Outage+comebackWait }

@@ -1537,6 +1537,67 @@ func (x *Witness) GetTime() int64 {
 	return 0
 }
 
+// An IdPage has a bit for each of 4,096 series.
+type IdPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // its first id, divided by 4,096
+	Newest        int64                  `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // of the samples that have set a bit
+	Words         []uint64               `protobuf:"varint,3,rep,packed,name=words,proto3" json:"words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdPage) Reset() {
+	*x = IdPage{}
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdPage) ProtoMessage() {}
+
+func (x *IdPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_ha_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdPage.ProtoReflect.Descriptor instead.
+func (*IdPage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_ha_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IdPage) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *IdPage) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *IdPage) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
 var File_internal_cluster_ha_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_ha_state_proto_rawDesc = "" +
@@ -1715,7 +1776,11 @@ const file_internal_cluster_ha_state_proto_rawDesc = "" +
 	"\ascrapes\x18\x03 \x01(\rR\ascrapes\"1\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04timeB0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
+	"\x04time\x18\x02 \x01(\x03R\x04time\"N\n" +
+	"\x06IdPage\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\x03R\x06newest\x12\x14\n" +
+	"\x05words\x18\x03 \x03(\x04R\x05wordsB0Z.github.com/fanoutdb/fanout/internal/cluster/hab\x06proto3"
 
 var (
 	file_internal_cluster_ha_state_proto_rawDescOnce sync.Once
@@ -1729,7 +1794,7 @@ func file_internal_cluster_ha_state_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_ha_state_proto_rawDescData
 }
 
-var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_ha_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*State)(nil),   // 0: fanout.ha.State
 	(*Group)(nil),   // 1: fanout.ha.Group
@@ -1746,52 +1811,53 @@ var file_internal_cluster_ha_state_proto_goTypes = []any{
 	(*Run)(nil),     // 12: fanout.ha.Run
 	(*Trail)(nil),   // 13: fanout.ha.Trail
 	(*Witness)(nil), // 14: fanout.ha.Witness
-	nil,             // 15: fanout.ha.State.SendersEntry
-	nil,             // 16: fanout.ha.State.FamiliesEntry
-	nil,             // 17: fanout.ha.State.GroupsEntry
-	nil,             // 18: fanout.ha.Group.SendersEntry
-	nil,             // 19: fanout.ha.Family.SinglesEntry
-	nil,             // 20: fanout.ha.Census.TakenOverEntry
-	nil,             // 21: fanout.ha.Past.EndsEntry
-	(*Fence)(nil),   // 22: fanout.ha.Fence
-	(*Span)(nil),    // 23: fanout.ha.Span
-	(*Parcel)(nil),  // 24: fanout.ha.Parcel
-	(*Turn)(nil),    // 25: fanout.ha.Turn
-	(*Sweep)(nil),   // 26: fanout.ha.Sweep
+	(*IdPage)(nil),  // 15: fanout.ha.IdPage
+	nil,             // 16: fanout.ha.State.SendersEntry
+	nil,             // 17: fanout.ha.State.FamiliesEntry
+	nil,             // 18: fanout.ha.State.GroupsEntry
+	nil,             // 19: fanout.ha.Group.SendersEntry
+	nil,             // 20: fanout.ha.Family.SinglesEntry
+	nil,             // 21: fanout.ha.Census.TakenOverEntry
+	nil,             // 22: fanout.ha.Past.EndsEntry
+	(*Fence)(nil),   // 23: fanout.ha.Fence
+	(*Span)(nil),    // 24: fanout.ha.Span
+	(*Parcel)(nil),  // 25: fanout.ha.Parcel
+	(*Turn)(nil),    // 26: fanout.ha.Turn
+	(*Sweep)(nil),   // 27: fanout.ha.Sweep
 }
 var file_internal_cluster_ha_state_proto_depIdxs = []int32{
-	15, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
-	16, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
-	17, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
-	22, // 3: fanout.ha.State.fences:type_name -> fanout.ha.Fence
-	18, // 4: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
-	23, // 5: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
+	16, // 0: fanout.ha.State.senders:type_name -> fanout.ha.State.SendersEntry
+	17, // 1: fanout.ha.State.families:type_name -> fanout.ha.State.FamiliesEntry
+	18, // 2: fanout.ha.State.groups:type_name -> fanout.ha.State.GroupsEntry
+	23, // 3: fanout.ha.State.fences:type_name -> fanout.ha.Fence
+	19, // 4: fanout.ha.Group.senders:type_name -> fanout.ha.Group.SendersEntry
+	24, // 5: fanout.ha.Sender.presence:type_name -> fanout.ha.Span
 	3,  // 6: fanout.ha.Sender.twins:type_name -> fanout.ha.Twin
 	7,  // 7: fanout.ha.Family.targets:type_name -> fanout.ha.Target
-	24, // 8: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
-	19, // 9: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
+	25, // 8: fanout.ha.Family.released:type_name -> fanout.ha.Parcel
+	20, // 9: fanout.ha.Family.singles:type_name -> fanout.ha.Family.SinglesEntry
 	6,  // 10: fanout.ha.Single.stints:type_name -> fanout.ha.Stint
-	25, // 11: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
+	26, // 11: fanout.ha.Single.turns:type_name -> fanout.ha.Turn
 	8,  // 12: fanout.ha.Target.common:type_name -> fanout.ha.Common
 	10, // 13: fanout.ha.Target.members:type_name -> fanout.ha.Member
 	9,  // 14: fanout.ha.Target.census:type_name -> fanout.ha.Census
-	25, // 15: fanout.ha.Target.live:type_name -> fanout.ha.Turn
-	25, // 16: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
-	26, // 17: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
-	24, // 18: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
-	24, // 19: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
-	20, // 20: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
+	26, // 15: fanout.ha.Target.live:type_name -> fanout.ha.Turn
+	26, // 16: fanout.ha.Target.failed:type_name -> fanout.ha.Turn
+	27, // 17: fanout.ha.Target.sweeps:type_name -> fanout.ha.Sweep
+	25, // 18: fanout.ha.Target.parcels:type_name -> fanout.ha.Parcel
+	25, // 19: fanout.ha.Target.doubted:type_name -> fanout.ha.Parcel
+	21, // 20: fanout.ha.Census.taken_over:type_name -> fanout.ha.Census.TakenOverEntry
 	12, // 21: fanout.ha.Member.heard:type_name -> fanout.ha.Run
 	12, // 22: fanout.ha.Member.alive:type_name -> fanout.ha.Run
 	14, // 23: fanout.ha.Member.witnesses:type_name -> fanout.ha.Witness
-	23, // 24: fanout.ha.Member.barred:type_name -> fanout.ha.Span
+	24, // 24: fanout.ha.Member.barred:type_name -> fanout.ha.Span
 	11, // 25: fanout.ha.Member.past:type_name -> fanout.ha.Past
 	13, // 26: fanout.ha.Member.trail:type_name -> fanout.ha.Trail
-	23, // 27: fanout.ha.Member.merged:type_name -> fanout.ha.Span
+	24, // 27: fanout.ha.Member.merged:type_name -> fanout.ha.Span
 	9,  // 28: fanout.ha.Member.sent:type_name -> fanout.ha.Census
-	23, // 29: fanout.ha.Past.absences:type_name -> fanout.ha.Span
-	21, // 30: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
-	23, // 31: fanout.ha.Past.lapses:type_name -> fanout.ha.Span
+	24, // 29: fanout.ha.Past.absences:type_name -> fanout.ha.Span
+	22, // 30: fanout.ha.Past.ends:type_name -> fanout.ha.Past.EndsEntry
+	24, // 31: fanout.ha.Past.lapses:type_name -> fanout.ha.Span
 	2,  // 32: fanout.ha.State.SendersEntry.value:type_name -> fanout.ha.Sender
 	4,  // 33: fanout.ha.State.FamiliesEntry.value:type_name -> fanout.ha.Family
 	1,  // 34: fanout.ha.State.GroupsEntry.value:type_name -> fanout.ha.Group
@@ -1816,7 +1882,7 @@ func file_internal_cluster_ha_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_ha_state_proto_rawDesc), len(file_internal_cluster_ha_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

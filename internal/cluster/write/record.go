@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -35,14 +34,6 @@ type Sender uint64
 
 // SomeSender is the sender of what the cluster writes for a group: a sweep's markers, and samples that had been set aside. No name has it.
 const SomeSender Sender = 2
-
-// ForGroup returns SomeSender, or 0 at a cluster version that does not know it.
-func ForGroup(v version.Cluster) Sender {
-	if v < version.V3 {
-		return 0
-	}
-	return SomeSender
-}
 
 // SenderOf returns the rank of a member's name, above a hash of that name and its group's.
 //

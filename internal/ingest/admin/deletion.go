@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/ha/client"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 )
 
@@ -89,15 +90,13 @@ func lastEntriesOf(rounds ...*round) map[int]uint64 {
 
 // DeleteSeries deletes the series of an encoded look-up, unless its range covers only a part of any, and says how many
 // it has found. Like a backfill, it starts only if all replicas are in reach, and ends only when none shows those series.
-// It waits for them for most of ctx's time. The steps of first are taken before anything goes, and may be repeated.
-func (c *Client) DeleteSeries(ctx context.Context, lookup []byte, first ...func() error) (series int64, err error) {
+// It waits for them for most of ctx's time.
+func (c *Client) DeleteSeries(ctx context.Context, lookup []byte) (series int64, err error) {
 	start := newHoldUp(ctx, c)
 	rollCall := func() error { return c.leaders.RollCall("a deletion", slices.Collect(c.leaders.Splits.Layout().All())) }
 	atFirst, err := c.survey(ctx, lookup)
-	for _, step := range append([]func() error{rollCall}, first...) {
-		if err == nil && atFirst.straddler == nil {
-			err = start.insist(step)
-		}
+	if err == nil && atFirst.straddler == nil {
+		err = start.insist(rollCall)
 	}
 	if err == nil && atFirst.straddler == nil {
 		err = start.vet(ctx, lookup, atFirst)
@@ -111,7 +110,7 @@ func (c *Client) DeleteSeries(ctx context.Context, lookup []byte, first ...func(
 		return 0, onlyAPartOf(describeStraddler(s))
 	}
 	err = c.setAside.Erase(ctx, lookup, start.mayErase)
-	if s, straddles := errors.AsType[SetAsideStraddler](err); straddles {
+	if s, straddles := errors.AsType[client.Straddler](err); straddles {
 		return 0, onlyAPartOf(s.Error())
 	} else if err == nil {
 		err = start.insist(rollCall)

@@ -39,21 +39,12 @@ type Series struct {
 	Flaw   string // why the series is refused, if it is
 
 	// Set by Finish.
-	metric  string
-	Key     []byte
-	Hash    topology.Hash
-	CopyOf  *Sender // nil unless it is stored as a copy
+	metric string
+	Key    []byte
+	Hash   topology.Hash
+	From   *Sender // nil unless it is an HA group's, and then still in a backfill from cluster version 4 on
+
 	senders senderCache
-
-	// Before cluster version 4, a deciding shard rules on the series of HA groups.
-	Sender string // its name in an HA group, or empty; the fields below are set only if there is one
-
-	GroupLabel, Group  string
-	GroupHash          topology.Hash
-	SenderHash, Family uint64 // hashes that tell a request's pieces apart
-	FormerName         string // of the sender before cluster version 3, if it may have been another
-	RuleFamily         uint64 // the family of a ColonSeries that turns out to be a rule's
-	Kind               SeriesKind
 }
 
 type label struct {
@@ -71,21 +62,10 @@ type label struct {
 }
 
 type meaning struct {
-	role                 role
+	isMetric             bool
 	replicaOf, clusterOf pairSet
 	site                 bool // it is among Source.HASites
 }
-
-// A role is what a label means to the write path.
-type role uint8
-
-const (
-	plainRole role = iota
-	metricRole
-	jobRole
-	instanceRole
-	roles
-)
 
 func (s *Series) reset() {
 	if s.size > maxKeptBytes { // Nothing reserves the labels that are kept, and each place could keep a long one.
@@ -142,15 +122,7 @@ func (s *Series) repeatFields(encoded string) (n int) {
 }
 
 func (l *label) setName(name string, from *Source) {
-	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name) && name != tenant.StoredLabel && name != topology.CopyLabel, topology.HashName(name), plainRole
-	switch name {
-	case model.MetricNameLabel:
-		l.named.role = metricRole
-	case model.JobLabel:
-		l.named.role = jobRole
-	case model.InstanceLabel:
-		l.named.role = instanceRole
-	}
+	l.name, l.validName, l.nameHash, l.named.isMetric = name, utf8.ValidString(name) && name != tenant.StoredLabel && name != topology.CopyLabel, topology.HashName(name), name == model.MetricNameLabel
 	l.named.replicaOf, l.named.clusterOf = pairsOf(from.HA, name)
 	l.named.site = slices.Contains(from.HASites, name)
 }
@@ -182,18 +154,15 @@ func (s *Series) Finish() {
 		if l.replicaOf == 0 {
 			key, hash = append(key, l.key...), hash+l.hash
 		}
-		if l.role == metricRole {
+		if l.isMetric {
 			metric = l.value
 		}
 		valid, replicaOf, clusterOf = valid && l.valid, replicaOf|l.replicaOf, clusterOf|l.clusterOf
 	}
-	s.Key, s.Hash, s.metric, s.Sender, s.CopyOf = key, hash, metric, "", nil
+	s.Key, s.Hash, s.metric, s.From = key, hash, metric, nil
 	paired := replicaOf & clusterOf
 	if replicaOf&^paired != 0 {
 		s.keepUnpaired(paired)
-	}
-	if paired != 0 && !s.Version.StoresCopies() {
-		s.joinGroup(paired)
 	}
 	switch {
 	case s.Flaw != "":
@@ -209,13 +178,11 @@ func (s *Series) Finish() {
 		s.Flaw = "its metric name is reserved for the state of the cluster's rules"
 	case s.metric == samples.ImportedTenant && !s.Backfill:
 		s.Flaw = "its metric name is reserved for the records of imports"
-	case s.Sender != "" && max(len(s.Sender), len(s.Group)) > MaxNameBytes:
-		s.Flaw = fmt.Sprintf("the label %s and the replica label of an HA group may have at most %d bytes each", s.GroupLabel, MaxNameBytes)
 	case s.Owner != "":
 		s.Key = samples.SetLabel(s.Key, tenant.StoredLabel, s.Owner)
 	}
-	if paired != 0 && s.Version.StoresCopies() {
-		s.makeCopy(paired)
+	if paired != 0 {
+		s.findSender(paired)
 	}
 }
 
@@ -237,9 +204,6 @@ func (s *Series) ascending() bool {
 	}
 	return true
 }
-
-// Len returns how many labels the series came with.
-func (s *Series) Len() int { return s.count }
 
 func (s *Series) String() string {
 	var b labels.ScratchBuilder

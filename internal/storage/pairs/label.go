@@ -70,15 +70,18 @@ const (
 	standInMark = '~'
 )
 
+// Prefix returns what each value of StoredLabel in the group's copies begins with.
+func (g Group) Prefix() string { return fmt.Sprintf("%0*x", groupDigits, uint64(g)) }
+
 // Value returns the value of StoredLabel.
 func (s Source) Value() string {
 	switch {
 	case s.Sender == "":
 		return ""
 	case s.StandIn:
-		return fmt.Sprintf("%0*x%c%s", groupDigits, uint64(s.Group), standInMark, s.Sender)
+		return s.Group.Prefix() + string(standInMark) + string(s.Sender)
 	}
-	return fmt.Sprintf("%0*x%c%s", groupDigits, uint64(s.Group), copyMark, s.Sender)
+	return s.Group.Prefix() + string(copyMark) + string(s.Sender)
 }
 
 // ParseSource is the inverse of Value. It allocates nothing, and the Sender shares the memory of value.

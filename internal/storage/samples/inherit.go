@@ -120,6 +120,7 @@ func (u *undoList) clone(options *Options) *undoList {
 	c.edits.Store(u.edits.Load())
 	c.swept.Store(u.swept.Load())
 	c.turns.Store(u.turns.Load())
+	c.turnsBytes = u.turnsBytes
 	old := u.pages.Load()
 	pages := &undoPages{first: old.first}
 	for i, p := range old.pages {

@@ -1,6 +1,13 @@
 package samples
 
-import "github.com/fanoutdb/fanout/internal/storage/pairs"
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
 
 // Turns says which sender leads each HA group, and when. The writer derives it, and it is never modified.
 //
@@ -25,9 +32,34 @@ func (db *DB) SetTurns(t *Turns) {
 	u := db.writer.undo
 	if u.entry.index != 0 {
 		u.list()
+		u.keepTurns()
 	}
 	u.turns.Store(t)
 }
 
+// The undo list forgets its oldest entries once the Turns that they have replaced take mostTurnsBytes. Each has a map of its own.
+const mostTurnsBytes, groupBytes = 4 << 20, 64
+
+// keepTurns accounts for the Turns from before the current entry, which is listed.
+func (u *undoList) keepTurns() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if e := &u.entries[len(u.entries)-1]; e.turns != nil && e.turnsBytes == 0 {
+		e.turnsBytes = groupBytes * int64(len(e.turns.Groups))
+		u.turnsBytes += e.turnsBytes
+		u.charge(e.turnsBytes)
+	}
+}
+
 // Turns returns those at the view's pin, or else those of when it was taken. They are nil until the shard has had a copy.
 func (v *View) Turns() *Turns { return v.turns }
+
+// HasCopies reports whether the DB has any series of a group, but for some. It says so too if it meets damage, which it reports.
+func (db *DB) HasCopies(group pairs.Group, except *index.Set) bool {
+	v := db.View()
+	defer v.Close()
+	ofGroup := labels.MustNewMatcher(labels.MatchRegexp, pairs.StoredLabel, group.Prefix()+".+")
+	ids, err := v.index().Select([]*labels.Matcher{ofGroup}, index.Bounds{To: v.next}, nil)
+	v.Report(err)
+	return err != nil || slices.ContainsFunc(ids, func(id ID) bool { return v.spans.alive(id) && (except == nil || !except.Has(id)) })
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 func TestAPinnedViewHasTheTurnsOfItsPin(t *testing.T) {
@@ -33,4 +34,19 @@ func TestAPinnedViewHasTheTurnsOfItsPin(t *testing.T) {
 		require.ErrorIs(t, view.Pin(3), ErrPinLost)
 		require.Same(t, second, view.Turns())
 	})
+}
+
+func TestOldTurnsAreBounded(t *testing.T) {
+	db, groups := openTest(t, t.TempDir(), Options{}), map[pairs.Group]pairs.Turns{}
+	for group := range pairs.Group(mostTurnsBytes / groupBytes / 4) {
+		groups[group] = nil
+	}
+	for index := range uint64(10) {
+		db.BeginEntry(1 + index)
+		db.SetTurns(&Turns{Groups: groups})
+	}
+	require.NotNil(t, pinned(t, db, 6).Turns())
+	view := db.View()
+	defer view.Close()
+	require.ErrorIs(t, view.Pin(3), ErrPinLost)
 }

@@ -56,6 +56,8 @@ type undoEntry struct {
 	before uint64 // how many records there were before its first
 	began  time.Time
 	turns  *Turns // before it
+	// turnsBytes is what those take, if the entry has replaced them.
+	turnsBytes int64
 }
 
 // newestRecords has the number of the newest record of each series in a page of ids, or 0.
@@ -78,14 +80,15 @@ type undoList struct {
 	oldest  uint64      // the least index that can be pinned
 
 	// The rest is the writer's.
-	options  *Options
-	entry    undoEntry   // that is being applied; its index is 0 until BeginEntry is called
-	listed   bool        // it is among entries
-	open     *undoRecord // the entry's last record, or nil if it has none
-	openID   ID
-	openEnd  int64 // that series has no sample between the record's end and this time
-	emptied  int   // how many of the first pages have lost their records
-	reserved int64
+	options    *Options
+	entry      undoEntry   // that is being applied; its index is 0 until BeginEntry is called
+	listed     bool        // it is among entries
+	open       *undoRecord // the entry's last record, or nil if it has none
+	openID     ID
+	openEnd    int64 // that series has no sample between the record's end and this time
+	emptied    int   // how many of the first pages have lost their records
+	reserved   int64
+	turnsBytes int64 // of entries, and part of reserved
 
 	sweptAt   time.Time
 	nextSwept uint64
@@ -110,7 +113,7 @@ func newUndoList(applied uint64, options *Options) *undoList {
 // pinned before it. Indexes must not fall. The writer should call it for entries without samples too.
 func (db *DB) BeginEntry(index uint64) {
 	u, now := db.writer.undo, monotonic.Now()
-	u.entry, u.listed, u.open = undoEntry{index, u.count.Load(), now, u.turns.Load()}, false, nil
+	u.entry, u.listed, u.open = undoEntry{index: index, before: u.count.Load(), began: now, turns: u.turns.Load()}, false, nil
 	unpinned := now.Add(-undoMargin - time.Duration(db.pinAge.Load()))
 	u.trim(unpinned)
 	db.former.dropBefore(unpinned)
@@ -222,13 +225,14 @@ func (u *undoList) trim(before time.Time) {
 	u.mu.Lock()
 	for len(u.entries) > 0 {
 		e := u.entries[0]
-		if !e.began.Before(before) && len(u.entries) < mostUndoEntries && unneeded-e.before < mostRecords {
+		if !e.began.Before(before) && len(u.entries) < mostUndoEntries && unneeded-e.before < mostRecords && u.turnsBytes <= mostTurnsBytes {
 			unneeded = e.before
 			break
 		}
 		u.entries[0].turns = nil
 		u.oldest, u.entries = e.index, u.entries[1:]
-		u.charge(-undoEntryBytes)
+		u.turnsBytes -= e.turnsBytes
+		u.charge(-undoEntryBytes - e.turnsBytes)
 	}
 	u.mu.Unlock()
 

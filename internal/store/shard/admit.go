@@ -53,7 +53,7 @@ type outcome struct {
 	receipt            write.Receipt
 	stored, duplicates int
 	standby, waiting   int // among the receipt's refusals
-	scrapes, takeovers int // of HA groups
+	takeovers          int // of HA groups' targets, before cluster version 4
 	rulings            *ha.Reply
 	inForce            settings.Settings
 	edited             *rulestore.Reply
@@ -162,7 +162,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	case samples.Stored:
 		a.stored++
 		if r.T+ha.Lookback >= a.seal.through {
-			a.ungrouped.note(a.id, r.T, r.Sender != 0)
+			a.ruling.Ungrouped.Note(a.id, r.T, r.Sender != 0)
 		}
 		if lateness := feed.LatenessOf(r.T, a.stamp); lateness > 0 && !a.Backfill {
 			a.changes.noteLate(r.T, lateness, a.id)

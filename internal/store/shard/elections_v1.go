@@ -12,7 +12,7 @@ import (
 )
 
 // inheritElections starts the rulings of cluster version 2 from the elections of version 1, which ends with the last entry.
-func (m *Machine) inheritElections() { m.book.Inherit(m.stamp, m.elections.Veterans()) }
+func (m *Machine) inheritElections() { m.ruling.Book.Inherit(m.stamp, m.elections.Veterans()) }
 
 // openElections prepares the elections for the entry's records, and stores the stale markers that are due.
 func (a *entryWriter) openElections() error {
@@ -21,7 +21,7 @@ func (a *entryWriter) openElections() error {
 		if a.elections.Resize(a.header.room.bytes) {
 			a.lapsed = a.limitedAt
 		}
-	case !a.elections.Empty() && a.seal.through > a.book.Upgraded()+2*write.MaxAhead.Milliseconds():
+	case !a.elections.Empty() && a.seal.through > a.ruling.Book.Upgraded()+2*write.MaxAhead.Milliseconds():
 		a.elections = elections.New() // All that version 1 stored is sealed.
 	}
 	a.electing = elections.Entry{State: &a.elections, Shard: electorate{a}, Index: a.index, Stamp: a.stamp, Seal: a.seal.through, Backfill: a.Backfill, Cramped: a.header.cramped}

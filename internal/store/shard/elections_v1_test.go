@@ -96,7 +96,7 @@ func TestAStandbysBacklogIsNotStoredBesideWhatVersion1Stored(t *testing.T) {
 	require.Empty(t, l.write(fromPair("b", "x", 77, 1)), "later times are for the rulings to decide")
 	require.Empty(t, l.write(fromPair("b", "new", 17, 1)))
 
-	a, b := l.book.State().Senders[uint64(write.SenderOf("pair", "a"))], l.book.State().Senders[uint64(write.SenderOf("pair", "b"))]
+	a, b := l.ruling.Book.State().Senders[uint64(write.SenderOf("pair", "a"))], l.ruling.Book.State().Senders[uint64(write.SenderOf("pair", "b"))]
 	require.Less(t, a.Rank, b.Rank)
 	require.True(t, a.Incumbent)
 	require.False(t, b.Incumbent)

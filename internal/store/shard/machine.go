@@ -19,7 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
-	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/ha/server"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
@@ -77,10 +77,8 @@ type Machine struct {
 	written   atomic.Uint64 // see Replica.Written
 	groups    haGroups
 	reachBack atomic.Pointer[reach] // follows groups
-	book      ha.Book
-	docket    docket
-	ungrouped ungrouped
-	elections elections.State // of cluster version 1
+	ruling    server.State          // of cluster versions 2 and 3
+	elections elections.State       // of cluster version 1
 	lineage   lineage
 	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length
 

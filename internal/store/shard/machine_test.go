@@ -20,6 +20,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -485,4 +486,13 @@ func TestAFinderAgreesWithSingleLookUpsInAnyOrder(t *testing.T) {
 		}
 		require.Equal(t, want, view.AppendFound(nil, asked))
 	}
+}
+
+func keyOf(pairs ...string) []byte { return samples.AppendKey(nil, labels.FromStrings(pairs...)) }
+
+// claim commits a ruling of cluster version 3 on one scrape of an instance.
+func (l *leader) claim(sender uint64, instance string, t int64) ha.Verdict {
+	claim := &ha.Claim{Family: keyOf("instance", instance), Up: true, Packed: true, Times: []int64{t}, Healths: []ha.Health{ha.Health_ALIVE}, Witnesses: []uint64{1}}
+	request := &ha.Request{Reports: []*ha.Report{{Sender: sender, Claims: []*ha.Claim{claim}}}}
+	return l.commit(l.command(kindRulings, request)).rulings.Rulings[0].Verdicts[0]
 }

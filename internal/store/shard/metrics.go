@@ -12,13 +12,13 @@ import (
 
 // Metrics are shared by all the shards of a node.
 type Metrics struct {
-	samples                         *samples.Metrics
-	stored, duplicates, refused     prometheus.Counter
-	standby, takeovers, interleaved prometheus.Counter
-	rulings, scrapes, disagreements prometheus.Counter
-	pulsesWithoutGroup              prometheus.Counter
-	warnDisagreement                rate.Sometimes
-	warnInterleaved                 rate.Sometimes
+	samples                     *samples.Metrics
+	stored, duplicates, refused prometheus.Counter
+	standby, interleaved        prometheus.Counter
+	disagreements               prometheus.Counter
+	pulsesWithoutGroup          prometheus.Counter
+	warnDisagreement            rate.Sometimes
+	warnInterleaved             rate.Sometimes
 }
 
 // NewMetrics registers the metrics, unless registerer is nil.
@@ -33,18 +33,6 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		duplicates: applied.WithLabelValues("duplicate"),
 		refused:    applied.WithLabelValues("refused"),
 		standby:    applied.WithLabelValues("standby"),
-		takeovers: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "fanout_shard_ha_takeovers_total",
-			Help: "Times that another sender came to lead an HA group, in the log entries that this store's replicas have applied.",
-		}),
-		scrapes: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "fanout_shard_ha_scrapes_total",
-			Help: "Scrapes of HA groups' targets that were kept, in the log entries that this store's replicas have applied.",
-		}),
-		rulings: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "fanout_shard_ha_ruling_waits_total",
-			Help: "Calls about HA groups that had to wait for a log entry of a shard that this store leads. A steady pair needs none.",
-		}),
 		pulsesWithoutGroup: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fanout_shard_ha_writes_without_turns_total",
 			Help: "Writes of HA senders whose groups get no turns, since their tenant has too many groups or the store lacks the memory. Those senders rank by name.",
@@ -65,8 +53,6 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 func (m *Metrics) count(o outcome) {
 	m.stored.Add(float64(o.stored))
 	m.duplicates.Add(float64(o.duplicates))
-	m.scrapes.Add(float64(o.scrapes))
-	m.takeovers.Add(float64(o.takeovers))
 	if !o.receipt.Again {
 		m.standby.Add(float64(o.standby))
 		m.refused.Add(float64(len(o.receipt.Refusals) - o.standby - o.waiting))

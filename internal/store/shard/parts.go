@@ -203,41 +203,6 @@ func (changesPart) bequeath(_ *Machine, s *shardpb.State, _ topology.Birth) {
 func (changesPart) shed(m *Machine, _ topology.Birth)  { m.changes.forgetLabels() }
 func (changesPart) erase(a *entryWriter, _ *index.Set) { a.changes.forgetLabels() }
 
-// rulingsPart has the HA groups that the shard decides for.
-type rulingsPart struct{ outlivesBackups }
-
-func (rulingsPart) reset(m *Machine)                  { m.book.Load(nil) }
-func (rulingsPart) save(m *Machine, s *shardpb.State) { s.Rulings = m.book.State() }
-
-func (rulingsPart) load(m *Machine, s *shardpb.State) error {
-	m.book.Load(s.Rulings)
-	return nil
-}
-
-func (rulingsPart) bequeath(_ *Machine, s *shardpb.State, b topology.Birth) {
-	s.Rulings = s.Rulings.Within(b.Range)
-}
-
-func (rulingsPart) shed(m *Machine, _ topology.Birth) {
-	m.book.Load(m.book.State().Within(m.owned.Range))
-}
-
-func (rulingsPart) erase(*entryWriter, *index.Set) {} // A group's series are in all shards, so one shard's ids say nothing of it.
-
-type ungroupedPart struct {
-	sameInBothHalves
-	hasNoLabels
-	outlivesBackups
-}
-
-func (ungroupedPart) reset(m *Machine)                  { m.ungrouped.set(nil) }
-func (ungroupedPart) save(m *Machine, s *shardpb.State) { s.Ungrouped = m.saveUngrouped() }
-
-func (ungroupedPart) load(m *Machine, s *shardpb.State) error {
-	m.ungrouped.set(s.Ungrouped)
-	return nil
-}
-
 type electionsPart struct {
 	sameInBothHalves
 	hasNoLabels

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -143,27 +142,6 @@ func TestASplitMakesRoomForSeries(t *testing.T) {
 		l.commit(l.entryFor(own, podsIn(own, 0, 1000, l.now)...))
 		require.EqualValues(t, 100, l.db.Count(samples.ActiveSeries))
 	}
-}
-
-func TestBothHalvesGoOnWithTheRulingsOfTheirGroups(t *testing.T) {
-	parent := newParent(t, testLimits)
-	report := func(group topology.Hash, member uint64) []*ha.Report {
-		claim := &ha.Claim{Family: keyOf("cluster", fmt.Sprint(group)), Up: true, Times: []int64{parent.now}, Healths: []ha.Health{ha.Health_ALIVE}, Witnesses: []uint64{1}}
-		return []*ha.Report{{Sender: uint64(group) - member, Group: uint64(group), Claims: []*ha.Claim{claim}}}
-	}
-	verdict := func(l *leader, group topology.Hash, member uint64) ha.Verdict {
-		return l.commit(l.command(kindRulings, &ha.Request{Reports: report(group, member)})).rulings.Rulings[0].Verdicts[0]
-	}
-	require.Equal(t, ha.Verdict_KEEP, verdict(parent, lowerHalf.Last, 1))
-	require.Equal(t, ha.Verdict_KEEP, verdict(parent, upperHalf.Last, 1))
-	whole, stale := parent.book.Bytes(), parent.command(kindRulings, &ha.Request{Reports: report(upperHalf.Last, 2)})
-
-	child := parent.split()
-	require.True(t, parent.commit(stale).receipt.Moved)
-	parent.commit(parent.command(kindRulings, &ha.Request{News: report(upperHalf.Last, 2)}))
-	require.Equal(t, whole, parent.book.Bytes()+child.book.Bytes())
-	require.Equal(t, ha.Verdict_DROP, verdict(parent, lowerHalf.Last, 2))
-	require.Equal(t, ha.Verdict_DROP, verdict(child, upperHalf.Last, 2))
 }
 
 func TestTheRangeNarrowsTogetherWithTheContents(t *testing.T) {

@@ -42,8 +42,6 @@ type haGroup struct {
 	tenant uint64
 	// heardAt is the seal at the last pass that found pulses. Once they are forgotten, the group has no later sample.
 	heardAt int64
-	// deleted says that the group's last series in this shard has been deleted, and that it has had no pulse since.
-	deleted bool
 	bytes   int64
 }
 
@@ -87,14 +85,9 @@ func (a *entryWriter) takePulses() {
 				continue
 			}
 		}
-		group.deleted = false
-		led, _, _ := group.Turns().Leader(a.stamp)
 		if from, differ := group.Add(sender, times...); differ {
 			changed = append(changed, id)
 			a.changes.add(Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64}) // A turn may be dated back, as reach allows for.
-			if leads, _, _ := group.Turns().Leader(a.stamp); led != "" && leads != led {
-				a.config.Metrics.takeovers.Inc()
-			}
 		}
 		g.weigh(group)
 	}
@@ -106,7 +99,7 @@ func (a *entryWriter) takePulses() {
 // admitSender returns the group of a sender that is new to it, or nil if its pulses are not to be kept.
 func (a *entryWriter) admitSender(p *write.Pulses) *haGroup {
 	g, id := &a.groups, pairs.Group(p.Group)
-	group, hasRoom := g.byID[id], g.bytes+a.book.Bytes() < a.header.room.bytes
+	group, hasRoom := g.byID[id], g.bytes+a.ruling.Book.Bytes() < a.header.room.bytes
 	switch {
 	case group != nil && group.Senders() < mostSendersOfGroup && hasRoom:
 		a.lapsed = a.limitedAt // It may have been refused before: see entryWriter.
@@ -175,14 +168,14 @@ func (m *Machine) tidyGroups() {
 	g.tidiedAt = m.seal.through
 	var changed []pairs.Group
 	for id, group := range g.byID {
-		before := len(group.Turns())
-		if group.Senders() > 0 {
+		before, wasHeard := len(group.Turns()), group.Senders() > 0
+		if wasHeard {
 			group.heardAt = m.seal.through
 		}
 		group.Forget(m.seal.through)
 		group.Expire(max(m.expiry.deleted, math.MinInt64/2)) // It is the least int64 until something has expired.
 		g.weigh(group)
-		if group.Senders() == 0 && (group.deleted || group.heardAt < m.expiry.deleted) {
+		if group.Senders() == 0 && (group.heardAt < m.expiry.deleted || wasHeard && !m.db.HasCopies(id, nil)) {
 			g.remove(id)
 		}
 		if g.byID[id] == nil || len(group.Turns()) != before {
@@ -236,7 +229,7 @@ func (turnsPart) save(m *Machine, s *shardpb.State) {
 	s.Copies = &shardpb.Copies{Floor: m.reachBack.Load().floor, TidiedAt: g.tidiedAt, ReplicaLabels: g.turns.ReplicaLabels}
 	for _, id := range slices.Sorted(maps.Keys(g.byID)) {
 		group := g.byID[id]
-		s.Copies.Groups = append(s.Copies.Groups, &shardpb.HAGroup{Id: uint64(id), Tenant: group.tenant, Deleted: group.deleted, HeardAt: group.heardAt, Ledger: group.State()})
+		s.Copies.Groups = append(s.Copies.Groups, &shardpb.HAGroup{Id: uint64(id), Tenant: group.tenant, HeardAt: group.heardAt, Ledger: group.State()})
 	}
 }
 
@@ -251,7 +244,7 @@ func (p turnsPart) load(m *Machine, s *shardpb.State) error {
 		if err != nil {
 			return fmt.Errorf("HA group %016x: %w", saved.Id, err)
 		}
-		g.add(pairs.Group(saved.Id), &haGroup{Ledger: *ledger, tenant: saved.Tenant, deleted: saved.Deleted, heardAt: saved.HeardAt})
+		g.add(pairs.Group(saved.Id), &haGroup{Ledger: *ledger, tenant: saved.Tenant, heardAt: saved.HeardAt})
 	}
 	m.reachBack.Store(&reach{floor: s.Copies.Floor})
 	m.limiter.hasCopies = true
@@ -275,17 +268,9 @@ func (turnsPart) erase(a *entryWriter, ids *index.Set) {
 			emptied[group] = true
 		}
 	}
-	for id := range a.db.Members(samples.StoredSeries) {
-		if len(emptied) == 0 {
-			return
-		}
-		if !ids.Has(id) {
-			delete(emptied, pairs.ParseSource(sourceOf(id)).Group)
-		}
-	}
+	maps.DeleteFunc(emptied, func(group pairs.Group, _ bool) bool { return a.db.HasCopies(group, ids) })
 	for id := range emptied {
 		group := g.byID[id]
-		group.deleted = true
 		group.Expire(a.seal.through)
 		if g.weigh(group); group.Senders() == 0 {
 			g.remove(id)

@@ -185,6 +185,12 @@ func TestAGroupGoesWithItsLastSeries(t *testing.T) {
 			require.Equal(t, senderB.Sender, leaderAt(l.Machine, l.now))
 			l.wait(hour)
 		},
+		"its series are all in other shards": func(l *leader) {
+			l.pulse([]*write.Pulses{pulsesOf(pairs.Source{Group: 8, Sender: senderA.Sender}, l.now)})
+			l.wait(hour)
+			require.Len(t, turnsOf(l.Machine).Groups, 1)
+			l.delete("m|other")
+		},
 		"retention": func(l *leader) {
 			l.wait(hour)
 			l.idle(46)

@@ -55,7 +55,7 @@ type State struct {
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                              // the cluster version that the shard has reached
 	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                 // those that led to the shard, and then those of its children
 	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
-	Ungrouped     []*IdPage              `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
+	Ungrouped     []*ha.IdPage           `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
 	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                         // by level; from cluster version 4
 	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                           // likewise
 	unknownFields protoimpl.UnknownFields
@@ -267,7 +267,7 @@ func (x *State) GetLastDeletion() *LastDeletion {
 	return nil
 }
 
-func (x *State) GetUngrouped() []*IdPage {
+func (x *State) GetUngrouped() []*ha.IdPage {
 	if x != nil {
 		return x.Ungrouped
 	}
@@ -1293,67 +1293,6 @@ func (x *Lineage) GetRecent() []*Numbering {
 	return nil
 }
 
-// An IdPage has a bit for each of 4,096 series.
-type IdPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // its first id, divided by 4,096
-	Newest        int64                  `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // of the samples that have set a bit
-	Words         []uint64               `protobuf:"varint,3,rep,packed,name=words,proto3" json:"words,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IdPage) Reset() {
-	*x = IdPage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IdPage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IdPage) ProtoMessage() {}
-
-func (x *IdPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IdPage.ProtoReflect.Descriptor instead.
-func (*IdPage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *IdPage) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *IdPage) GetNewest() int64 {
-	if x != nil {
-		return x.Newest
-	}
-	return 0
-}
-
-func (x *IdPage) GetWords() []uint64 {
-	if x != nil {
-		return x.Words
-	}
-	return nil
-}
-
 // Copies is what a shard needs to merge the copies of HA senders. See turns.go and reach.go.
 type Copies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1367,7 +1306,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1318,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1331,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1427,7 +1366,6 @@ type HAGroup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tenant        uint64                 `protobuf:"fixed64,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	HeardAt       int64                  `protobuf:"varint,4,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	Ledger        *pairspb.Ledger        `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1436,7 +1374,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1386,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1399,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1476,13 +1414,6 @@ func (x *HAGroup) GetTenant() uint64 {
 		return x.Tenant
 	}
 	return 0
-}
-
-func (x *HAGroup) GetDeleted() bool {
-	if x != nil {
-		return x.Deleted
-	}
-	return false
 }
 
 func (x *HAGroup) GetHeardAt() int64 {
@@ -1503,7 +1434,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x99\t\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x96\t\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1532,8 +1463,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
 	"\x06births\x182 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12?\n" +
-	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\x122\n" +
-	"\tungrouped\x189 \x03(\v2\x14.fanout.shard.IdPageR\tungrouped\x128\n" +
+	"\rlast_deletion\x18P \x01(\v2\x1a.fanout.shard.LastDeletionR\flastDeletion\x12/\n" +
+	"\tungrouped\x189 \x03(\v2\x11.fanout.ha.IdPageR\tungrouped\x128\n" +
 	"\n" +
 	"tombstones\x18Z \x03(\v2\x18.fanout.shard.TombstonesR\n" +
 	"tombstones\x124\n" +
@@ -1620,20 +1551,15 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
 	"\aLineage\x12)\n" +
 	"\x03now\x18\x01 \x01(\v2\x17.fanout.shard.NumberingR\x03now\x12/\n" +
-	"\x06recent\x18\x02 \x03(\v2\x17.fanout.shard.NumberingR\x06recent\"N\n" +
-	"\x06IdPage\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
-	"\x06newest\x18\x02 \x01(\x03R\x06newest\x12\x14\n" +
-	"\x05words\x18\x03 \x03(\x04R\x05words\"\x91\x01\n" +
+	"\x06recent\x18\x02 \x03(\v2\x17.fanout.shard.NumberingR\x06recent\"\x91\x01\n" +
 	"\x06Copies\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x03R\x05floor\x12\x1b\n" +
 	"\ttidied_at\x18\x02 \x01(\x03R\btidiedAt\x12%\n" +
 	"\x0ereplica_labels\x18\x03 \x03(\tR\rreplicaLabels\x12-\n" +
-	"\x06groups\x18\x04 \x03(\v2\x15.fanout.shard.HAGroupR\x06groups\"\x94\x01\n" +
+	"\x06groups\x18\x04 \x03(\v2\x15.fanout.shard.HAGroupR\x06groups\"z\n" +
 	"\aHAGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\x06R\x06tenant\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x19\n" +
+	"\x06tenant\x18\x02 \x01(\x06R\x06tenant\x12\x19\n" +
 	"\bheard_at\x18\x04 \x01(\x03R\aheardAt\x12,\n" +
 	"\x06ledger\x18\x05 \x01(\v2\x14.fanout.pairs.LedgerR\x06ledgerB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
@@ -1649,7 +1575,7 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
 	(*Tombstones)(nil),          // 1: fanout.shard.Tombstones
@@ -1667,13 +1593,13 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Change)(nil),              // 13: fanout.shard.Change
 	(*Label)(nil),               // 14: fanout.shard.Label
 	(*Lineage)(nil),             // 15: fanout.shard.Lineage
-	(*IdPage)(nil),              // 16: fanout.shard.IdPage
-	(*Copies)(nil),              // 17: fanout.shard.Copies
-	(*HAGroup)(nil),             // 18: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 19: fanout.settings.Settings
-	(*ha.State)(nil),            // 20: fanout.ha.State
-	(*rulestore.State)(nil),     // 21: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 22: fanout.shard.ApplyHash
+	(*Copies)(nil),              // 16: fanout.shard.Copies
+	(*HAGroup)(nil),             // 17: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 18: fanout.settings.Settings
+	(*ha.State)(nil),            // 19: fanout.ha.State
+	(*rulestore.State)(nil),     // 20: fanout.rulestore.State
+	(*ApplyHash)(nil),           // 21: fanout.shard.ApplyHash
+	(*ha.IdPage)(nil),           // 22: fanout.ha.IdPage
 	(*exemplarspb.List)(nil),    // 23: fanout.exemplars.List
 	(*Range)(nil),               // 24: fanout.shard.Range
 	(*Numbering)(nil),           // 25: fanout.shard.Numbering
@@ -1685,17 +1611,17 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	6,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
 	7,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
 	9,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	19, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	18, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
 	10, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
 	12, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	20, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	17, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	21, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	19, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	16, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	20, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
 	15, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	22, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	21, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
 	3,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
 	2,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	16, // 15: fanout.shard.State.ungrouped:type_name -> fanout.shard.IdPage
+	22, // 15: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
 	1,  // 16: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
 	23, // 17: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
 	24, // 18: fanout.shard.Birth.range:type_name -> fanout.shard.Range
@@ -1705,7 +1631,7 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	14, // 22: fanout.shard.Change.shared:type_name -> fanout.shard.Label
 	25, // 23: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
 	25, // 24: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	18, // 25: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	17, // 25: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
 	26, // 26: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
@@ -1727,7 +1653,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,90 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
+)
+
+const (
+	// mostSenders bounds the HA senders of one request.
+	mostSenders = 2048
+	// senderBytes is what a request holds for each beside its names, and pulseBytes for each of its samples.
+	senderBytes, pulseBytes = 512, 24
+)
+
+// A sender is a member of an HA group, as far as one request tells of it.
+type sender struct {
+	*decode.Sender
+	pulses           []int64
+	samples, leftOut int
+	dropped          bool // some of its samples have given way to another sender's: see yields
+}
+
+// chargeSender returns the bytes to reserve for the sender of a series.
+func (c *count) chargeSender(s *decode.Series) int64 {
+	if c.hasSender = s.From != nil; !c.hasSender || c.recall(xxhash.Sum64String(s.From.ID)) {
+		return 0
+	}
+	return senderBytes + int64(3*len(s.From.ID)+len(s.From.GroupName)+len(s.From.Name))
+}
+
+// recall reports whether a hash has been met before. A request that only counts has no memory
+// for names, so it has a small table of hashes. What has lost its place there is charged again.
+func (c *count) recall(hash uint64) bool {
+	const ways = 8
+	set := c.charged[hash%uint64(len(c.charged)/ways)*ways:][:ways]
+	if slices.Contains(set, hash) {
+		return true
+	}
+	copy(set[1:], set)
+	set[0] = hash
+	return false
+}
+
+// senderOf returns 1 + the index of a series' sender, or 0 if it has none.
+func (r *request) senderOf(s *decode.Series) (uint16, error) {
+	if s.From == nil {
+		return 0, nil
+	}
+	if n := len(r.senders); n > 0 && r.senders[n-1].Sender == s.From {
+		return uint16(n), nil
+	}
+	if n, ok := r.senderNumbers[s.From.ID]; ok {
+		return n, nil
+	}
+	if len(r.senders) == mostSenders {
+		return 0, decode.ErrTooLarge
+	}
+	if r.senderNumbers == nil {
+		r.senderNumbers = map[string]uint16{}
+	}
+	r.senders = append(r.senders, sender{Sender: s.From})
+	r.senderNumbers[s.From.ID] = uint16(len(r.senders))
+	return uint16(len(r.senders)), nil
+}
+
+// hasCopies reports whether the request has HA senders whose samples are all stored. It goes by one cluster version, so then all are.
+func (r *request) hasCopies() bool { return len(r.senders) > 0 && r.senders[0].HasCopies() }
+
+// HALabels returns the labels by which this node knows HA groups.
+func (r *Router) HALabels() HALabels { return r.ha }
+
+// learnVersion must succeed before a sender's samples are decoded for storing, since the version decides how they are stored.
+func (r *Router) learnVersion() error {
+	if r.awaitVersion == nil {
+		return nil
+	}
+	return r.awaitVersion(writeTimeout)
+}
+
+// version returns the cluster version that this node goes by.
+func (r *Router) version() version.Cluster {
+	if r.leaders.Peers == nil {
+		return version.Newest
+	}
+	return r.leaders.Peers.Version().Get()
+}
