@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -77,43 +76,41 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 	first := startScraper(t, target, "cluster: shop, __replica__: first", c.URL)
 	awaitSamplesAfter(time.Now())
 	second := startScraper(t, target, "cluster: shop, __replica__: second", c.URL)
-	awaitCounter(t, c.Client, "fanout_ingest_samples_standby_total")
+	awaitValue(t, c.Client, `count(work_total{__replica__="second"})`, 12)
+	awaitValue(t, c.Client, "count(count_over_time(work_total[1h]) >= 10)", 12) // A newer sender may pause for a minute.
 	awaitSamplesAfter(time.Now().Add(3 * time.Second))
 
 	killed := time.Now()
 	first.Stop(0)
-	awaitSamplesAfter(killed.Add(time.Second))
+	awaitSamplesAfter(killed.Add(20 * time.Second)) // A leader that returns sooner may keep the lead.
 	first.Process = harness.Start(t, first.argv...)
 	awaitValue(t, first.Client, fmt.Sprintf("count(timestamp(work_total) > %s)", harness.Seconds(time.Now())), 12)
-	harness.Eventually(t, func() error {
-		now := time.Now()
-		scraped := first.Query(`work_total{worker="0"}[1h]`, now).Matrix()[0].Values
-		for _, series := range c.Strong().Query("timestamp(work_total)", now).Vector() {
-			if !slices.ContainsFunc(scraped, func(p model.SamplePair) bool {
-				return p.Timestamp == model.Time(math.Round(float64(series.Value)*1000))
-			}) {
-				return fmt.Errorf("the first server has not taken %s back", series.Metric)
-			}
-		}
-		return nil
-	})
-	end := time.Now().Add(3 * time.Second)
+
+	// The second server's copy has all that it scraped. Nothing is handed back until it dies too.
+	returned := time.Now()
+	awaitValue(t, c.Client, fmt.Sprintf(`count(timestamp(work_total{__replica__=~".+"}) > %s)`, harness.Seconds(returned)), 24)
+	require.Equal(t, second.Query(`work_total{worker="0"}[1h]`, returned).Matrix()[0].Values,
+		c.Strong().Query(`work_total{worker="0", __replica__="second"}[1h]`, returned).Matrix()[0].Values)
+	require.NotRegexp(t, `(?m)^prometheus_remote_storage_\w+_(failed|dropped)_total\S* [^0]`, second.Get("/metrics").OK().Body)
+	second.Stop(0)
+	end := time.Now().Add(15 * time.Second) // after the second takeover
 	awaitSamplesAfter(end)
 
-	// Each series is the first server's up to its death, the second's from the takeover on, and the first's again once it is back.
+	// Each series is the first server's up to its death, the second's from the takeover on, and the first's again after the second's death.
 	const raw = "work_total[1h]"
 	twin, kept := suite.NewPrometheus(t), c.Strong().Query(raw, end).Matrix()
 	defer twin.Close()
 	require.Len(t, kept, 12)
 	for _, series := range kept {
-		of := func(s *scraper) []model.SamplePair {
-			return s.Query(fmt.Sprintf("work_total{worker=%q}[1h]", series.Metric["worker"]), end).Matrix()[0].Values
+		of := func(from harness.Client, replica string) []model.SamplePair {
+			return from.Query(fmt.Sprintf("work_total{worker=%q, __replica__=%q}[1h]", series.Metric["worker"], replica), end).Matrix()[0].Values
 		}
-		values, firsts, seconds := series.Values, of(first), of(second)
+		values, firsts, seconds := series.Values, of(first.Client, ""), of(c.Strong(), "second")
 		cut := slices.IndexFunc(values, func(p model.SamplePair) bool { return p.Timestamp.Time().After(killed.Add(time.Second)) })
 		require.Equal(t, firsts[:cut], values[:cut])
 		back := cut + slices.IndexFunc(values[cut:], func(p model.SamplePair) bool { return slices.Contains(firsts, p) })
 		require.Greater(t, back, cut)
+		require.True(t, values[back].Timestamp.Time().After(returned), "the first server took the lead back")
 		from := slices.Index(seconds, values[cut])
 		require.GreaterOrEqual(t, from, 0)
 		require.Equal(t, seconds[from:from+back-cut], values[cut:back])
@@ -133,7 +130,6 @@ func TestHAPairOfPrometheusServers(t *testing.T) {
 			require.InEpsilon(t, want.Value.(promql.Vector)[0].F, float64(p.Value), 1e-9, "%s at %s", query, p.Timestamp)
 		}
 	}
-	require.NotRegexp(t, `(?m)^prometheus_remote_storage_\w+_(failed|dropped)_total\S* [^0]`, second.Get("/metrics").OK().Body)
 }
 
 // Two sites are one group. Each has a target of its own, and an exporter with the same address as the other's.
@@ -162,27 +158,26 @@ func TestUnrelatedPrometheusServersThatShareAnUp(t *testing.T) {
 				return nil
 			})
 		}
-		require.Contains(t, c.Get("/metrics").Body, fmt.Sprintf(`fanout_ingest_ha_sender_collides{group="shop",sender=%q} 1`, site))
 	}
 	require.LessOrEqual(t, float64(c.Query("count_over_time(memory_bytes[20s])", end).Vector()[0].Value), 21.0)
 }
 
 func TestHAGroupsAreListed(t *testing.T) {
 	t.Parallel()
-	c, now := harness.Up(t, "--stores", "3", "--queries", "2"), time.Now().Add(-65*time.Second) // A new sender is held until the first has had a minute to bring its targets.
+	c, now := harness.Up(t, "--stores", "3", "--queries", "2"), time.Now()
 	member := func(metric, group, sender string) prompb.TimeSeries {
 		return harness.Sample(now, 1, metric, "cluster", group, "__replica__", sender)
 	}
 	require.Equal(t, http.StatusNoContent, c.Write(member("x", "eu", "a"), member("x", "logs", "a")).Code)
-	require.Equal(t, http.StatusAccepted, c.Via("query-1").Write(member("x", "eu", "b")).Code)
-	require.Equal(t, http.StatusAccepted, c.Via("query-1").Write(member("x", "logs", "c")).Code)
+	require.Equal(t, http.StatusNoContent, c.Via("query-1").Write(member("x", "eu", "b")).Code)
+	require.Equal(t, http.StatusNoContent, c.Via("query-1").Write(member("x", "logs", "c")).Code)
 	require.Equal(t, http.StatusNoContent, c.Write(member("y", "logs", "c")).Code)
 	require.Equal(t, http.StatusBadRequest, c.Write(harness.Sample(now.Add(time.Hour), 1, "x", "cluster", "us", "__replica__", "a")).Code)
 	require.Regexp(t, `^GROUP .*
 eu +a +elected, and in another group too +20.*
 eu +b +standby +20.*
 logs +a +elected, and in another group too +20.*
-logs +c +split +20.*
+logs +c +standby +20.*
 us +a +refused +20.*
 $`, harness.MustRun(t, fanout("ha", "--url", c.URL)...))
 }

@@ -25,8 +25,6 @@ const (
 	pods, podBuckets = 12, 4
 	// In milliseconds. The second sender scrapes half an interval after the first.
 	podScrape, podLife = 2000, 14_000
-	// podGap is how long a takeover begins before the first sample of a sender that returns: the other's that come late are dropped there.
-	podGap = 5000
 )
 
 // A podScraper is one sender of an HA pair whose targets are replaced all the time. As Prometheus does, it
@@ -109,6 +107,7 @@ func (s *podScraper) run(ctx, over context.Context, c *client.Client, random *ra
 
 // startPodScrapers has some senders write through every query node, until they are stopped.
 func (t *trial) startPodScrapers(senders []*podScraper) (c *client.Client, stop func() error) {
+	t.witness.ExpectPairs()
 	c = client.New(t.urls()...)
 	t.undo = append(t.undo, func() error { c.Close(); return nil })
 	over, end := context.WithCancel(t.ctx)
@@ -139,9 +138,6 @@ func (t *trial) haChurn(hold time.Duration) error {
 		t.sleep(hold / 8)
 		settled := client.Query{Start: from, End: witness.Now() - podScrape, Step: podScrape / 8, NoStore: true}
 		t.audits = append(t.audits, func() error { return auditPods(t.ctx, c, settled) })
-		if away {
-			t.sleep(podGap * time.Millisecond)
-		}
 	}
 	return errors.Join(err, stop())
 }

@@ -82,7 +82,7 @@ var Plain = []Fault{
 	{Name: "killed-beside-silent", Help: "stores restart beside one that has just died; then with a reverted disk, and on a former machine", once: true, run: (*trial).killedBesideSilent},
 	{Name: "turned-away", Help: "a sender with a backlog gets only 503s from its query node, while every shard takes writes", needs: filters, once: true, run: (*trial).turnedAway},
 	{Name: "restart-ahead", Help: "every node restarts with its clock three hours ahead, beside senders whose clocks are right", ShiftsClocks: true, once: true, run: (*trial).restartAhead},
-	{Name: "ha-handover", Help: "an HA pair's targets change hands as the deciding leader and a query node are killed", once: true, run: (*trial).haHandover},
+	{Name: "ha-handover", Help: "an HA pair changes hands twice, as a shard's leader and a query node are killed", once: true, run: (*trial).haHandover},
 	{Name: "pins", Help: "SIGSTOP of a changing store for moments, so that one query reads several replicas; then a store is repaired from nothing", once: true, run: (*trial).pins},
 	{Name: "returning-zone", Help: "a leader's zone wakes from a pause, and takes 15 s to apply its backlog", ShiftsClocks: true, once: true, run: (*trial).returningZone},
 	{Name: "slow-leader", Help: "a leader answers its peers at once, but takes seconds to apply each entry", ShiftsClocks: true, once: true, run: (*trial).slowLeader},

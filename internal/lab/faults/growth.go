@@ -22,7 +22,7 @@ const grownStores, shrunkStores = 24, 12
 func (t *trial) growth(time.Duration) error {
 	g := &growth{trial: t, backups: map[string]int64{}}
 	return t.pairsBeside(func(cutOff *[2]atomic.Bool) error {
-		return t.rulesBeside(0, func() error { // which runs on for long enough that the first senders must have their targets back
+		return t.rulesBeside(0, func() error {
 			cutOff[0].Store(true)
 			back := time.Now().Add(takeoverLimit)
 			defer time.AfterFunc(takeoverLimit, func() { cutOff[0].Store(false) }).Stop()

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
@@ -16,52 +14,47 @@ import (
 
 const (
 	handoverGroup, handoverTargets = "handover", 4
-	// handoverDue is about how long after a sender leaves or returns its targets change hands. Their sweeps follow within 10 s.
-	handoverDue = 20 * time.Second
+	// handoverDue is about how long after a leader's last scrape the stores find that its twin has taken over.
+	handoverDue = 15 * time.Second
 )
 
-// haHandover has a pair's elected sender leave and return. At each of the two handovers, the store that leads the deciding
-// shard is killed together with one query node, and then its successor together with the other, before the sweeps are due.
-// Pods are replaced faster than a handover takes, so without its sweep every pod would count twice.
+// haHandover has a pair's leader leave, and then return while its twin leaves. At each of the two takeovers, a store that leads
+// a shard is killed together with one query node, and then another together with the other.
+// Pods are replaced faster than a takeover takes, so if the old leader's series did not end, every pod would count twice.
 func (t *trial) haHandover(time.Duration) error {
 	senders := []*podScraper{
 		{index: 0, group: handoverGroup, metric: "held", targets: handoverTargets},
 		{index: 1, group: handoverGroup, metric: "held", targets: handoverTargets},
 	}
-	senders[1].away.Store(true) // The first to write is preferred.
+	senders[1].away.Store(true) // The first to write leads.
 	c, stop := t.startPodScrapers(senders)
 	t.sleep(5 * time.Second)
-	senders[1].away.Store(false)
 	from := witness.Now()
-	t.sleep(10 * time.Second)
 	var err error
-	for _, away := range []bool{true, false} {
-		t.say("sender 0 is away: %t", away)
-		senders[0].away.Store(away)
-		t.sleep(handoverDue - 2*time.Second + t.upTo(8*time.Second))
+	for leader, s := range senders {
+		senders[1-leader].away.Store(false)
+		t.sleep(10 * time.Second)
+		t.say("sender %d is away", leader)
+		s.away.Store(true)
+		t.sleep(handoverDue - 4*time.Second + t.upTo(8*time.Second))
 		for _, query := range t.names(topology.Query) {
-			err = errors.Join(err, t.killDecider(query))
+			err = errors.Join(err, t.killLeaderWith(query))
 		}
-		t.sleep(15 * time.Second)
+		t.sleep(10 * time.Second)
 	}
 	whole := client.Query{Start: from, End: witness.Now() - 2*podScrape, Step: podScrape / 8, NoStore: true}
 	t.audits = append(t.audits, func() error { return auditHandovers(t.ctx, c, whole) })
 	return errors.Join(err, stop())
 }
 
-// killDecider kills a query node, and the store that leads the shard which decides for the pair.
-func (t *trial) killDecider(query string) error {
-	status, err := statusOf(t.ctx, t.WithRole(topology.Query)[0])
-	deciding := topology.ShardOf(labels.FromStrings("cluster", handoverGroup), len(t.Shards))
-	for _, s := range status.Stores {
-		for _, r := range s.Replicas {
-			if r.Leader && r.Shard == deciding {
-				names := []string{s.Name, query}
-				return t.wound(witness.Wound{Name: fmt.Sprint("kill ", names), Out: names[1:], Restarts: true}, 2*time.Second, t.kill(names))
-			}
-		}
+// killLeaderWith kills a query node, and a store that leads a shard.
+func (t *trial) killLeaderWith(query string) error {
+	names, err := t.leader()
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, fmt.Errorf("no store leads shard %d", deciding))
+	names = append(names, query)
+	return t.wound(witness.Wound{Name: fmt.Sprint("kill ", names), Out: names[1:], Restarts: true}, 2*time.Second, t.kill(names))
 }
 
 // auditHandovers demands that at every step, each target reads as one scrape of one sender that is no older than a takeover.

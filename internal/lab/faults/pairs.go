@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/lab/client"
 	"github.com/fanoutdb/fanout/internal/lab/witness"
+	"github.com/fanoutdb/fanout/internal/storage/pairs/pairstest"
 )
 
 const (
@@ -65,11 +67,16 @@ func (s *scraper) run(ctx, over context.Context, c *client.Client) error {
 	const mostScrapes = 6 // in one request
 	next, wasCutOff := witness.Now()/pairScrapeMillis*pairScrapeMillis+int64(s.index), false
 	for ; over.Err() == nil; sleep.Until(over, time.UnixMilli(next)) {
-		for ; s.cutOff.Load() && over.Err() == nil; sleep.For(over, 100*time.Millisecond) {
-			wasCutOff = true
-		}
-		if over.Err() != nil {
-			break
+		if s.cutOff.Load() {
+			for wasCutOff = true; s.cutOff.Load() && over.Err() == nil; {
+				sleep.For(over, 100*time.Millisecond)
+			}
+			if over.Err() != nil {
+				break
+			}
+			if err := s.checkCovered(ctx, c, next); err != nil {
+				return err
+			}
 		}
 		var r scraperRequest
 		for ; len(r.times) == 0 || len(r.times) < mostScrapes && next <= witness.Now(); next += pairScrapeMillis {
@@ -94,8 +101,24 @@ func (s *scraper) run(ctx, over context.Context, c *client.Client) error {
 	return nil
 }
 
+// checkCovered demands, before a sender that was cut off sends its backlog, that every series has gone on with its twin's samples.
+func (s *scraper) checkCovered(ctx context.Context, c *client.Client, unsent int64) error {
+	q := client.Instant(fmt.Sprintf(`count(timestamp(pair_total{cluster="%d"}) > %d) or vector(0)`, s.group, unsent/1000), witness.Now())
+	q.Strong = true
+	var answer *client.Answer
+	err := await(ctx, func(ctx context.Context) (err error) {
+		answer, err = c.Answer(ctx, q)
+		return err
+	})
+	if err == nil && answer.Series[0].Floats[0].F != pairSeries {
+		return fmt.Errorf("while sender %d of pair %d is cut off, only %v series go on", s.index, s.group, answer.Series[0].Floats[0].F)
+	}
+	return err
+}
+
 // pairsBeside has HA pairs write while harm is done, and has them audited. harm must cut off the first sender of each pair for takeoverLimit.
 func (t *trial) pairsBeside(harm func(cutOff *[2]atomic.Bool) error) error {
+	t.witness.ExpectPairs()
 	c := client.New(t.urls()...)
 	t.undo = append(t.undo, func() error { c.Close(); return nil })
 	over, end := context.WithCancel(t.ctx)
@@ -109,7 +132,7 @@ func (t *trial) pairsBeside(harm func(cutOff *[2]atomic.Bool) error) error {
 			pairs[group][index] = s
 			running.Go(func() error { return s.run(t.ctx, over, c) })
 		}
-		t.sleep(3 * time.Second) // the first to write is elected
+		t.sleep(3 * time.Second) // the first to write leads
 	}
 
 	err := harm(&cutOff)
@@ -125,7 +148,7 @@ func (t *trial) pairsBeside(harm func(cutOff *[2]atomic.Bool) error) error {
 
 // haPairs has HA pairs write while nodes fail. First both senders of each pair stay alive, and
 // nothing may change hands. Then each is cut off in turn, beside a change of leader. The second must take over
-// from the first, and the first must take its series back, beside another change of leader.
+// from the first, until the first one's backlog undoes that, beside another change of leader.
 func (t *trial) haPairs(hold time.Duration) error {
 	return t.pairsBeside(func(cutOff *[2]atomic.Bool) error { return t.hurtPairs(hold, cutOff) })
 }
@@ -149,74 +172,101 @@ func (t *trial) hurtPairs(hold time.Duration, cutOff *[2]atomic.Bool) error {
 		t.sleep(time.Until(back))
 		cutOff[index].Store(false)
 		if index == 0 && err == nil {
-			t.sleep(t.upTo(4 * time.Second)) // just before the better sender has its series back
+			t.sleep(t.upTo(4 * time.Second)) // while the backlog comes
 			err = changeLeader()
 		}
 	}
 	return err
 }
 
+// auditPair demands that each sender's copies have what it has sent, and that a query merges them as the model does.
 func auditPair(ctx context.Context, c *client.Client, pair [2]*scraper, ended int64) error {
-	q := client.Instant(fmt.Sprintf(`pair_total{cluster="%d"}[1h]`, pair[0].group), ended+pairScrapeMillis)
-	q.NoStore = true
-	answer, err := c.Answer(ctx, q)
+	read := func(more string) (promql.Matrix, error) {
+		q := client.Instant(fmt.Sprintf(`pair_total{cluster="%d"%s}[1h]`, pair[0].group, more), ended+pairScrapeMillis)
+		q.NoStore = true
+		answer, err := c.Answer(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		if len(answer.Series) != pairSeries {
+			return nil, fmt.Errorf("%s has %d series, not %d", q, len(answer.Series), pairSeries)
+		}
+		return answer.Series, nil
+	}
+	models := map[string]*pairstest.Cluster{} // One for each series, since shards may have sealed different pulses.
+	for _, s := range pair {
+		copies, err := read(fmt.Sprintf(`,__replica__="%d"`, s.index))
+		if err != nil {
+			return err
+		}
+		for _, series := range copies {
+			if err := s.checkCopy(series.Floats); err != nil {
+				return fmt.Errorf("%s: %w", series.Metric, err)
+			}
+			id := series.Metric.Get("id")
+			models[id] = cmp.Or(models[id], &pairstest.Cluster{})
+			for _, p := range series.Floats {
+				models[id].Write(pairstest.Sent{Sample: pairstest.Sample{T: p.T, V: p.F}, Labels: series.Metric})
+			}
+		}
+	}
+	merged, err := read("")
 	if err != nil {
 		return err
 	}
-	if len(answer.Series) != pairSeries {
-		return fmt.Errorf("pair %d has %d series, not %d", pair[0].group, len(answer.Series), pairSeries)
-	}
-	stored := map[int64]int{}
-	for _, series := range answer.Series {
+	for _, series := range merged {
+		want := models[series.Metric.Get("id")].Views()[pairstest.Name("", series.Metric)].Between(0, ended+pairScrapeMillis)
+		if !slices.EqualFunc(series.Floats, want, func(p promql.FPoint, s pairstest.Sample) bool { return p.T == s.T && p.F == s.V }) {
+			return fmt.Errorf("%s has %v, and by the rule %v", series.Metric, series.Floats, want)
+		}
 		if err := checkTakeovers(series.Floats, pair); err != nil {
 			return fmt.Errorf("%s: %w", series.Metric, err)
 		}
-		for _, p := range series.Floats {
-			stored[p.T]++
-		}
 	}
-	return checkReplies(stored, pair)
+	return nil
 }
 
-// checkTakeovers demands the first sender's samples, then the second's, and then the first's again.
+// checkCopy demands just the samples that the scraper has sent. Only those that got a 400 may be missing.
+func (s *scraper) checkCopy(stored []promql.FPoint) error {
+	for _, r := range s.requests {
+		if r.status != http.StatusNoContent && r.status != http.StatusBadRequest {
+			return fmt.Errorf("the samples at %v got %d", r.times, r.status)
+		}
+		for _, t := range r.times {
+			if len(stored) > 0 && stored[0] == (promql.FPoint{T: t, F: s.value(t)}) {
+				stored = stored[1:]
+			} else if r.status != http.StatusBadRequest {
+				return fmt.Errorf("the sample at %d got %d, and is not stored", t, r.status)
+			}
+		}
+	}
+	if len(stored) > 0 {
+		return fmt.Errorf("nobody sent %v", stored[0])
+	}
+	return nil
+}
+
+// checkTakeovers demands the first sender's samples throughout, unless the seal has left a hole in them.
 func checkTakeovers(kept []promql.FPoint, pair [2]*scraper) error {
-	var turns []int64
 	for i, p := range kept {
 		index := p.T % pairScrapeMillis
-		if index > 1 || p.F != pair[index].value(p.T) {
-			return fmt.Errorf("nobody sent %v at %d", p.F, p.T)
+		if i == 0 && index != 0 {
+			return errors.New("the second sender has the first sample")
 		}
-		if turns = slices.Compact(append(turns, index)); i == 0 {
+		if i == 0 {
 			continue
 		}
 		switch before := kept[i-1]; {
 		case p.F < before.F:
 			return fmt.Errorf("the counter falls at %d", p.T)
 		case p.T-before.T > takeoverLimit.Milliseconds()+pairScrapeMillis,
-			p.T-before.T != pairScrapeMillis && before.T%pairScrapeMillis == index && !pair[index].wasSealed(p.T-pairScrapeMillis):
+			p.T-before.T != pairScrapeMillis && !pair[before.T%pairScrapeMillis].wasSealed(before.T+pairScrapeMillis):
 			return fmt.Errorf("there is no sample between %d and %d", before.T, p.T)
 		}
-	}
-	if !slices.Equal(turns, []int64{0, 1, 0}) {
-		return fmt.Errorf("the senders took the turns %v", turns)
 	}
 	return nil
 }
 
 func (s *scraper) wasSealed(t int64) bool {
 	return slices.ContainsFunc(s.requests, func(r scraperRequest) bool { return r.status == http.StatusBadRequest && slices.Contains(r.times, t) })
-}
-
-// checkReplies demands that a request got 204 if all of it is stored, and 202 if not. stored counts the series that have
-// each time. A sender takes its series back shard by shard, so a request may be stored for only some of them.
-func checkReplies(stored map[int64]int, pair [2]*scraper) error {
-	for _, s := range pair {
-		for _, r := range s.requests {
-			whole := !slices.ContainsFunc(r.times, func(t int64) bool { return stored[t] != pairSeries })
-			if r.status != http.StatusBadRequest && whole != (r.status == http.StatusNoContent) {
-				return fmt.Errorf("sender %d of pair %d got %d for the samples at %v, and all are stored: %t", s.index, s.group, r.status, r.times, whole)
-			}
-		}
-	}
-	return nil
 }

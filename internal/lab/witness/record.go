@@ -24,8 +24,9 @@ type Record struct {
 
 	Began, Ended int64
 	LateWindow   int64
-	Calm         Span // see Witness.Calm
-	Strict       bool // see Config
+	Calm         Span  // see Witness.Calm
+	Strict       bool  // see Config
+	Paired       int64 // since when HA senders have written, or 0
 	Copies       []Copy
 	Writes       []*Write
 	Reads        []*Read

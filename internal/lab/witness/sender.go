@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -46,6 +47,13 @@ func (w *Witness) write(node string, samples []Sample, backfill bool, patience t
 	defer w.mu.Unlock()
 	w.record.Writes = append(w.record.Writes, attempt)
 	return attempt
+}
+
+// ExpectPairs says that HA senders write from now on, so that the seal which clients are told may be earlier.
+func (w *Witness) ExpectPairs() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Paired = cmp.Or(w.record.Paired, Now())
 }
 
 // WriteBeside sends a write that is no part of the witness's own traffic. It records only a 503, for which the seal may wait.

@@ -208,10 +208,18 @@ func (j *judge) checkSeals() {
 			j.Violate(Seal, "it moved back from %d in %s", told, r)
 		case seal > r.Done-j.LateWindow+clockSlack:
 			j.Violate(Seal, "it is inside the late window in %s", r)
-		case seal < j.sealClock(r, waits)-j.LateWindow-sealSlack && !j.excused(&r.Exchange):
+		case seal < j.sealClock(r, waits)-j.LateWindow-sealSlack-j.hindsight(r.Done) && !j.excused(&r.Exchange):
 			j.Violate(Seal, "it is %d ms behind in %s", r.Sent-j.LateWindow-seal, r)
 		}
 	}
+}
+
+// hindsight returns by how much more the seal may trail the clock at some time, because of HA senders.
+func (r *Record) hindsight(at int64) int64 {
+	if r.Paired == 0 || at < r.Paired {
+		return 0
+	}
+	return 3 * minute
 }
 
 // sealWaits returns the spans in which the seal need not be in step. Each begins when the

@@ -147,7 +147,7 @@ func exchange(node string, patience time.Duration, send func(context.Context) (*
 
 // AwaitSeal waits, for a minute at most, until clients have been told of the seal that the shards had at some time.
 func (w *Witness) AwaitSeal(ctx context.Context, at time.Time) {
-	wanted, deadline := at.UnixMilli()-w.record.LateWindow, Now()+minute
+	wanted, deadline := at.UnixMilli()-w.record.LateWindow-w.record.hindsight(Now()), Now()+minute
 	for w.seal.Load() < wanted && Now() < deadline && sleepMillis(ctx, slot) {
 	}
 }
