@@ -13,8 +13,8 @@ func Lead(maxGap int64) int64 { return 2*maxGap + Spacing }
 //
 // s is of the sender that Turns.Leader names for mint, and from and until are the other results of that call. The series may
 // have no copy of another group, and no samples without a sender, in [mint-Foresight, maxt+Hindsight]. Neither may the
-// leader have a stand-in there. others is at least the time of the newest sample or marker that any other copy has, and
-// of any that the leader's has after s. It matters only if s ends before maxt.
+// leader have a stand-in there. others is at least the time of the newest sample or marker that any other copy has, and is
+// the greatest of all times if the leader's has anything after s. It matters only if s ends before maxt.
 func (s Stretch) Alone(mint, maxt, from, until, others int64) bool {
 	wait := patience(s.MinGap)
 	switch {
