@@ -76,7 +76,7 @@ func holdExemplars(r *Router, config HeldExemplarsConfig) *heldExemplars {
 	}
 	go func() {
 		for sleep.For(r.ctx, settleEvery) {
-			_ = r.SettleExemplars(r.ctx) // A read or a purge reports it.
+			_ = h.settle(r.ctx) // A read or a purge reports it.
 		}
 	}()
 	return h
@@ -134,8 +134,10 @@ func (r *Router) HeldExemplars(ctx context.Context, q exemplars.Query, account *
 }
 
 // SettleExemplars returns once this node has no exemplar of a series that it has heard to be deleted or, from cluster version 4, none at all.
-func (r *Router) SettleExemplars(ctx context.Context) error {
-	h := r.held
+func (r *Router) SettleExemplars(ctx context.Context) error { return r.held.settle(ctx) }
+
+func (h *heldExemplars) settle(ctx context.Context) error {
+	r := h.router
 	select {
 	case h.turn <- struct{}{}:
 		defer func() { <-h.turn }()
