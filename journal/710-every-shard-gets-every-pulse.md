@@ -22,8 +22,9 @@ A timely sample of an even leader changes nothing before it, but the shard would
 **Deletion.** The plan was to drop a group with its last series in a shard. That shard would then begin the group afresh while others went on, and could choose another leader.
 So a deletion drops only sealed turns, and the rest goes once the group's pulses are sealed too. Groups are named by a hash, so all that stays until then is the senders' names.
 
-**Still so.** A shard that is restored or recovered alone has lost some pulses. It then sees an outage that the others do not, and may choose another leader until the group's next takeover.
-Each series is still one sender's, but a state that changes can count twice, or not at all, for the time between the two senders' scrapes. Nothing was tried against that.
+**Wrong guess: that all shards have the same pulses.** One that is restored alone has lost some, and a pulse at the edge of the late window can be sealed in one shard and not yet in another. A test with ten minutes lost gave that shard another leader for good.
+Copying another shard's ledger would need a new kind of entry, and a shard that knows that it is the odd one. So query nodes ask all shards every 10 s who leads. If they differ twice, a *promotion* goes to all: a pulse that puts the majority's leader first, and the others in the order of their names.
+Turns are then still a function of pulses, and only the odd shards have a takeover. Until then each series is one sender's, but a state that changes can count twice, or not at all, for the time between the two senders' scrapes.
 
 **Limits.** The limits on active series count a series once. Looking up each sender's copy when a series starts would not do: replicas count afresh at different times, and must get the same figure.
 So near a limit, a shard keeps a set of hashes of its active series without the hidden label, at an estimated 24 bytes each. For a tenant's limit, the query node asks the shard whether it has the series from any sender.

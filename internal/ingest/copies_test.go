@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -18,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -147,6 +149,8 @@ func TestAPulseIsSentOnceUnlessAShardMayHaveLostIt(t *testing.T) {
 func TestPulsesReachTheShardsThatSplitsHaveMadeMeanwhile(t *testing.T) {
 	testCopies(t, func(t *testing.T, c *cluster) {
 		requireStatus(t, http.StatusNoContent, c.write(sentBy("a", "m")))
+		time.Sleep(time.Second)
+		synctest.Wait() // for the router, which has asked who leads, and so read the topology
 		c.SplitTo(t, 12)
 		time.Sleep(time.Minute)
 		requireStatus(t, http.StatusNoContent, c.behind().write(sentBy("b", "m")))
@@ -264,5 +268,34 @@ func TestATenantsLimitCountsASeriesOnce(t *testing.T) {
 		require.Len(t, stored, 9)
 		requireStatus(t, http.StatusBadRequest, c.write(sentBy("a", "over", "quantile", "0")))
 		require.Equal(t, stored, c.copies())
+	})
+}
+
+// One shard alone has had a pulse by which the second sender was first, as if the others had lost theirs in a restore.
+func TestShardsThatHaveDifferentLeadersComeToAgree(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		requireStatus(t, http.StatusNoContent, c.write(sentBy("b", "m")))
+		source := pairs.ParseSource(c.router.Senders(tenant.Scope{})[0].Source)
+		early := &write.Pulses{Group: uint64(source.Group), Sender: strings.TrimSuffix(string(source.Sender), "b") + "a"}
+		early.SetTimes([]int64{pairs.Pulse(time.Now().UnixMilli() - 2000)})
+		odd := c.leaderOf(0).Shard(0)
+		_, err := odd.Write(t.Context(), nil, write.Origin{Pulses: []*write.Pulses{early}})
+		require.NoError(t, err)
+		for i := range 40 {
+			time.Sleep(time.Second)
+			requireStatus(t, http.StatusNoContent, c.write(sentBy("a", "m"), sentBy("b", "m")))
+			if i == 5 {
+				require.Equal(t, []string{early.Sender}, odd.Leads([]uint64{early.Group}))
+			}
+		}
+		for id := range 3 {
+			r := c.leaderOf(id).Shard(id)
+			require.Equal(t, []string{string(source.Sender)}, r.Leads([]uint64{early.Group}))
+			view := r.Samples().View()
+			_, from, _ := view.Turns().Of(source.Group).Leader(time.Now().UnixMilli())
+			require.Equal(t, id == 0, from > early.Times()[0]+2000, "only the odd shard has a takeover")
+			require.Equal(t, []string{"__replica__"}, view.Turns().ReplicaLabels)
+			view.Close()
+		}
 	})
 }

@@ -200,7 +200,7 @@ func (r *Router) report(header http.Header, samples *request) {
 		r.roster.note(samples.tenant.String(), samples.senderReports(time.Now()))
 	}
 	if samples.hasCopies() && floats+histograms > 0 {
-		r.refreshLeads()
+		r.watchLeads()
 	}
 	r.keepMetadata(samples)
 	r.held.keep(samples)

@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -11,9 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
-	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/cluster/leader"
-	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
@@ -51,12 +47,11 @@ func (r *SenderReport) Merge(other SenderReport) {
 
 // A roster lists the senders of HA groups that have written through this node. It decides nothing.
 type roster struct {
-	mu         sync.Mutex
-	reports    map[[3]string]SenderReport // by tenant, group and name
-	listed     map[string]int             // by tenant
-	swept      time.Time
-	leads      map[pairs.Group]pairs.Sender // as last heard
-	leadsAsked time.Time
+	mu      sync.Mutex
+	reports map[[3]string]SenderReport // by tenant, group and name
+	listed  map[string]int             // by tenant
+	swept   time.Time
+	leads   leadWatch
 }
 
 // note takes in the senders of a request that has been tallied. Their reports lack only what the list of them tells.
@@ -99,6 +94,17 @@ func (r *request) senderReports(now time.Time) (reports []SenderReport) {
 	return reports
 }
 
+// groups returns those of the senders that have copies, and are not silent.
+func (r *roster) groups() (groups []pairs.Group) {
+	for _, s := range r.list() {
+		if s.Source != "" && time.Since(s.Heard) < SenderSilentAfter {
+			groups = append(groups, pairs.ParseSource(s.Source).Group)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
 // takeRoom reports whether one more sender may be listed. A tenant must leave as much room as it has. The caller holds mu.
 func (r *roster) takeRoom(tenant string) bool {
 	room := mostListed - len(r.reports)
@@ -132,53 +138,6 @@ func (r *Router) Senders(of tenant.Scope) []SenderReport {
 	return slices.DeleteFunc(r.roster.list(), func(s SenderReport) bool { return !of.Includes(s.Tenant) })
 }
 
-// LeadingSenders returns the sender that leads each of some groups now. It has none for a group without turns.
-func (r *Router) LeadingSenders(ctx context.Context, groups []pairs.Group) (map[pairs.Group]pairs.Sender, error) {
-	ctx, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
-	defer cancel()
-	leads := map[pairs.Group]pairs.Sender{}
-	anyShard := func(pairs.Group) topology.Hash { return 0 }
-	return leads, leader.ByOwner(r.leaders.Splits.Layout(), groups, anyShard, func(to leader.Owner, groups []pairs.Group) error {
-		var question write.LeadQuestion
-		var answer write.LeadAnswer
-		for _, group := range groups {
-			question.Groups = append(question.Groups, uint64(group))
-		}
-		if err := r.leaders.Ask(ctx, to, write.MethodLeads, &question, &answer); err != nil {
-			return err
-		}
-		for i, sender := range answer.Senders[:min(len(answer.Senders), len(groups))] {
-			leads[groups[i]] = pairs.Sender(sender)
-		}
-		return nil
-	})
-}
-
-// leadsLife is how long the roster goes by what it has heard of who leads.
-const leadsLife = 10 * time.Second
-
-// refreshLeads follows a write of copies. It keeps the roster's metrics up to date, so that a scrape of those calls no store.
-func (r *Router) refreshLeads() {
-	roster := &r.roster
-	roster.mu.Lock()
-	defer roster.mu.Unlock()
-	if time.Since(roster.leadsAsked) < leadsLife {
-		return
-	}
-	roster.leadsAsked = time.Now()
-	groups := map[pairs.Group]bool{}
-	for _, s := range roster.reports {
-		groups[pairs.ParseSource(s.Source).Group] = true
-	}
-	go func() {
-		if leads, err := r.LeadingSenders(r.ctx, slices.Collect(maps.Keys(groups))); err == nil {
-			roster.mu.Lock()
-			defer roster.mu.Unlock()
-			roster.leads = leads
-		}
-	}()
-}
-
 func describeSenders(name, condition string) *prometheus.Desc {
 	help := "For each sender of an HA group that wrote in the last 5 minutes: 1 if " + condition + ", and otherwise 0. The id tells apart groups of one name."
 	return prometheus.NewDesc(name, help, []string{"group", "id", "sender"}, nil)
@@ -195,9 +154,7 @@ func (r *roster) Describe(descs chan<- *prometheus.Desc) {
 }
 
 func (r *roster) Collect(metrics chan<- prometheus.Metric) {
-	r.mu.Lock()
-	leads := r.leads
-	r.mu.Unlock()
+	leads := r.leads.last()
 	for _, s := range r.list() {
 		if time.Since(s.Heard) >= SenderSilentAfter {
 			continue

@@ -137,16 +137,22 @@ func (l *Ledger) derive(before Turn, start int64) (turns Turns) {
 		}
 		survivors := len(next)
 		leaderLives := survivors > 0 && next[0].sender == before.Order[0]
+		var promoted Sender
 		for _, one := range l.lanes {
 			if one.next != t {
 				continue
 			}
-			if !slices.Contains(next[:survivors], one) {
+			if sender, ok := one.sender.Promotes(); ok {
+				promoted = sender
+			} else if !slices.Contains(next[:survivors], one) {
 				next = append(next, one)
 			}
 			one.last, one.next, one.until = t, one.pulses.from(t+1), 0
 		}
-		if !slices.EqualFunc(next, before.Order, func(a *lane, s Sender) bool { return a.sender == s }) {
+		if promoted != "" {
+			promote(next, promoted)
+		}
+		if len(next) > 0 && !slices.EqualFunc(next, before.Order, func(a *lane, s Sender) bool { return a.sender == s }) {
 			turn := Turn{From: t, Found: t}
 			for _, one := range next {
 				turn.Order = append(turn.Order, one.sender)

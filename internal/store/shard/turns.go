@@ -80,7 +80,8 @@ func (a *entryWriter) takePulses() {
 		}
 		group := g.byID[id]
 		if group == nil || !group.Has(sender) {
-			replicaLabels = withNames(replicaLabels, sender.Labels())
+			named, _ := sender.Promotes()
+			replicaLabels = withNames(replicaLabels, named.Labels())
 			if group = a.admitSender(p); group == nil {
 				continue
 			}
@@ -99,14 +100,17 @@ func (a *entryWriter) takePulses() {
 // admitSender returns the group of a sender that is new to it, or nil if its pulses are not to be kept.
 func (a *entryWriter) admitSender(p *write.Pulses) *haGroup {
 	g, id := &a.groups, pairs.Group(p.Group)
+	_, isPromotion := pairs.Sender(p.Sender).Promotes()
 	group, hasRoom := g.byID[id], g.bytes+a.ruling.Book.Bytes() < a.header.room.bytes
 	switch {
-	case group != nil && group.Senders() < mostSendersOfGroup && hasRoom:
+	case group != nil && (group.Senders() < mostSendersOfGroup && hasRoom || isPromotion):
 		a.lapsed = a.limitedAt // It may have been refused before: see entryWriter.
 		return group
 	case group != nil:
 		a.barred = append(a.barred, pairs.Source{Group: id, Sender: pairs.Sender(p.Sender)})
 		a.receipt.LacksPulses, a.limitedAt = true, a.stamp
+		return nil
+	case isPromotion:
 		return nil
 	case g.ofTenant[p.Tenant] >= mostGroupsOfTenant || !hasRoom:
 		a.config.Metrics.pulsesWithoutGroup.Inc()
@@ -173,7 +177,7 @@ func (m *Machine) tidyGroups() {
 			group.heardAt = m.seal.through
 		}
 		group.Forget(m.seal.through)
-		group.Expire(max(m.expiry.deleted, math.MinInt64/2)) // It is the least int64 until something has expired.
+		group.Expire(m.expiry.deleted)
 		g.weigh(group)
 		if group.Senders() == 0 && (group.heardAt < m.expiry.deleted || wasHeard && !m.db.HasCopies(id, nil)) {
 			g.remove(id)
