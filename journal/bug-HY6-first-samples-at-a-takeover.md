@@ -7,3 +7,5 @@
 - **Second fix.** The series no longer has to last for a whole takeover, only for over a scrape and 5 to 10 s. Of 1,200 random stories, that and [VR1](bug-VR1-a-series-that-spans-the-standbys-turn.md)'s fix mended 3. In 71 the lost samples had no stored scrape of the twin among them.
 - **Open.** A series that begins within the gap is stored from the gap's end. [451](451-what-no-design-of-ha-pairs-avoids.md) has the argument and the attempt.
 - **Test.** `TestALastingSeriesThatBeginsBeforeATakeoverIsStoredWhole`, `TestAShortSeriesThatRunsThroughATakeoverIsStoredWhole` and `TestKnownALastingSeriesThatBeginsAtATakeoverIsStoredWhole` in `internal/ingest`.
+
+**Since [700](700-the-rule-for-ha-groups.md).** The first samples are stored, but show only to a selector that names their sender. See `TestKnownALastingSeriesThatBeginsInATakeoverShowsWhole` in `internal/storage/pairs/pairstest`.

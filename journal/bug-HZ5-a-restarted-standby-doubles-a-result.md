@@ -6,3 +6,5 @@
 - **Failed attempt.** A standby's result was dropped for the lookback if the holder had ended that series just when one of the standby's `up` series skipped a scrape. With real senders, the sum was then right in 3 runs of 3, and the alert still fired in all.
   It was undone, since it drops on a guess. A holder that stops reaching a target ends its results too. If the standby restarts just then, 5 minutes of true results would be lost.
 - **Test.** `TestKnownARestartOfTheStandbyDoublesNoResultOfARule` and `TestKnownARestartOfTheStandbyFiresNoAlert` in `internal/ingest`.
+
+**Since [700](700-the-rule-for-ha-groups.md).** Mended if the standby skips an evaluation: the result is then hidden, and not dropped. It remains after a quicker restart, and for alerts that the leader never had firing. See `TestKnownAQuickRestartOfTheStandbyDoublesNoResultOfARule` in `internal/storage/pairs/pairstest`.

@@ -14,3 +14,5 @@ Open. Each argument was checked, and the tests are in `store/shard/known_test.go
   There a standby's failed scrape can also cut a hole of under a scrape: its marker, over 30 s after the only sample, may as well end a quick series whose sender has died.
 - **A flood that varies both job and metric name fills a shard.** Each of its series is, by its labels, the first of a small new job, which must be admitted. Only a limit for each sender
   could tell them apart, and senders have no identity. Series that are active are not harmed.
+
+**Since [700](700-the-rule-for-ha-groups.md).** The part about clocks is unchanged. See `TestKnownACounterSurvivesClocksThatDiffer` in `internal/storage/pairs/pairstest`.

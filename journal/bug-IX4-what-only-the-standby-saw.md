@@ -12,3 +12,5 @@ Putting the answer off, as was tried for IX11, does not help afterwards either: 
 **Test.** `shard.TestKnownASeriesThatOnlyTheStandbySawOnceIsKept`, expected to fail.
 
 **Since [401](401-proof-from-the-series-own-shard.md),** a series that lasts in the standby alone is stored, and so is any target that only it saw (`TestASeriesThatOnlyTheStandbyHasIsStoredWhole`). The brief series stays open: see [451](451-what-no-design-of-ha-pairs-avoids.md).
+
+**Since [700](700-the-rule-for-ha-groups.md).** A brief series is stored, but shows only to a selector that names its sender. See `TestKnownASeriesThatOnlyTheStandbySawOnceShows` in `internal/storage/pairs/pairstest`.

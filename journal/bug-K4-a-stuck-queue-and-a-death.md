@@ -7,3 +7,5 @@
 - **Failed attempt.** A standby's stale markers were stored even out of turn. That left 7 s of the 37, up to the standby's own scrape. But a standby's failed scrape then ended the holder's live series (`TestAStandbysFailedScrapeCutsNoHoleIntoANewJob`).
   Remote write does not say that a scrape is complete, so a lost request cannot be told from one that is late.
 - **Test.** `TestAStuckQueueOfASenderThatDiesLeavesNoHole`, and for the rest `TestKnownASenderThatDiesWithinAScrapeCountsOnce`, in `internal/ingest`.
+
+**Since [700](700-the-rule-for-ha-groups.md).** The state counts twice for 22 s in that story. A leader that restarts without losing the lead has the same effect. See `TestKnownASenderThatDiesWithinAScrapeCountsOnce` and `TestKnownAQuickRestartOfTheLeaderDoublesNoState` in `internal/storage/pairs/pairstest`.

@@ -10,3 +10,5 @@
 - **Still open.** The holes need a marker to be withdrawn, as in [NF3](bug-NF3-a-sweep-cuts-a-hole-in-a-backlog.md).
 - **Failed attempt.** The sweep spared a series that its old holder was still pleading for. That closed two of the test's five holes. It cannot close those of a stalled sender, whose backlog comes after the sweep, so it was left out.
 - **Test.** `TestOneSendersSeriesKeepTheirLastSamplesAfterAHandover`, and for the holes `TestKnownOneSendersLastingSeriesShowThroughHandovers`, in `internal/ingest`. `TestKnownAStateCountsOnceWhileManyOthersEnd` shows the double.
+
+**Since [700](700-the-rule-for-ha-groups.md).** The holes are gone, and churn no longer matters. A state still counts twice if it lasts in the standby before the leader sees it, which is HY4. See `TestKnownAStateThatTheSendersSeeChangeFarApartCountsOnce` in `internal/storage/pairs/pairstest`.

@@ -8,3 +8,5 @@
   At that sample's time those then show the old holder's values beside it, which the judge of stories refuses as a mix of senders. At 5 s, a gap of just 10 s would do; see 451.
 - **Since the fixes of RG3 and VR1.** They change nothing here. Of 1,500 fresh worlds (`-ha.worlds=100 -ha.first-world=920000`), the same 22 had flaws before and after.
 - **Test.** `TestWorldsKeepTheInvariants` in `internal/ingest`, kind "a pair without up".
+
+**Since [700](700-the-rule-for-ha-groups.md).** Such a series is stored, but shows only to a selector that names its sender. No world of a pair without `up` has a flaw. See `TestKnownASeriesThatLivesOnlyWithinATakeoverShows` in `internal/storage/pairs/pairstest`.
