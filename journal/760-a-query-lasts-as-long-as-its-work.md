@@ -22,7 +22,7 @@ Two more gaps were of the same kind. A failed query returned no statistics, so i
 | | The time that a fragment was out | Not tried. It would charge for the queue |
 | | Stores measure their slices, tell that in replies, and remember it for calls that had none | **Chosen** |
 
-A slice's time is its wall time, less the share that the kernel says threads have lately waited for cores. That needs no system call of its own.
+A slice's time comes from its thread's clock, which takes about 2 µs for a slice of a millisecond. A read that is run where it arrives is too short for that, and goes by the wall clock.
 
 ## Result
 
@@ -32,6 +32,22 @@ A slice's time is its wall time, less the share that the kernel says threads hav
 | `TestAQueryThatOutlastsItsClientIsListedLimitedCancelledAndCharged`: three stores, timed out and then cancelled, four times | 1.84 to 1.93 s | | 1.61 to 1.71 s |
 
 The kernel's figure also has the stores' heartbeats and polls.
+
+## What failed
+
+At first a slice's time was its wall time, less the share that the kernel says threads have lately waited for cores. That needs no system call, and gave the figures above.
+Under load it charged half. Our guess is that much of a thread's wait comes when it wakes, outside any slice. These are single runs of 12 s on `small`, with three stores, two query nodes and the clients on three cores of a busy machine.
+The heavy queries' windows were made longer between the two columns.
+
+| Load | Charged, of the stores' CPU: by the wait | By the thread's clock |
+| --- | --- | --- |
+| Six clients, light ranges | 7.7 of 16.2 s | 13.0 of 15.7 s |
+| Three clients, heavy ranges | 14.3 of 29.2 s | 29.2 of 30.9 s |
+| The same, hanging up within 0.6 s | 15.5 of 29.5 s | 37.0 of 39.4 s |
+| The same, with a query node paused for 4 s | 11.2 of 20.3 s | 30.3 of 32.3 s |
+| The same, with an operator who cancels on both nodes | | 26.9 of 29.1 s |
+
+Each time, both nodes' lists were empty within 3 s of the last request.
 
 ## What it leaves out
 

@@ -54,7 +54,11 @@ func simulate(t *testing.T, queryNodes int, test func(*testing.T, *load)) {
 
 func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(*testing.T, *load)) {
 	bubble.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Hour) }) // for computations that have outlived their clients
+		l := &load{t: t, faults: new(faults)}
+		t.Cleanup(func() {
+			time.Sleep(time.Hour) // for computations that have outlived their clients
+			require.Zero(t, l.uncharged.Load())
+		})
 		layout, err := topology.New(stores, queryNodes)
 		require.NoError(t, err)
 		for i := range layout.Nodes {
@@ -64,7 +68,6 @@ func simulateWithLag(t *testing.T, queryNodes int, lag time.Duration, test func(
 			}
 		}
 		var network transporttest.Network
-		l := &load{t: t, faults: new(faults)}
 		for _, n := range layout.Nodes {
 			switch {
 			case n.Role == topology.Query:

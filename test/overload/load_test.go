@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
 const (
@@ -43,6 +45,8 @@ type load struct {
 	faults  *faults
 	began   time.Time
 	clients sync.WaitGroup
+	// uncharged counts the queries that have yet to be charged, as each must be once in the end.
+	uncharged atomic.Int64
 	// upgrades replace each query node by one with an empty cache.
 	upgrades []func() *query.Node
 }
@@ -86,6 +90,12 @@ func (l *load) ask(node *query.Node, request query.Request) outcome {
 	defer hangUp()
 	defer time.AfterFunc(clientTimeout, hangUp).Stop()
 	sent := time.Now()
+	if !request.Rule {
+		request.Payer = new(running.Query)
+		ctx = node.Running.Begin(ctx, request.Payer, running.Description{})
+		l.uncharged.Add(1)
+		defer request.Payer.Leave(nil, func(time.Duration) { l.uncharged.Add(-1) })
+	}
 	result, err := node.Query(ctx, request, nil)
 	switch kind := failure.KindOf(err); {
 	case kind == failure.Busy && l.faults.mostScans.Load() > 0:

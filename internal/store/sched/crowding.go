@@ -28,6 +28,11 @@ func (c *crowding) average() float64 { return math.Float64frombits(c.bits.Load()
 func (q *Queue[S]) Crowding() float64 { return q.crowding.average() }
 
 // OnCore returns about how much of some time a thread has just spent on a core, and not waiting for one.
+// It is for work that is too short to be worth the system calls of a monotonic.Stopwatch, or for which that has failed.
 func (q *Queue[S]) OnCore(took time.Duration) time.Duration {
+	const leastWait = time.Millisecond // of a thread that loses its core
+	if took < leastWait {
+		return took
+	}
 	return time.Duration(float64(took) / (1 + math.Float64frombits(q.lastDelay.Load())))
 }

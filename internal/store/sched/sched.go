@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
@@ -333,13 +334,29 @@ func (w *worker[S]) work() {
 	}
 }
 
-// unlocked calls f without the mutex, and returns how long it took.
-func (w *worker[S]) unlocked(f func()) time.Duration {
+// unlocked calls f without the mutex.
+func (w *worker[S]) unlocked(f func()) {
 	w.mu.Unlock()
 	defer w.mu.Lock()
-	began := time.Now()
 	f()
-	return time.Since(began)
+}
+
+// runFor calls f without the mutex, divides its time on a core among some tasks, and returns how long it took.
+func (w *worker[S]) runFor(tasks []*task[S], f func()) (took time.Duration) {
+	var cpu time.Duration
+	var known bool
+	w.unlocked(func() {
+		watch := monotonic.StartStopwatch()
+		f()
+		took, cpu, known = watch.Read()
+	})
+	if !known {
+		cpu = w.OnCore(took)
+	}
+	for _, t := range tasks {
+		t.CPU += cpu / time.Duration(len(tasks))
+	}
+	return took
 }
 
 // runSlice runs the next units of a pass.
@@ -368,7 +385,6 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 	w.unyielded += took
 	w.charge(s.tasks[0], took)
 	for _, t := range s.tasks {
-		t.CPU += w.OnCore(took) / time.Duration(len(s.tasks))
 		w.release(t, err)
 	}
 	w.leaveBulk()
@@ -379,7 +395,7 @@ func (w *worker[S]) runSlice(p *pass[S]) {
 // prepare has a task select its series, and queues it again with its work.
 func (w *worker[S]) prepare(t *task[S]) (took time.Duration, err error) {
 	var work Work[S]
-	took = w.unlocked(func() { work, t.Size, err = w.price(t) })
+	took = w.runFor(w.tasks, func() { work, t.Size, err = w.price(t) })
 	t.Worked = took
 	if t.pass != nil && err == nil && work.Units > 0 {
 		w.leave(t)
@@ -397,7 +413,7 @@ func (w *worker[S]) scan(s slice[S]) (took time.Duration, err error) {
 			t.began = time.Now()
 		}
 	}
-	took = w.unlocked(func() { err = w.safely(func() error { w.config.Run(s.from, s.to, scans...); return nil }) })
+	took = w.runFor(s.tasks, func() { err = w.safely(func() error { w.config.Run(s.from, s.to, scans...); return nil }) })
 	for i, t := range s.tasks {
 		t.slices++
 		price := t.Cost.Seconds() * float64(s.to-s.from) / float64(t.Units)
