@@ -20,7 +20,7 @@ type T interface {
 func Bug(t testing.TB, id string, check func(T)) {
 	t.Helper()
 	Race(t, id, check)
-	t.Fatalf("%s no longer shows: make this an ordinary test, and take it out of test/known/README.md", id)
+	t.Fatalf("%s no longer shows: make this an ordinary test, and take it out of docs/known-issues.md", id)
 }
 
 // Race is Bug for one that depends on timing. It returns if the check passes.

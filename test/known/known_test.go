@@ -16,7 +16,9 @@ const (
 	id   = `[A-Z]{1,2}[1-9]\d*`
 )
 
-// idsInTests returns the ids that are quoted in tests which use this package.
+var expectsFailure = regexp.MustCompile(`/test/known"|(?m)^func TestKnown`)
+
+// idsInTests returns the ids that are quoted in tests which use this package, by themselves or through a helper.
 func idsInTests(t *testing.T) map[string]bool {
 	ids, quoted := map[string]bool{}, regexp.MustCompile(`"(`+id+`)"`)
 	for _, dir := range []string{"internal", "test"} {
@@ -25,7 +27,7 @@ func idsInTests(t *testing.T) map[string]bool {
 				return err
 			}
 			source, err := os.ReadFile(path)
-			if strings.Contains(string(source), `/test/known"`) {
+			if expectsFailure.Match(source) {
 				for _, match := range quoted.FindAllStringSubmatch(string(source), -1) {
 					ids[match[1]] = true
 				}
@@ -37,10 +39,10 @@ func idsInTests(t *testing.T) map[string]bool {
 }
 
 func TestEachKnownIssueHasATestAndAJournalFile(t *testing.T) {
-	readme, err := os.ReadFile("README.md")
+	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
 	require.NoError(t, err)
 	listed := map[string]bool{}
-	for _, cell := range regexp.MustCompile(`(?m)^\| (`+id+`(?:, `+id+`)*) \|`).FindAllStringSubmatch(string(readme), -1) {
+	for _, cell := range regexp.MustCompile(`(?m)^\| (`+id+`(?:, `+id+`)*) \|`).FindAllStringSubmatch(string(page), -1) {
 		for bug := range strings.SplitSeq(cell[1], ", ") {
 			listed[bug] = true
 			entries, _ := filepath.Glob(filepath.Join(root, "journal", "bug-"+bug+"-*.md"))
