@@ -21,33 +21,55 @@ func (s *selector) readByStretches(id samples.ID, r *row) (done bool, err error)
 	}
 	onlyFloats := true
 	s.stretches, s.reader.Histograms = s.stretches[:0], false
-	isMerged, err := s.reader.Stretches(id, s.reach, func(mint, maxt int64, leader *samples.Reader) error {
-		inside := stepRange{s.at.Before(mint + s.at.Width - 1), s.at.Before(maxt + 1)}
-		if onlyFloats = onlyFloats && !leader.Histograms; !onlyFloats || inside.from >= inside.to {
+	isMerged, err := s.reader.Stretches(id, s.reach, func(mint, maxt int64, from *samples.Reader) error {
+		if onlyFloats = onlyFloats && !from.Histograms; !onlyFloats {
 			return nil
 		}
-		s.stretches = append(s.stretches, inside)
-		return s.evaluate(r, inside, leader)
+		inside := stepRange{s.at.Before(mint + s.at.Width - 1), s.at.Before(maxt + 1)}
+		for some, more := s.claim(inside); more; some, more = s.claim(inside) {
+			if err := s.evaluate(r, some, from); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if !isMerged || !onlyFloats || err != nil {
 		return false, err
 	}
-	slices.SortFunc(s.stretches, func(a, b stepRange) int { return cmp.Compare(a.from, b.from) })
-	s.stretches = append(s.stretches, stepRange{s.grid.Len, s.grid.Len})
-	from := 0
-	for _, next := range s.stretches {
-		if from < next.from {
-			if err := s.reader.ReadBetween(id, s.at.At(from)-s.at.Width+1, s.at.At(next.from-1)); err != nil || s.reader.Histograms {
-				return false, err
-			}
-			if err := s.evaluate(r, stepRange{from, next.from}, &s.reader); err != nil {
-				return false, err
-			}
+	all := stepRange{0, s.grid.Len}
+	for some, more := s.claim(all); more; some, more = s.claim(all) {
+		if err := s.reader.ReadBetween(id, s.at.At(some.from)-s.at.Width+1, s.at.At(some.to-1)); err != nil || s.reader.Histograms {
+			return false, err
 		}
-		from = next.to
+		if err := s.evaluate(r, some, &s.reader); err != nil {
+			return false, err
+		}
 	}
-	r.from, r.to = 0, s.grid.Len
+	r.from, r.to = all.from, all.to
 	return true, nil
+}
+
+// claim returns the first of some steps that s.stretches lacks, and adds them to it. That list is in order, and none of its ranges touch.
+func (s *selector) claim(some stepRange) (_ stepRange, found bool) {
+	i, _ := slices.BinarySearchFunc(s.stretches, some.from+1, func(done stepRange, step int) int { return cmp.Compare(done.from, step) })
+	if i > 0 {
+		some.from = max(some.from, s.stretches[i-1].to)
+	}
+	if i < len(s.stretches) {
+		some.to = min(some.to, s.stretches[i].from)
+	}
+	if some.from >= some.to {
+		return some, false
+	}
+	joined, end := some, i
+	if i < len(s.stretches) && s.stretches[i].from == some.to {
+		joined.to, end = s.stretches[i].to, i+1
+	}
+	if i > 0 && s.stretches[i-1].to == some.from {
+		joined.from, i = s.stretches[i-1].from, i-1
+	}
+	s.stretches = slices.Replace(s.stretches, i, end, joined)
+	return some, true
 }
 
 // evaluate sets some of a row's floats, from those that a reader has of their windows.

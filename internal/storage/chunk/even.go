@@ -171,8 +171,9 @@ func (e *Evenness) addTable(c *Chunk) {
 	}
 }
 
-// AppendEvens adds a list of its series' even parts to a table that a TableEncoder has just made, if that has room.
-func AppendEvens(table []byte, e *Evenness) []byte {
+// AppendEvens adds a list of its series' even parts to a table that a TableEncoder has just made, if that has room. Some
+// bytes may then follow, which Carried returns.
+func AppendEvens(table []byte, e *Evenness, carried []byte) []byte {
 	at, minT := len(table)+-len(table)&3, headerOf(table).minT
 	if at+4+len(e.Found)*int(unsafe.Sizeof(tableEven{})) > math.MaxUint16 {
 		return table
@@ -181,6 +182,18 @@ func AppendEvens(table []byte, e *Evenness) []byte {
 	for _, part := range e.Found {
 		table = append(table, bytesOf([]tableEven{{uint32(part.First - minT), uint32(part.Last - minT), uint32(part.MinGap), uint32(part.MaxGap)}})...)
 	}
-	headerOf(table).evensAt = uint16(at)
+	if headerOf(table).evensAt = uint16(at); len(carried) > 0 {
+		table = append(append(table, make([]byte, -len(table)&7)...), carried...)
+	}
 	return table
+}
+
+// Carried returns what follows the list of a table's even parts. That includes any padding of the table.
+func (c *Chunk) Carried() []byte {
+	h := headerOf(c.Data)
+	if h.evensAt == 0 {
+		return nil
+	}
+	end := int(h.evensAt) + 4 + len(h.evens())*int(unsafe.Sizeof(tableEven{}))
+	return c.Data[min(end+-end&7, len(c.Data)):]
 }

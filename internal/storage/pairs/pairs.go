@@ -8,6 +8,9 @@
 // Turns are stored, so what a Ledger derives can change only with the cluster's version. Merge runs when a query reads.
 package pairs
 
+// RuleVersion must rise with any change to what Merge picks. Stores keep tables of merged series, and use none of another version.
+const RuleVersion = 1
+
 // Times are in milliseconds.
 const (
 	second = 1000

@@ -21,6 +21,9 @@ import (
 // compaction would have left. Those never change, so replicas may share them by
 // hard links.
 type Builder struct {
+	// Turns, if they are set before Finish, give the copies of HA senders their merged tables.
+	Turns *Turns
+
 	dir   string
 	spans spans
 	next  ID
@@ -162,7 +165,7 @@ func (b *Builder) tabulate(built *layout, files *draft) error {
 		}
 	}
 	for blocks := built.pickCells(0, math.MinInt64); blocks != nil; blocks = built.pickCells(0, math.MinInt64) {
-		f, err := writeCells(context.Background(), b.dir, blocks, built.segments, b.next, nil, files)
+		f, err := writeCells(context.Background(), b.dir, layout{blocks: blocks, segments: built.segments, spans: &b.spans}, b.next, b.Turns, nil, files)
 		if err != nil {
 			return err
 		}

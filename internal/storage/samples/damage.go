@@ -48,7 +48,7 @@ func (db *DB) report(in *Contents, err error) {
 
 // Report takes an error that a read has met. If it is damage to the view's DB, the owner is told.
 func (v *View) Report(err error) {
-	if err != nil {
+	if err != nil && v.db != nil { // A tableMerger's view has none, and leaves that to its caller.
 		v.db.report(v.contents, err)
 	}
 }

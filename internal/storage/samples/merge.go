@@ -19,14 +19,18 @@ type merger struct {
 	stored View   // the Reader's, but as stored
 	any    Reader // of any copy, around the window
 	leader Reader // of the copies that lead, in the order in which they were prefetched
+	tabled Reader // has only a merged table
+
+	validities map[fileGroup]validity // of merged tables, in the Reader's view
 
 	// These are of the series being read.
-	place     int // in the view's kin
-	kind      pairs.Kind
-	relatives []relative
-	leads     []lead
-	stretches []stretch
-	evenness  chunk.Evenness
+	place       int // in the view's kin
+	kind        pairs.Kind
+	relatives   []relative
+	leads       []lead
+	stretches   []stretch
+	evenness    chunk.Evenness
+	tabledTimes []timeRange // that merged tables have served
 
 	rule    pairs.Merger
 	copies  []pairs.Copy
@@ -61,11 +65,13 @@ func (m *merger) reservedBytes() int64 {
 func (r *Reader) aimMerger(v *View) {
 	if r.merger == nil {
 		r.merger = &merger{any: Reader{account: r.account, wantsRuns: true}, leader: Reader{account: r.account, wantsRuns: true}}
+		r.merger.validities = map[fileGroup]validity{}
 	}
 	m := r.merger
 	r.merges = true
 	m.stored, m.place = View{viewState: v.viewState}, 0
 	m.any.view, m.leader.view = nil, nil
+	clear(m.validities)
 }
 
 // readerOf returns one of the merger's two, with its window narrowed to some times. Most reads need only one, so each is aimed on demand.
@@ -272,5 +278,5 @@ func (m *merger) size() int {
 	if m == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches))
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches)+cap(m.tabledTimes)+2*len(m.validities))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
@@ -24,7 +25,7 @@ func senderNamed(name string) pairs.Source {
 }
 
 func newPairDB(t *testing.T) pairDB {
-	db, err := Open(t.TempDir(), Options{})
+	db, err := open(t.TempDir(), Options{})
 	require.NoError(t, err)
 	t.Cleanup(func() { db.Close() })
 	a := senderNamed("a")
@@ -115,4 +116,46 @@ func TestAStretchEndsWhereTheLeaderChangesItsPace(t *testing.T) {
 	times, err := timesOf(v, id, 0, 1_620_000)
 	require.NoError(t, err)
 	require.Len(t, times, 24)
+}
+
+func TestAMergedTableServesOnlyWhileNothingElseHasAPart(t *testing.T) {
+	const gap, end = 10 * hourMillis, 20 * hourMillis
+	p := newPairDB(t)
+	p.BeginEntry(1)
+	p.send("a", 0, gap-10*60_000, 15_000)
+	p.send("a", gap+10*60_000, end, 15_000)
+	p.send("b", 7_000, end, 15_000)
+	p.Cut(Checkpoint{Applied: 1})
+	require.NoError(t, p.Flush())
+	require.NoError(t, p.compact(t.Context()))
+	servesGap := func(pin uint64) (serves bool) {
+		v, id := p.joined(pin)
+		var r Reader
+		r.Reset(v, 0, end)
+		_, err := r.Stretches(id, chunk.WholeCells, func(mint, maxt int64, _ *Reader) error {
+			serves = serves || mint < gap && gap < maxt
+			return nil
+		})
+		require.NoError(t, err)
+		return serves
+	}
+	p.BeginEntry(2)
+	require.True(t, servesGap(1))
+
+	same, a := pinned(t, p.DB, 1).Turns(), senderNamed("a")
+	p.SetTurns(&Turns{Groups: map[pairs.Group]pairs.Turns{a.Group: append(same.Of(a.Group), pairs.Turn{From: gap, Order: []pairs.Sender{a.Sender}})}})
+	require.False(t, servesGap(2), "a late pulse has changed the turns")
+	require.True(t, servesGap(1))
+
+	p.BeginEntry(3)
+	p.SetTurns(same)
+	p.send("b", gap+1, gap+1, 1)
+	require.False(t, servesGap(3), "a head has a late sample")
+	p.Cut(Checkpoint{Applied: 3})
+	require.NoError(t, p.Flush())
+	require.False(t, servesGap(3), "another block has it")
+	p.flushes.Add(int64(p.quietFlushes))
+	require.NoError(t, p.compact(t.Context()))
+	require.True(t, servesGap(3))
+	require.False(t, servesGap(1), "the table has a sample that the pin hides")
 }

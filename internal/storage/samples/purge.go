@@ -111,7 +111,9 @@ func (db *DB) purgeBlocks(ctx context.Context, job rewrite, withCells bool) (err
 	}
 	var cells *cellFile
 	if withCells {
-		if cells, err = writeCells(ctx, db.dir, slices.Concat(outputs...), job.segments, job.next, job.pacer, files); err != nil {
+		now := db.layout.Load()
+		purged := layout{blocks: slices.Concat(outputs...), segments: job.segments, spans: now.spans}
+		if cells, err = writeCells(ctx, db.dir, purged, job.next, now.undo.turns.Load(), job.pacer, files); err != nil {
 			return err
 		}
 	}

@@ -58,24 +58,39 @@ func (v *View) leadsOf(one *relative, times timeRange) iter.Seq2[int64, int64] {
 }
 
 // eachStretch visits the stretches of the merger's series in a window, in no order, with the reader that has just read that copy.
+// Given a reach, it also visits the times of merged tables, which may overlap those and each other.
 func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(stretch, *Reader) error) error {
 	m := r.merger
 	r.findLeads(window)
+	m.tabledTimes = m.tabledTimes[:0]
 	for i, l := range m.leads {
-		from, id := r.readerOf(&m.leader, timeRange{r.MinT, r.MaxT}.widened(evenBefore, evenAfter)), m.relatives[l.relative].id
+		from, leader := r.readerOf(&m.leader, timeRange{r.MinT, r.MaxT}.widened(evenBefore, evenAfter)), &m.relatives[l.relative]
 		if i == 0 || m.leads[i-1].relative != l.relative {
-			if err := r.readEvenness(from, id, reach); err != nil {
+			err := r.readEvenness(from, leader.id, reach)
+			if err == nil && len(from.Tables) > 0 {
+				err = r.eachMergedTable(from, leader.Group, window, reach, func(times timeRange, table *Reader) error {
+					m.tabledTimes = append(m.tabledTimes, times)
+					return visit(stretch{timeRange: times}, table)
+				})
+			}
+			if err != nil {
 				return err
 			}
 		}
+		isKnown := func(one *relative) bool {
+			return one == leader || one.Sender != "" && one.Sender != leader.Sender && one.Group == leader.Group
+		}
 		for _, even := range m.evenness.Found {
+			if slices.ContainsFunc(m.tabledTimes, func(t timeRange) bool { return t.from <= even.First && even.Last <= t.to }) {
+				continue
+			}
 			alone := m.aloneIn(even, l, window)
 			for !alone.isEmpty() {
 				var clear timeRange
-				if clear, alone = m.cutAtStrangers(alone, l); clear.isEmpty() {
+				if clear, alone = m.cutAtStrangers(alone, isKnown); clear.isEmpty() {
 					continue
 				}
-				if err := visit(stretch{clear, id}, from); err != nil {
+				if err := visit(stretch{clear, leader.id}, from); err != nil {
 					return err
 				}
 			}
@@ -138,14 +153,12 @@ func (m *merger) aloneIn(even chunk.Even, l lead, window timeRange) timeRange {
 	return times
 }
 
-// cutAtStrangers returns the first part of some times that no relative can change but the leader's standbys, and what is left to look at. Either may be empty.
-func (m *merger) cutAtStrangers(times timeRange, l lead) (clear, rest timeRange) {
-	leader := &m.relatives[l.relative]
+// cutAtStrangers returns the first part of some times in which only known relatives have a part, and what is left to look at. Either may be empty.
+func (m *merger) cutAtStrangers(times timeRange, isKnown func(*relative) bool) (clear, rest timeRange) {
 	clear, rest = times, timeRange{1, 0}
 	for i := range m.relatives {
 		one := &m.relatives[i]
-		isStandby := one.Sender != "" && one.Sender != leader.Sender && one.Group == leader.Group
-		if reach := one.span.widened(pairs.Hindsight, pairs.Foresight); i != l.relative && !isStandby && reach.overlaps(clear) {
+		if reach := one.span.widened(pairs.Hindsight, pairs.Foresight); !isKnown(one) && reach.overlaps(clear) {
 			clear.to, rest = max(reach.from, clear.from)-1, timeRange{min(reach.to, times.to) + 1, times.to}
 		}
 	}
@@ -194,7 +207,7 @@ func (r *Reader) takeStretch(s stretch) error {
 }
 
 // Stretches is for a reader of many windows that need a reach. It reports whether a series has copies, and if so visits
-// its stretches, in no order: times in which it has just the samples that from has. The reader from may have more, outside those times,
+// its stretches, in no order and perhaps overlapping: times in which it has just the samples that from has. The reader from may have more, outside those times,
 // and is valid only during the visit. ReadBetween gives all other times.
 func (r *Reader) Stretches(id ID, reach chunk.Reach, visit func(mint, maxt int64, from *Reader) error) (isMerged bool, err error) {
 	if !r.merges {

@@ -71,8 +71,8 @@ func (l *layout) pickCells(quiet int, floor int64) []*block {
 // tabulate makes one cell file that is lacking, or reports that none is.
 func (db *DB) tabulate(ctx context.Context) (done bool, err error) {
 	v := db.View() // which is not kept: see compact
-	held := layout{contents: v.contents, segments: v.segments, blocks: v.pickCells(int(db.flushes.Load())-db.quietFlushes, v.deleted)}
-	next := v.next
+	held := layout{contents: v.contents, spans: v.spans, segments: v.segments, blocks: v.pickCells(int(db.flushes.Load())-db.quietFlushes, v.deleted)}
+	next, turns := v.next, v.turns
 	held.each(resource.Retain)
 	defer held.each(resource.Release)
 	if v.Close(); len(held.blocks) == 0 {
@@ -80,7 +80,7 @@ func (db *DB) tabulate(ctx context.Context) (done bool, err error) {
 	}
 	start, files := time.Now(), new(draft)
 	defer files.close()
-	f, err := writeCells(ctx, db.dir, held.blocks, held.segments, next, &db.mergePacer, files)
+	f, err := writeCells(ctx, db.dir, held, next, turns, &db.mergePacer, files)
 	if err == nil {
 		err = db.replace(files, func(l *layout) (found bool) { return l.addCells(f) })
 	}
@@ -113,23 +113,27 @@ func (l *layout) addCells(f *cellFile) bool {
 	return slices.Contains(l.standing(), f)
 }
 
-// writeCells derives the cell file of some blocks. Their series are below next, and have their names in segments. The caller keeps all these open.
-func writeCells(ctx context.Context, dir string, blocks []*block, segments []*index.SegmentFile, next ID, pace *pacer, files *draft) (f *cellFile, err error) {
+// writeCells derives the cell file of a layout's blocks. Their series are below next, and have their names in its segments. The caller
+// keeps all these open. If there are turns, the layout also has spans.
+func writeCells(ctx context.Context, dir string, of layout, next ID, turns *Turns, pace *pacer, files *draft) (f *cellFile, err error) {
 	defer catchAnyPanic(&err)
 	err = mapped.WithScratch(dir, func(scratch *mapped.Scratch) error {
 		var lease mapped.Lease
 		defer lease.Close()
 		var leased []*leasedBlock
-		for _, b := range blocks {
+		for _, b := range of.blocks {
 			leased = append(leased, b.read(&lease))
 		}
 		w := newCellWriter(files.newPath(dir, cellsSuffix), leased, scratch)
-		read := readSegments(segments, &lease)
+		read := readSegments(of.segments, &lease)
 		var names index.Index
 		for _, s := range read {
 			names = append(names, s)
 		}
-		w.sourceOf = names.Label(pairs.StoredLabel)
+		if w.sourceOf = names.Label(pairs.StoredLabel); turns != nil {
+			w.merger = newTableMerger(of, next, turns)
+			defer w.merger.close()
+		}
 		defer func() {
 			if f == nil {
 				w.Abort()
@@ -165,6 +169,7 @@ type cellWriter struct {
 	// A copy's table also lists where it is even: see stretches.go.
 	sourceOf func(ID) string
 	evenness chunk.Evenness
+	merger   *tableMerger // nil without turns
 
 	scratch *mapped.Scratch // holds ids, entries and the directory
 	ids     []ID
@@ -213,16 +218,22 @@ func (w *cellWriter) add(ids []ID) error {
 
 // encode sets w.table.
 func (w *cellWriter) encode(id ID) (reach chunk.Reach, err error) {
-	isCopy := w.sourceOf(id) != ""
+	source := pairs.ParseSource(w.sourceOf(id))
+	isCopy := source.Sender != ""
 	w.evenness.Reset(math.MinInt64, math.MaxInt64)
 	err = w.reader.decodeInSlices(id, func() {
 		if w.encoder.Add(w.reader.T, w.reader.V); isCopy {
 			w.evenness.AddSamples(w.reader.T, w.reader.V)
 		}
 	})
-	if w.table, reach = w.encoder.Finish(w.table[:0]); isCopy && reach != chunk.NoTable {
-		w.table = chunk.AppendEvens(w.table, &w.evenness)
+	if w.table, reach = w.encoder.Finish(w.table[:0]); !isCopy || reach == chunk.NoTable || err != nil {
+		return reach, err
 	}
+	var carried []byte
+	if w.merger != nil {
+		carried, err = w.merger.merge(id, source, w.evenness.Found)
+	}
+	w.table = chunk.AppendEvens(w.table, &w.evenness, carried)
 	return reach, err
 }
 

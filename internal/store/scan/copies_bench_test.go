@@ -66,13 +66,14 @@ func (w pairWeek) open(b *testing.B, shard int) *samples.DB {
 			require.NoError(b, builder.Add(shown, ts, vs))
 		}
 	}
+	if w.senders[0] != "" {
+		builder.Turns = &samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: ledger.Turns()}}
+	}
 	require.NoError(b, builder.Finish(samples.Checkpoint{}))
 	db, err := samples.Open(dir, samples.Options{})
 	require.NoError(b, err)
 	b.Cleanup(func() { db.Close() })
-	if w.senders[0] != "" {
-		db.SetTurns(&samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: ledger.Turns()}})
-	}
+	db.SetTurns(builder.Turns)
 	return db
 }
 

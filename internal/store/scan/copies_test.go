@@ -56,8 +56,9 @@ type storySender struct {
 func (s *copyStory) anyTime() int64 { return s.start + s.Int64N(s.end-s.start) }
 
 func drawCopyStory(rng *rand.Rand) *copyStory {
-	const hours, day = 4, 24 * 60 * minute
+	const hours, day = 5, 24 * 60 * minute
 	s := &copyStory{Rand: rng, start: 20_000*day - hours*30*minute, end: 20_000*day + hours*30*minute}
+	hasNative := rng.IntN(2) == 0 // which all come late
 	for _, cluster := range []string{"x", "y"} {
 		var senders []storySender
 		for _, name := range chunktest.Pick(rng, []string{"a"}, []string{"a", "b"}, []string{"a", "b"}, []string{"a", "b", "c"}, []string{"a", "b", "p-shard-1-0"}) {
@@ -77,7 +78,9 @@ func drawCopyStory(rng *rand.Rand) *copyStory {
 			case "ALERTS":
 				b.Set("alertstate", "pending")
 			}
-			s.drawSeries(b.Labels(), senders, copiesFrom)
+			if name != "native" || hasNative {
+				s.drawSeries(b.Labels(), senders, copiesFrom)
+			}
 		}
 	}
 	s.drawCopy(labels.FromStrings("__name__", "x_total", "n", "plain"), storySender{}, s.start, s.end, 15_000, 0)
@@ -264,10 +267,14 @@ func (s *copyStory) store(t *testing.T, db *samples.DB) (rounds [3][]promql.Samp
 	require.NoError(t, builder.Add(labels.FromStrings("__name__", "later"), []int64{s.end + 48*60*minute}, []float64{1}))
 	builtThrough := s.end - s.Int64N(60*minute)
 	secondThrough := builtThrough + s.Int64N(s.end-builtThrough+1)
+	lateOdds := chunktest.Pick(s.Rand, 1, 20, math.MaxInt32) // One late sample keeps all merged tables around it from being read.
 	s.Shuffle(len(s.stored), func(i, j int) { s.stored[i], s.stored[j] = s.stored[j], s.stored[i] })
 	for _, list := range s.stored {
 		lateFrom := s.IntN(len(list))
 		lateTo, lateRound := lateFrom+chunktest.Pick(s.Rand, 0, 0, 0, 0, 1, 30, len(list)), 1+s.IntN(2)
+		if s.IntN(lateOdds) > 0 {
+			lateTo = lateFrom
+		}
 		var ts []int64
 		var vs []float64
 		for i, sample := range list {
@@ -288,6 +295,7 @@ func (s *copyStory) store(t *testing.T, db *samples.DB) (rounds [3][]promql.Samp
 			require.NoError(t, builder.Add(list[0].Metric, ts, vs))
 		}
 	}
+	builder.Turns = turnsOf(slices.Concat(rounds[:1+s.IntN(3)]...))
 	require.NoError(t, builder.Finish(samples.Checkpoint{}))
 	require.NoError(t, db.Restore(dir))
 	return rounds
