@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/rules/alertcopy"
 )
 
 // A group's *deputy* is the node that would take it over. It holds a copy of the firing alerts, which it gets before
@@ -23,29 +23,7 @@ const (
 	methodKeepCopy, methodCopies = "rules/keep-copy", "rules/copies"
 	// copyTime is how long notifications wait for a deputy.
 	copyTime = 500 * time.Millisecond
-	// copyShare is the part of a node's pool, one in so many, that copies may take.
-	copyShare = 16
 )
-
-// An alertsCopy has the alerts of one rule that fire.
-type alertsCopy struct {
-	Group    uint64
-	Rule     string
-	At       time.Time     // the evaluation
-	ValidFor time.Duration // as the alerts are
-	Alerts   json.RawMessage
-	Source   copySource `json:",omitzero"`
-	Left     bool       `json:",omitzero"` // the rule has left the group since
-}
-
-type copiedAlert struct {
-	Labels, Annotations labels.Labels
-	ActiveAt, FiredAt   int64
-}
-
-func (a copiedAlert) firing() prom.Alert {
-	return prom.Alert{State: prom.StateFiring, Labels: a.Labels, Annotations: a.Annotations, ActiveAt: timeOf(a.ActiveAt), FiredAt: timeOf(a.FiredAt)}
-}
 
 // holders are the other nodes that get a group's copies: its deputy or, if it has none, those that may be unable to load it.
 type holders struct {
@@ -54,7 +32,7 @@ type holders struct {
 }
 
 // give sends them a copy, and reports whether each has it or has no room for it.
-func (r *Ruler) give(ctx context.Context, to *holders, c alertsCopy, account *budget.Account) (done bool) {
+func (r *Ruler) give(ctx context.Context, to *holders, c alertcopy.Copy, account *budget.Account) (done bool) {
 	if len(to.names) == 0 {
 		return true
 	}
@@ -98,45 +76,71 @@ func (g *group) leaveCopy(ctx context.Context, r *rule) {
 	const copies = 2 // as the list grows
 	account := g.ruler.config.Pool.Open()
 	defer account.Close()
-	if size > g.ruler.config.Pool.Size()/copyShare || account.Reserve(copies*size) != nil {
+	if size > alertcopy.Room(g.ruler.config.Pool) || account.Reserve(copies*size) != nil {
 		return // The deputy goes by the stores.
 	}
-	var firing []copiedAlert
+	var firing []alertcopy.Alert
 	for _, a := range r.alerts() {
 		if fires(a) {
-			firing = append(firing, copiedAlert{a.Labels, a.Annotations, a.ActiveAt.UnixMilli(), a.FiredAt.UnixMilli()})
+			firing = append(firing, alertcopy.Alert{Labels: a.Labels, Annotations: a.Annotations, ActiveAt: a.ActiveAt.UnixMilli(), FiredAt: a.FiredAt.UnixMilli()})
 		}
 	}
 	list, err := account.JSON(firing)
 	if err != nil {
 		return
 	}
-	own := alertsCopy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
-	own.Source = copySource{g.spec.Tenant, r.text.Query, g.spec.FileHash, g.spec.Stored, r.text.Definition}
+	own := alertcopy.Copy{Group: g.spec.ID, Rule: r.key, At: r.at, ValidFor: g.validity(), Alerts: list}
+	own.Source = alertcopy.Source{Tenant: g.spec.Tenant, Expr: r.text.Query, File: g.spec.FileHash, Stored: g.spec.Stored, Definition: r.text.Definition}
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
-	keeping.Go(func() { _ = g.ruler.copies.keep(own) }) // Without room for it, a restart goes by the deputy or the stores.
+	keeping.Go(func() { _ = g.ruler.copies.Keep(own) }) // Without room for it, a restart goes by the deputy or the stores.
 	if g.ruler.give(ctx, to, own, account) {
 		r.leftCopy = now
 	}
 }
 
+func (r *Ruler) serveKeepCopy(_ context.Context, request []byte) ([]byte, error) {
+	given, err := r.copies.Decode(request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, r.copies.Keep(given)
+}
+
+func (r *Ruler) serveCopies(ctx context.Context, request []byte) ([]byte, error) {
+	var wanted alertcopy.Copy
+	if err := decodeRequest(request, &wanted); err != nil {
+		return nil, err
+	}
+	return r.config.Pool.ReplyJSON(ctx, r.copies.Of(wanted.Group))
+}
+
+// Purge drops the copies of the groups that are gone, which no evaluation will rid of a deleted label. It reports whether their files are gone too.
+func (r *Ruler) Purge(ctx context.Context) bool {
+	for _, c := range r.copies.All() {
+		if !r.standsInFor(c) && r.ruleSet().Groups[c.Group] == nil {
+			r.copies.DropThrough(c, c.At)
+		}
+	}
+	return r.copies.Flush(ctx)
+}
+
 // latestCopies returns, by rule, the latest that any node has of a group.
-func (r *Ruler) latestCopies(ctx context.Context, group uint64) map[string]alertsCopy {
-	request, _ := json.Marshal(alertsCopy{Group: group})
-	found := r.copies.of(group)
+func (r *Ruler) latestCopies(ctx context.Context, group uint64) map[string]alertcopy.Copy {
+	request, _ := json.Marshal(alertcopy.Copy{Group: group})
+	found := r.copies.Of(group)
 	r.mu.Lock()
 	live := r.live()
 	r.mu.Unlock()
 	for name := range live {
 		ctx, cancel := context.WithTimeout(ctx, helloPeriod)
-		var theirs []alertsCopy
+		var theirs []alertcopy.Copy
 		if reply, err := r.cluster.call(ctx, name, methodCopies, request); err == nil && json.Unmarshal(reply, &theirs) == nil {
 			found = append(found, theirs...)
 		}
 		cancel()
 	}
-	byRule := map[string]alertsCopy{}
+	byRule := map[string]alertcopy.Copy{}
 	for _, c := range found {
 		if old, has := byRule[c.Rule]; !has || c.At.After(old.At) || c.At.Equal(old.At) && c.Left {
 			byRule[c.Rule] = c
@@ -150,13 +154,16 @@ func (g *group) inherit(ctx context.Context) {
 	found := g.ruler.latestCopies(ctx, g.spec.ID)
 	g.each(g.rules, func(r *rule) error {
 		c := found[r.key]
-		var firing []copiedAlert
-		if r.resumed || r.alerting == nil || !c.At.After(r.stored) || json.Unmarshal(c.Alerts, &firing) != nil {
+		if r.resumed || r.alerting == nil || !c.At.After(r.stored) {
+			return nil
+		}
+		firing, ok := c.Firing()
+		if !ok {
 			return nil
 		}
 		s := state{mark: mark{at: c.At, offset: g.offset}, alerts: alerts{}}
 		for _, a := range firing {
-			s.alerts[a.Labels.Hash()] = &alert{Alert: a.firing(), source: a.Labels, seenAt: s.at}
+			s.alerts[a.Labels.Hash()] = &alert{Alert: a, source: a.Labels, seenAt: s.at}
 		}
 		return g.adopt(ctx, r, s, true)
 	})

@@ -173,7 +173,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		}
 		owner := r.owner(id, live, ready)
 		if owner == "" && stranded {
-			for _, c := range r.copies.of(id) {
+			for _, c := range r.copies.Of(id) {
 				owner, r.reached[id] = r.config.Name, standing{due: latest(r.reached[id].due, c.At)}
 			}
 		}
@@ -185,7 +185,7 @@ func (r *Ruler) assign(ctx context.Context) {
 		for id, p := range m.Progress {
 			has := r.ruleSet().Groups[id] != nil
 			if p.GetResumed() && (!has || r.isThird(id, live)) && r.owner(id, live, false) == name && !r.getsOffers(id, live) {
-				r.copies.outdate(id, p.Due)
+				r.copies.Outdate(id, p.Due)
 			}
 		}
 	}

@@ -12,7 +12,8 @@
 // reached its time, since a result from the future would be stored for good. An alert is valid from the
 // later, so that Alertmanager does not find it expired.
 //
-// Packages record, rulefile, templates and notify say which rules are in force, parse them, expand templates and reach Alertmanager.
+// Packages record, rulefile, templates, notify and alertcopy say which rules are in force, parse them, expand
+// templates, reach Alertmanager, and keep copies of the alerts that fire.
 //
 //	follow.go    offering the files to the record, and loading what that has in force
 //	stored.go    the groups that are loaded by the API
@@ -41,7 +42,6 @@
 //	state.go     how a group's state is stored
 //	resume.go    taking over from another node
 //	deputy.go    the copy of firing alerts that the next owner holds
-//	copies.go    such copies, in memory and on disk
 //	unloaded.go  the alerts of groups that a node cannot load as it starts
 //	departures.go rules that leave a group, for another or for good
 //	successors.go which other rules go on with their series
@@ -75,6 +75,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/rules/alertcopy"
 	"github.com/fanoutdb/fanout/internal/rules/notify"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
@@ -137,7 +138,7 @@ type Ruler struct {
 	refusals            atomic.Uint64      // how often that had no room
 	backlog             backlog
 	sightings           sightings
-	copies              *copies
+	copies              *alertcopy.Store
 	seenAt, wokeAt      atomic.Pointer[time.Time]    // see awake
 	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
 	files               *rulefile.Loader             // only reload uses it
@@ -210,7 +211,7 @@ func newNotifier(config Config) (notify.Notifier, error) {
 
 func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, error) {
 	return map[string]func(context.Context, []byte) ([]byte, error){
-		methodHello: r.serveHello, methodStatus: r.serveStatus, methodKeepCopy: r.copies.serveKeep, methodOfferCopy: r.serveOffer, methodCopies: r.copies.serve,
+		methodHello: r.serveHello, methodStatus: r.serveStatus, methodKeepCopy: r.serveKeepCopy, methodOfferCopy: r.serveOffer, methodCopies: r.serveCopies,
 	}
 }
 
@@ -220,7 +221,7 @@ func start(config Config, c cluster) *Ruler {
 		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
 		planning: weighted.NewWeighted(config.Pool.Size() / planShare),
 		kept:     config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
-		copies:   openCopies(&config), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),
+		copies:   alertcopy.Open(config.Dir, config.Pool, config.Logger), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, SoleTenant: config.SoleTenant, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, holes: map[uint64]hole{},
 	}
@@ -237,7 +238,7 @@ func start(config Config, c cluster) *Ruler {
 	r.running.Go(func() { r.retireEndings(ctx) })
 	r.running.Go(func() { r.followUnloaded(ctx) })
 	r.running.Go(func() { r.keepTime(ctx) })
-	r.running.Go(func() { r.copies.save(ctx) })
+	r.running.Go(func() { r.copies.Save(ctx) })
 	return r
 }
 
@@ -252,7 +253,7 @@ func (r *Ruler) run(ctx context.Context) {
 	for tick := time.Tick(helloPeriod); ctx.Err() == nil; {
 		r.greet(ctx)
 		r.assign(ctx)
-		r.copies.expire()
+		r.copies.Expire()
 		select {
 		case <-tick:
 		case <-r.reassign:

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	prom "github.com/prometheus/prometheus/rules"
 
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/rules/alertcopy"
 	"github.com/fanoutdb/fanout/internal/rules/rulefile"
 )
 
@@ -20,19 +20,11 @@ import (
 // Such a node is no deputy. So a node that runs a group without one, or repeats its copies, *offers* them to all that lack some group.
 const methodOfferCopy = "rules/offer-copy"
 
-// A copySource is what that takes to know of a copy's rule.
-type copySource struct {
-	Tenant, Expr string
-	File         uint32 // see rulefile.Group.FileHash
-	Stored       bool
-	Definition   uint64
-}
-
 // leases say until when the queued alerts of each copy may be sent. Any node may load its group at any time, so they are short.
-type leases map[copyKey]*atomic.Pointer[time.Time]
+type leases map[alertcopy.Key]*atomic.Pointer[time.Time]
 
-func (l leases) renew(c alertsCopy, now time.Time) *atomic.Pointer[time.Time] {
-	key := copyKey{c.Group, c.Rule}
+func (l leases) renew(c alertcopy.Copy, now time.Time) *atomic.Pointer[time.Time] {
+	key := c.Key()
 	if l[key] == nil {
 		l[key] = new(atomic.Pointer[time.Time])
 	}
@@ -45,13 +37,13 @@ func (r *Ruler) followUnloaded(ctx context.Context) {
 	for began := time.Now(); sleep.For(ctx, helloPeriod); {
 		maps.DeleteFunc(toldAt, func(_ uint64, at time.Time) bool { return time.Since(at) >= resendDelay })
 		now, _ := r.cluster.Clocks()
-		maps.DeleteFunc(speaks, func(_ copyKey, until *atomic.Pointer[time.Time]) bool { return now.After(*until.Load()) })
-		for _, c := range r.copies.all() {
+		maps.DeleteFunc(speaks, func(_ alertcopy.Key, until *atomic.Pointer[time.Time]) bool { return now.After(*until.Load()) })
+		for _, c := range r.copies.All() {
 			switch {
-			case c.Source == copySource{}, c.Left:
+			case c.Source == alertcopy.Source{}, c.Left:
 			case !r.cannotLoad(c):
 				if !slices.ContainsFunc(r.ruleSet().Namesakes(identityOf(c.Rule)), func(p rulefile.Placed) bool { return p.Group.ID == c.Group }) {
-					r.copies.edit(c, func(held *heldCopy) { held.Left = true })
+					r.copies.NoteLeft(c)
 				}
 			case time.Since(began) > deadAfter && r.standsInFor(c): // By then it has heard the other nodes.
 				if speaks.renew(c, now); toldAt[c.Group].IsZero() {
@@ -64,9 +56,9 @@ func (r *Ruler) followUnloaded(ctx context.Context) {
 }
 
 // cannotLoad reports whether a copy's rule may still be in force, though this node does not have it.
-func (r *Ruler) cannotLoad(c alertsCopy) bool {
+func (r *Ruler) cannotLoad(c alertcopy.Copy) bool {
 	set, from := r.ruleSet(), c.Source
-	if from == (copySource{}) || set.Groups[c.Group] != nil {
+	if from == (alertcopy.Source{}) || set.Groups[c.Group] != nil {
 		return false
 	}
 	refused := set.Lacks(from.Tenant, from.File) || !from.Stored && !r.sharesRecord() && set.MayHaveRenamed(from.Tenant, from.File)
@@ -102,28 +94,24 @@ func (r *Ruler) getsOffers(id uint64, live map[string]member) bool {
 			takers++
 		}
 	}
-	return takers == 1 && slices.ContainsFunc(r.copies.of(id), r.cannotLoad)
+	return takers == 1 && slices.ContainsFunc(r.copies.Of(id), r.cannotLoad)
 }
 
 // serveOffer keeps a copy unless the node's own files show that the rule is not among them. Then it drops any earlier one too.
 func (r *Ruler) serveOffer(_ context.Context, request []byte) ([]byte, error) {
-	offered, err := r.copies.decode(request)
+	offered, err := r.copies.Decode(request)
 	if err != nil {
 		return nil, err
 	}
 	if r.cannotLoad(offered) || r.ruleSet().Groups[offered.Group] != nil {
-		return nil, r.copies.keep(offered)
+		return nil, r.copies.Keep(offered)
 	}
-	r.copies.edit(offered, func(held *heldCopy) {
-		if offered.At.After(held.At) {
-			held.since = time.Time{}
-		}
-	})
+	r.copies.DropThrough(offered, offered.At.Add(-time.Millisecond))
 	return nil, nil
 }
 
 // standsInFor reports whether a copy is all that keeps its alerts firing.
-func (r *Ruler) standsInFor(c alertsCopy) bool {
+func (r *Ruler) standsInFor(c alertcopy.Copy) bool {
 	if c.Left || !r.cannotLoad(c) {
 		return false
 	}
@@ -140,17 +128,17 @@ func (r *Ruler) standsInFor(c alertsCopy) bool {
 
 // repeatCopies tells Alertmanager of the latest that any node has of a group, and keeps those for as long as it does.
 func (r *Ruler) repeatCopies(ctx context.Context, group uint64, speaks leases) {
-	var repeated []alertsCopy
+	var repeated []alertcopy.Copy
 	for _, c := range r.latestCopies(ctx, group) {
-		_ = r.copies.keep(c) // Without room for it, the alerts expire.
-		var firing []copiedAlert
-		if !r.standsInFor(c) || json.Unmarshal(c.Alerts, &firing) != nil {
+		_ = r.copies.Keep(c) // Without room for it, the alerts expire.
+		firing, ok := c.Firing()
+		if !ok || !r.standsInFor(c) {
 			continue
 		}
 		now, later := r.cluster.Clocks()
 		batch := make([]*prom.Alert, len(firing))
 		for i, a := range firing {
-			batch[i] = new(a.firing())
+			batch[i] = &a
 			batch[i].ValidUntil = later.Add(c.ValidFor)
 		}
 		if len(batch) > 0 && r.awake() {

@@ -244,7 +244,7 @@ func TestANodeWithAnotherBadFileTakesNoCopy(t *testing.T) {
 		require.NoError(w, os.WriteFile(filepath.Join(w.ownDir("b"), "other"), []byte(`groups: [{name: h, rules: [{alert: B, expr: (}]}]`), 0o600))
 		w.start("a", "b")
 		time.Sleep(time.Minute)
-		require.Empty(w, w.ruler("b").copies.all())
+		require.Empty(w, w.ruler("b").copies.All())
 		w.kill("a")
 		w.saveFor("a", "groups: [")
 		w.start("a")
