@@ -35,6 +35,14 @@ One call to the first shard's leader in each second in which a group is due, bes
 An edit on one node of several does nothing until the others have it. A node that starts with a change waits up to 5 s to hear a node that has the old text.
 A new group no longer reaches back 15 s. A text that drops a group is believed, even if a bad file comes with it.
 
+With 25,000 alerts in one file, three stores and two query nodes on four cores of a busy machine, one run each:
+
+| | 0.3.0 | With the record and [741](741-keep-rules-as-text.md) |
+| --- | --- | --- |
+| From `fanout up` to the first result | 8.5 s | 10.9 s |
+| From an edit of one rule to its result | 9.1 s | 9.8 s |
+| A query node's most anonymous memory | 596 MiB | 472 MiB |
+
 ## What failed
 
 - A group that waited for the record at its start took that for an outage, and recalled its alerts from one replica. It so adopted the alerts of a rule that had lost a label. Such a wait is now silent for 10 s.
@@ -42,6 +50,7 @@ A new group no longer reaches back 15 s. A text that drops a group is believed, 
 - A commit was stamped just before a whole second, and arrived just after. Both editions recorded for that second, in 1 of 8 stories. Commits now avoid the 300 ms around it.
 - A hash in the group's mark stood in for the definitions at first. The folders of 0.2.0 lack it, so a pending alert lost the time of the upgrade.
 - A node stopped within an evaluation, and the next repeated it after an edit. A rule's old and new series then had a sample at one time. The new rules now leave such an evaluation out.
+- A node that was down during a file's rename came back and put the old name in force beside the new. It now waits while a live node has the new.
 - Keeping every deleted file while a new one waits also kept one that had been renamed beside it. The texts' hashes now tell.
 
 ## Wrong guesses

@@ -16,6 +16,8 @@ Reserving two of them had not helped, since the largest was the trees of a file 
 
 Trees still count toward the room for all rules, though the pool no longer holds them. Otherwise one file could have a hundred times as many costly expressions, and each evaluation compiles them all.
 
+**Measured.** Three clients posted and deleted groups of large regular expressions and of 900 KB annotations for 100 s, beside four that asked heavy range queries. The two query nodes had 256 MiB. In one run each, 0.3.0's reached 242 and 261 MiB, and these 215 and 241. The 22 minutes that first showed it were not run again.
+
 **Cost.** Finding which groups read which compiles the matchers on labels that some rule sets, one selector at a time.
 
 **Test.** `rules.TestAnEvaluationReservesItsPlanAndItsLastAnnotations`.

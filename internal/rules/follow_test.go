@@ -195,3 +195,26 @@ func TestTheRecordForgetsWhatHasBeenRetired(t *testing.T) {
 		}
 	})
 }
+
+// The node has missed the rename. Its old file would record beside the new one.
+func TestANodeThatReturnsWithAFileUnderItsOldNameWaits(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, node := range []string{"a", "b"} {
+			w.saveFor(node, labelledGroup, "old", 0)
+			w.start(node)
+		}
+		time.Sleep(time.Minute)
+		w.kill("a")
+		w.saveFor("b", labelledGroup, "new", 0)
+		require.NoError(w, os.Rename(filepath.Join(w.ownDir("b"), "rules"), filepath.Join(w.ownDir("b"), "renamed")))
+		time.Sleep(time.Minute)
+		w.start("a")
+		time.Sleep(time.Minute)
+		require.True(w, w.isStale(`x{of="old"}`))
+		require.Len(w, w.status("a").Warnings, 1)
+
+		w.kill("b") // Old rules are better than none.
+		time.Sleep(time.Minute)
+		require.Less(w, w.behind(`x{of="old"}`), 2*time.Second)
+	})
+}

@@ -86,3 +86,19 @@ func TestVeryManyRemovedGroupsEndOnTime(t *testing.T) {
 	early := endedEarly(t, 130, 1<<20, 1)
 	require.Zero(t, early)
 }
+
+// The pool has room for 256 rules that are gone.
+func TestTheRecordKeepsOnlySoManyRemovedRules(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.memory = 1 << 20
+		w.start("a")
+		for i := range 8 {
+			w.post("g", fmt.Sprintf(`- {name: g%d, interval: 10s, query_offset: 10m, rules: [%s]}`, i, numbered(50, fmt.Sprintf("{record: x%d_%%d, expr: vector(1)},", i))))
+			time.Sleep(15 * time.Second)
+		}
+		require.Len(w, w.ruler("a").follower.inForce.Load().Endings(), 5)
+		time.Sleep(12 * time.Minute)
+		require.False(w, w.isStale("x1_0"), "it ends with the lookback")
+		require.True(w, w.isStale("x2_0"))
+	})
+}

@@ -50,6 +50,7 @@ type had struct {
 	good, now     text // The former is "" until the path has had a good text.
 	since         int64
 	follows, gone bool
+	missed        bool // its file was removed without it
 }
 
 type epoch struct {
@@ -79,7 +80,7 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 			own[path] = h
 		}
 		if h.gone || read[path] != "" && read[path] != h.good {
-			h.since = now
+			h.since, h.missed = now, false
 		}
 		if h.now, h.gone, h.follows = t, false, m.inForce[path] != ""; read[path] != "" {
 			h.good = read[path]
@@ -104,7 +105,11 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		}
 	}
 	for path, h := range own {
-		if !h.follows && read[path] != "" && !slices.ContainsFunc(givenUp, h.good.overlaps) {
+		var overtaken bool
+		for other, t := range m.inForce {
+			overtaken = overtaken || h.missed && m.proposed[other] > h.since && t.overlaps(h.good) && keepsPath(other)
+		}
+		if !h.follows && read[path] != "" && !slices.ContainsFunc(givenUp, h.good.overlaps) && !overtaken {
 			h.follows, m.inForce[path], m.proposed[path] = true, h.good, h.since
 		}
 	}
@@ -125,8 +130,8 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		if delete(own, path); !keepsPath(path) {
 			delete(m.inForce, path)
 			for _, paths := range m.has {
-				if h := paths[path]; h != nil {
-					h.follows = false
+				if h := paths[path]; h != nil && h.follows {
+					h.follows, h.missed = false, true
 				}
 			}
 		}

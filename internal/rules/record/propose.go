@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,7 @@ import (
 //  2. A bad text proposes nothing.
 //  3. A file is removed when a node lets go of it and no live node has its path, or when no node in the topology follows it.
 //  4. A new path waits while it has a group's name or a rule of a text that the node has given up, and that is still in force.
+//     So does a path whose file was removed without the node, beside a newer one that a live node has.
 //     While a new path waits or is bad, the node does not let go of a file that may have been renamed to it.
 //  5. A node that comes with a path follows the file that is there, unless a live node follows that and it has no group in
 //     common with the node's text. Then the two run side by side.
@@ -125,15 +127,15 @@ func (d *draft) takeFiles(offers []Offer) {
 	had := map[string]*Holding{}
 	for _, o := range offers {
 		h := k.hold(o)
-		if had[o.Path] = h; h.File == 0 {
+		if had[o.Path] = h; d.Files[h.File] == nil {
 			unplaced = append(unplaced, o)
 		}
 	}
 	gone := k.gone(had, slices.ContainsFunc(unplaced, func(o Offer) bool { return o.Refused != 0 }))
-	givenUp := k.givenUp(gone, len(unplaced) > 0)
+	givenUp, elsewhere := sync.OnceValue(func() contents { return k.givenUp(gone) }), sync.OnceValue(k.elsewhere)
 	waiting := map[*Holding]string{} // with their tenants
 	for _, o := range unplaced {
-		if h := had[o.Path]; o.Hash == 0 || givenUp.overlaps(o.Groups) {
+		if h := had[o.Path]; o.Hash == 0 || givenUp().overlaps(o.Groups, 0) || h.File != 0 && elsewhere().overlaps(o.Groups, h.Epoch) {
 			waiting[h] = o.Tenant
 		} else {
 			h.File = xxhash.Sum64(fmt.Append(nil, d.Epoch, " ", o.Path))
@@ -187,7 +189,9 @@ func (k *disk) hold(o Offer) *Holding {
 	} else if len(k.before) == 0 && o.Hash == 0 { // That the node is new does not make a bad path so.
 		h.Epoch = cmp.Or(k.badSince[o.Path], h.Epoch)
 	}
-	h.File = k.fileFor(o, old.GetFile())
+	if h.File = k.fileFor(o, old.GetFile()); h.File == 0 && h.Epoch == old.GetEpoch() {
+		h.File = old.File // That may have been removed.
+	}
 	k.holdings = append(k.holdings, h)
 	switch f := k.Files[h.File]; {
 	case f == nil || o.Refused != 0:
@@ -279,35 +283,54 @@ func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Hol
 	})
 }
 
-// contents are the names of some groups, and the names and definitions of their rules.
-type contents map[content]bool
+// contents are the names of some files' groups, and the names and definitions of their rules. Each has the latest File.Proposed of those.
+type contents map[content]uint64
 
 type content struct {
 	tenant           string
 	name, definition uint64
 }
 
-func (c contents) add(g *Group) {
-	c[content{g.Tenant, g.Name, 0}] = true
+func contentsOf(g *Group) []content {
+	all := []content{{g.Tenant, g.Name, 0}}
 	for _, r := range g.Rules {
-		c[content{g.Tenant, r.Name, r.Definition}] = true
+		all = append(all, content{g.Tenant, r.Name, r.Definition})
+	}
+	return all
+}
+
+func (k *disk) add(to contents, f *File) {
+	for _, id := range f.Groups {
+		for _, c := range contentsOf(cmp.Or(k.outlines[id], k.Groups[id])) {
+			to[c] = max(to[c], f.Proposed)
+		}
 	}
 }
 
-func (c contents) overlaps(groups []*Group) bool {
+// overlaps reports whether some groups have anything of the files that were proposed after an epoch.
+func (c contents) overlaps(groups []*Group, after uint64) bool {
 	return len(c) > 0 && slices.ContainsFunc(groups, func(g *Group) bool {
-		return c[content{g.Tenant, g.Name, 0}] || slices.ContainsFunc(g.Rules, func(r *Rule) bool { return c[content{g.Tenant, r.Name, r.Definition}] })
+		return slices.ContainsFunc(contentsOf(g), func(one content) bool { return c[one] > after })
 	})
 }
 
 // givenUp returns what is in the texts that the node no longer has, and that other nodes keep in force.
-func (k *disk) givenUp(gone []*Holding, wanted bool) contents {
+func (k *disk) givenUp(gone []*Holding) contents {
 	found := contents{}
 	for _, h := range slices.Concat(k.holdings, gone) {
-		if f := k.Files[h.File]; wanted && f != nil && (h.Gone && k.keepsPath(h.File) || !h.Gone && h.Refused == 0 && h.Hash != f.Hash) {
-			for _, id := range f.Groups {
-				found.add(k.Groups[id])
-			}
+		if f := k.Files[h.File]; f != nil && (h.Gone && k.keepsPath(h.File) || !h.Gone && h.Refused == 0 && h.Hash != f.Hash) {
+			k.add(found, f)
+		}
+	}
+	return found
+}
+
+// elsewhere returns what is in the files that live nodes have.
+func (k *disk) elsewhere() contents {
+	found := contents{}
+	for id, f := range k.Files {
+		if k.keepsPath(id) {
+			k.add(found, f)
 		}
 	}
 	return found

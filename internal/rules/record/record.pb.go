@@ -7,12 +7,11 @@
 package record
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -225,7 +224,7 @@ func (x *Proposal) GetTopology() int64 {
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`       // that the node follows; 0 while the path waits to get one
+	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`       // that the node follows; while the path waits, 0 or one that has been removed
 	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`       // of its last good text, or 0
 	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`      // at which that text came, the path came or the path went, whichever was last
 	Refused       uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // a hash of what it has now, if it refuses that
