@@ -179,7 +179,7 @@ groups:
         expr: fanout_rule_files_refused > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} refused a rule file, whose rules are old or missing. Its log has the line."}
+        annotations: {summary: "{{ $labels.instance }} has a rule file that is refused or not in force, so its rules are old or missing. Its log says why."}
 
       - alert: FanoutNotificationsFailing
         expr: rate(prometheus_notifications_dropped_total{job="fanout"}[5m]) > 0

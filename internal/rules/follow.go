@@ -263,7 +263,6 @@ func (r *Ruler) reload(ctx context.Context) {
 	})
 	f.inForce.Store(inForce)
 	if set != nil {
-		r.metrics.filesRefused.Set(float64(len(set.Refused)))
 		if r.lacksAlertmanager(set) {
 			r.config.Logger.Warn(noAlertmanager)
 		}
@@ -364,4 +363,5 @@ func (r *Ruler) noteWaiting(inForce *record.Record, problem error) {
 		r.config.Logger.Warn("the node's rule files are not those in force", "err", errors.Join(problems...))
 	}
 	f.problems.Store(&problems)
+	r.metrics.filesRefused.Set(float64(len(r.ruleSet().Refused) + len(problems)))
 }

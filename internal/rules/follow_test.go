@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,7 @@ func TestANodeWithAnOutdatedFileEvaluatesTheRecordAndWarns(t *testing.T) {
 		w.requireWhole("x", since, 2)
 		require.Contains(w, strings.Join(w.status("a").Warnings, ""), "rules is not in force")
 		require.Contains(w, strings.Join(w.ruler("a").ownProblems(), ""), "rules is not in force")
+		require.Equal(w, 1.0, testutil.ToFloat64(w.ruler("a").metrics.filesRefused))
 	})
 }
 

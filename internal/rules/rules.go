@@ -180,7 +180,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Name: "fanout_rule_evaluation_failures_total", Help: "Evaluations whose query or write failed. A group is listed from its first failure.",
 		}, []string{"file", "group"}),
 		groups:       gauge("fanout_rule_groups", "Groups that this node evaluates."),
-		filesRefused: gauge("fanout_rule_files_refused", "Rule files that are refused as they are on disk."),
+		filesRefused: gauge("fanout_rule_files_refused", "Rule files that are refused as they are on disk, or that other nodes keep out of force."),
 		behind:       gauge("fanout_rule_behind_seconds", "How long ago the oldest evaluation that this node still owes was due."),
 		durations: m.NewHistogram(prometheus.HistogramOpts{
 			Name: "fanout_rule_group_duration_seconds", Help: "Time from when a group's evaluation was due until it had ended.",
