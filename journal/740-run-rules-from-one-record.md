@@ -51,6 +51,7 @@ With 25,000 alerts in one file, three stores and two query nodes on four cores o
 - A hash in the group's mark stood in for the definitions at first. The folders of 0.2.0 lack it, so a pending alert lost the time of the upgrade.
 - A node stopped within an evaluation, and the next repeated it after an edit. A rule's old and new series then had a sample at one time. The new rules now leave such an evaluation out.
 - A node that was down during a file's rename came back and put the old name in force beside the new. It now waits while a live node has the new.
+- A group that was taken over just before `--finish` found its rules newer in the cluster's record than in its node's. A pending alert lost a second, in 5 of 60 stories.
 - Keeping every deleted file while a new one waits also kept one that had been renamed beside it. The texts' hashes now tell.
 
 ## Wrong guesses

@@ -34,6 +34,9 @@ func (g *group) followHistory() {
 	byPlace := record.ByPlace(h.Rules)
 	for _, r := range g.rules {
 		old := r.history
+		if g.placed() && !r.wasAbsent && old.GetDefinition() == r.text.Former.Definition {
+			r.inForce = g.inForceAt(r, g.due) // The cluster's record may begin later than the node's own.
+		}
 		r.history = byPlace[r.inRecord]
 		if old != nil && old.Joined != r.history.GetJoined() && r.alerting != nil && g.hasLeftSince(r, r.at) { // The node has missed the epoch without it.
 			g.noteAbsence(r)
