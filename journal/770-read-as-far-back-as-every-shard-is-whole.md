@@ -13,6 +13,6 @@
 **Choice.** Each shard keeps the latest time before which it has ever deleted, and reports it. If the shards differ, and retention covers the greatest, that is the read's bound of retention (`feed/whole.go`).
 Queries, look-ups, remote read and caches already go by that one bound, so none of them changed but for the warning. Nothing is deleted, so any order of restores works. If all shards lack the same hours nothing is hidden, and a backfill shows.
 
-**Cost.** While shards differ, a backfill into older times is hidden too, until `--accept-partial-history`. The check before a raise is gone, so nothing guards a raise between the start of an upgrade from 0.3.0 and its finish.
+**Cost.** While shards differ, a backfill into older times is hidden too, until `--accept-partial-history`. The check before a raise was deleted at first, which left nothing to guard a raise until an upgrade from 0.3.0 is finished. It is back for that time alone.
 
 **Wrong guess.** The sample store's own bound looked like that number for checkpoints of 0.3.0. But a backfill moves it back, only on the shards that it touches, so an upgrade would have hidden that backfill. The floors in the settings stand in for it.

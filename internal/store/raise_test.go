@@ -73,10 +73,13 @@ func (c *watched) stopFor(d time.Duration) {
 	c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
 }
 
-// writeAndHide gives every shard samples that then expire, and are ten hours from being deleted.
-func (c *watched) writeAndHide() {
+// writeAndHide gives the shards from some id on samples that then expire, and are ten hours from being deleted.
+func (c *watched) writeAndHide(from int) {
 	var old prompb.WriteRequest
 	for i := range 30 {
+		if topology.ShardOf(labels.FromStrings("__name__", "old", "instance", fmt.Sprint(i)), len(c.Layout.Shards)) < from {
+			continue
+		}
 		names := []prompb.Label{{Name: "__name__", Value: "old"}, {Name: "instance", Value: fmt.Sprint(i)}}
 		old.Timeseries = append(old.Timeseries, prompb.TimeSeries{Labels: names, Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}})
 	}
@@ -89,7 +92,7 @@ func (c *watched) writeAndHide() {
 		require.Equal(c.t, http.StatusNoContent, reply.Code, reply.Body.String())
 	})
 	c.shortenRetention()
-	require.Equal(c.t, []bool{true, true, true}, c.showsSamples())
+	require.Equal(c.t, []bool{from <= 0, from <= 1, from <= 2}, c.showsSamples())
 	c.stopFor(5 * time.Hour)
 	c.stopFor(15 * time.Hour)
 }
@@ -116,7 +119,7 @@ func (c *watched) acceptPartial(accept bool) {
 func TestReadsGoBackOnlyAsFarAsEveryShardIsWhole(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, at := startWatched(t), time.Now().UnixMilli()
-		c.writeAndHide()
+		c.writeAndHide(0)
 		early, fillEarly := c.Stores[0].BackUp(t) // which has the samples, hidden
 		c.stopFor(10 * time.Hour)
 		late, fillLate := c.Stores[0].BackUp(t)
@@ -154,7 +157,7 @@ func TestReadsGoBackOnlyAsFarAsEveryShardIsWhole(t *testing.T) {
 func TestAShardThatIsRestoredAfterARaiseShowsNoHoursThatTheOthersLack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, at := startWatched(t), time.Now().UnixMilli()
-		c.writeAndHide()
+		c.writeAndHide(0)
 		early, fillEarly := c.Stores[0].BackUp(t)
 		c.stopFor(10 * time.Hour)
 		require.NoError(t, c.retain(month))

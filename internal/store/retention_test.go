@@ -8,8 +8,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/version"
-	"github.com/fanoutdb/fanout/internal/store"
 )
 
 func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
@@ -31,12 +29,7 @@ func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
 
 func TestTheAgeOfABackupOfTheLastReleaseEndsNoDayOfGrace(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startWatched(t)
-		c.returnWith([2]string{store.InitOldest(t, c.Layout, "store-0"), store.InitOldest(t, c.Layout, "store-1")})
-		c.Restart(t, 2, store.InitOldest(t, c.Layout, "store-2"))
-		c.acceptTheLoss()
-		c.settle()
-		require.Equal(t, version.Oldest, c.feed.Settings().ClusterVersion)
+		c := startAtOldest(t)
 		stopFor := func(d time.Duration) {
 			c.feed.Close()
 			for _, s := range c.Stores {

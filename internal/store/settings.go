@@ -244,6 +244,23 @@ func (n *Node) handleSettings(ctx context.Context, request []byte) ([]byte, erro
 	return encodeSettings(decided), err
 }
 
+func (n *Node) handleExpiry(ctx context.Context, request []byte) ([]byte, error) {
+	d := wire.NewDecoder(request)
+	id := d.Int()
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	r, err := n.serving(id)
+	if err != nil {
+		return nil, err
+	}
+	if !r.Status().Leader {
+		return nil, failure.New(failure.Unavailable, "%s does not lead shard %d", n.config.Name, id)
+	}
+	x, err := r.Expiry(ctx)
+	return x.Encode(), err
+}
+
 // decide has the deciding shard, which this store must lead, commit what change makes of its settings.
 func (n *Node) decide(ctx context.Context, change func(settings.Settings) settings.Settings) (settings.Settings, error) {
 	r, err := n.serving(settings.DecidingShard)

@@ -30,7 +30,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodRelay, n.handleRelay)
 	n.config.Server.Handle(write.MethodLeader, n.handleLeader)
 	n.config.Server.Handle(write.MethodApplied, n.handleApplied)
-	n.config.Server.Handle(write.MethodExpiry, write.ServeExpiry)
+	n.config.Server.Handle(write.MethodExpiry, n.handleExpiry)
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
 	n.serveCopies()
 	n.config.Server.Handle(ha.MethodRule, n.handleRule)

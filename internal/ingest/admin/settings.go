@@ -45,6 +45,11 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 	if w.Settings().With(change.Values).ExemplarMemory != 0 && w.Settings().Version > 0 && w.Settings().ClusterVersion < version.V4 {
 		return settings.Settings{}, failure.New(failure.BadData, "--exemplar-memory needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", version.V4)
 	}
+	if now, next := w.Settings(), w.Settings().With(change.Values); now.ClusterVersion < version.V4 && next.Retention > now.Retention && next.Validate() == nil {
+		if err := c.checkRaise(ctx, next.Retention); err != nil {
+			return settings.Settings{}, err
+		}
+	}
 	uneven := w.View().Uneven
 	return c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
