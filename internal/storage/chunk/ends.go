@@ -28,6 +28,7 @@ type Ends struct {
 	run     run
 	ts      []int64 // of a run that is decoded
 	vs      []float64
+	watch
 }
 
 // A Reset is a drop inside a window.
@@ -58,7 +59,7 @@ func (e *Ends) Reset(n int, g steps.Grid, width, floor int64, need Need) {
 	for step := range e.windows {
 		e.windows[step] = window{max(g.At(step)-width+1, floor), g.At(step)}
 	}
-	e.Resets = e.Resets[:0]
+	e.Resets, e.watches = e.Resets[:0], false
 	clear(e.Skipped)
 	clear(e.First.Rank)
 	ranks := e.Last.Rank
@@ -71,15 +72,23 @@ func (e *Ends) Reset(n int, g steps.Grid, width, floor int64, need Need) {
 func (e *Ends) NeedsLatest() bool { return e.need == NeedLatest }
 
 // Size returns roughly the bytes that e holds.
-func (e *Ends) Size() int { return 48*cap(e.Last.T) + 16*cap(e.Resets) + 8*(cap(e.ts)+cap(e.vs)) }
+func (e *Ends) Size() int {
+	return 48*cap(e.Last.T) + 16*cap(e.Resets) + 8*(cap(e.ts)+cap(e.vs)) + 48*cap(e.watched) + e.evenness.Size()
+}
 
-// Bounds returns the start of the first window and the end of the last.
+// Bounds returns the start of the first window and the end of the last, or the times that are watched.
 func (e *Ends) Bounds() (mint, maxt int64) {
+	if e.watches {
+		return e.evenness.mint, e.evenness.maxt
+	}
 	return e.windows[0].mint, e.windows[len(e.windows)-1].maxt
 }
 
-// Overlaps reports whether any window has a part of [mint, maxt].
+// Overlaps reports whether any window has a part of [mint, maxt], or any of that is watched.
 func (e *Ends) Overlaps(mint, maxt int64) bool {
+	if e.watches {
+		return e.evenness.mint <= maxt && mint <= e.evenness.maxt
+	}
 	for _, w := range e.windows {
 		if w.maxt >= mint {
 			return w.mint <= maxt
@@ -93,6 +102,9 @@ func (e *Ends) Window(step int) (mint, maxt int64) { return e.windows[step].mint
 
 // Precedes reports whether all that has been added to series i is earlier than t.
 func (e *Ends) Precedes(i int, t int64) bool {
+	if e.watches {
+		return e.watched[i].newest < t
+	}
 	for step, w := range e.windows {
 		if at := i*len(e.windows) + step; e.Last.Rank[at] >= 0 && w.maxt+e.Last.T[at] >= t {
 			return false
@@ -145,10 +157,13 @@ func (e *Ends) noteReset(window int, before, after float64) bool {
 
 // AddChunk adds a chunk's samples to series i.
 func (e *Ends) AddChunk(i int, data []byte) {
-	mint, maxt := e.Bounds()
+	mint, maxt := e.windows[0].mint, e.windows[len(e.windows)-1].maxt
 	for r := &e.run; len(data) > 0; {
 		var body []byte
 		r.minT, r.maxT, body, data = splitRun(data)
+		if e.watches && e.Overlaps(r.minT, r.maxT) {
+			e.watchRun(i, body)
+		}
 		switch from, to := max(mint, r.minT), min(maxt, r.maxT); {
 		case from > to:
 		case e.crowds(to-from, int64(le.Uint32(body[atInterval:]))):
@@ -208,7 +223,7 @@ func (e *Ends) crowds(length, interval int64) bool {
 func (e *Ends) addDecoded(i int, r *run, mint, maxt int64) {
 	if r.flags&(someLate|allLate) != 0 || len(r.holes) > 0 {
 		e.ts, e.vs = r.decode(mint, maxt, true, e.ts[:0], e.vs[:0])
-		e.AddSamples(i, e.ts, e.vs)
+		e.addSamples(i, e.ts, e.vs)
 		return
 	}
 	// Every slot has a punctual sample, so times need no decoding.
@@ -330,6 +345,13 @@ func (e *Ends) addRun(i int, r *run) {
 
 // AddSamples adds some samples to series i. It may change them.
 func (e *Ends) AddSamples(i int, ts []int64, vs []float64) {
+	if e.watches {
+		e.watchSamples(i, ts, vs)
+	}
+	e.addSamples(i, ts, vs)
+}
+
+func (e *Ends) addSamples(i int, ts []int64, vs []float64) {
 	if e.need != NeedLatest && untilStale(vs) < len(vs) {
 		ts, vs = appendLive(ts[:0], vs[:0], ts, vs)
 	}

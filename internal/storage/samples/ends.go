@@ -16,8 +16,10 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	if r.refusal != nil {
 		return r.refusal
 	}
-	if r.merges && r.skipMerged(ids, e) {
-		return nil
+	if r.merges {
+		if done, err := r.endsOfLeaders(ids, e); done || err != nil {
+			return err
+		}
 	}
 	mint, maxt := e.Bounds()
 	// A long window needs only the ends and the resets of the blocks in its middle, which their tables have.

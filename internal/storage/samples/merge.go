@@ -37,7 +37,9 @@ type merger struct {
 	decoded []decodedCopy // beside copies, and perhaps more
 	picks   []pairs.Pick
 
-	plainIDs, leaderIDs []ID // of a batch
+	// These are of a batch.
+	plainIDs, leaderIDs []ID
+	hopefuls            []hopeful
 
 	mostSamples, mostRunBytes int // that one series has needed, and are reserved for
 	runBytes                  int // of this series
@@ -278,5 +280,5 @@ func (m *merger) size() int {
 	if m == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches)+cap(m.tabledTimes)+2*len(m.validities))
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+2*len(m.validities))
 }

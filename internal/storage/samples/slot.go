@@ -178,7 +178,7 @@ func (s *slot) addEnds(i int, e *chunk.Ends) {
 		return
 	}
 	const fewSteps = 2 // beyond which it is quicker to add up the gaps once
-	if st&hasMarker != 0 || e.Grid.Len > fewSteps {
+	if st&hasMarker != 0 || e.Grid.Len > fewSteps || e.Watches() {
 		var ts [slotSamples]int64
 		var vs [slotSamples]float64
 		mint, maxt := e.Bounds()

@@ -77,17 +77,15 @@ func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(str
 				return err
 			}
 		}
-		isKnown := func(one *relative) bool {
-			return one == leader || one.Sender != "" && one.Sender != leader.Sender && one.Group == leader.Group
-		}
+		rivals := m.rivalryOf(l)
 		for _, even := range m.evenness.Found {
 			if slices.ContainsFunc(m.tabledTimes, func(t timeRange) bool { return t.from <= even.First && even.Last <= t.to }) {
 				continue
 			}
-			alone := m.aloneIn(even, l, window)
+			alone := rivals.aloneIn(even, window)
 			for !alone.isEmpty() {
 				var clear timeRange
-				if clear, alone = m.cutAtStrangers(alone, isKnown); clear.isEmpty() {
+				if clear, alone = m.cutAtStrangers(alone, leader.knows); clear.isEmpty() {
 					continue
 				}
 				if err := visit(stretch{clear, leader.id}, from); err != nil {
@@ -132,15 +130,32 @@ func (r *Reader) readEvenness(from *Reader, id ID, reach chunk.Reach) error {
 	return nil
 }
 
-// aloneIn returns the times of a window in which an even part of the leader's copy hides the other copies of its group.
-func (m *merger) aloneIn(even chunk.Even, l lead, window timeRange) timeRange {
-	others := int64(math.MinInt64)
-	for i, one := range m.relatives {
+// A rivalry is a lead, with the times of the last samples of the leader's copy and of any other.
+type rivalry struct {
+	lead
+	own, others int64
+}
+
+func (m *merger) rivalryOf(l lead) rivalry {
+	r := rivalry{l, m.relatives[l.relative].span.to, math.MinInt64}
+	for i := range m.relatives {
 		if i != l.relative {
-			others = max(others, one.span.to)
-		} else if one.span.to > even.Last { // The leader goes on at another pace, so its last gaps say nothing of what follows.
-			others = math.MaxInt64
+			r.others = max(r.others, m.relatives[i].span.to)
 		}
+	}
+	return r
+}
+
+// knows reports whether a relative is this one, or a standby of its sender.
+func (r *relative) knows(other *relative) bool {
+	return other == r || other.Sender != "" && other.Sender != r.Sender && other.Group == r.Group
+}
+
+// aloneIn returns the times of a window in which an even part of the leader's copy hides the other copies of its group.
+func (l *rivalry) aloneIn(even chunk.Even, window timeRange) timeRange {
+	others := l.others
+	if l.own > even.Last { // The leader goes on at another pace, so its last gaps say nothing of what follows.
+		others = math.MaxInt64
 	}
 	s := pairs.Stretch(even)
 	times := window.clip(timeRange{max(s.First, l.from+s.MaxGap) + pairs.Lead(s.MaxGap), l.until - s.MaxGap - 1})
@@ -245,16 +260,41 @@ func (r *Reader) prefetchMerged(ids []ID, reach chunk.Reach) (plain []ID) {
 	return m.plainIDs
 }
 
-// skipMerged leaves those of a batch that have copies to Stretches, and reports whether that is all of them.
-func (r *Reader) skipMerged(ids []ID, e *chunk.Ends) (all bool) {
-	plain := r.prefetchMerged(ids, chunk.NoTable)
-	all = len(plain) == 0
+// endsOfLeaders is Ends for a Joined view. It takes the ends of each series that is one stretch from the leader's copy,
+// and skips those of the others that have copies. It reports whether that is all, or the series without copies are still to be read.
+func (r *Reader) endsOfLeaders(ids []ID, e *chunk.Ends) (done bool, err error) {
+	m, window := r.merger, timeRange{r.MinT, r.MaxT}
+	mayWatch := !worthTables(e.Common())
+	m.leaderIDs, m.hopefuls = m.leaderIDs[:0], m.hopefuls[:0]
 	for i, id := range ids {
-		if len(plain) > 0 && plain[0] == id {
-			plain = plain[1:]
-		} else {
-			e.Skip(i)
+		if m.leaderIDs = append(m.leaderIDs, id); !r.isMerged(id) {
+			continue
+		}
+		if r.findLeads(window); mayWatch && len(m.leads) == 1 && m.kind != pairs.Up {
+			l := m.leads[0]
+			if clear, _ := m.cutAtStrangers(window, m.relatives[l.relative].knows); clear == window {
+				m.leaderIDs[i], m.hopefuls = m.relatives[l.relative].id, append(m.hopefuls, hopeful{i, m.rivalryOf(l)})
+				continue
+			}
+		}
+		e.Skip(i)
+	}
+	if len(m.hopefuls) == 0 {
+		return len(r.prefetchMerged(ids, chunk.NoTable)) == 0, nil
+	}
+	leader := r.readerOf(&m.leader, window.widened(evenBefore, evenAfter))
+	e.Watch(leader.MinT, leader.MaxT)
+	err = leader.Ends(m.leaderIDs, e)
+	for _, h := range m.hopefuls {
+		if even, ok := e.LastEven(h.place); !ok || h.aloneIn(even, window) != window {
+			e.Skip(h.place)
 		}
 	}
-	return all
+	return true, err
+}
+
+// A hopeful is a series of a batch that has one leader throughout.
+type hopeful struct {
+	place int
+	rivalry
 }

@@ -326,7 +326,8 @@ func (s *copyStory) drawQuery() (q suite.Query, asSent bool) {
 		q.Start = chunktest.Pick(s.Rand, q.Start, s.end-s.Int64N(minute)+20_000)
 		q.End = q.Start
 	case 1:
-		q.Step, q.End = 7_000, q.Start+s.Int64N(60*minute)
+		q.Start = chunktest.Pick(s.Rand, q.Start, s.end-s.Int64N(60*minute)) // where the heads are
+		q.Step, q.End = 7_000, q.Start+s.Int64N(chunktest.Pick[int64](s.Rand, 1, minute, 60*minute))
 	case 2:
 		q.Start, q.Step, q.End = s.start, 31_000, s.end+10*minute
 	default:
