@@ -667,6 +667,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [H21](bug-H21-go-by-the-shards-own-stores.md) | A query node goes by the log of a shard's own stores |
 | [HL1](bug-HL1-a-leader-whose-scrapes-keep-failing.md) | A target that the leader keeps failing to scrape reads as no one sender |
 | [HL2](bug-HL2-brief-series-of-an-undeclared-site.md) | A brief series is hidden behind a leader that scrapes other targets |
+| [HL3](bug-HL3-a-slow-pairs-takeover.md) | A takeover in a slow pair left too long a gap (mended, but for intervals of minutes) |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HR1](bug-HR1-a-stored-label-becomes-a-replica-label.md) | For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |

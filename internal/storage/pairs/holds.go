@@ -122,6 +122,8 @@ func (m *Merger) look(t int64) (again int64) {
 	h := hold{from: t, reader: order[0]}
 	if plain.last.shows(t) && m.holds[len(m.holds)-1].reader == plain && h.last.T <= plain.last.T {
 		h.reader = plain
+	} else if len(m.holds) > 0 {
+		h.from = h.takesOver(m.holds[len(m.holds)-1].reader, t)
 	}
 	again = latest
 	for i, r := range order {
@@ -152,6 +154,20 @@ func (m *Merger) look(t int64) (again int64) {
 	}
 	m.hand(h)
 	return again
+}
+
+// takesOver returns from when on a leader holds the series at t. That is from its sample before t, if the old holder's
+// gap would otherwise be over two scrapes and longestTakeover: a slow sender's death is found long after it.
+func (r *reader) takesOver(old *reader, t int64) int64 {
+	hidden := r.last
+	if hidden.T == t {
+		hidden = r.before
+	}
+	step := max(old.step, r.step)
+	if step == 0 || old.place != dead || old.last.ends || hidden.ends || hidden.T < t-runBack || hidden.T <= old.last.T+step+longestTakeover || old.last.T < t-memory {
+		return t
+	}
+	return hidden.T
 }
 
 // isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.

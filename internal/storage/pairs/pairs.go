@@ -26,6 +26,8 @@ const (
 	turnBack = 50 * second  // how far back a change of the lead may be dated
 	runBack  = 130 * second // and a run that has lasted
 
+	longestTakeover = 30 * second // beside two scrapes
+
 	// Hindsight is how long before its own time a sample or a pulse can change a merged series.
 	Hindsight = turnBack + runBack
 	// Foresight is how long after its own time a sample can change a merged series, if the turns stay the same.

@@ -115,7 +115,7 @@ func (r *reader) take(t int64) bool {
 	if skips {
 		r.left, r.returned = r.last.T, t
 	}
-	if r.since == earliest || !goesOn || e.ends || r.died && (skips || r.step == 0) {
+	if r.since == earliest || !goesOn || e.ends || r.died && skips {
 		r.since = t
 	}
 	r.before, r.last, r.step = r.last, e, 0

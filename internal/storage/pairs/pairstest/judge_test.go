@@ -77,16 +77,25 @@ func (j *judge) checkTarget(target string) {
 				senders[p.V-math.Floor(p.V)], versions[pod] = true, true
 			}
 		}
-		note := func(kind string, now bool, lasted *int64) {
+		note := func(kind string, now bool, lasted *int64, allowed int64) {
 			if !now {
 				*lasted = 0
 			} else if *lasted += j.stride(); allowed < *lasted && *lasted <= allowed+j.stride() {
 				j.flaw(kind, "%s at %d", target, at)
 			}
 		}
-		note("mixes senders", len(senders) > 1, &wasMixed)
-		note("counts twice", double, &wasDouble)
+		note("mixes senders", len(senders) > 1, &wasMixed, max(allowed, j.mayMix(at)))
+		note("counts twice", double, &wasDouble, allowed)
 	}
+}
+
+// mayMix returns for how long a target may mix senders at some time. Where a slow sender's death is found late,
+// the series that both senders have change hands a scrape before the others.
+func (j *judge) mayMix(at int64) int64 {
+	if j.interval >= 30*Second && (j.fault == "dies" || j.fault == "restart") && j.from <= at && at < j.from+j.takeover() {
+		return j.interval + j.stride()
+	}
+	return 0
 }
 
 // checkSeries demands that a counter never falls, and that no sender delivers a series for longer than a takeover with nothing stored.

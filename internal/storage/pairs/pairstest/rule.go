@@ -67,7 +67,7 @@ func (r *reader) take(t int64) bool {
 	if skips {
 		r.left, r.returned = r.last.T, t
 	}
-	if r.since == never || !r.shows(t) || s.Ends() || r.died && (skips || r.step() == 0) {
+	if r.since == never || !r.shows(t) || s.Ends() || r.died && skips {
 		r.since = t
 	}
 	r.before, r.last, r.overdue = r.last, s, false
@@ -121,7 +121,8 @@ func (m *merge) ranks(t int64) (ranks [][]*reader) {
 // look decides whose copy shows at t. It returns a later time at which to look again, or forever.
 func (m *merge) look(t int64) (again int64) {
 	ranks := m.ranks(t)
-	order := append([]*reader{m.plain}, slices.Concat(ranks...)...)
+	living := slices.Concat(ranks...)
+	order := append([]*reader{m.plain}, living...)
 	for _, r := range m.readers {
 		r.died = r.died || !slices.Contains(order, r)
 	}
@@ -158,6 +159,14 @@ func (m *merge) look(t int64) (again int64) {
 	h, again := hold{from: t, reader: order[0]}, int64(forever)
 	if m.plain.shows(t) && m.holds[len(m.holds)-1].reader == m.plain && h.last.T <= m.plain.last.T {
 		h.reader = m.plain
+	} else if len(m.holds) > 0 {
+		// A slow sender's death is found late. The new leader's sample before t shows too, if the gap would otherwise be too long.
+		old, hidden := m.holds[len(m.holds)-1].reader, h.all.Last(t-1)
+		isDead := old != m.plain && !slices.Contains(living, old) && !old.last.Ends() && t-old.last.T <= memory
+		step := max(old.step(), h.step())
+		if isDead && step > 0 && !hidden.Ends() && t-hidden.T <= runBack && hidden.T > old.last.T+step+30*Second {
+			h.from = hidden.T
+		}
 	}
 	for i, r := range order {
 		wait, overdue := r.wait(), h.last.T

@@ -93,10 +93,38 @@ func TestAPairReadsAsOneSenderInRareStories(t *testing.T) {
 		newStory(11, 15*Second, 2, "lags and dies"), newStory(9, 30*Second, 2, "lags and dies"), newStory(12, Minute, 2, "lags and dies"),
 		newStory(22, Minute, 2, "restart"), newStory(23, 2*Second, 2, "restart"),
 		// And a first form of this rule in these.
+		newStory(100, 4*Minute, 2, "dies"), newStory(103, 4*Minute, 2, "dies"), newStory(100, 4*Minute, 2, "lags and dies"),
 		newStory(7001, Minute, 2, "none"), newStory(7002, Minute, 2, "restart"), newStory(7006, Minute, 2, "restart"),
 	} {
 		require.Empty(t, s.flaws(t), "%s at %d s", s.fault, s.interval/Second)
 	}
+}
+
+func TestATakeoverLeavesAGapOfAtMostTwoScrapesAnd30Seconds(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int64{Second, 5 * Second, 15 * Second, 20 * Second, 30 * Second, 45 * Second, Minute, 2 * Minute} {
+		for offset := range int64(24) {
+			c := &Cluster{}
+			for n := range int64(60) {
+				if n < 20 {
+					c.Write(Sent{Sample: Sample{T: n * interval, V: 1}, Labels: seriesLabels("x", "a")})
+				}
+				c.Write(Sent{Sample: Sample{T: (n+1)*interval + offset*interval/24, V: 2}, Labels: seriesLabels("x", "b")})
+			}
+			view := realViews(t, c)[Name("", seriesLabels("x", ""))]
+			require.Equal(t, 2.0, view[len(view)-1].V)
+			for i := range view[1:] {
+				require.LessOrEqual(t, view[i+1].T-view[i].T, 2*interval+30*Second, "at %d s, with offset %d", interval/Second, offset)
+			}
+		}
+	}
+}
+
+// The death is found so late that the hindsight does not reach the standby's first sample.
+func TestKnownATakeoverAtAnIntervalOfMinutesLeavesNoLongerGap(t *testing.T) {
+	t.Parallel()
+	flaws := newStory(105, 4*Minute, 2, "lags and dies").flaws(t)
+	known.Bug(t, "HL3", func(t known.T) { require.Empty(t, flaws) })
 }
 
 func TestALargeGroupReadsAsOneSender(t *testing.T) {

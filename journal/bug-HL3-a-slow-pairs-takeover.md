@@ -1,0 +1,8 @@
+# HL3: A takeover in a slow pair left too long a gap (mended, but for intervals of minutes)
+
+- **Found by** fresh seeds of the stories in `internal/storage/pairs/pairstest`.
+- **Showed.** A pair with one target at 60 s had a gap of 180 s, where 150 are promised.
+- **Cause.** A sender with long pauses is found dead only after two of them, and a turn is dated back by at most 50 s.
+- **Fix.** The new leader's last sample before its turn shows too, if the gap would otherwise be too long. The target's new series still begin a scrape later, so it mixes senders for that scrape.
+- **Open.** That sample must be within 130 s of the turn, or the seal would have to trail further. At an interval of 4 minutes, 1 of 18 stories of a death or a restart had a gap of 526 s, where 510 are promised.
+- **Test.** `TestATakeoverLeavesAGapOfAtMostTwoScrapesAnd30Seconds`, and for the rest `TestKnownATakeoverAtAnIntervalOfMinutesLeavesNoLongerGap`.
