@@ -52,8 +52,7 @@ With nothing kept, in a shard of 100,000 series (`-bench PairsUnkept`, one run, 
 
 Shards without copies cost what they did. Ten cases of `BenchmarkFragment` took 0.88 to 1.02 times as long as at `40ef03ef`, but for the join, which took 1.2 times in that run and 0.86 in another. `BenchmarkFresh` took 1.00 to 1.03 times.
 
-**What would close the gap.** Tables made from the merged view would give a week the first row again, whatever has failed. They must be dropped when the turns or a neighbouring day change.
-An instant query reads a pair series by series, since `chunk.Ends` cannot tell whether a copy is even. Its profile is flat: a fifth each in the kernel and in copying the chunk, and a third in finding relatives and leaders.
+[721](721-let-a-copys-table-carry-the-merged-one.md) then closed much of the gap, for weeks and for instant queries.
 
 ## What failed, and wrong guesses
 

@@ -19,6 +19,7 @@ Add a line here for each new entry; a test checks that.
 | [167](167-time-builds-on-the-slice.md) | Time builds on the slice |
 | [175](175-keep-one-set-of-figures.md) | Keep one set of figures, and the earlier runs here |
 | [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
+| [721](721-let-a-copys-table-carry-the-merged-one.md) | Let a copy's table carry the merged one, and let Ends watch the leader |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [176](176-compare-builds-with-the-same-seeds.md) | Compare builds with the same seeds |
 
