@@ -68,6 +68,9 @@ func (j *judge) checkTarget(target string) {
 	if hasOwnTimestamps(target) || j.fault == "lags and dies" {
 		allowed = j.takeover()
 	}
+	if j.excusesFailedScrapes {
+		allowed += j.interval
+	}
 	for at := j.takeover() + Minute; at < j.length; at += j.stride() {
 		senders, versions, double := map[float64]bool{}, map[string]bool{}, false
 		for _, name := range j.targets[target] {
@@ -112,6 +115,9 @@ func (j *judge) checkSeries(name string) {
 	takeover := j.takeover()
 	if _, target, _ := strings.Cut(name, "@"); hasOwnTimestamps(target) {
 		takeover = 30*Second + 2*max(j.interval, longestRefresh) + longestRefresh // Its samples may be that much older than their scrapes.
+	}
+	if j.excusesFailedScrapes {
+		takeover += j.interval
 	}
 	for _, sender := range j.senders {
 		since, last := int64(0), int64(math.MinInt32)

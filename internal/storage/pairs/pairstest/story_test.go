@@ -34,6 +34,8 @@ type story struct {
 	fault, victim    string
 	from, to         int64 // of the fault
 	readings         []reading
+
+	excusesFailedScrapes bool // A gap may be a scrape longer, and a state may count twice for one.
 }
 
 var senderFaults = []string{
