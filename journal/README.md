@@ -730,6 +730,10 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RC1](bug-RC1-last-replica-stops-after-24-s.md) | The last replica stops answering for the present after 24 s |
 | [RD3](bug-RD3-a-refused-sample-from-a-paused-node.md) | A sample that got 400 for a limit on series appeared later |
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
+| [RE21](bug-RE21-rules-are-weaker-at-version-3.md) | Rules are weaker than in 0.3.0 until the upgrade is finished |
+| [RE22](bug-RE22-a-group-moves-to-a-bad-file.md) | Alerts resolve when their group moves to a bad file |
+| [RE23](bug-RE23-no-alert-names-two-unrelated-senders.md) | No alert names two unrelated senders that hide each other |
+| [RE24](bug-RE24-a-slow-series-of-one-sender.md) | A slow series that only one sender has is hidden |
 | [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |

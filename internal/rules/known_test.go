@@ -55,3 +55,41 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	})
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
+
+// The file that had the group stays, and is good. Release 0.3.0 found the alert's name in the bad file.
+func TestKnownAnAlertOutlastsARestartInWhichItsGroupMovesToABadFile(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", "groups: %s", firesAlways)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.requireFiring("A")
+		w.killAll()
+		w.save("rules", "groups: []")
+		w.save("new", "groups: %s]", firesAlways)
+		w.start("a")
+		time.Sleep(10 * time.Minute)
+		fires = w.firing("A")
+	})
+	known.Bug(t, "RE22", func(t known.T) { require.True(t, fires) })
+}
+
+// No node has the record's history yet. Release 0.3.0 read it from the rules' stored state.
+func TestKnownAGroupThatARestartRemovesEndsItsSeriesAtVersion3(t *testing.T) {
+	stale := map[bool]bool{}
+	for _, v3 := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.atV3.Store(v3)
+			w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}]}]`)
+			w.start("a")
+			time.Sleep(time.Minute)
+			w.killAll()
+			w.save("rules", "groups: []")
+			w.start("a")
+			time.Sleep(3 * time.Minute)
+			stale[v3] = w.isStale("x")
+		})
+	}
+	require.True(t, stale[false])
+	known.Bug(t, "RE21", func(t known.T) { require.True(t, stale[true]) })
+}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/test/harness"
+	"github.com/fanoutdb/fanout/test/known"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -160,6 +161,12 @@ func TestUnrelatedPrometheusServersThatShareAnUp(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, float64(c.Query("count_over_time(memory_bytes[20s])", end).Vector()[0].Value), 21.0)
+
+	// Both have memory_bytes of localhost:9100, so one site's is hidden.
+	metrics := c.Get("/metrics").Body
+	t.Run("an alert can name them", func(t *testing.T) {
+		known.Bug(t, "RE23", func(t known.T) { require.True(t, strings.Contains(metrics, "fanout_ingest_ha_sender_collides{")) })
+	})
 }
 
 func TestHAGroupsAreListed(t *testing.T) {

@@ -232,3 +232,20 @@ func TestKnownAStateThatTheSendersSeeChangeFarApartCountsOnce(t *testing.T) {
 	}
 	known.Bug(t, "NF6", func(t known.T) { require.Empty(t, doubled) })
 }
+
+// Only b has the series, such as a slow rule's result in a second site. Release 0.3.0 promised to show it at any interval.
+func TestKnownASlowSeriesOfOneSenderShowsWhole(t *testing.T) {
+	for name, s := range map[string]struct{ sent, want string }{
+		"every 5 minutes":  {"52 352 652 952", "b52 b352 b652 b952"},
+		"every 30 minutes": {"52 1852 3652 5452", "b52 b1852 b3652 b5452"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &Cluster{}
+			writeCopy(c, "pulse", "a", "0-6000")
+			writeCopy(c, "pulse", "b", "7-6007")
+			writeCopy(c, "x", "b", s.sent)
+			got := read(t, c, "x")
+			known.Bug(t, "RE24", func(t known.T) { require.Equal(t, s.want, got) })
+		})
+	}
+}
