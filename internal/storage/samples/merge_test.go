@@ -159,3 +159,20 @@ func TestAMergedTableServesOnlyWhileNothingElseHasAPart(t *testing.T) {
 	require.True(t, servesGap(3))
 	require.False(t, servesGap(1), "the table has a sample that the pin hides")
 }
+
+func TestAStretchEndsBeforeASampleThatATakeoverShows(t *testing.T) {
+	const step, last = 90_000, 20 * 90_000
+	const hidden = last + step + 35_000
+	p := newPairDB(t)
+	p.BeginEntry(1)
+	p.send("a", 0, last, step)
+	p.send("b", 35_000, hidden, step)
+	a, b := senderNamed("a"), senderNamed("b")
+	p.SetTurns(&Turns{Groups: map[pairs.Group]pairs.Turns{a.Group: {{Order: []pairs.Sender{a.Sender, b.Sender}}, {From: hidden + 100_000, Order: []pairs.Sender{b.Sender}}}}})
+	v, id := p.joined(1)
+	for _, maxt := range []int64{hidden, 2 * hidden} {
+		times, err := timesOf(v, id, last, maxt)
+		require.NoError(t, err)
+		require.Equal(t, []int64{last, hidden}, times[:min(2, len(times))])
+	}
+}
