@@ -191,7 +191,7 @@ func (b *builder) scan(selector parser.Expr) parser.Expr {
 	return upstream.Clone(selector, func(_, copied *parser.VectorSelector) {
 		b.Selector = copied
 		b.Divisible = b.Divisible && !pinned(copied)
-		if slices.ContainsFunc(copied.LabelMatchers, b.plan.namesSender) { // Copies are hashed without their replica labels.
+		if b.plan.selectsSender(copied) { // Copies are hashed without their replica labels.
 			b.Place = Together
 		}
 	})
@@ -308,7 +308,8 @@ func (b *builder) aggregate(e *parser.AggregateExpr) {
 			b.wantsTiers()
 		}
 		b.Kind, b.Ordered = Aggregate, b.Ordered && e.Op == parser.LIMITK
-		local := e.Without && !slices.ContainsFunc(e.Grouping, topology.Hashed)
+		// A rule's result keeps a replica label and is hashed with it, so it is not on the shard of the copy with its labels.
+		local := e.Without && !slices.ContainsFunc(e.Grouping, topology.Hashed) && !contains(e.Expr, b.plan.selectsSender)
 		if !local || e.Op == parser.COUNT_VALUES || b.Tiered {
 			b.Place = Root
 		}

@@ -34,10 +34,15 @@ func (p *Plan) namesSender(m *labels.Matcher) bool {
 	return slices.Contains(p.options.ReplicaLabels, m.Name)
 }
 
+func (p *Plan) selectsSender(node parser.Node) bool {
+	selector, ok := node.(*parser.VectorSelector)
+	return ok && slices.ContainsFunc(selector.LabelMatchers, p.namesSender)
+}
+
 // ScansSender reports whether the shards evaluate a selector that has a matcher of a replica label.
 func (p *Plan) ScansSender() bool {
 	return slices.ContainsFunc(p.nodes, func(n *Node) bool {
-		return n.Kind == Scan && slices.ContainsFunc(n.Selector.LabelMatchers, p.namesSender)
+		return n.Kind == Scan && p.selectsSender(n.Selector)
 	})
 }
 

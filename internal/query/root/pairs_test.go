@@ -52,6 +52,8 @@ func TestNoShortCutMistakesTheCopiesOfOneSender(t *testing.T) {
 				`sum(x{prometheus_replica="b"}) / sum(x)`:       2,
 				`sum(recorded / x{prometheus_replica="b"})`:     20,
 				`count(x{prometheus_replica="b"} and recorded)`: 4,
+
+				`count(sum without () ({__name__=~"x|recorded",prometheus_replica="b"}))`: 4,
 			} {
 				start := (10 + 2*round) * 60_000
 				got, err := c.Ask(suite.Query{Text: text, Start: start, End: start + 60_000, Step: 60_000})
