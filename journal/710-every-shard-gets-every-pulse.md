@@ -30,4 +30,11 @@ Turns are then still a function of pulses, and only the odd shards have a takeov
 So near a limit, a shard keeps a set of hashes of its active series without the hidden label, at an estimated 24 bytes each. For a tenant's limit, the query node asks the shard whether it has the series from any sender.
 It asks again after a refusal, since the other sender may just have taken the last room for that very series.
 
+**Cost.** CPU seconds a minute of a cluster of three stores and two query nodes, for 80,000 series at 15 s from `fanout-lab write`. Each is one run on a busy machine, so only large differences count. Many shards were not tried.
+
+| | 0.3.0 | With copies |
+| --- | --- | --- |
+| One sender without a replica label | 6.7 | 6.5 |
+| A pair | 10.7 | 9.2 |
+
 **Tests.** `shard.TestReplicasAgreeOnTurnsAndCopies`, `shard.TestTheSealOfAShardWithCopiesIsEarlierAndNeverMovesBack`, `ingest.TestPulsesReachTheShardsThatSplitsHaveMadeMeanwhile`.

@@ -45,3 +45,19 @@ func TestADeletionTakesAllCopiesOfASeriesOrNone(t *testing.T) {
 		require.Equal(t, []string{`{__name__="late"}b`}, c.copies())
 	})
 }
+
+func TestAStandInGoesWithTheSeriesThatItStandsFor(t *testing.T) {
+	for _, matcher := range []*labels.Matcher{
+		labels.MustNewMatcher(labels.MatchEqual, "quantile", "1"), labels.MustNewMatcher(labels.MatchNotRegexp, "quantile", `1\.0|0\.5`),
+	} {
+		testCopies(t, func(t *testing.T, c *cluster) {
+			requireStatus(t, http.StatusNoContent, c.write(sentBy("a", "m", "quantile", "1"), sentBy("a", "m", "quantile", "0.5"), sentBy("b", "m", "quantile", "1.0")))
+			var lookup wire.Encoder
+			selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m"), matcher}
+			plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MaxT: math.MaxInt64}).Encode(&lookup)
+			_, err := c.router.Admin().DeleteSeries(t.Context(), lookup.B)
+			require.NoError(t, err)
+			require.Equal(t, []string{`{__name__="m", quantile="0.5"}a`, `{__name__="m", quantile="1"}~b`, `{__name__="m", quantile="1.0"}b`}, c.copies())
+		})
+	}
+}

@@ -8,14 +8,17 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
-// The limits that users set count a series once, however many senders have a copy of it.
+// To users, the copies of a series are one series: the limits that they set count it once, and a deletion takes all that stands for it.
 
 // identityBytes is what an entry of identities takes, with the slack of a map.
 const identityBytes = 24
@@ -124,4 +127,27 @@ func withSource(key []byte, source string) []byte {
 		return index.DeleteLabel(key, pairs.StoredLabel)
 	}
 	return index.SetLabel(key, pairs.StoredLabel, source)
+}
+
+// selectWithStandIns selects as a query does, in a view of the series as they are stored. It takes a stand-in just if the selector takes the series that it stands for.
+func selectWithStandIns(view *samples.View, selector []*labels.Matcher, account *budget.Account) ([]samples.ID, error) {
+	ofQuantile := func(m *labels.Matcher) bool { return m.Name == model.QuantileLabel }
+	ids, err := view.For(selector).Select(selector, 0, account)
+	if err != nil || view.Turns() == nil || !slices.ContainsFunc(selector, ofQuantile) {
+		return ids, err
+	}
+	quantileOf := view.Label(model.QuantileLabel)
+	standsFor := func(id samples.ID) (quantile string, ok bool) {
+		quantile, ok = pairs.OtherSpelling(quantileOf(id))
+		return quantile, ok && pairs.ParseSource(view.Labels(id).Get(pairs.StoredLabel)).StandIn
+	}
+	ids = slices.DeleteFunc(ids, func(id samples.ID) bool { _, ok := standsFor(id); return ok })
+	anyQuantile := append(slices.DeleteFunc(slices.Clone(selector), ofQuantile), labels.MustNewMatcher(labels.MatchNotEqual, model.QuantileLabel, ""))
+	others, err := view.For(selector).Select(anyQuantile, 0, account)
+	return append(ids, slices.DeleteFunc(others, func(id samples.ID) bool {
+		quantile, ok := standsFor(id)
+		return !ok || slices.ContainsFunc(selector, func(m *labels.Matcher) bool {
+			return ofQuantile(m) && !(&pattern.Matcher{Matcher: m}).Matches(quantile)
+		})
+	})...), err
 }

@@ -124,11 +124,10 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 		return err
 	}
 	for _, matchers := range d.Selectors {
-		shown := view.For(matchers)
-		if view.Turns() != nil && !shown.Merges() {
+		if view.Turns() != nil && !view.For(matchers).Merges() {
 			return nil, nil, failure.New(failure.BadData, "a deletion takes all HA senders' copies of a series: leave the replica label out of match[]")
 		}
-		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return shown.Select(matchers, 0, scope) }); err != nil {
+		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return selectWithStandIns(view, matchers, scope) }); err != nil {
 			return nil, nil, err
 		}
 	}
