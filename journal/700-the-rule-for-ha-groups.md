@@ -80,6 +80,7 @@ Placement by target would reopen HL1 and HL2, since a shard could then read a ta
 
 - Undoing a takeover seemed to reach back by 50 s at most. With three senders it moved another turn by 55 s. The lead now passes only after the last pulse of every silent sender.
 - An old marker seemed harmless. One of 40 minutes before ended a series after a change of turns, so a window read differently from the whole. Markers now count for one lookback.
+- A stand-in's marker seemed like any other. But it has no sample before it, so beside a leader's first sample nothing told the interval, and it ended a new alert after 20 s. A model that tested real pairs found that. Such a marker now ends nothing.
 - `Ledger.Add` looped for ever for a sender that returned after its pulses were forgotten. Random seed 906 found that, and the first 600 had not.
 
 ## Checks

@@ -139,6 +139,7 @@ func (m *Merger) look(t int64) (again int64) {
 			overdue = r.last.T + wait + r.step/2 + delivery
 		}
 		switch {
+		case r.last.ends && r.step == 0 && h.step == 0 && holderShows && h.reader != plain: // Neither copy tells when a sample is due.
 		case r.last.ends && (hasLasted || r.overdue || holderShows && t >= overdue):
 			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
 		case r.last.ends && holderShows:

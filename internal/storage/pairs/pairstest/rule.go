@@ -179,6 +179,7 @@ func (m *merge) look(t int64) (again int64) {
 		hasLasted := t-r.lasted < lookback
 		switch {
 		case r.since == never, r == h.reader, t-r.last.T >= lookback, r.last.Ends() && r.last.T < h.last.T:
+		case r.last.Ends() && r.step() == 0 && h.step() == 0 && h.shows(t) && h.reader != m.plain: // Neither copy tells when a sample is due.
 		case r.last.Ends() && (hasLasted || r.overdue || h.shows(t) && t >= overdue):
 			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
 		case r.last.Ends() && h.shows(t):

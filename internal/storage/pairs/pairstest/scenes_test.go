@@ -160,6 +160,15 @@ func TestAnAlertShowsInTheLeadersState(t *testing.T) {
 	require.Empty(t, read(t, c, pending))
 }
 
+// At an interval of a minute, the standby's stand-in has a marker while the leader has had only one sample.
+func TestAStandInEndsNoNewSeriesOfTheLeader(t *testing.T) {
+	for own, others := range map[string]string{"ALERTS alertstate=firing": "ALERTS alertstate=pending", "x quantile=1": "x quantile=1.0"} {
+		c := scene{series: own, a: "300 360 420"}.cluster()
+		writeCopy(c, others, "b", "305 365")
+		require.Equal(t, "a300 a360 a420", read(t, c, own))
+	}
+}
+
 // Each of these has the bytes of another scene, which needs the other answer. docs/ha-pairs.md names those.
 
 func TestKnownALastingVersionCountsOnce(t *testing.T) {
