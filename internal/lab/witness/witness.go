@@ -145,9 +145,10 @@ func exchange(node string, patience time.Duration, send func(context.Context) (*
 	return e
 }
 
-// AwaitSeal waits, for a minute at most, until clients have been told of the seal that the shards had at some time.
+// AwaitSeal waits until clients have been told of the seal that the shards had at some time.
+// It gives up after a minute, and the time by which HA senders hold the reported seal back.
 func (w *Witness) AwaitSeal(ctx context.Context, at time.Time) {
-	wanted, deadline := at.UnixMilli()-w.record.LateWindow-w.record.hindsight(Now()), Now()+minute
+	wanted, deadline := at.UnixMilli()-w.record.LateWindow, Now()+minute+w.record.hindsight(Now())
 	for w.seal.Load() < wanted && Now() < deadline && sleepMillis(ctx, slot) {
 	}
 }
