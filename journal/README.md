@@ -345,6 +345,7 @@ Add a line here for each new entry; a test checks that.
 | [771](771-tombstones-go-by-sample-time.md) | Tombstones go by sample time |
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
 | [773](773-exemplars-live-in-their-series-shard.md) | Exemplars live in their series' shard |
+| [805](805-a-second-reading-of-changed-tests.md) | A second reading of the promises and tests that changed since 0.3.0 |
 
 ## What the bugs taught
 

@@ -2,6 +2,7 @@
 
 - **Found by** the worlds of `internal/storage/pairs/pairstest`, in 12 of 150.
 - **Showed.** Two sites, or two shards, have the same group labels. One's sender is behind a leader that is not its twin. Its series that last for under three scrapes are stored, and do not show.
+  A series that lasts in such a sender can be hidden too, if its twin has it briefly. The worlds' audit excuses that as `isBriefElsewhere`, and without that, seed 1 of "shards" fails.
 - **Cause.** They have the same bytes as a state that came and went between two of the leader's scrapes, which would count twice.
 - **Remedy.** Name the sites' label in `--ha-site-labels`, or give each its own `cluster`. No world of sites then has a flaw.
 - **Failed attempt.** Every series shows at once: all 30 healthy pairs counted states twice. See [700](700-the-rule-for-ha-groups.md).
