@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -40,7 +39,11 @@ func (r *request) completeCopies() error {
 		}
 		if err == nil && standIn != 0 {
 			err = r.reserve(sampleBytes)
-			r.samples = append(r.samples, sample{t: s.t, f: math.Float64frombits(value.StaleNaN), series: standIn})
+			sign := sample{t: s.t, f: 1, series: standIn}
+			if value.IsStaleNaN(s.f) {
+				sign.f = s.f
+			}
+			r.samples = append(r.samples, sign)
 			r.standInSamples++
 		}
 		if err != nil {

@@ -29,7 +29,7 @@ type Source struct {
 	Group  Group
 	Sender Sender
 	// StandIn marks a copy that stands for the sender's series that is its Counterpart, and may be
-	// in another shard. It has a stale marker for each of that series' samples. Only Merge may read it.
+	// in another shard. It has a 1 for each of that series' samples, and its stale markers. Only Merge may read it.
 	StandIn bool
 }
 
@@ -109,7 +109,7 @@ func OtherSpelling(value string) (other string, ok bool) {
 
 // Counterpart returns a label by which another sender may have the same series with another value: an alert's other state, or
 // the OtherSpelling of a quantile. It takes a function that returns the values of the series' labels. Such labels are hashed,
-// so each of the series' samples also writes a stale marker into a stand-in with that value.
+// so each of the series' samples is also noted in a stand-in with that value.
 func Counterpart(label func(name string) string) (name, other string, ok bool) {
 	if label(model.MetricNameLabel) == "ALERTS" {
 		switch label(alertStateLabel) {

@@ -144,8 +144,9 @@ func (s *copyStory) drawCopy(shown labels.Labels, sender storySender, from, to, 
 		source.StandIn = true
 		standIns, at := []promql.Sample(nil), s.anyTime()
 		for i := range int64(20) {
-			standIns = append(standIns, promql.Sample{Metric: copyOf(shown, source), T: at + i*interval, F: marker})
+			standIns = append(standIns, promql.Sample{Metric: copyOf(shown, source), T: at + i*interval, F: 1})
 		}
+		standIns[s.IntN(len(standIns))].F = marker
 		s.stored = append(s.stored, standIns)
 	}
 }

@@ -87,7 +87,7 @@ func (c *Cluster) Write(all ...Sent) {
 		if name, other, ok := pairs.Counterpart(shown.Get); ok {
 			source.StandIn = true
 			shown = labels.NewBuilder(shown).Set(name, other).Labels()
-			c.store(shown.String(), shown, source, Marker(s.T))
+			c.store(shown.String(), shown, source, s.Sample)
 		}
 	}
 }
@@ -138,9 +138,10 @@ func (c *Cluster) copiesOf(s *series) map[pairs.Source]History {
 	copies := map[pairs.Source]History{}
 	add := func(from *series) {
 		for source, own := range from.copies {
+			isElsewhere := from != s || source.StandIn
 			source.StandIn = false
 			for _, sample := range own {
-				sample.Elsewhere = from != s && !sample.Ends()
+				sample.Elsewhere = isElsewhere && !sample.Ends()
 				if from == s || source.Sender != "" {
 					copies[source] = append(copies[source], sample)
 				}

@@ -160,12 +160,37 @@ func TestAnAlertShowsInTheLeadersState(t *testing.T) {
 	require.Empty(t, read(t, c, pending))
 }
 
-// At an interval of a minute, the standby's stand-in has a marker while the leader has had only one sample.
+// At an interval of a minute, the standby's stand-in has a sample while the leader has had only one sample.
 func TestAStandInEndsNoNewSeriesOfTheLeader(t *testing.T) {
 	for own, others := range map[string]string{"ALERTS alertstate=firing": "ALERTS alertstate=pending", "x quantile=1": "x quantile=1.0"} {
 		c := scene{series: own, a: "300 360 420"}.cluster()
 		writeCopy(c, others, "b", "305 365")
 		require.Equal(t, "a300 a360 a420", read(t, c, own))
+	}
+}
+
+// The other spelling of le is in the same shard, and that of a quantile has a stand-in. A slow leader dies at any time.
+func TestAQuantileChangesItsSpellingWhenABucketDoes(t *testing.T) {
+	for _, interval := range []int64{60, 120} {
+		for death := 5 * interval; death < 6*interval; death += 10 {
+			for lag := int64(7); lag < interval; lag += 20 {
+				c := &Cluster{}
+				for at := int64(0); at < 12*interval; at += interval {
+					for _, name := range []string{"le", "quantile"} {
+						if at < death {
+							writeCopy(c, "x "+name+"=1", "a", fmt.Sprint(at))
+						}
+						writeCopy(c, "x "+name+"=1.0", "b", fmt.Sprint(at+lag))
+					}
+					if at+interval/2 < death {
+						writeCopy(c, "up", "a", fmt.Sprint(at+interval/2))
+					}
+				}
+				for _, spelling := range []string{"1", "1.0"} {
+					require.Equal(t, read(t, c, "x le="+spelling), read(t, c, "x quantile="+spelling), "interval %d, death %d, lag %d", interval, death, lag)
+				}
+			}
+		}
 	}
 }
 
