@@ -30,7 +30,8 @@ func (t text) groups() map[string][]string {
 func (t text) overlaps(other text) bool {
 	for name, rules := range t.groups() {
 		for otherName, others := range other.groups() {
-			if name == otherName || slices.ContainsFunc(rules, func(r string) bool { return slices.Contains(others, r) }) {
+			isAmongOthers := func(r string) bool { return slices.ContainsFunc(others, func(o string) bool { return o[0] == r[0] }) }
+			if name == otherName || slices.ContainsFunc(rules, isAmongOthers) {
 				return true
 			}
 		}
@@ -122,7 +123,11 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 			elsewhere := has(func(o *had) bool { return o.follows && !o.gone && o.now == h.now })
 			return !w.follows && (w.now == h.now || !explained && !elsewhere && w.since >= h.since)
 		}
-		if h.gone && !has(renamedTo) {
+		var merged bool
+		for other, w := range own {
+			merged = merged || w.follows && !w.gone && !w.now.bad() && w.now != m.inForce[other] && w.now.overlaps(m.inForce[path])
+		}
+		if h.gone && !has(renamedTo) && !merged {
 			letGo = append(letGo, path)
 		}
 	}

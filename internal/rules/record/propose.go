@@ -23,6 +23,7 @@ import (
 //  4. A new path waits while it has a group's name or a rule of a text that the node has given up, and that is still in force.
 //     So does a path whose file was removed without the node, beside a newer one that a live node has.
 //     While a new path waits or is bad, the node does not let go of a file that may have been renamed to it.
+//     Nor does it while a changed text waits that has a group's name or a rule of that file.
 //  5. A node that comes with a path follows the file that is there, unless a live node follows that and it has no group in
 //     common with the node's text. Then the two run side by side.
 
@@ -142,7 +143,16 @@ func (d *draft) takeFiles(offers []Offer) {
 			d.enact(h.File, o, h.Epoch)
 		}
 	}
-	k.holdings = append(k.holdings, k.mayBeRenamed(gone, waiting)...)
+	renamed := k.mayBeRenamed(slices.Clone(gone), waiting)
+	changes := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool {
+		f := d.Files[had[o.Path].File]
+		return f == nil || o.Refused != 0 || o.Hash == f.Hash
+	})
+	for _, h := range gone {
+		if slices.Contains(renamed, h) || k.mayBeMerged(h, changes) {
+			k.holdings = append(k.holdings, h)
+		}
+	}
 	k.removeUnfollowed()
 	if len(k.holdings) > 0 {
 		slices.SortFunc(k.holdings, func(a, b *Holding) int { return bytes.Compare(a.Path, b.Path) })
@@ -283,18 +293,29 @@ func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Hol
 	})
 }
 
-// contents are the names of some files' groups, and the names and definitions of their rules. Each has the latest File.Proposed of those.
+// mayBeMerged reports whether one of the changed texts that wait has something of a file that is gone.
+func (k *disk) mayBeMerged(gone *Holding, changes []Offer) bool {
+	if len(changes) == 0 {
+		return false
+	}
+	had := contents{}
+	k.add(had, k.Files[gone.File])
+	return slices.ContainsFunc(changes, func(o Offer) bool { return had.overlaps(o.Groups, 0) })
+}
+
+// contents are the names of some files' groups, and their rules. A rule is there twice, since an edit may keep either its labels or its definition.
+// Each has the latest File.Proposed of those.
 type contents map[content]uint64
 
 type content struct {
-	tenant           string
-	name, definition uint64
+	tenant     string
+	name, kept uint64
 }
 
 func contentsOf(g *Group) []content {
 	all := []content{{g.Tenant, g.Name, 0}}
 	for _, r := range g.Rules {
-		all = append(all, content{g.Tenant, r.Name, r.Definition})
+		all = append(all, content{g.Tenant, r.Name, r.Definition}, content{g.Tenant, r.Name, r.Identity})
 	}
 	return all
 }

@@ -1,0 +1,132 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestARuleThatIsEditedAsItsFileAndGroupAreRenamedRunsOnce(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1"})
+	c.save("b", files{"p": "g:A1"})
+	c.save("a", files{"p": "", "q": "h:A2"})
+	require.Equal(t, []string{"p=g:A1"}, c.texts())
+
+	c.save("b", files{"p": "", "q": "h:A2"})
+	require.Equal(t, []string{"q=h:A2"}, c.texts())
+}
+
+func TestAFileThatIsMergedIntoAnotherEndsWhenThatChanges(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1", "q": "h:B1"})
+	c.save("b", files{"p": "g:A1", "q": "h:B1"})
+	c.save("a", files{"p": "", "q": "g:A2 h:B1"})
+	require.Equal(t, []string{"p=g:A1", "q=h:B1"}, c.texts())
+
+	c.down["b"] = true
+	c.save("a", nil)
+	require.Equal(t, []string{"q=g:A2 h:B1"}, c.texts())
+	c.save("b", nil)
+	require.Equal(t, []string{"q=g:A2 h:B1"}, c.texts(), "the outdated node does not bring it back")
+}
+
+// A release says where each rule is, by its name.
+type release map[string]place
+
+type place struct {
+	path, group string
+	definition  int
+}
+
+// next moves and edits some of the rules.
+func (r release) next(random *rand.Rand) {
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		p := r[name]
+		if p.path == "" || random.IntN(2) == 0 {
+			p.path = string("pqr"[random.IntN(3)])
+		}
+		if p.group == "" || random.IntN(3) == 0 {
+			p.group = string("ghijkl"[random.IntN(6)])
+		}
+		if random.IntN(4) == 0 {
+			p.definition++
+		}
+		r[name] = p
+	}
+}
+
+// files has "" for each path that the release lacks.
+func (r release) files() files {
+	groups := map[place]string{}
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		groups[place{path: r[name].path, group: r[name].group}] += fmt.Sprint(name, r[name].definition, ",")
+	}
+	all := files{"p": "", "q": "", "r": ""}
+	for _, p := range slices.SortedFunc(maps.Keys(groups), func(a, b place) int { return strings.Compare(a.group, b.group) }) {
+		all[p.path] += text(p.group + ":" + groups[p] + " ")
+	}
+	return all
+}
+
+// evaluated lets the live nodes propose until they have heard of each other, and returns the texts that they then follow.
+func (c *cluster) evaluated(nodes []string) (all text) {
+	live := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !c.live(node) })
+	for _, node := range slices.Repeat(live, 3) {
+		c.save(node, nil)
+	}
+	seen := map[*File]bool{}
+	for _, node := range live {
+		for _, f := range c.Followed(node) {
+			if !seen[f] {
+				seen[f], all = true, all+text(f.Text)
+			}
+		}
+	}
+	return all
+}
+
+// The model repeats the rules of propose.go. This asks only for what they are meant to achieve.
+func TestEachRuleRunsOnceAtEveryStepOfARollout(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c, nodes, r := newCluster(), []string{"a", "b", "c"}[:2+random.IntN(2)], release{"A": {}, "B": {}, "C": {}}
+		r.next(random)
+		for _, node := range nodes {
+			c.save(node, r.files())
+		}
+		story := fmt.Sprint("seed ", seed, ": ", r.files())
+		check := func(step ...any) {
+			story += fmt.Sprintln(step...)
+			all := string(c.evaluated(nodes))
+			for name := range r {
+				require.Equal(t, 1, strings.Count(all, name), "rule %s in %q after %s", name, all, story)
+			}
+		}
+		for range 2 {
+			r.next(random)
+			for _, i := range random.Perm(len(nodes)) {
+				if node := nodes[random.IntN(len(nodes))]; random.IntN(3) == 0 {
+					c.down[node] = true
+					check(node, "crashes")
+					c.down[node] = false
+					check(node, "returns")
+				}
+				if random.IntN(2) == 0 {
+					c.down[nodes[i]] = true
+					check(nodes[i], "stops")
+				}
+				c.save(nodes[i], r.files())
+				check(nodes[i], "gets", r.files())
+			}
+			for _, node := range nodes {
+				require.Empty(t, c.Waiting(node), story)
+			}
+		}
+	}
+}
