@@ -346,6 +346,7 @@ Add a line here for each new entry; a test checks that.
 | [772](772-erase-all-metadata-without-series.md) | Erase all metadata that has no series |
 | [773](773-exemplars-live-in-their-series-shard.md) | Exemplars live in their series' shard |
 | [805](805-a-second-reading-of-changed-tests.md) | A second reading of the promises and tests that changed since 0.3.0 |
+| [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |
 
 ## What the bugs taught
 
@@ -672,6 +673,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [HL3](bug-HL3-a-slow-pairs-takeover.md) | A takeover in a slow pair left too long a gap (mended, but for intervals of minutes) |
 | [HT2](bug-HT2-a-stale-memory-stops-a-new-node.md) | A stale memory makes a new query node refuse a sound shard |
 | [HR1](bug-HR1-a-stored-label-becomes-a-replica-label.md) | For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice |
+| [FT3](bug-FT3-one-rename-overtakes-another.md) | A rule runs twice while one rename overtakes another |
+| [FT4](bug-FT4-a-rule-leaves-a-file-that-goes-bad.md) | A rule runs twice after it has left a file that went bad |
 | [HW3](bug-HW3-a-standbys-exemplars-are-kept.md) | A standby's exemplars are kept if its scrape is larger than a request |
 | [HW4](bug-HW4-a-sweep-hides-series-of-another-phase.md) | A handover hides series that are out of step with their target |
 | [HX3](bug-HX3-a-read-names-its-histories.md) | A read names the histories that it is meant for |

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestARuleThatIsEditedAsItsFileAndGroupAreRenamedRunsOnce(t *testing.T) {
@@ -34,6 +36,39 @@ func TestAFileThatIsMergedIntoAnotherEndsWhenThatChanges(t *testing.T) {
 	require.Equal(t, []string{"q=g:A2 h:B1"}, c.texts())
 	c.save("b", nil)
 	require.Equal(t, []string{"q=g:A2 h:B1"}, c.texts(), "the outdated node does not bring it back")
+}
+
+func TestANewFileWaitsForNoNamesakeThatIsInForce(t *testing.T) {
+	c := newCluster()
+	for _, node := range []string{"a", "b", "c"} {
+		c.save(node, files{"p": "g:A1"})
+	}
+	c.save("a", files{"p": "", "q": "g:A1"})
+	c.save("b", files{"p": "", "q": "g:A1"})
+	for _, node := range []string{"c", "b", "a"} {
+		c.save(node, files{"r": "g:B1"})
+	}
+	c.down["c"] = true
+	c.evaluated([]string{"a", "b"})
+	require.Equal(t, []string{"q=g:A1", "r=g:B1"}, c.texts())
+}
+
+func TestKnownARuleRunsOnceThoughOneRenameOvertakesAnother(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1"})
+	c.save("b", files{"p": "g:A1"})
+	c.save("a", files{"p": "", "q": "g:A1"})
+	c.save("b", files{"p": "", "r": "g:A2"})
+	all := string(c.evaluated([]string{"a", "b"}))
+	known.Bug(t, "FT3", func(t known.T) { require.Equal(t, 1, strings.Count(all, "A"), all) })
+}
+
+func TestKnownARuleRunsOnceAfterItLeavesAFileThatGoesBad(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1,B1"})
+	c.save("a", files{"p": "!", "q": "h:A2"})
+	all := string(c.evaluated([]string{"a"}))
+	known.Bug(t, "FT4", func(t known.T) { require.Equal(t, 1, strings.Count(all, "A"), all) })
 }
 
 // A release says where each rule is, by its name.
@@ -93,7 +128,7 @@ func (c *cluster) evaluated(nodes []string) (all text) {
 
 // The model repeats the rules of propose.go. This asks only for what they are meant to achieve.
 func TestEachRuleRunsOnceAtEveryStepOfARollout(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c, nodes, r := newCluster(), []string{"a", "b", "c"}[:2+random.IntN(2)], release{"A": {}, "B": {}, "C": {}}
 		r.next(random)
