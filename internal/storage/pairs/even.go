@@ -23,5 +23,6 @@ func (s Stretch) Alone(mint, maxt, from, until, others int64) bool {
 	case from > mint-Lead(s.MaxGap)-s.MaxGap || until <= maxt+s.MaxGap:
 		return false
 	}
-	return s.Last >= maxt || others < s.Last+wait && until > max(maxt, others) && maxt < s.Last+wait
+	// Beyond its last sample, no other copy may have lasted, or be dated back by a takeover.
+	return s.Last >= maxt || max(maxt, others) < s.Last+wait && others < until-Hindsight
 }

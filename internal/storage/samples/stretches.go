@@ -154,8 +154,8 @@ func (r *relative) knows(other *relative) bool {
 // aloneIn returns the times of a window in which an even part of the leader's copy hides the other copies of its group.
 func (l *rivalry) aloneIn(even chunk.Even, window timeRange) timeRange {
 	others := l.others
-	// Its last gaps say nothing of what follows if the leader goes on at another pace, or a takeover may be dated back that far.
-	if l.own > even.Last || l.until-pairs.Hindsight <= others {
+	// Its last gaps say nothing of what follows if the leader goes on at another pace.
+	if l.own > even.Last {
 		others = math.MaxInt64
 	}
 	s := pairs.Stretch(even)
