@@ -108,8 +108,8 @@ func (m *Merger) contenders(t int64) []*reader {
 // look decides whose copy shows at t. It returns a later time at which to look again, or latest.
 func (m *Merger) look(t int64) (again int64) {
 	plain := &m.plain
-	if plain.last.T == t { // Samples without a sender always show, and no copy does between two that are near each other.
-		if !plain.before.ends && plain.before.T >= t-runBack {
+	if plain.last.T == t { // Samples without a sender always show, and between two that are near each other only a copy that has lasted does.
+		if !plain.before.ends && plain.before.T >= t-runBack && !m.copiesLasted() {
 			t = plain.before.T
 		}
 		m.hand(hold{from: t, reader: plain})
@@ -169,6 +169,20 @@ func (r *reader) takesOver(old *reader, t int64) int64 {
 		return t
 	}
 	return hidden.T
+}
+
+// copiesLasted reports whether the copies have shown for a whole run since the series without a sender last did.
+// That is so between two holes that an import has filled.
+func (m *Merger) copiesLasted() bool {
+	first := len(m.holds)
+	for first > 0 && m.holds[first-1].reader != &m.plain {
+		first--
+	}
+	if first == len(m.holds) {
+		return false
+	}
+	holder := m.holds[len(m.holds)-1]
+	return holder.last.T >= m.holds[first].from+patience(holder.step)
 }
 
 // isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.

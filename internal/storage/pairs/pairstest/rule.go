@@ -137,7 +137,15 @@ func (m *merge) look(t int64) (again int64) {
 		}
 	}
 	if p := m.plain; p.last.T == t {
-		if !p.before.Ends() && t-p.before.T <= runBack {
+		hasLasted := false // whether the copies have, since p's sample before
+		for _, h := range slices.Backward(m.holds) {
+			if h.reader == p {
+				break
+			}
+			holder := m.holds[len(m.holds)-1]
+			hasLasted = holder.last.T-h.from >= holder.wait()
+		}
+		if !p.before.Ends() && t-p.before.T <= runBack && !hasLasted {
 			t = p.before.T
 		}
 		m.hand(hold{from: t, reader: p})

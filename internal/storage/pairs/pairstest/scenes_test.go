@@ -134,6 +134,8 @@ func TestScenes(t *testing.T) {
 		{name: "also if only the standby had it", plain: "7-52", b: "x67", want: "p7-52 x67"},
 		{name: "or goes on in the standby", plain: "7-52", b: "67-127", want: "p7-52 b67-127"},
 		{name: "a backfill goes first", plain: "48-78", a: "0-120", b: "7-127", want: "a0-45 p48-78 a90-120"},
+		{name: "two filled holes leave what is between", plain: "45 150", a: "0-30 60-135 165-195", want: "a0-30 p45 a60-135 p150 a165-195"},
+		{name: "also if the standby has it", plain: "45 150", a: "0-30 x45 165-195", b: "7-142", want: "a0-30 p45 b67-142 p150 a165-195"},
 	} {
 		t.Run(s.name, func(t *testing.T) { require.Equal(t, s.want, s.read(t)) })
 	}
