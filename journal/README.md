@@ -82,6 +82,8 @@ Add a line here for each new entry; a test checks that.
 | [731](731-hold-a-poll-to-the-marks.md) | Hold a poll to the marks, and keep receipts in shared memory |
 | [732](732-keep-what-a-replica-drops.md) | Keep the samples that a replica drops, as requests to backfill |
 | [733](733-check-the-verdicts-on-open-bugs.md) | Check each "impossible" and each "no bug" |
+| [790](790-audit-the-new-mechanisms-on-machines.md) | Audit the new mechanisms on separate machines |
+| [AU1](bug-AU1-a-woken-machine-beside-its-successor.md) | A woken machine beside its running successor stopped every shard |
 | [039](039-search-every-placement-of-faults.md) | Search every placement of a few faults, over the real core |
 | [091](091-fork-only-with-every-quorum.md) | Begin a new history only with a store of every quorum |
 | [092](092-let-the-log-join-before-the-samples.md) | Copy entries one way and files one way, and let one of two voters join before its samples arrive |

@@ -104,12 +104,16 @@ func (c *core) hearWitness(from string, v *envelope) {
 	if exchanged {
 		m.Changes++
 	}
-	if w.GetChanges() > c.ownExchanges(m, w) {
+	var told uint64 // by these marks, if the peer has had them before
+	if w.GetId() != m.Id {
+		told = c.replaceMarks(m, w.GetId())
+	}
+	if w.GetChanges() > max(told, c.ownExchanges(m, w)) {
 		c.yieldToNamesake(from, m.Answered, v.reports)
 	}
 	outdated := w.GetId() != m.Id || w.GetChanges() > max(m.OwnChanges, c.changesAfterParting[from])
 	if w.GetId() != m.Id {
-		m.OwnChanges = 0
+		m.OwnChanges = told
 		delete(c.changesAfterParting, from)
 	}
 	m.Id, m.Run, m.OwnChanges = w.GetId(), w.GetRun(), max(m.OwnChanges, w.GetChanges())

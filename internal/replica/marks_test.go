@@ -269,6 +269,63 @@ func TestAReplacedMachineThatWakesLosesNothing(t *testing.T) {
 	}
 }
 
+// The old machine wakes while its successor runs. It can dial out, but the store's address leads to the successor.
+// Its peers have rebooted in its time, so its counts of their marks are higher than the successor's.
+func TestAReplacedMachineThatWakesDisturbsNobody(t *testing.T) {
+	for _, story := range []string{"all run", "the successor dies", "the successor restarts", "it has been told", "c has restarted", "c has rebooted"} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(story, ", seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				w, a, b, c := busyWorld(t, seed)
+				if seed%2 == 1 { // the machine of a follower
+					a, b = b, a
+				}
+				for _, s := range []*store{b, c} {
+					s.reboot()
+					w.requireHealthy(time.Minute)
+				}
+				old := *a
+				a.kill()
+				a.disk, a.marks = emptyDisk(), nil
+				a.start()
+				w.requireHealthy(time.Minute)
+				serving := []*store{a, b, c}
+				switch story {
+				case "the successor dies":
+					a.kill()
+					serving = serving[1:]
+				case "c has restarted":
+					c.restartWith(c.disk)
+				case "c has rebooted":
+					c.reboot()
+				}
+				w.untilBack(time.Minute, serving...)
+
+				w.manyHistories = true // Until it is told, it serves what it had.
+				old.process.store, old.process.inbox = &old, nil
+				if story == "it has been told" { // by an envelope that was waiting in its socket
+					old.process.yieldToNamesake(c.name, true, nil)
+				}
+				old.process.keepTicking()
+				if story == "the successor restarts" {
+					a.kill()
+					w.run(3 * time.Second)
+					a.start()
+				}
+				w.run(3 * time.Second)
+				w.untilBack(5*time.Second, serving...)
+				for range 100 {
+					w.run(tick)
+					for _, s := range serving {
+						w.check(s.status(0).Serving, "%s does not serve", s.name)
+					}
+				}
+				w.untilWritesSucceed()
+			})
+		}
+	}
+}
+
 // A peer's reboot, and the store's own, move the counts too.
 func TestRestartsAreNotTakenForANamesake(t *testing.T) {
 	t.Parallel()

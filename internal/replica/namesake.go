@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/fanoutdb/fanout/internal/replica/replicapb"
+import (
+	"slices"
+
+	"github.com/fanoutdb/fanout/internal/replica/replicapb"
+)
 
 // A running process can be out of date too. Its machine may have been replaced while it was only frozen, or restored from a snapshot with its
 // memory. Either way a namesake has made promises that it knows nothing of. Only its peers can tell, and they do in every envelope,
@@ -8,6 +12,40 @@ import "github.com/fanoutdb/fanout/internal/replica/replicapb"
 //
 //   - A successor has other marks, so it has raised their count of exchanges (marks.go).
 //   - The machine that went on after the snapshot has the same marks, so those have a serial, which rises as the log is written.
+//
+// Both processes may also run at once. Their peers then listen to one of them, or else each envelope would count as another exchange.
+
+// formerMarks are those that a peer had before an exchange, with its last incarnation and its count of this store's exchanges under them.
+type formerMarks struct{ id, incarnation, ownChanges uint64 }
+
+// mostFormerMarks bounds what is remembered of a peer that keeps rebooting.
+const mostFormerMarks = 8
+
+func (p *peer) formerIndex(id uint64) int {
+	return slices.IndexFunc(p.former, func(f formerMarks) bool { return f.id == id })
+}
+
+// replaceMarks notes that a peer has other marks than m, and returns the count that it last sent under those, or 0.
+func (c *core) replaceMarks(m *replicapb.PeerMark, id uint64) (ownChanges uint64) {
+	p := c.peer(m.Name)
+	if i := p.formerIndex(id); i >= 0 {
+		ownChanges = p.former[i].ownChanges
+		p.former = slices.Delete(p.former, i, i+1)
+	}
+	if m.Id != 0 {
+		p.former = append(p.former[max(0, len(p.former)+1-mostFormerMarks):], formerMarks{m.Id, p.incarnation, m.OwnChanges})
+	}
+	p.replacedAt = c.host.uptime()
+	return ownChanges
+}
+
+// isSuperseded reports whether an envelope is from a process that another has replaced, while that other one hears this store or has
+// had no time to. So the process to which the store's address leads keeps the name. To ignore an envelope is as safe as to lose it.
+func (c *core) isSuperseded(from string, v *envelope) bool {
+	p := c.peer(from)
+	i := p.formerIndex(v.witness.GetId())
+	return i >= 0 && p.former[i].incarnation == v.incarnation && (c.inTouch(from) || c.host.uptime()-max(p.inTouchAt, p.replacedAt) < silence)
+}
 
 // advanceSerial is called at each tick.
 func (c *core) advanceSerial() {

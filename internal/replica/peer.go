@@ -182,6 +182,8 @@ type peer struct {
 	id          uint64
 	incarnation uint64
 	clock       peerClock
+	former      []formerMarks // the oldest first
+	replacedAt  time.Duration // when its marks last were
 
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
@@ -296,6 +298,9 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	empty := len(v.reports)+len(v.messages) == 0
 	if _, met := findPeer(c.peers, from); empty && !met {
 		return nil // or two strangers could keep reminding each other
+	}
+	if c.isSuperseded(from, v) {
+		return nil
 	}
 	c.hearWitness(from, v)
 	p := c.peer(from)
