@@ -109,7 +109,7 @@ func (m *Merger) contenders(t int64) []*reader {
 func (m *Merger) look(t int64) (again int64) {
 	plain := &m.plain
 	if plain.last.T == t { // Samples without a sender always show, and between two that are near each other only a copy that has lasted does.
-		if !plain.before.ends && plain.before.T >= t-runBack && !m.copiesLasted() {
+		if !plain.before.ends && plain.before.T >= t-runBack && !m.copiesLasted(t) {
 			t = plain.before.T
 		}
 		m.hand(hold{from: t, reader: plain})
@@ -171,18 +171,20 @@ func (r *reader) takesOver(old *reader, t int64) int64 {
 	return hidden.T
 }
 
-// copiesLasted reports whether the copies have shown for a whole run since the series without a sender last did.
+// copiesLasted reports whether the copies have shown, or ended the series, for a whole run since the samples without a sender last showed.
 // That is so between two holes that an import has filled.
-func (m *Merger) copiesLasted() bool {
+func (m *Merger) copiesLasted(t int64) bool {
 	first := len(m.holds)
 	for first > 0 && m.holds[first-1].reader != &m.plain {
 		first--
 	}
-	if first == len(m.holds) {
-		return false
-	}
-	holder := m.holds[len(m.holds)-1]
-	return holder.last.T >= m.holds[first].from+patience(holder.step)
+	return slices.ContainsFunc(m.holds[first:], func(h hold) bool {
+		from, until := m.holds[first].from, h.last.T
+		if h.last.ends && until >= from {
+			until = t
+		}
+		return until >= from+patience(h.step)
+	})
 }
 
 // isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.

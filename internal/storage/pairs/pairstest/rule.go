@@ -137,14 +137,16 @@ func (m *merge) look(t int64) (again int64) {
 		}
 	}
 	if p := m.plain; p.last.T == t {
-		hasLasted := false // whether the copies have, since p's sample before
-		for _, h := range slices.Backward(m.holds) {
-			if h.reader == p {
-				break
+		var between []hold // since p's sample before
+		for _, h := range m.holds {
+			if between = append(between, h); h.reader == p {
+				between = nil
 			}
-			holder := m.holds[len(m.holds)-1]
-			hasLasted = holder.last.T-h.from >= holder.wait()
 		}
+		hasLasted := slices.ContainsFunc(between, func(h hold) bool {
+			from := between[0].from
+			return h.last.T-from >= h.wait() || h.last.Ends() && h.last.T >= from && t-from >= h.wait()
+		})
 		if !p.before.Ends() && t-p.before.T <= runBack && !hasLasted {
 			t = p.before.T
 		}

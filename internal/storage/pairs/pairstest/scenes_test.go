@@ -135,6 +135,8 @@ func TestScenes(t *testing.T) {
 		{name: "or goes on in the standby", plain: "7-52", b: "67-127", want: "p7-52 b67-127"},
 		{name: "a backfill goes first", plain: "48-78", a: "0-120", b: "7-127", want: "a0-45 p48-78 a90-120"},
 		{name: "two filled holes leave what is between", plain: "45 150", a: "0-30 60-135 165-195", want: "a0-30 p45 a60-135 p150 a165-195"},
+		{name: "and its end", plain: "45 150", a: "0-30 x60 165-195", want: "a0-30 p45 x60 p150 a165-195"},
+		{name: "but a failed scrape breaks no backfill", plain: "48-78", a: "0-45 x60 90-120", want: "a0-45 p48-78 a90-120"},
 		{name: "also if the standby has it", plain: "45 150", a: "0-30 x45 165-195", b: "7-142", want: "a0-30 p45 b67-142 p150 a165-195"},
 	} {
 		t.Run(s.name, func(t *testing.T) { require.Equal(t, s.want, s.read(t)) })
