@@ -21,6 +21,8 @@ Add a line here for each new entry; a test checks that.
 | [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
 | [721](721-let-a-copys-table-carry-the-merged-one.md) | Let a copy's table carry the merged one, and let Ends watch the leader |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
+| [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |
+| [782](782-give-each-fault-cores-of-its-own.md) | Give each fault cores of its own, and keep `make test` quick |
 | [176](176-compare-builds-with-the-same-seeds.md) | Compare builds with the same seeds |
 
 | | Keeping samples |
