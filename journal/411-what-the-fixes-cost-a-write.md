@@ -12,5 +12,5 @@ Applying takes about a fifth longer. The likely causes are the look-up for SN4 a
 
 `BenchmarkDecode`'s ranges overlap. `BenchmarkFragment` gave no result within the 20 s that it was allowed.
 
-Whole clusters were timed later, and [Benchmarks](../docs/benchmarks.md#beside-020) has the figures. A pair's writes take 1.8 times the CPU. The likely cause is the standby's round for proof ([401](401-proof-from-the-series-own-shard.md)); it was not profiled.
+Whole clusters were timed later, and [781](781-what-0.3.0-cost-beside-0.2.0.md) has the figures. A pair's writes take 1.8 times the CPU. The likely cause is the standby's round for proof ([401](401-proof-from-the-series-own-shard.md)); it was not profiled.
 The runs were too short for the bytes written to disk, which went from 11 to 38 for each copy of a sample.
