@@ -14,5 +14,6 @@ For `le` a read can join them, since that label is not hashed. `quantile` is, so
 **Choice.** By the rule, a leader's marker already keeps a standby's copy from showing, and a standby's ends a series whose leader is overdue. So each shard decides by itself, and the series shows in the spelling of whichever sender is chosen.
 The markers' series has a flag in its hidden label, so that look-ups and counts leave it out. It counts against no limit that users set, and its sender is told of none of its refusals.
 A deletion first matched a stand-in by its own spelling, and so left its labels behind when one quantile was deleted. It now goes by the series that it stands for.
+Markers alone proved too little, and a stand-in now has a 1 for each sample: see [795](795-trying-to-break-ha-pairs.md).
 
 **Test.** `ingest.TestAWholeQuantileHasAStandInForItsOtherSpelling`.
