@@ -86,5 +86,5 @@ Placement by target would reopen HL1 and HL2, since a shard could then read a ta
 ## Checks
 
 - `internal/storage/pairs` holds the ledger and the merge to the model, in any window and any order of pulses.
-- `TestStoresEqualTheModelOfHAGroups` does so for real stores. Of its first 240 seeds, 5 found a stretch of the leader's copy that reached into the next one, so that a last sample was read twice or not at all.
+- `TestStoresEqualTheModelOfHAGroups` does so for real stores. Of its first 240 seeds, 5 found a stretch of the leader's copy that reached into the next one, so that a last sample was read twice or not at all. After that fix, 2,225 fresh seeds showed no difference. They were spread over six builds while the rule was still being mended, and 180 ran on the last. None has tenants, or days with tables.
 - Of 20 scripts from outside that show bugs of pairs, 19 show nothing, with real Prometheus and vmagent. In the other, a lone site behind another's leader has targets that live for one or two scrapes. Those are stored and hidden ([HL2](bug-HL2-brief-series-of-an-undeclared-site.md)), where 0.3.0 showed them.
