@@ -1,4 +1,4 @@
-# FT4: A rule runs twice after it has left a file that went bad (open)
+# FT4: A rule runs twice after it has left a file that went bad (partly fixed)
 
 Found by a model that tested the record of rules, with random rollouts.
 
@@ -8,5 +8,6 @@ Prometheus refuses the whole reload instead.
 | What was tried | Result |
 | --- | --- |
 | A bad file's text counts as given up, so that a new file with one of its groups or rules waits | It mends a move to a new file, but not one to a file that exists. And a file that has been bad for weeks would hold back each new file with a group of the same name, so it was not kept |
+| A text waits if it gains a rule that a bad file has in force, and no longer names | Kept; see [entry 806](806-the-words-of-a-bad-file.md). `TestARuleRunsOnceAfterItMovesToOrFromABadFile` has moves to a new file and to an old one |
 
-**What remains.** A bad file does not say which of its rules were meant to go, as in [RE22](bug-RE22-a-group-moves-to-a-bad-file.md). `TestKnownARuleRunsOnceAfterItLeavesAFileThatGoesBad` shows it.
+**What remains.** If the bad file still has the name, as in another rule's expression, a move cannot be told from a copy. `TestKnownARuleRunsOnceAfterItLeavesABadFileThatStillNamesIt` shows it.

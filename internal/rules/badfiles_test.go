@@ -274,3 +274,21 @@ func TestNoAlertBeginsForWantOfABadFilesResults(t *testing.T) {
 	})
 	require.Zero(t, pages)
 }
+
+// The file that had the group stays, and is good.
+func TestAnAlertOutlastsARestartInWhichItsGroupMovesToABadFile(t *testing.T) {
+	var fires bool
+	inWorld(t, func(w *world) {
+		w.save("rules", "groups: %s", firesAlways)
+		w.start("a")
+		time.Sleep(time.Minute)
+		w.requireFiring("A")
+		w.killAll()
+		w.save("rules", "groups: []")
+		w.save("new", "groups: %s]", firesAlways)
+		w.start("a")
+		time.Sleep(10 * time.Minute)
+		fires = w.firing("A")
+	})
+	require.True(t, fires)
+}

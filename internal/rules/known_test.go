@@ -56,24 +56,6 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
 
-// The file that had the group stays, and is good. Release 0.3.0 found the alert's name in the bad file.
-func TestKnownAnAlertOutlastsARestartInWhichItsGroupMovesToABadFile(t *testing.T) {
-	var fires bool
-	inWorld(t, func(w *world) {
-		w.save("rules", "groups: %s", firesAlways)
-		w.start("a")
-		time.Sleep(time.Minute)
-		w.requireFiring("A")
-		w.killAll()
-		w.save("rules", "groups: []")
-		w.save("new", "groups: %s]", firesAlways)
-		w.start("a")
-		time.Sleep(10 * time.Minute)
-		fires = w.firing("A")
-	})
-	known.Bug(t, "RE22", func(t known.T) { require.True(t, fires) })
-}
-
 // No node has the record's history yet. Release 0.3.0 read it from the rules' stored state.
 func TestKnownAGroupThatARestartRemovesEndsItsSeriesAtVersion3(t *testing.T) {
 	stale := map[bool]bool{}

@@ -13,7 +13,7 @@ import (
 )
 
 // A text is a rule file in few words: "g:A1,B2 h:A1" has the groups g and h, whose rules A and B have the definitions 1 and 2.
-// One that begins with "!" is bad.
+// One that begins with "!" is bad, and may name some rules: "! A B".
 type text string
 
 func (t text) bad() bool { return strings.HasPrefix(string(t), "!") }
@@ -39,7 +39,7 @@ func (t text) overlaps(other text) bool {
 	return false
 }
 
-// A model is rules 1 to 4 of propose.go, plainly. It keeps every epoch, where the record keeps stamps.
+// A model is rules 1 to 4 and 6 of propose.go, plainly. It keeps every epoch, where the record keeps stamps.
 type model struct {
 	inForce  map[string]text // by path
 	proposed map[string]int64
@@ -86,10 +86,14 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		if h.now, h.gone, h.follows = t, false, m.inForce[path] != ""; read[path] != "" {
 			h.good = read[path]
 		}
+	}
+	held := m.heldBack(own, disk, read)
+	for path, t := range disk {
+		h := own[path]
 		kept := m.anyOther(node, path, func(other string, o *had) bool {
 			return !o.gone && o.good == m.inForce[path] && (live(other) && !o.now.bad() || h.since <= m.proposed[path])
 		})
-		if h.follows && !t.bad() && t != m.inForce[path] && !kept {
+		if h.follows && !t.bad() && t != m.inForce[path] && !kept && !held[path] {
 			m.inForce[path], m.proposed[path] = t, h.since
 		}
 	}
@@ -110,7 +114,7 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		for other, t := range m.inForce {
 			overtaken = overtaken || h.missed && m.proposed[other] > h.since && t.overlaps(h.good) && keepsPath(other)
 		}
-		if !h.follows && read[path] != "" && !slices.ContainsFunc(givenUp, h.good.overlaps) && !overtaken {
+		if !h.follows && read[path] != "" && !slices.ContainsFunc(givenUp, h.good.overlaps) && !overtaken && !held[path] {
 			h.follows, m.inForce[path], m.proposed[path] = true, h.good, h.since
 		}
 	}
@@ -148,6 +152,30 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		}
 	}
 	m.epochs = append(m.epochs, e)
+}
+
+// heldBack is rule 6.
+func (m *model) heldBack(own map[string]*had, disk, read map[string]text) map[string]bool {
+	count := func(t text, rule string) int { return strings.Count(string(t), rule) }
+	gain := func(path, rule string) int {
+		if own[path].follows && disk[path].bad() {
+			return 0
+		}
+		return count(read[path], rule) - count(m.inForce[path], rule)
+	}
+	held := map[string]bool{}
+	for range disk {
+		for path := range disk {
+			for other, t := range disk {
+				for _, rule := range []string{"A", "B", "C"} {
+					n, named := gain(path, rule), count(t, rule) > 0
+					moves := t.bad() && (n < 0 && named || n > 0 && !named && count(m.inForce[other], rule) > 0)
+					held[path] = held[path] || moves || n != 0 && held[other] && gain(other, rule) != 0
+				}
+			}
+		}
+	}
+	return held
 }
 
 // since returns the stamp from which something has been true of every epoch.
@@ -188,7 +216,7 @@ func (c *cluster) save(node string, files map[string]text) {
 	for _, path := range slices.Sorted(maps.Keys(c.disk[node])) {
 		o, t := Offer{Path: path}, c.disk[node][path]
 		if t.bad() {
-			o.Refused = hashOf(string(t))
+			o.Refused, o.Words = hashOf(string(t)), WordsOf([]byte(t))
 		} else {
 			c.read[node][path] = t
 		}
@@ -211,7 +239,7 @@ func outlinesOf(path string, t text) (all []*Group) {
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		g := &Group{Id: hashOf(path + "/" + name), Name: hashOf(name), Revision: hashOf(fmt.Sprint(groups[name]))}
 		for _, r := range groups[name] {
-			g.Rules = append(g.Rules, &Rule{Identity: hashOf(r[:1]), Name: hashOf(r[:1]), Definition: hashOf(r)})
+			g.Rules = append(g.Rules, &Rule{Identity: hashOf(r[:1]), Name: hashOf(r[:1]), Definition: hashOf(r), Word: WordOf(r[:1])})
 		}
 		all = append(all, g)
 	}
@@ -270,7 +298,7 @@ func TestTheRecordIsThatOfTheModel(t *testing.T) {
 			case 0, 1, 2:
 				wanted[path] = randomText(random, path)
 			case 3:
-				wanted[path] = text(fmt.Sprint("!", random.IntN(2)))
+				wanted[path] = []text{"!", "! A B"}[random.IntN(2)]
 			case 4:
 				wanted[path] = ""
 			case 5:

@@ -26,12 +26,15 @@ import (
 //     Nor does it while a changed text waits that has a group's name or a rule of that file.
 //  5. A node that comes with a path follows the file that is there, unless a live node follows that and it has no group in
 //     common with the node's text. Then the two run side by side.
+//  6. A text waits if it loses a rule whose name is in one of the node's bad files, or gains one that a bad file has in force and no longer names.
+//     So does each text that gains or loses a rule of the same name as one of those does.
 
 // An Offer is one of a node's files, or a group that was loaded by the API.
 type Offer struct {
 	Path, Tenant string
 	Stored       bool
-	Refused      uint64 // a hash of what it has now, if the node refuses that
+	Refused      uint64   // a hash of what it has now, if the node refuses that
+	Words        []uint32 // the hashes of the words in that, in order
 
 	// These are of its last good text. Hash is 0 if the node has read none since it started.
 	Hash   uint64
@@ -132,11 +135,17 @@ func (d *draft) takeFiles(offers []Offer) {
 			unplaced = append(unplaced, o)
 		}
 	}
+	held := k.heldBack(offers, had)
+	for _, o := range offers {
+		if !held[o.Path] {
+			k.replace(had[o.Path], o)
+		}
+	}
 	gone := k.gone(had, slices.ContainsFunc(unplaced, func(o Offer) bool { return o.Refused != 0 }))
 	givenUp, elsewhere := sync.OnceValue(func() contents { return k.givenUp(gone) }), sync.OnceValue(k.elsewhere)
 	waiting := map[*Holding]string{} // with their tenants
 	for _, o := range unplaced {
-		if h := had[o.Path]; o.Hash == 0 || givenUp().overlaps(o.Groups, 0) || h.File != 0 && elsewhere().overlaps(o.Groups, h.Epoch) {
+		if h := had[o.Path]; o.Hash == 0 || held[o.Path] || givenUp().overlaps(o.Groups, 0) || h.File != 0 && elsewhere().overlaps(o.Groups, h.Epoch) {
 			waiting[h] = o.Tenant
 		} else {
 			h.File = xxhash.Sum64(fmt.Append(nil, d.Epoch, " ", o.Path))
@@ -190,7 +199,7 @@ func (d *draft) disk() *disk {
 	return k
 }
 
-// hold notes an offer, and puts it in force if its path has a file and rule 1 allows that.
+// hold notes an offer, and finds the file that it follows.
 func (k *disk) hold(o Offer) *Holding {
 	old := k.before[o.Path]
 	h := &Holding{Path: []byte(o.Path), Hash: cmp.Or(o.Hash, old.GetHash()), Epoch: k.Epoch, Refused: o.Refused}
@@ -203,6 +212,11 @@ func (k *disk) hold(o Offer) *Holding {
 		h.File = old.File // That may have been removed.
 	}
 	k.holdings = append(k.holdings, h)
+	return h
+}
+
+// replace puts an offer in force if its path has a file and rule 1 allows that.
+func (k *disk) replace(h *Holding, o Offer) {
 	switch f := k.Files[h.File]; {
 	case f == nil || o.Refused != 0:
 	case f.Hash == o.Hash && f.Tenant == "" && o.Tenant != "": // Tenants have been switched on.
@@ -210,7 +224,6 @@ func (k *disk) hold(o Offer) *Holding {
 	case f.Hash != o.Hash && !k.keepsText(h.File, h.Epoch > f.Proposed):
 		k.enact(h.File, o, h.Epoch)
 	}
-	return h
 }
 
 // fileFor is rule 5. It returns 0 if the offer needs a file of its own.

@@ -4,6 +4,7 @@
 // commits it only if no other change has come first. Each commit is an *epoch*. docs/rules.md has the rule for operators.
 //
 //	propose.go  which text of a file is in force
+//	badfiles.go which texts wait for a bad file
 //	history.go  when each group and rule began and ended
 //
 // Nothing here does I/O or reads a clock, and a Record never changes.

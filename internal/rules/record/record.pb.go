@@ -483,6 +483,7 @@ type Rule struct {
 	Left          int64                  `protobuf:"varint,9,opt,name=left,proto3" json:"left,omitempty"`          // 0 unless it is gone
 	Returned      bool                   `protobuf:"varint,10,opt,name=returned,proto3" json:"returned,omitempty"` // it had left some group when it joined this one
 	Moved         bool                   `protobuf:"varint,11,opt,name=moved,proto3" json:"moved,omitempty"`       // the last that it left was another
+	Word          uint32                 `protobuf:"fixed32,12,opt,name=word,proto3" json:"word,omitempty"`        // a hash of the longest word in its name, to look for in a bad file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +595,13 @@ func (x *Rule) GetMoved() bool {
 	return false
 }
 
+func (x *Rule) GetWord() uint32 {
+	if x != nil {
+		return x.Word
+	}
+	return 0
+}
+
 var File_internal_rules_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_rules_record_record_proto_rawDesc = "" +
@@ -639,7 +647,7 @@ const file_internal_rules_record_record_proto_rawDesc = "" +
 	"\bsucceeds\x18\x0e \x01(\bR\bsucceeds\x12,\n" +
 	"\x06former\x18\x0f \x01(\v2\x14.fanout.record.GroupR\x06former\x12\x12\n" +
 	"\x04name\x18\x10 \x01(\x06R\x04nameB\x0f\n" +
-	"\r_query_offset\"\x95\x02\n" +
+	"\r_query_offset\"\xa9\x02\n" +
 	"\x04Rule\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\x06R\bidentity\x12\x10\n" +
 	"\x03nth\x18\x02 \x01(\rR\x03nth\x12\x1b\n" +
@@ -654,7 +662,8 @@ const file_internal_rules_record_record_proto_rawDesc = "" +
 	"\x04left\x18\t \x01(\x03R\x04left\x12\x1a\n" +
 	"\breturned\x18\n" +
 	" \x01(\bR\breturned\x12\x14\n" +
-	"\x05moved\x18\v \x01(\bR\x05movedB2Z0github.com/fanoutdb/fanout/internal/rules/recordb\x06proto3"
+	"\x05moved\x18\v \x01(\bR\x05moved\x12\x12\n" +
+	"\x04word\x18\f \x01(\aR\x04wordB2Z0github.com/fanoutdb/fanout/internal/rules/recordb\x06proto3"
 
 var (
 	file_internal_rules_record_record_proto_rawDescOnce sync.Once

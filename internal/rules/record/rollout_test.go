@@ -63,10 +63,56 @@ func TestKnownARuleRunsOnceThoughOneRenameOvertakesAnother(t *testing.T) {
 	known.Bug(t, "FT3", func(t known.T) { require.Equal(t, 1, strings.Count(all, "A"), all) })
 }
 
-func TestKnownARuleRunsOnceAfterItLeavesAFileThatGoesBad(t *testing.T) {
+func TestARuleRunsOnceAfterItMovesToOrFromABadFile(t *testing.T) {
+	for name, change := range map[string]files{
+		"to a new file":              {"p": "g:B1", "new": "! A"},
+		"to an old file":             {"p": "g:B1", "q": "! A C"},
+		"out, to a new file":         {"p": "!", "new": "h:A2"},
+		"out, to an old file":        {"p": "! B", "q": "h:A2,C1"},
+		"as another leaves its file": {"p": "g:", "new": "! A", "q": "h:B1,C1"},
+		"as another joins its file":  {"p": "g:B1,C1", "new": "! A", "q": "h:"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, nodes := newCluster(), []string{"a", "b"}
+			for _, node := range nodes {
+				c.save(node, files{"p": "g:A1,B1", "q": "h:C1"})
+			}
+			for _, node := range nodes {
+				c.save(node, change)
+				c.evaluated(nodes)
+				require.Equal(t, []string{"p=g:A1,B1", "q=h:C1"}, c.texts())
+				require.NotEmpty(t, c.Waiting(node))
+			}
+			for _, node := range nodes {
+				c.save(node, files{"p": "g:B1", "q": "h:C1", "new": "i:A1"})
+			}
+			c.evaluated(nodes)
+			require.Equal(t, []string{"new=i:A1", "p=g:B1", "q=h:C1"}, c.texts())
+		})
+	}
+}
+
+func TestABadFileHoldsBackNoOtherChange(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1,B1", "q": "h:C1"})
+	c.save("a", files{"p": "g:A2", "q": "! A C", "new": "h:D1"})
+	require.Equal(t, []string{"new=h:D1", "p=g:A2", "q=h:C1"}, c.texts())
+}
+
+func TestANameIsAmongTheWordsOfABadFile(t *testing.T) {
+	for text, name := range map[string]string{
+		"- alrt: Down\r\n": "Down", "- record:job:up": "job:up", `{"record":"job:up"}]`: "job:up", "alert: 'Disk is full, soon": "Disk is full, soon",
+	} {
+		require.Contains(t, WordsOf([]byte(text)), WordOf(name), text)
+	}
+	require.NotContains(t, WordsOf([]byte("alert: NodeDown")), WordOf("Down"))
+}
+
+// The name may be that of the rule itself, or be in another rule's expression.
+func TestKnownARuleRunsOnceAfterItLeavesABadFileThatStillNamesIt(t *testing.T) {
 	c := newCluster()
 	c.save("a", files{"p": "g:A1,B1"})
-	c.save("a", files{"p": "!", "q": "h:A2"})
+	c.save("a", files{"p": "! A B", "q": "h:A2"})
 	all := string(c.evaluated([]string{"a"}))
 	known.Bug(t, "FT4", func(t known.T) { require.Equal(t, 1, strings.Count(all, "A"), all) })
 }

@@ -220,10 +220,13 @@ func (f *Loader) check(path string, old file, others size) file {
 	now.offer = old.offer
 	now.offer.Path, now.offer.Tenant, now.offer.Stored = f.shortened(cmp.Or(from.formerPath, path)), from.tenant, isStored
 	if now.problem != nil {
+		if now.offer.Refused != hash && !isStored {
+			now.offer.Words = record.WordsOf(text)
+		}
 		now.offer.Refused = hash
 		return now
 	}
-	now.hash, now.offer.Hash, now.offer.Refused, now.offer.Groups = hash, hash, 0, outlines(now.groups)
+	now.hash, now.offer.Hash, now.offer.Refused, now.offer.Words, now.offer.Groups = hash, hash, 0, nil, outlines(now.groups)
 	if !isStored {
 		now.offer.Text = slices.Clone(snappy.Encode(nil, text)) // The encoder takes room for the worst case.
 	}

@@ -149,6 +149,7 @@ func outlines(groups []*Group) (all []*record.Group) {
 		for _, r := range g.Rules {
 			o.Rules = append(o.Rules, &record.Rule{
 				Identity: r.Former.Key, Nth: earlier[r.Key], StoredAs: r.Key, Name: xxhash.Sum64String(r.Alert + "/" + r.Record), Definition: r.Former.Definition, Alerts: r.Alert != "",
+				Word: record.WordOf(r.Alert + r.Record),
 			})
 			earlier[r.Key]++
 		}

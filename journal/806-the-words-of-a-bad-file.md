@@ -1,0 +1,16 @@
+# The words of a bad file delay other texts
+
+**Problem.** A rule that moved into a bad file stopped ([RE22](bug-RE22-a-group-moves-to-a-bad-file.md)), and one that moved out of it ran twice ([FT4](bug-FT4-a-rule-leaves-a-file-that-goes-bad.md)). A guess may delay, but only proof may drop.
+
+| Option | Verdict |
+| --- | --- |
+| Hold back every text that loses a group beside a bad file | Not built. A removal beside unrelated bad rules must take effect, as in 0.3.0 |
+| Look for the group's name | Not built. In the case "emptied beside other bad rules", the unrelated file has a group of the same name |
+| Look for the rule's name, and hold back only that text | Not built. A second rule that moves between it and a good file would run twice, or not at all |
+| Look for the rule's name, and hold back each text that exchanges rules with one that waits | Chosen, as rule 6 of `record/propose.go`. The record agrees with its model on 300 seeds |
+
+A node keeps 4 bytes for each distinct word of a bad file. The record keeps a hash of the longest word in each rule's name, as 0.3.0 did for alerts.
+
+**Cost.** A bad file that only mentions a name, even an old one, delays that rule's removal and the rest of that text, with a warning.
+
+**Not covered.** A file that cannot be read has no words. Deleted files keep their own rule, which looks only at new paths.
