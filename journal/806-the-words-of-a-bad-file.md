@@ -13,4 +13,6 @@ A node keeps 4 bytes for each distinct word of a bad file. The record keeps a ha
 
 **Cost.** A bad file that only mentions a name, even an old one, delays that rule's removal and the rest of that text, with a warning.
 
-**Not covered.** A file that cannot be read has no words. Deleted files keep their own rule, which looks only at new paths.
+**What failed.** At first a file that lacked room had words too. It held back the smaller text that would have made room for it, and `TestRuleFilesAreBoundedTogether` failed.
+
+**Not covered.** So such a file has no words, nor has one that cannot be read. Deleted files keep their own rule, which looks only at new paths.

@@ -220,10 +220,10 @@ func (f *Loader) check(path string, old file, others size) file {
 	now.offer = old.offer
 	now.offer.Path, now.offer.Tenant, now.offer.Stored = f.shortened(cmp.Or(from.formerPath, path)), from.tenant, isStored
 	if now.problem != nil {
-		if now.offer.Refused != hash && !isStored {
+		now.offer.Refused, now.offer.Words = hash, nil
+		if !isStored && !errors.Is(now.problem, errNoRoom) { // One that lacks room must not hold back the text that makes some.
 			now.offer.Words = record.WordsOf(text)
 		}
-		now.offer.Refused = hash
 		return now
 	}
 	now.hash, now.offer.Hash, now.offer.Refused, now.offer.Words, now.offer.Groups = hash, hash, 0, nil, outlines(now.groups)
