@@ -46,7 +46,7 @@ func (o Offer) mentions(r *Rule) bool {
 }
 
 // heldBack is rule 6. It returns the paths that wait.
-func (k *disk) heldBack(offers []Offer, had map[string]*Holding) map[string]bool {
+func (k *disk) heldBack(offers []Offer, had map[string]*Holding, gone []*Holding) map[string]bool {
 	bad := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return len(o.Words) == 0 })
 	if len(bad) == 0 {
 		return nil
@@ -58,6 +58,10 @@ func (k *disk) heldBack(offers []Offer, had map[string]*Holding) map[string]bool
 				left[content{o.Tenant, r.Name, r.Identity}] = true
 			}
 		}
+	}
+	offers, had = slices.Clone(offers), maps.Clone(had)
+	for _, h := range gone {
+		offers, had[string(h.Path)] = append(offers, Offer{Path: string(h.Path), Tenant: k.Files[h.File].Tenant}), h
 	}
 	var waits []string
 	names, paths := map[string][]content{}, map[content][]string{} // which texts gain or lose rules of which names
@@ -82,7 +86,9 @@ func (k *disk) heldBack(offers []Offer, had map[string]*Holding) map[string]bool
 			names[o.Path], paths[c] = append(names[o.Path], c), append(paths[c], o.Path)
 		}
 		movesIn := func(r *Rule) bool {
-			return gain[r.Name] < 0 && slices.ContainsFunc(bad, func(b Offer) bool { return b.Tenant == o.Tenant && b.mentions(r) })
+			return gain[r.Name] < 0 && slices.ContainsFunc(bad, func(b Offer) bool {
+				return b.Tenant == o.Tenant && b.mentions(r) && (!had[o.Path].Gone || k.Files[had[b.Path].File] != nil)
+			})
 		}
 		movesOut := func(r *Rule) bool { return gain[r.Name] > 0 && left[content{o.Tenant, r.Name, r.Identity}] }
 		if slices.ContainsFunc(before, movesIn) || slices.ContainsFunc(after, movesOut) {

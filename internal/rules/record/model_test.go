@@ -131,7 +131,7 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		for other, w := range own {
 			merged = merged || w.follows && !w.gone && !w.now.bad() && w.now != m.inForce[other] && w.now.overlaps(m.inForce[path])
 		}
-		if h.gone && !has(renamedTo) && !merged {
+		if h.gone && !has(renamedTo) && !merged && !held[path] {
 			letGo = append(letGo, path)
 		}
 	}
@@ -158,18 +158,19 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 func (m *model) heldBack(own map[string]*had, disk, read map[string]text) map[string]bool {
 	count := func(t text, rule string) int { return strings.Count(string(t), rule) }
 	gain := func(path, rule string) int {
-		if own[path].follows && disk[path].bad() {
+		if own[path].follows && disk[path].bad() || !own[path].follows && disk[path] == "" {
 			return 0
 		}
 		return count(read[path], rule) - count(m.inForce[path], rule)
 	}
 	held := map[string]bool{}
-	for range disk {
-		for path := range disk {
-			for other, t := range disk {
+	for range own {
+		for path := range own {
+			for other := range own {
+				t := disk[other]
 				for _, rule := range []string{"A", "B", "C"} {
 					n, named := gain(path, rule), count(t, rule) > 0
-					moves := t.bad() && (n < 0 && named || n > 0 && !named && count(m.inForce[other], rule) > 0)
+					moves := t.bad() && (n < 0 && named && (disk[path] != "" || own[other].follows) || n > 0 && !named && count(m.inForce[other], rule) > 0)
 					held[path] = held[path] || moves || n != 0 && held[other] && gain(other, rule) != 0
 				}
 			}

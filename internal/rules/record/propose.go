@@ -27,7 +27,8 @@ import (
 //  5. A node that comes with a path follows the file that is there, unless a live node follows that and it has no group in
 //     common with the node's text. Then the two run side by side.
 //  6. A text waits if it loses a rule whose name is in one of the node's bad files, or gains one that a bad file has in force and no longer names.
-//     So does each text that gains or loses a rule of the same name as one of those does.
+//     So does each text that gains or loses a rule of the same name as one of those does. A removal counts as an empty text,
+//     but leaves a bad path that has no file to rule 4.
 
 // An Offer is one of a node's files, or a group that was loaded by the API.
 type Offer struct {
@@ -135,13 +136,13 @@ func (d *draft) takeFiles(offers []Offer) {
 			unplaced = append(unplaced, o)
 		}
 	}
-	held := k.heldBack(offers, had)
+	gone := k.gone(had, slices.ContainsFunc(unplaced, func(o Offer) bool { return o.Refused != 0 }))
+	held := k.heldBack(offers, had, gone)
 	for _, o := range offers {
 		if !held[o.Path] {
 			k.replace(had[o.Path], o)
 		}
 	}
-	gone := k.gone(had, slices.ContainsFunc(unplaced, func(o Offer) bool { return o.Refused != 0 }))
 	givenUp, elsewhere := sync.OnceValue(func() contents { return k.givenUp(gone) }), sync.OnceValue(k.elsewhere)
 	waiting := map[*Holding]string{} // with their tenants
 	for _, o := range unplaced {
@@ -158,7 +159,7 @@ func (d *draft) takeFiles(offers []Offer) {
 		return f == nil || o.Refused != 0 || o.Hash == f.Hash
 	})
 	for _, h := range gone {
-		if slices.Contains(renamed, h) || k.mayBeMerged(h, changes) {
+		if held[string(h.Path)] || slices.Contains(renamed, h) || k.mayBeMerged(h, changes) {
 			k.holdings = append(k.holdings, h)
 		}
 	}

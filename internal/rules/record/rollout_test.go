@@ -67,6 +67,8 @@ func TestARuleRunsOnceAfterItMovesToOrFromABadFile(t *testing.T) {
 	for name, change := range map[string]files{
 		"to a new file":              {"p": "g:B1", "new": "! A"},
 		"to an old file":             {"p": "g:B1", "q": "! A C"},
+		"merged into an old file":    {"p": "", "q": "! A B C"},
+		"split":                      {"p": "", "q": "! A C", "new": "i:B1"},
 		"out, to a new file":         {"p": "!", "new": "h:A2"},
 		"out, to an old file":        {"p": "! B", "q": "h:A2,C1"},
 		"as another leaves its file": {"p": "g:", "new": "! A", "q": "h:B1,C1"},
