@@ -22,4 +22,4 @@ Before the change, six faults ran under the detector on four cores of a busy mac
 ## The quick run
 
 The first try left out only the tests that take 10 s. From an empty build cache, on two cores that other builds also used, it took 19:40: 3:39 to compile, 6:34 for the tests that compute, 4 minutes to build the edited programs, and the rest for clusters.
-So a quick run now keeps only the clusters that need no edited program.
+So a quick run now keeps only the clusters that need no edited program. In the same conditions that took 13:49, once, for 1,905 tests.
