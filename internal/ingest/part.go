@@ -90,10 +90,15 @@ func prefetch(parts []*part) {
 	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
 
-// touchSeries reads both ends of what a record needs of its series.
+// touchSeries reads both ends of what a record needs of its series. That may be another shard's series,
+// whose queue runs meanwhile, so it reads only fields that are fixed before any part is submitted.
 func (r *request) touchSeries(s *sample) int32 {
 	series := &r.series[s.series]
-	return int32(series.sender) + int32(series.grant)
+	sum := int32(series.sender)
+	if series.standIn {
+		sum++
+	}
+	return sum
 }
 
 // isDense reports whether the part has so many of its request's samples that it is quickest to prefetch them all, in order.
