@@ -23,3 +23,10 @@ Before the change, six faults ran under the detector on four cores of a busy mac
 
 The first try left out only the tests that take 10 s. From an empty build cache, on two cores that other builds also used, it took 19:40: 3:39 to compile, 6:34 for the tests that compute, 4 minutes to build the edited programs, and the rest for clusters.
 So a quick run now keeps only the clusters that need no edited program. In the same conditions that took 13:49, once, for 1,905 tests.
+
+## The first run
+
+It found a data race in the write path's prefetch, in `e2e.TestATenantsSeriesAreLimited`, which is mended.
+
+The faults that flood their nodes come first, and the machine was then 81 to 88% idle. Their cores were sized on slower hosts. The host's theft is also measured while the computing tests fill the machine, and still
+raised each fault's cores by a fifth ten minutes later, when nothing was stolen. Recording the costs afresh, and smaller floods, are the next things to try.

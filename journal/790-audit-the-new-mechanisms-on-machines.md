@@ -55,3 +55,11 @@ In *a woken machine*, zone a is frozen and replaced at a new address. Zone c is 
 
 Promises 6 and 8, and the p99 of promise 5, since the load was light. Nor clocks, full or slow disks, tenants, TLS, OTLP, backups and restores, hidden hours, going back to 0.3.0, a snapshot with memory, or the posting of dropped writes.
 Only run 3 had the final fix, and it had no upgrade, split or old disks. No run had changes after `ea549a08`.
+
+## Again, after the last fixes
+
+Another model, which wrote none of the code, repeated this on `a832bf8b`, once, for 9.5 minutes on seven machines of two cores. The cluster began on 0.3.0, was upgraded zone by zone with one zone going back, and was finished.
+It then lost power in one zone and on all nodes, was partitioned, lost a disk, and had a frozen store replaced and woken. Rule files were renamed, spoiled and mended meanwhile.
+
+Nothing was lost and no answer was wrong, among 1,021,087 acknowledged samples and 76,224 answers. Four HA takeovers left gaps of 12 to 13 s. All 30 resends of deleted samples after the finish were refused.
+Beside the woken store, its successor compared logs again after three healed partitions, which stopped it for 0.1 s. Old disks, splits, backups, tenants, clocks and overload were not tried.
