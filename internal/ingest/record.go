@@ -38,5 +38,5 @@ func (r *Router) decodeOwn(message []byte, from decode.Source, account *budget.A
 	samples := newRequest(r.leaders.Splits.Layout(), account)
 	samples.ruler = true
 	d := decode.New(samples, from)
-	return samples, samples.Fill(func() error { return d.Version1(message) })
+	return samples, d.Fill(func() error { return d.Version1(message) })
 }

@@ -64,6 +64,14 @@ type Decoder struct {
 // New returns a decoder for one request.
 func New(out Sink, from Source) *Decoder { return &Decoder{out: out, series: Series{Source: from}} }
 
+// Fill has the sink call read, which decodes the whole message, once or twice.
+func (d *Decoder) Fill(read func() error) error {
+	return d.out.Fill(func() error {
+		d.series.follows = false
+		return read()
+	})
+}
+
 // Sink returns where the decoder's samples go.
 func (d *Decoder) Sink() Sink { return d.out }
 

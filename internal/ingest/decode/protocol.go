@@ -39,7 +39,7 @@ func RemoteWrite(header http.Header) (Protocol, error) {
 	read := func(body io.Reader, account *budget.Account, begin func() *Decoder) error {
 		return ReadMessage(body, account, func(message []byte) error {
 			d := begin()
-			return d.out.Fill(func() error { return decode(d, message) })
+			return d.Fill(func() error { return decode(d, message) })
 		})
 	}
 	return Protocol{Read: read, Acknowledge: http.ResponseWriter.WriteHeader}, err

@@ -43,8 +43,42 @@ type Series struct {
 	Key    []byte
 	Hash   topology.Hash
 	From   *Sender // nil unless it is an HA group's, and then still in a backfill from cluster version 4 on
+	Target Target
+	// SameJob says that the series before had the same job and namespace, and SameTarget that it had the same instance too.
+	// Both are false for the first series of each pass over a message.
+	SameJob, SameTarget bool
 
+	follows bool // another series of this pass
 	senders senderCache
+}
+
+// A Target has the values of three labels of a series' Key, which are empty where it lacks them.
+type Target struct{ Job, Namespace, Instance string }
+
+// A role is what a label's name means to the decoder, HA aside.
+type role uint8
+
+const (
+	noRole role = iota
+	metricRole
+	jobRole
+	namespaceRole
+	instanceRole
+	roles
+)
+
+func roleOf(name string) role {
+	switch name {
+	case model.MetricNameLabel:
+		return metricRole
+	case model.JobLabel:
+		return jobRole
+	case "namespace":
+		return namespaceRole
+	case model.InstanceLabel:
+		return instanceRole
+	}
+	return noRole
 }
 
 type label struct {
@@ -62,7 +96,7 @@ type label struct {
 }
 
 type meaning struct {
-	isMetric             bool
+	role                 role
 	replicaOf, clusterOf pairSet
 	site                 bool // it is among Source.HASites
 }
@@ -122,7 +156,7 @@ func (s *Series) repeatFields(encoded string) (n int) {
 }
 
 func (l *label) setName(name string, from *Source) {
-	l.name, l.validName, l.nameHash, l.named.isMetric = name, utf8.ValidString(name) && name != tenant.StoredLabel && name != topology.CopyLabel, topology.HashName(name), name == model.MetricNameLabel
+	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name) && name != tenant.StoredLabel && name != topology.CopyLabel, topology.HashName(name), roleOf(name)
 	l.named.replicaOf, l.named.clusterOf = pairsOf(from.HA, name)
 	l.named.site = slices.Contains(from.HASites, name)
 }
@@ -148,22 +182,27 @@ func (s *Series) Finish() {
 		}
 	}
 	var replicaOf, clusterOf pairSet
-	key, hash, valid, metric := s.Key[:0], topology.Hash(0), true, ""
+	var values [roles]string
+	key, hash, valid := s.Key[:0], topology.Hash(0), true
 	for i := range own {
 		l := &own[i]
 		if l.replicaOf == 0 {
 			key, hash = append(key, l.key...), hash+l.hash
 		}
-		if l.isMetric {
-			metric = l.value
-		}
+		values[l.role] = l.value
 		valid, replicaOf, clusterOf = valid && l.valid, replicaOf|l.replicaOf, clusterOf|l.clusterOf
 	}
-	s.Key, s.Hash, s.metric, s.From = key, hash, metric, nil
+	s.Key, s.Hash, s.metric, s.From = key, hash, values[metricRole], nil
 	paired := replicaOf & clusterOf
 	if replicaOf&^paired != 0 {
 		s.keepUnpaired(paired)
 	}
+	for i := range own {
+		if l := &own[i]; l.replicaOf&paired != 0 {
+			values[l.role] = ""
+		}
+	}
+	s.setTarget(Target{values[jobRole], values[namespaceRole], values[instanceRole]})
 	switch {
 	case s.Flaw != "":
 	case !valid && slices.ContainsFunc(own, func(l label) bool { return l.name == tenant.StoredLabel }):
@@ -184,6 +223,12 @@ func (s *Series) Finish() {
 	if paired != 0 {
 		s.findSender(paired)
 	}
+}
+
+func (s *Series) setTarget(t Target) {
+	s.SameJob = s.follows && t.Job == s.Target.Job && t.Namespace == s.Target.Namespace
+	s.SameTarget = s.SameJob && t.Instance == s.Target.Instance
+	s.Target, s.follows = t, true
 }
 
 // keepUnpaired puts back into the key each replica label that lacks the label of its group.

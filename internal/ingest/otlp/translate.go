@@ -23,7 +23,7 @@ func (o *Receiver) translate(d *decode.Decoder, metrics pmetric.Metrics, account
 	if err := decode.AwaitMemory(account, p.retained); err != nil {
 		return err
 	}
-	return d.Sink().Fill(func() error { return o.convert(d, metrics, p.targets) })
+	return d.Fill(func() error { return o.convert(d, metrics, p.targets) })
 }
 
 func (o *Receiver) convert(d *decode.Decoder, metrics pmetric.Metrics, targets []target) error {
