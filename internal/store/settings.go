@@ -304,8 +304,10 @@ func decodeSettings(b []byte) (settings.Settings, error) {
 func (n *Node) firstSettings(id int) settings.Settings {
 	s := settings.Initial(n.config.Flags)
 	s.ClusterVersion = n.config.Peers.Version().Get()
-	if s.ClusterVersion >= version.V4 { // Release 0.3.0 would drop it.
+	if s.ClusterVersion >= version.V4 {
 		s.FoundedAt = s.ClusterVersion
+	} else {
+		s.Placement = 0 // Release 0.3.0 would drop it.
 	}
 	if id == settings.DecidingShard {
 		s.Version = 1

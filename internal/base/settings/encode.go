@@ -3,6 +3,7 @@ package settings
 import (
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -15,6 +16,9 @@ func (s Settings) Proto() *settingspb.Settings {
 		ConfirmedThrough:     s.ConfirmedThrough,
 		PartialBefore:        s.PartialBefore,
 		ExemplarMemory:       s.ExemplarMemory,
+		Placement:            int64(s.Placement),
+		HasRows:              s.HasRows,
+		BornWithRows:         s.BornWithRows,
 		RetentionNanos:       int64(s.Retention),
 		LateWindowNanos:      int64(s.LateWindow),
 		MaxSeries:            s.MaxSeries,
@@ -39,6 +43,9 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		ConfirmedThrough:   p.GetConfirmedThrough(),
 		PartialBefore:      p.GetPartialBefore(),
 		ExemplarMemory:     p.GetExemplarMemory(),
+		Placement:          placement.Mode(p.GetPlacement()),
+		HasRows:            p.GetHasRows(),
+		BornWithRows:       p.GetBornWithRows(),
 		Retention:          time.Duration(p.GetRetentionNanos()),
 		LateWindow:         time.Duration(p.GetLateWindowNanos()),
 		MaxSeries:          p.GetMaxSeries(),

@@ -9,9 +9,12 @@ import (
 )
 
 func TestEveryFieldIsEncoded(t *testing.T) {
-	s := Settings{Version: 3, ConfirmedThrough: 4, ClusterVersion: 5, PartialBefore: 6}
+	s := Settings{Version: 3, ConfirmedThrough: 4, ClusterVersion: 5, PartialBefore: 6, HasRows: true, BornWithRows: true}
 	for i, f := range Fields {
 		*f.in(&s) = f.Default + int64(i) + 1
+		if f.choices != nil {
+			*f.in(&s) = int64(len(f.choices) - 1)
+		}
 	}
 	var e wire.Encoder
 	s.Encode(&e)

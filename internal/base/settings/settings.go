@@ -16,10 +16,12 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/base/version"
 )
@@ -34,6 +36,8 @@ const (
 	DefaultExemplarMemory = 8 << 20
 	// AcceptPartial names the flag, and the HTTP parameter, that sets PartialBefore.
 	AcceptPartial = "accept-partial-history"
+	// PlacementName is the name of the field that sets Placement.
+	PlacementName = "placement"
 )
 
 // Settings are one version of a cluster's settings.
@@ -50,6 +54,14 @@ type Settings struct {
 
 	// ExemplarMemory is the most bytes that one shard's exemplars take; 0 is DefaultExemplarMemory. It needs cluster version 4.
 	ExemplarMemory int64
+
+	// Placement says where new series go; 0 is placement.DefaultMode. It needs cluster version 4.
+	Placement placement.Mode
+	// HasRows says that keys may have rows, so a query node must know a key's before it writes. It is never cleared.
+	// Until it is set, every series is placed by its plain hash.
+	HasRows bool
+	// BornWithRows says that HasRows has been set since the cluster's first write.
+	BornWithRows bool
 
 	// Tenant owns the series that are stored under no name. Without --tenants, requests may name no other. It is empty until one has.
 	Tenant       string
@@ -84,6 +96,7 @@ type Field struct {
 	least      int64
 	isDuration bool
 	isSize     bool
+	choices    []string // the name of each value, if it is one of a few. 0 then stands for Default
 	in         func(*Settings) *int64
 }
 
@@ -124,6 +137,11 @@ var Fields = []Field{
 		isSize: true,
 		in:     func(s *Settings) *int64 { return &s.ExemplarMemory },
 	},
+	{
+		Name: PlacementName, Help: "Where new series go: 'windows' keeps each job on a few stores, 'hash' spreads it over all, and 'auto' chooses by the cluster's size.",
+		Default: int64(placement.DefaultMode), choices: placement.ModeNames,
+		in: func(s *Settings) *int64 { return (*int64)(&s.Placement) },
+	},
 }
 
 // largestSize bounds what each checkpoint of a shard writes anew.
@@ -131,6 +149,12 @@ const largestSize = 256 << 20
 
 // Parse reads a value of the field. A duration may be in Prometheus's form or in Go's.
 func (f Field) Parse(text string) (int64, error) {
+	if f.choices != nil {
+		if i := slices.Index(f.choices, strings.TrimSpace(text)); i > 0 {
+			return int64(i), nil
+		}
+		return 0, fmt.Errorf("%.200q is none of %s", text, strings.Join(f.choices[1:], ", "))
+	}
 	if f.isSize {
 		size, err := typed.Size(text, f.least)
 		if err == nil && size > largestSize {
@@ -147,6 +171,9 @@ func (f Field) Parse(text string) (int64, error) {
 
 // Format is the inverse of Parse.
 func (f Field) Format(value int64) string {
+	if value > 0 && value < int64(len(f.choices)) {
+		return f.choices[value]
+	}
 	if f.isDuration {
 		return model.Duration(value).String()
 	}
@@ -157,7 +184,20 @@ func (f Field) Format(value int64) string {
 }
 
 // Of returns the field's value in s.
-func (f Field) Of(s Settings) int64 { return *f.in(&s) }
+func (f Field) Of(s Settings) int64 {
+	if f.choices != nil {
+		return cmp.Or(*f.in(&s), f.Default)
+	}
+	return *f.in(&s)
+}
+
+// Mode returns the placement in force.
+func (s Settings) Mode() placement.Mode {
+	if s.ClusterVersion < version.V4 {
+		return placement.Hash
+	}
+	return cmp.Or(s.Placement, placement.DefaultMode)
+}
 
 // Number returns the field's value in s for a metric: a duration is in seconds.
 func (f Field) Number(s Settings) float64 {
@@ -201,7 +241,9 @@ func (v Values) Text() map[string]string {
 func Defaults() Settings {
 	var s Settings
 	for _, f := range Fields {
-		*f.in(&s) = f.Default
+		if f.choices == nil {
+			*f.in(&s) = f.Default
+		}
 	}
 	return s
 }
@@ -237,6 +279,7 @@ func (s Settings) Succeeding(other Settings) Settings {
 	s.Version, s.ClusterVersion = max(s.Version, other.Version)+1, max(s.ClusterVersion, other.ClusterVersion)
 	s.Retention, s.LateWindow = max(s.Retention, other.Retention), max(s.LateWindow, other.LateWindow)
 	s.Tenant, s.HasTenants = cmp.Or(other.Tenant, s.Tenant), s.HasTenants || other.HasTenants
+	s.HasRows = s.HasRows || other.HasRows
 	return s
 }
 
@@ -252,7 +295,7 @@ func (s Settings) Values() Values {
 // Validate checks each value, and that they fit together.
 func (s Settings) Validate() error {
 	for _, f := range Fields {
-		if value := *f.in(&s); value < f.least || !f.isDuration && value > math.MaxInt32 {
+		if value := *f.in(&s); value < f.least || !f.isDuration && value > math.MaxInt32 || f.choices != nil && value >= int64(len(f.choices)) {
 			return fmt.Errorf("--%s is out of range: %s", f.Name, f.Format(value))
 		}
 	}

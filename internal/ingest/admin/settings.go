@@ -42,8 +42,13 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 			return settings.Settings{}, err
 		}
 	}
-	if w.Settings().With(change.Values).ExemplarMemory != 0 && w.Settings().Version > 0 && w.Settings().ClusterVersion < version.V4 {
-		return settings.Settings{}, failure.New(failure.BadData, "--exemplar-memory needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", version.V4)
+	if now := w.Settings(); now.Version > 0 && now.ClusterVersion < version.V4 {
+		for _, name := range []string{"exemplar-memory", settings.PlacementName} {
+			if value, given := change.Values[name]; given && value != now.Values()[name] {
+				return settings.Settings{}, failure.New(failure.BadData, "--%s needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", name, version.V4)
+			}
+			delete(change.Values, name)
+		}
 	}
 	if now, next := w.Settings(), w.Settings().With(change.Values); now.ClusterVersion < version.V4 && next.Retention > now.Retention && next.Validate() == nil {
 		if err := c.checkRaise(ctx, next.Retention); err != nil {

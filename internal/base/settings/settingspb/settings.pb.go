@@ -41,6 +41,9 @@ type Settings struct {
 	FoundedAt            uint32                 `protobuf:"varint,21,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`                // from cluster version 4 on
 	PartialBefore        int64                  `protobuf:"varint,30,opt,name=partial_before,json=partialBefore,proto3" json:"partial_before,omitempty"`    // from cluster version 4 on
 	ExemplarMemory       int64                  `protobuf:"varint,31,opt,name=exemplar_memory,json=exemplarMemory,proto3" json:"exemplar_memory,omitempty"` // likewise
+	Placement            int64                  `protobuf:"varint,32,opt,name=placement,proto3" json:"placement,omitempty"`                                 // likewise
+	HasRows              bool                   `protobuf:"varint,33,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`                      // likewise
+	BornWithRows         bool                   `protobuf:"varint,34,opt,name=born_with_rows,json=bornWithRows,proto3" json:"born_with_rows,omitempty"`     // likewise
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -192,6 +195,27 @@ func (x *Settings) GetExemplarMemory() int64 {
 		return x.ExemplarMemory
 	}
 	return 0
+}
+
+func (x *Settings) GetPlacement() int64 {
+	if x != nil {
+		return x.Placement
+	}
+	return 0
+}
+
+func (x *Settings) GetHasRows() bool {
+	if x != nil {
+		return x.HasRows
+	}
+	return false
+}
+
+func (x *Settings) GetBornWithRows() bool {
+	if x != nil {
+		return x.BornWithRows
+	}
+	return false
 }
 
 type Floor struct {
@@ -346,7 +370,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xa5\x05\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x84\x06\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -368,7 +392,10 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
 	"founded_at\x18\x15 \x01(\rR\tfoundedAt\x12%\n" +
 	"\x0epartial_before\x18\x1e \x01(\x03R\rpartialBefore\x12'\n" +
-	"\x0fexemplar_memory\x18\x1f \x01(\x03R\x0eexemplarMemory\"9\n" +
+	"\x0fexemplar_memory\x18\x1f \x01(\x03R\x0eexemplarMemory\x12\x1c\n" +
+	"\tplacement\x18  \x01(\x03R\tplacement\x12\x19\n" +
+	"\bhas_rows\x18! \x01(\bR\ahasRows\x12$\n" +
+	"\x0eborn_with_rows\x18\" \x01(\bR\fbornWithRows\"9\n" +
 	"\x05Floor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +
