@@ -22,8 +22,14 @@ const (
 
 	// Deleted means that a deleted series had a sample at that time, or later. It needs cluster version 4.
 	Deleted = firstLimit + Reason(samples.Populations)*Reason(scopes)
+
+	// These three turn back the records of a series that the shard lacks, and its exemplars: see Receipt.Fence. They need cluster version 4.
+	Elsewhere = Deleted + 1 // by the shard's row and epoch, the series may not begin here
+	Crowded   = Deleted + 2 // its key has filled its quota here
+	Full      = Deleted + 3 // a limit on series would refuse it here, and its key may yet get another window
+
 	// Reasons is one more than the last.
-	Reasons = Deleted + 1
+	Reasons = Full + 1
 )
 
 // LimitReason returns the reason that stands for one limit on series.
@@ -102,6 +108,8 @@ type Receipt struct {
 	NextSerial Serial
 	// LacksPulses means that the shard has left out some of the batch's pulses, and may take them later.
 	LacksPulses bool
+	// Fence is set if the reason of some refusal TurnsBack.
+	Fence *Fence
 }
 
 func (r *Receipt) Encode(e *wire.Encoder) {
@@ -130,8 +138,11 @@ func (r *Receipt) Encode(e *wire.Encoder) {
 	if r.NextSerial != 0 {
 		e.Uvarint(uint64(r.NextSerial))
 	}
-	if r.LacksPulses { // only from cluster version 4, which has serials
-		e.Bool(true)
+	if r.LacksPulses || r.Fence != nil { // only from cluster version 4, which has serials
+		e.Bool(r.LacksPulses)
+	}
+	if r.Fence != nil {
+		e.Message(r.Fence)
 	}
 }
 
@@ -155,5 +166,9 @@ func decodeReceipt(d *wire.Decoder) Receipt {
 		r.NextSerial = Serial(d.Uvarint())
 	}
 	r.LacksPulses = len(d.B) > 0 && d.Bool()
+	if len(d.B) > 0 {
+		r.Fence = new(Fence)
+		d.Message(r.Fence)
+	}
 	return r
 }

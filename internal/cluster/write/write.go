@@ -47,6 +47,8 @@ type Origin struct {
 	Pulses []*Pulses
 	// Exemplars, unless nil, name their series by digest, and take effect after the records. They need cluster version 4.
 	Exemplars *exemplarspb.List
+	// Placement is nil if no series in the batch has a row, and the cluster's epoch is 0. It needs cluster version 4.
+	Placement *Placement
 }
 
 const (
@@ -56,6 +58,7 @@ const (
 	inRoundFlag
 	pulsesFlag
 	exemplarsFlag
+	placementFlag
 )
 
 func (o Origin) Encode(e *wire.Encoder) {
@@ -78,6 +81,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 	if o.Exemplars != nil {
 		flags |= exemplarsFlag
 	}
+	if o.Placement != nil {
+		flags |= placementFlag
+	}
 	e.Byte(flags)
 	e.Varint(o.After)
 	if flags&rangeFlag != 0 {
@@ -91,6 +97,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 	}
 	if o.Exemplars != nil {
 		e.Message(o.Exemplars)
+	}
+	if o.Placement != nil {
+		e.Message(o.Placement)
 	}
 }
 
@@ -111,6 +120,10 @@ func DecodeOrigin(d *wire.Decoder) Origin {
 	if flags&exemplarsFlag != 0 {
 		o.Exemplars = new(exemplarspb.List)
 		d.Message(o.Exemplars)
+	}
+	if flags&placementFlag != 0 {
+		o.Placement = new(Placement)
+		d.Message(o.Placement)
 	}
 	return o
 }
