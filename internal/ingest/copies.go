@@ -58,6 +58,9 @@ func (r *request) completeCopies() error {
 // Senders may differ in how they spell a whole quantile, or in an alert's state. Those labels are hashed, so the two
 // forms of one series are in different shards. A stand-in tells the other shard when this sender has had a sample.
 func (r *request) addStandIn(of int32, source pairs.Source) (int32, error) {
+	if !r.series[of].mayHaveCounterpart {
+		return 0, nil
+	}
 	original := r.series[of]
 	label := func(name string) string { return samples.KeyValue(r.at(original.key), name) }
 	name, other, ok := pairs.Counterpart(label)

@@ -88,10 +88,10 @@ type request struct {
 // A count is what one pass over a message has met. All that a request is charged follows from it,
 // so the charge is the same in every phase.
 type count struct {
-	series, samples, bytes int         // the lengths that the request's lists need
-	spelled                int         // see Spell
-	charged                [512]uint64 // see recall
-	hasSender              bool        // the last series has
+	series, samples, bytes int            // the lengths that the request's lists need
+	spelled, nextCheck     int            // see Spell
+	charged                [512]uint64    // see recall
+	sender                 *decode.Sender // of the last series, if it has one
 }
 
 // A span is a stretch of request.bytes.
@@ -105,6 +105,8 @@ type requestSeries struct {
 	unknown bool           // to the shard, which must be sent the key
 	grant   grantState
 	standIn bool // see addStandIn
+
+	mayHaveCounterpart bool // and so need a stand-in
 }
 
 type sample struct {
@@ -177,14 +179,11 @@ func (r *request) Fill(read func() error) error {
 	return read()
 }
 
-// foresightSeries is how many series of a message tell what the rest will need.
-const foresightSeries = 256
-
-// Foresee is called after each series, with the bytes of the message that its series have taken, and that are left. It grows the
+// Foresee takes the bytes of the message that its series have taken so far, and that are left. It grows the
 // lists once. Left to append, they would be copied twenty times, into five times their size of fresh memory, and that just when
 // requests pile up and find none to reuse.
 func (r *request) Foresee(read, left int) {
-	if r.phase != trying || len(r.series)%foresightSeries != 0 {
+	if r.phase != trying {
 		return
 	}
 	whole := func(n int) int { return int(int64(n) * int64(read+left) / int64(read)) }
@@ -210,28 +209,44 @@ func growOnce[T any](list []T, whole, ample func(int) int) []T {
 // Spell counts n bytes that have been read, whether or not they are kept. A short message can refer to a long
 // text many times, so this bounds the work of decoding it. That work also ends here once the sender has left.
 func (r *request) Spell(n int) error {
-	if r.counted.spelled += n; r.counted.spelled > decode.MaxRecordBytes {
+	if r.counted.spelled += n + 1; r.counted.spelled < r.counted.nextCheck {
+		return nil
+	}
+	return r.checkSpelled()
+}
+
+func (r *request) checkSpelled() error {
+	const checkEvery = 4 << 10
+	if r.counted.spelled > decode.MaxRecordBytes {
 		return decode.ErrTooLarge
 	}
+	r.counted.nextCheck = min(r.counted.spelled+checkEvery, decode.MaxRecordBytes+1)
 	return r.account.Err()
 }
 
 // StartSeries charges for the labels even if no sample follows.
-func (r *request) StartSeries(s *decode.Series) error {
+func (r *request) StartSeries(s *decode.Series) (err error) {
 	if err := r.Spell(s.Taken); err != nil {
 		return err
 	}
 	r.counted.series++
 	r.counted.bytes += len(s.Key)
-	size := seriesBytes + int64(len(s.Key)) + r.counted.chargeSender(s)
+	size := seriesBytes + int64(len(s.Key))
+	if s.From != r.counted.sender {
+		size += r.counted.chargeSender(s.From)
+	}
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	sender, err := r.senderOf(s)
-	r.series = append(r.series, requestSeries{key: r.keep(s.Key), hash: s.Hash, sender: sender})
+	r.series = append(r.series, requestSeries{})
+	series := &r.series[len(r.series)-1]
+	series.key, series.hash, series.mayHaveCounterpart = r.keep(s.Key), s.Hash, s.MayHaveCounterpart
+	if s.From != nil {
+		series.sender, err = r.senderOf(s.From)
+	}
 	return err
 }
 
@@ -244,17 +259,18 @@ func (r *request) Add(t int64, f float64, histogram []byte) error {
 	r.counted.samples++
 	r.counted.bytes += len(histogram)
 	size := sampleBytes + int64(len(histogram))
-	if r.counted.hasSender {
+	if r.counted.sender != nil {
 		size += pulseBytes
 	}
 	if err := r.reserve(size); err != nil || r.phase == counting {
 		return err
 	}
-	s := sample{t: t, f: f, series: int32(len(r.series) - 1)}
+	r.samples = append(r.samples, sample{})
+	s := &r.samples[len(r.samples)-1]
+	s.t, s.f, s.series = t, f, int32(len(r.series)-1)
 	if histogram != nil {
 		s.histogram = r.keep(histogram)
 	}
-	r.samples = append(r.samples, s)
 	return nil
 }
 
@@ -271,6 +287,10 @@ func (r *request) reserve(n int64) error {
 	if r.used += n; r.used <= r.reserved {
 		return nil
 	}
+	return r.reserveMore()
+}
+
+func (r *request) reserveMore() error {
 	if r.used > r.limit {
 		return decode.ErrTooLarge
 	}

@@ -24,12 +24,12 @@ type sender struct {
 	dropped          bool // some of its samples have given way to another sender's: see yields
 }
 
-// chargeSender returns the bytes to reserve for the sender of a series.
-func (c *count) chargeSender(s *decode.Series) int64 {
-	if c.hasSender = s.From != nil; !c.hasSender || c.recall(xxhash.Sum64String(s.From.ID)) {
+// chargeSender returns the bytes to reserve for the sender of a series, which may be nil.
+func (c *count) chargeSender(from *decode.Sender) int64 {
+	if c.sender = from; from == nil || c.recall(xxhash.Sum64String(from.ID)) {
 		return 0
 	}
-	return senderBytes + int64(3*len(s.From.ID)+len(s.From.GroupName)+len(s.From.Name))
+	return senderBytes + int64(3*len(from.ID)+len(from.GroupName)+len(from.Name))
 }
 
 // recall reports whether a hash has been met before. A request that only counts has no memory
@@ -45,15 +45,12 @@ func (c *count) recall(hash uint64) bool {
 	return false
 }
 
-// senderOf returns 1 + the index of a series' sender, or 0 if it has none.
-func (r *request) senderOf(s *decode.Series) (uint16, error) {
-	if s.From == nil {
-		return 0, nil
-	}
-	if n := len(r.senders); n > 0 && r.senders[n-1].Sender == s.From {
+// senderOf returns 1 + the index of a series' sender.
+func (r *request) senderOf(from *decode.Sender) (uint16, error) {
+	if n := len(r.senders); n > 0 && r.senders[n-1].Sender == from {
 		return uint16(n), nil
 	}
-	if n, ok := r.senderNumbers[s.From.ID]; ok {
+	if n, ok := r.senderNumbers[from.ID]; ok {
 		return n, nil
 	}
 	if len(r.senders) == mostSenders {
@@ -62,8 +59,8 @@ func (r *request) senderOf(s *decode.Series) (uint16, error) {
 	if r.senderNumbers == nil {
 		r.senderNumbers = map[string]uint16{}
 	}
-	r.senders = append(r.senders, sender{Sender: s.From})
-	r.senderNumbers[s.From.ID] = uint16(len(r.senders))
+	r.senders = append(r.senders, sender{Sender: from})
+	r.senderNumbers[from.ID] = uint16(len(r.senders))
 	return uint16(len(r.senders)), nil
 }
 

@@ -213,3 +213,10 @@ func (d *Decoder) Labels() labels.Labels {
 	}
 	return d.scratch.Labels()
 }
+
+// JoinSevens returns the value of a varint's bytes. A loop over them would be mispredicted where their number varies.
+func JoinSevens(x uint64) uint64 {
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x000000000fffffff | x&0x0fffffff00000000>>4
+}

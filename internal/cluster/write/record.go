@@ -208,7 +208,7 @@ func (r *RecordReader) readUsual(record *Record) bool {
 		if size = bits.TrailingZeros64(^word&0x8080808080808080)/8 + 1; size > 8 {
 			return false
 		}
-		f = float64(int64(joinSevens(word & (1<<(8*size-1) - 1))))
+		f = float64(int64(wire.JoinSevens(word & (1<<(8*size-1) - 1))))
 	}
 	if digest == nil {
 		r.lastID = id
@@ -217,13 +217,6 @@ func (r *RecordReader) readUsual(record *Record) bool {
 	record.T, record.F, record.Histogram = r.lastT, f, nil
 	r.in.B = b[at+size:]
 	return true
-}
-
-// joinSevens returns the value of a varint's bytes. A loop over them would be mispredicted, since their number varies from one series to the next.
-func joinSevens(x uint64) uint64 {
-	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
-	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
-	return x&0x000000000fffffff | x&0x0fffffff00000000>>4
 }
 
 func (r *RecordReader) read(record *Record) bool {

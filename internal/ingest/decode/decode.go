@@ -25,7 +25,7 @@ type Sink interface {
 	Fill(decode func() error) error
 	// Spell counts n bytes that have been read, whether or not they are kept.
 	Spell(n int) error
-	// Foresee is called after each series, with the bytes of the message that its series have taken, and that are left.
+	// Foresee is called every few hundred series, with the bytes of the message that its series have taken, and that are left.
 	Foresee(read, left int)
 
 	// StartSeries begins the series to which the samples and exemplars that follow belong. One with a Flaw gets none.
@@ -67,7 +67,7 @@ func New(out Sink, from Source) *Decoder { return &Decoder{out: out, series: Ser
 // Fill has the sink call read, which decodes the whole message, once or twice.
 func (d *Decoder) Fill(read func() error) error {
 	return d.out.Fill(func() error {
-		d.series.follows = false
+		defer d.series.release()
 		return read()
 	})
 }

@@ -68,7 +68,7 @@ func (d *Decoder) metadata2(message []byte) error {
 		}
 	}
 	if !f.Broken && d.series.Flaw == "" && e != (metadata.Entry{Type: typeNumbered(0)}) {
-		e.Name = familyOf(d.series.metric, model.MetricType(e.Type))
+		e.Name = familyOf(d.series.metric(), model.MetricType(e.Type))
 		return d.describe(e, true)
 	}
 	return f.err()

@@ -42,6 +42,11 @@ func (f *Fields) Next() bool {
 		f.at += 2 + int(b[1])
 		return true
 	}
+	if b := f.Message[f.at:]; len(b) >= 3 && b[0]&0x87 == byte(AsBytes) && b[0] >= 8 && b[1] >= 0x80 && b[2] < 0x80 { // or a series
+		f.Tag, f.Number, f.at = uint64(b[0]), uint64(b[1]&0x7f)|uint64(b[2])<<7, f.at+3
+		f.skip(f.Number)
+		return !f.Broken
+	}
 	f.Tag = f.varint()
 	switch f.Tag & 7 {
 	case AsBytes:

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -39,11 +40,16 @@ const MaxHistogramBytes = 256 << 10
 // farthestBucket is about four times the index of the least float's bucket, in the finest schema.
 const farthestBucket = 1 << 20
 
+// foresightSeries is how many series of a message tell what the rest will need.
+const foresightSeries = 256
+
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+func bytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
 
 // Version1 reads a message of remote write 1.0.
 func (d *Decoder) Version1(message []byte) error {
-	f := Fields{Message: message}
+	f, count := Fields{Message: message}, 0
 	for f.Next() {
 		switch f.Tag {
 		case v1Series:
@@ -54,7 +60,9 @@ func (d *Decoder) Version1(message []byte) error {
 			if err != nil {
 				return err
 			}
-			d.out.Foresee(f.at, len(message)-f.at)
+			if count++; count%foresightSeries == 0 {
+				d.out.Foresee(f.at, len(message)-f.at)
+			}
 		case v1Metadata:
 			if err := d.metadata1(f.Bytes()); err != nil {
 				return err
@@ -68,11 +76,15 @@ func (d *Decoder) Version1(message []byte) error {
 
 // labels1 reads a series' labels, and returns what follows the leading ones.
 func (d *Decoder) labels1(series []byte) (rest []byte, err error) {
-	d.series.reset()
+	s := &d.series
+	s.reset()
 	f, leading, end := Fields{Message: series}, true, 0
 	for {
-		if f.at += d.series.repeatFields(view(series[f.at:])); leading {
+		if f.at += s.addKnownFields(series[f.at:]); leading {
 			end = f.at
+		}
+		if isOneSample(series[f.at:]) {
+			return series[end:], nil
 		}
 		start := f.at
 		if !f.Next() {
@@ -83,11 +95,27 @@ func (d *Decoder) labels1(series []byte) (rest []byte, err error) {
 			continue
 		}
 		name, value, ok := parseLabel(f.Bytes())
-		if !ok {
+		switch field := series[start:f.at]; {
+		case !ok:
 			return nil, errProtobuf
+		case len(field) < shortestField || len(field) > longestField || len(field) != fieldOverhead+len(name)+len(value):
+			s.Add(view(name), view(value))
+		case s.admit(view(name), view(value)):
+			slot := s.cache.fieldSlot(field)
+			s.cache.add(slot, view(name), view(value), &s.Source).field = view(field)
+			s.push(*slot)
 		}
-		d.series.addField(view(name), view(value), view(series[start:f.at]))
 	}
+}
+
+// fieldOverhead is what a short label of version 1.0 takes beside its name and value, in the usual encoding.
+const fieldOverhead = 6
+
+// addKnownFields adds the labels at the start of encoded that the cache has, which spares parsing them. It returns how many bytes they take.
+func (s *Series) addKnownFields(encoded []byte) int {
+	count, at := findFields(s.cache, encoded[:min(len(encoded), max(MaxLabelBytes-s.size, 0))], s.cache.series[s.count:])
+	s.count, s.size, s.Taken = s.count+count, s.size+at-count*fieldOverhead, s.Taken+at-count*fieldOverhead
+	return at
 }
 
 func parseLabel(b []byte) (name, value []byte, ok bool) {
@@ -114,7 +142,7 @@ func (d *Decoder) Version2(message []byte) error {
 	if err := d.readSymbols(message); err != nil {
 		return err
 	}
-	f, read := Fields{Message: message}, 0
+	f, count, read := Fields{Message: message}, 0, 0
 	for f.Next() {
 		switch f.Tag {
 		case v2Series:
@@ -125,7 +153,9 @@ func (d *Decoder) Version2(message []byte) error {
 				return err
 			}
 			read += 2 + len(f.Bytes())
-			d.out.Foresee(read, len(message)-f.at)
+			if count++; count%foresightSeries == 0 {
+				d.out.Foresee(read, len(message)-f.at)
+			}
 		case v1Series:
 			return fmt.Errorf("the body is remote write 1.0: send it with Content-Type: %s", MediaType)
 		}
@@ -158,16 +188,16 @@ func (d *Decoder) readSymbols(message []byte) error {
 
 func (d *Decoder) labels2(series []byte) error {
 	d.series.reset()
-	var name string
+	var name uint64
 	var named bool
 	take := func(ref uint64) {
 		switch {
 		case ref >= uint64(len(d.symbols)):
 			d.series.Flaw = "a label refers to a symbol that the request lacks"
 		case named:
-			d.series.Add(name, d.symbols[ref])
+			d.addRefs(name, ref)
 		default:
-			name = d.symbols[ref]
+			name = ref
 		}
 		named = !named
 	}
@@ -178,8 +208,13 @@ func (d *Decoder) labels2(series []byte) error {
 			take(f.Number)
 		case v2Refs:
 			refs := Fields{Message: f.Bytes()}
+			if !named {
+				refs.at = d.series.addKnownRefs(refs.Message)
+			}
 			for refs.more() {
-				take(refs.varint())
+				if take(refs.varint()); !named {
+					refs.at += d.series.addKnownRefs(refs.Message[refs.at:])
+				}
 			}
 			f.Broken = refs.Broken
 		}
@@ -190,6 +225,50 @@ func (d *Decoder) labels2(series []byte) error {
 	return f.err()
 }
 
+// addRefs adds the label that two symbols make.
+func (d *Decoder) addRefs(name, value uint64) {
+	s, refs := &d.series, refsOf(name, value)
+	if !s.admit(d.symbols[name], d.symbols[value]) {
+		return
+	}
+	slot := s.cache.refsSlot(refs)
+	if s.cache.labels[*slot].refs != refs {
+		s.cache.add(slot, d.symbols[name], d.symbols[value], &s.Source).refs = refs
+	}
+	s.push(*slot)
+}
+
+// addKnownRefs is addKnownFields for the packed references of version 2.0, as long as each takes one byte or two.
+func (s *Series) addKnownRefs(encoded []byte) (at int) {
+	c, count, size := s.cache, s.count, s.size
+	if cap(encoded)-len(encoded) < 4 { // It reads four bytes at a time, and uses only those that it needs.
+		return 0
+	}
+	for all := c.labels; at < len(encoded) && count < MaxLabels; count++ {
+		word := binary.LittleEndian.Uint32(encoded[at : at+4])
+		name, nameBytes := shortVarint(word)
+		value, valueBytes := shortVarint(word >> (8 * nameBytes & 31))
+		end, refs := at+int(nameBytes+valueBytes), refsOf(uint64(name), uint64(value))
+		n := *c.refsSlot(refs)
+		l := &all[n]
+		grown := size + len(l.name) + len(l.value)
+		if l.refs != refs || (name|value)>>14 != 0 || end > len(encoded) || grown > MaxLabelBytes {
+			break
+		}
+		c.series[count], at, size = n, end, grown
+	}
+	if count > s.count {
+		s.count, s.size, s.Taken = count, size, size
+	}
+	return at
+}
+
+// shortVarint reads the varint in the low bytes of a word, without a branch. If that has over two bytes, v has bit 14 set.
+func shortVarint(word uint32) (v, size uint32) {
+	long := word >> 7 & 1
+	return word&0x7f | word>>1&0x7f80&-long, 1 + long
+}
+
 // samples adds the samples of the series whose labels have just been read.
 func (d *Decoder) samples(series []byte, histogramTag uint64) error {
 	d.series.Finish()
@@ -197,7 +276,19 @@ func (d *Decoder) samples(series []byte, histogramTag uint64) error {
 		return err
 	}
 	f := Fields{Message: series}
-	for f.Next() {
+	for {
+		for ; len(series)-f.at >= usualBytes && d.series.Flaw == ""; f.at += usualBytes {
+			t, v, ok := usualSample((*[usualBytes]byte)(series[f.at:]))
+			if !ok {
+				break
+			}
+			if err := d.out.Add(t, v, nil); err != nil {
+				return err
+			}
+		}
+		if !f.more() || !f.Next() {
+			return f.err()
+		}
 		var record write.Record
 		var err error
 		switch {
@@ -232,7 +323,6 @@ func (d *Decoder) samples(series []byte, histogramTag uint64) error {
 			return err
 		}
 	}
-	return f.err()
 }
 
 // refuseHistogram is apart so that the variables of every sample need not live on the heap.
@@ -240,13 +330,21 @@ func (d *Decoder) refuseHistogram(t int64, err error) {
 	d.out.Invalid(func() string { return fmt.Sprintf("histogram %s at %d: %v", d.series.String(), t, err) })
 }
 
+// isOneSample reports whether some fields are just a short sample, as nearly always follows the labels.
+func isOneSample(fields []byte) bool {
+	return len(fields) >= 2 && len(fields) < 0x80 && fields[0] == byte(seriesSample) && int(fields[1]) == len(fields)-2
+}
+
+// usualBytes is the field of a sample that has a value other than zero, and then a time between 1971 and 2109.
+const usualBytes = 18
+
+func usualSample(field *[usualBytes]byte) (t int64, v float64, ok bool) {
+	const start, end = seriesSample | (usualBytes-2)<<8 | sampleValue<<16, sampleTimestamp | 0x008080808080<<8
+	first, last := uint64(binary.LittleEndian.Uint32(field[:])), binary.LittleEndian.Uint64(field[10:])>>8
+	return int64(wire.JoinSevens(last >> 8)), math.Float64frombits(binary.LittleEndian.Uint64(field[3:])), first&0xffffff == start && last&0x808080808080ff == end
+}
+
 func parseSample(sample []byte) (t int64, v float64, err error) {
-	// Nearly always a value, and then a time.
-	if len(sample) > 10 && sample[0] == byte(sampleValue) && sample[9] == byte(sampleTimestamp) {
-		if number, n := protowire.ConsumeVarint(sample[10:]); 10+n == len(sample) {
-			return int64(number), math.Float64frombits(binary.LittleEndian.Uint64(sample[1:])), nil
-		}
-	}
 	f := Fields{Message: sample}
 	for f.Next() {
 		switch f.Tag {

@@ -29,40 +29,48 @@ func (s *Sender) HasCopies() bool { return s.Sender != "" }
 
 // A senderCache spares working out the sender of each series. Its keys are the labels that name one.
 type senderCache struct {
-	key, lastKey []byte
-	last         *Sender
-	others       map[string]*Sender
+	key        []byte
+	last       *Sender
+	lastLabels uint64 // the numbers of those that named it, or 0
+	others     map[string]*Sender
 }
 
 // Nothing reserves the cache's memory, so it is small.
 const mostCachedSenders, mostCachedKeyBytes = 64, 1 << 10
 
-// findSender is the part of Finish for a series that has both labels of some pairs. Its key lacks their replica labels.
-// A backfill makes no copies, since the turns of sealed times cannot change.
-func (s *Series) findSender(paired pairSet) {
-	c, own := &s.senders, s.labels[:s.count]
+// findSender is the part of Finish for a series that has both labels of some pairs. named ends with the numbers of the labels that
+// have senderMarks. A backfill makes no copies, since the turns of sealed times cannot change.
+func (s *Series) findSender(paired pairSet, named uint64) {
+	c := &s.senders
+	if named == c.lastLabels {
+		s.From = c.last
+		return
+	}
 	c.key = c.key[:0]
-	for i := range own {
-		l := &own[i]
-		if l.replicaOf&paired == 0 && l.clusterOf == 0 && !l.site {
+	count := 0
+	for l := range s.labels() {
+		if l.marks&senderMarks != 0 {
+			count++
+		}
+		if l.marks.replicaOf()&paired == 0 && l.marks.clusterOf() == 0 && l.marks&siteMark == 0 {
 			continue
 		}
-		if c.key = append(c.key, l.key...); len(l.value) > MaxNameBytes && (l.replicaOf|l.clusterOf)&paired != 0 {
+		if c.key = samples.AppendLabel(c.key, l.name, l.value); len(l.value) > MaxNameBytes && (l.marks.replicaOf()|l.marks.clusterOf())&paired != 0 {
 			s.Flaw = fmt.Sprintf("the label %s names an HA group or its sender, and may have at most %d bytes", l.name, MaxNameBytes)
 		}
 	}
-	if s.Backfill && s.Version.StoresCopies() || s.Flaw != "" {
+	if s.Flaw != "" {
 		return
 	}
-	if string(c.key) != string(c.lastKey) {
-		if c.last = c.others[string(c.key)]; c.last == nil {
-			c.last = s.sender(paired)
-			c.keep()
-		}
-		c.key, c.lastKey = c.lastKey, c.key
+	if s.Backfill && s.Version.StoresCopies() {
+		c.last = nil
+	} else if c.last = c.others[string(c.key)]; c.last == nil {
+		c.last = s.sender(paired)
+		c.keep()
 	}
-	if s.From = c.last; s.From.HasCopies() {
-		s.Key = samples.SetLabel(s.Key, pairs.StoredLabel, s.From.ID)
+	s.From, c.lastLabels = c.last, named
+	if count >= 4 { // Then named is full, and a series with more labels could have the same.
+		c.lastLabels = 0
 	}
 }
 
@@ -80,11 +88,11 @@ func (s *Series) sender(paired pairSet) *Sender {
 		return s.senderAtV3(paired)
 	}
 	var group, replica []labels.Label
-	for i := range s.labels[:s.count] {
-		switch l := &s.labels[i]; {
-		case l.replicaOf&paired != 0:
+	for l := range s.labels() {
+		switch {
+		case l.marks.replicaOf()&paired != 0:
 			replica = append(replica, labels.Label{Name: l.name, Value: l.value})
-		case l.clusterOf != 0 || l.site:
+		case l.marks.clusterOf() != 0 || l.marks&siteMark != 0:
 			group = append(group, labels.Label{Name: l.name, Value: l.value})
 		}
 	}
@@ -103,18 +111,18 @@ func joinValues(ls []labels.Label) string {
 
 // senderAtV3 names a sender by the first of some pairs, and adds the other replica labels that differ, as when a server federates from both of a pair.
 func (s *Series) senderAtV3(paired pairSet) *Sender {
-	own, first, sender := s.labels[:s.count], paired&-paired, new(Sender)
-	for i := range own {
-		switch l := &own[i]; {
-		case l.clusterOf&first != 0:
+	first, sender := paired&-paired, new(Sender)
+	for l := range s.labels() {
+		switch {
+		case l.marks.clusterOf()&first != 0:
 			sender.GroupLabel, sender.GroupName = strings.Clone(l.name), strings.Clone(l.value)
-		case l.replicaOf&first != 0:
+		case l.marks.replicaOf()&first != 0:
 			sender.FormerName = strings.Clone(l.value)
 		}
 	}
 	sender.Name = sender.FormerName
-	for i := range own {
-		if l := &own[i]; l.replicaOf&paired != 0 && l.value != sender.FormerName {
+	for l := range s.labels() {
+		if l.marks.replicaOf()&paired != 0 && l.value != sender.FormerName {
 			sender.Name += "/" + l.value
 		}
 	}

@@ -1,13 +1,10 @@
 package decode
 
 import (
-	"cmp"
 	"fmt"
+	"iter"
 	"slices"
-	"strings"
-	"unicode/utf8"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -18,7 +15,6 @@ import (
 const (
 	MaxLabels     = 4096
 	MaxLabelBytes = 256 << 10 // of all of a series' names and values
-	maxKeptBytes  = 4 << 10   // of a series whose labels are kept for the next; see reset
 	MaxNamedBytes = 1000      // of a series quoted in an error
 )
 
@@ -26,233 +22,194 @@ const (
 var TooLarge = fmt.Sprintf("a series may have at most %d labels, of %d bytes in all", MaxLabels, MaxLabelBytes)
 
 // A Series gathers the labels of each series of a request in turn, and checks them.
-//
-// Consecutive series mostly come from one scrape, and differ in few labels. So the labels of the
-// series before are kept, and only a label that differs is checked and hashed.
 type Series struct {
 	Source
-	labels []label // the first count are this series'
-	count  int
-	sorted int // so many labels are known to have ascending names
-	size   int
-	Taken  int    // of size, by the first count labels
-	Flaw   string // why the series is refused, if it is
+	cache *labelCache // nil until it is needed
+	count int         // of cache.series
+	size  int         // of the names and values that it has been given
+	Taken int         // of size, by the first count labels
+	Flaw  string      // why the series is refused, if it is
 
 	// Set by Finish.
-	metric string
-	Key    []byte
-	Hash   topology.Hash
-	From   *Sender // nil unless it is an HA group's, and then still in a backfill from cluster version 4 on
-	Target Target
-	// SameJob says that the series before had the same job and namespace, and SameTarget that it had the same instance too.
-	// Both are false for the first series of each pass over a message.
-	SameJob, SameTarget bool
+	Key  []byte
+	Hash topology.Hash
+	From *Sender // nil unless it is an HA group's, and then still in a backfill from cluster version 4 on
+	// JobHash is the share in Hash of the labels job and namespace, or 0 without a job. TargetHash adds that of instance.
+	JobHash, TargetHash topology.Hash
 
-	follows bool // another series of this pass
+	// MayHaveCounterpart is false if pairs.Counterpart would find none.
+	MayHaveCounterpart bool
+
+	sums    sums
 	senders senderCache
+	orders  labelOrders
+
+	// How keys are written. It mostly holds for the next series too.
+	key     []byte  // begins with the hidden labels: those of the tenant, and of hiding
+	hidden  int     // their bytes
+	hiding  *Sender // may be nil
+	dropped pairSet // whose replica labels are left out
 }
 
-// A Target has the values of three labels of a series' Key, which are empty where it lacks them.
-type Target struct{ Job, Namespace, Instance string }
-
-// A role is what a label's name means to the decoder, HA aside.
-type role uint8
-
-const (
-	noRole role = iota
-	metricRole
-	jobRole
-	namespaceRole
-	instanceRole
-	roles
-)
-
-func roleOf(name string) role {
-	switch name {
-	case model.MetricNameLabel:
-		return metricRole
-	case model.JobLabel:
-		return jobRole
-	case "namespace":
-		return namespaceRole
-	case model.InstanceLabel:
-		return instanceRole
-	}
-	return noRole
-}
-
-type label struct {
-	name, value string
-	field       string        // as version 1.0 encoded it, or empty
-	key         []byte        // its share of the series' key
-	hash        topology.Hash // its share of the series' hash
-	valid       bool
-	meaning     // that of its name, unless the value is empty
-
-	// These follow from the name alone, which mostly stays when the value changes.
-	named     meaning
-	validName bool
-	nameHash  topology.NameHash
-}
-
-type meaning struct {
-	role                 role
-	replicaOf, clusterOf pairSet
-	site                 bool // it is among Source.HASites
-}
-
+// reset begins the next series.
 func (s *Series) reset() {
-	if s.size > maxKeptBytes { // Nothing reserves the labels that are kept, and each place could keep a long one.
-		clear(s.labels)
-		s.labels, s.sorted = s.labels[:0], 0
-	}
 	s.count, s.size, s.Taken, s.Flaw = 0, 0, 0, ""
+	if s.cache == nil {
+		s.cache = labelCaches.Get().(*labelCache)
+		s.hide(nil)
+	} else if len(s.cache.labels) > keptLabels || len(s.cache.pairs) > keptPairBytes {
+		s.cache.forget()
+		s.senders.lastLabels = 0
+	}
+}
+
+// release follows the last series of a pass.
+func (s *Series) release() {
+	if s.cache != nil {
+		s.cache.release()
+		s.cache, s.senders.lastLabels = nil, 0
+	}
 }
 
 // Add takes the next label.
 func (s *Series) Add(name, value string) {
+	if s.cache == nil {
+		s.reset()
+	}
+	if s.admit(name, value) {
+		s.push(s.cache.find(name, value, &s.Source))
+	}
+}
+
+// admit counts the next label, and reports whether the series has room for it.
+func (s *Series) admit(name, value string) bool {
 	s.size += len(name) + len(value)
 	if s.count == MaxLabels || s.size > MaxLabelBytes {
 		s.Flaw = TooLarge
-		return
-	}
-	if s.count == len(s.labels) {
-		s.labels = append(s.labels, label{})
-	}
-	if l := &s.labels[s.count]; l.name != name {
-		s.sorted = min(s.sorted, s.count)
-		l.setName(name, &s.Source)
-		l.setValue(value)
-	} else if l.value != value {
-		l.setValue(value)
-	}
-	s.count, s.Taken = s.count+1, s.size
-}
-
-// addField is add for a label that came in a protobuf field of its own.
-func (s *Series) addField(name, value, field string) {
-	place := s.count
-	if s.Add(name, value); s.count > place {
-		s.labels[place].field = field
-	}
-}
-
-// repeatFields adds the labels at the start of encoded that have the same bytes as those
-// already in their places, which spares parsing them. It returns how many bytes they take.
-func (s *Series) repeatFields(encoded string) (n int) {
-	rest, size, count := s.labels[s.count:], s.size, 0
-	for ; count < len(rest); count++ {
-		l := &rest[count]
-		grown := size + len(l.name) + len(l.value)
-		if l.field == "" || grown > MaxLabelBytes || !strings.HasPrefix(encoded[n:], l.field) {
-			break
-		}
-		n, size = n+len(l.field), grown
-	}
-	if count > 0 {
-		s.count, s.size, s.Taken = s.count+count, size, size
-	}
-	return n
-}
-
-func (l *label) setName(name string, from *Source) {
-	l.name, l.validName, l.nameHash, l.named.role = name, utf8.ValidString(name) && name != tenant.StoredLabel && name != topology.CopyLabel, topology.HashName(name), roleOf(name)
-	l.named.replicaOf, l.named.clusterOf = pairsOf(from.HA, name)
-	l.named.site = slices.Contains(from.HASites, name)
-}
-
-func (l *label) setValue(value string) {
-	l.value, l.field, l.key = value, "", l.key[:0]
-	l.hash = l.nameHash.With(value)
-	l.valid = value == "" || l.validName && utf8.ValidString(value)
-	l.meaning = meaning{}
-	if value != "" {
-		l.meaning = l.named
-		l.key = samples.AppendLabel(l.key, l.name, value)
-	}
-}
-
-// Finish puts the labels in their one canonical form: sorted, without empty values or an HA group's replica label.
-func (s *Series) Finish() {
-	own := s.labels[:s.count]
-	if !s.ascending() {
-		slices.SortFunc(own, func(a, b label) int { return cmp.Compare(a.name, b.name) })
-		if s.sorted = 0; !s.ascending() {
-			s.Flaw = "a label name is empty or occurs twice"
-		}
-	}
-	var replicaOf, clusterOf pairSet
-	var values [roles]string
-	key, hash, valid := s.Key[:0], topology.Hash(0), true
-	for i := range own {
-		l := &own[i]
-		if l.replicaOf == 0 {
-			key, hash = append(key, l.key...), hash+l.hash
-		}
-		values[l.role] = l.value
-		valid, replicaOf, clusterOf = valid && l.valid, replicaOf|l.replicaOf, clusterOf|l.clusterOf
-	}
-	s.Key, s.Hash, s.metric, s.From = key, hash, values[metricRole], nil
-	paired := replicaOf & clusterOf
-	if replicaOf&^paired != 0 {
-		s.keepUnpaired(paired)
-	}
-	for i := range own {
-		if l := &own[i]; l.replicaOf&paired != 0 {
-			values[l.role] = ""
-		}
-	}
-	s.setTarget(Target{values[jobRole], values[namespaceRole], values[instanceRole]})
-	switch {
-	case s.Flaw != "":
-	case !valid && slices.ContainsFunc(own, func(l label) bool { return l.name == tenant.StoredLabel }):
-		s.Flaw = "the label " + tenant.StoredLabel + " is reserved: a header names the tenant"
-	case !valid && slices.ContainsFunc(own, func(l label) bool { return l.name == topology.CopyLabel }):
-		s.Flaw = "the label " + topology.CopyLabel + " is reserved: a replica label names the sender"
-	case !valid:
-		s.Flaw = "a label is not valid UTF-8"
-	case s.metric == "":
-		s.Flaw = "it has no metric name"
-	case s.metric == samples.RuleState && !s.Ruler:
-		s.Flaw = "its metric name is reserved for the state of the cluster's rules"
-	case s.metric == samples.ImportedTenant && !s.Backfill:
-		s.Flaw = "its metric name is reserved for the records of imports"
-	case s.Owner != "":
-		s.Key = samples.SetLabel(s.Key, tenant.StoredLabel, s.Owner)
-	}
-	if paired != 0 {
-		s.findSender(paired)
-	}
-}
-
-func (s *Series) setTarget(t Target) {
-	s.SameJob = s.follows && t.Job == s.Target.Job && t.Namespace == s.Target.Namespace
-	s.SameTarget = s.SameJob && t.Instance == s.Target.Instance
-	s.Target, s.follows = t, true
-}
-
-// keepUnpaired puts back into the key each replica label that lacks the label of its group.
-func (s *Series) keepUnpaired(paired pairSet) {
-	s.Key, s.Hash = s.Key[:0], 0
-	for i := range s.labels[:s.count] {
-		if l := &s.labels[i]; l.replicaOf&paired == 0 {
-			s.Key, s.Hash = append(s.Key, l.key...), s.Hash+l.hash
-		}
-	}
-}
-
-func (s *Series) ascending() bool {
-	for ; s.sorted < s.count; s.sorted++ {
-		if name := s.labels[s.sorted].name; name == "" || s.sorted > 0 && name <= s.labels[s.sorted-1].name {
-			return false
-		}
+		return false
 	}
 	return true
 }
 
+// push takes a label that has been admitted.
+func (s *Series) push(n labelNumber) {
+	s.cache.series[s.count] = n
+	s.count, s.Taken = s.count+1, s.size
+}
+
+func (s *Series) labels() iter.Seq[*label] {
+	return func(yield func(*label) bool) {
+		for _, n := range s.cache.series[:s.count] {
+			if !yield(&s.cache.labels[n]) {
+				return
+			}
+		}
+	}
+}
+
+// Finish puts the labels in their one canonical form: sorted, without empty values or an HA group's replica label.
+//
+// It first writes the key as if the series had the same order of labels and the same sender as those before, and then again if not.
+func (s *Series) Finish() {
+	s.orders.repeat(s.cache.series[:s.count])
+	s.join()
+	if s.sums.ascending != s.count {
+		s.sort()
+	}
+	has := s.sums.marks
+	if has&(invalidMark|reservedMark|metricMark) != metricMark && s.Flaw == "" {
+		s.check(has)
+	}
+	paired := has.replicaOf() & has.clusterOf()
+	if s.From = nil; paired != 0 && s.Flaw == "" {
+		s.findSender(paired, s.sums.ofSender)
+	}
+	if paired != s.dropped || s.From != s.hiding {
+		s.dropped = paired
+		s.hide(s.From)
+		s.join()
+	}
+	s.Key = s.key[:s.hidden+s.sums.keyBytes]
+	if s.hidden > 0 && s.Flaw == "" && s.cache.labels[s.cache.series[0]].order <= hiddenOrder {
+		s.Key = slices.Clone(s.Key[s.hidden:])
+		for name, value := range samples.KeyPairs(s.key[:s.hidden]) {
+			s.Key = samples.SetLabel(s.Key, name, value)
+		}
+	}
+	s.Hash, s.JobHash, s.MayHaveCounterpart = s.sums.hash, s.sums.jobHash, has&counterpartMark != 0
+	if has&jobMark == 0 {
+		s.JobHash = 0
+	}
+	s.TargetHash = s.JobHash + s.sums.instanceHash
+}
+
+// join writes the labels' key behind the hidden ones, and sets sums.
+func (s *Series) join() {
+	const mostLengthBytes = 6 // of a pair
+	if room := s.Taken + mostLengthBytes*s.count + pairSlack; s.hidden+room > len(s.key) {
+		s.key = append(s.key[:s.hidden], make([]byte, room+room/4)...)
+	}
+	joinLabels(s.cache, s.cache.series[:s.count], marks(s.dropped), s.key[s.hidden:], &s.sums)
+}
+
+// Nearly all names come after those of the hidden labels.
+var hiddenOrder = max(orderOf(tenant.StoredLabel), orderOf(topology.CopyLabel))
+
+// hide has keys begin with the labels that name the tenant and a sender, which may be nil.
+func (s *Series) hide(from *Sender) {
+	key := s.key[:0]
+	if from != nil && from.HasCopies() {
+		key = samples.SetLabel(key, topology.CopyLabel, from.ID)
+	}
+	if s.Owner != "" {
+		key = samples.SetLabel(key, tenant.StoredLabel, s.Owner)
+	}
+	s.key, s.hidden, s.hiding = key[:cap(key)], len(key), from
+}
+
+func (s *Series) sort() {
+	moved, distinct := s.orders.sort(s.cache.labels, s.cache.series[:s.count])
+	if moved {
+		s.join()
+	}
+	if !distinct {
+		s.Flaw = "a label name is empty or occurs twice"
+	}
+}
+
+// metric returns the metric name of a series that has no Flaw, or "" if it lacks one.
+func (s *Series) metric() string { return s.cache.labels[s.sums.marks>>metricShift].value }
+
+// check gives the series a Flaw if its labels, which have some marks, may not be stored.
+func (s *Series) check(has marks) {
+	switch {
+	case has&invalidMark != 0 && s.hasName(tenant.StoredLabel):
+		s.Flaw = "the label " + tenant.StoredLabel + " is reserved: a header names the tenant"
+	case has&invalidMark != 0 && s.hasName(topology.CopyLabel):
+		s.Flaw = "the label " + topology.CopyLabel + " is reserved: a replica label names the sender"
+	case has&invalidMark != 0:
+		s.Flaw = "a label is not valid UTF-8"
+	case s.metric() == "":
+		s.Flaw = "it has no metric name"
+	case s.metric() == samples.RuleState && !s.Ruler:
+		s.Flaw = "its metric name is reserved for the state of the cluster's rules"
+	case s.metric() == samples.ImportedTenant && !s.Backfill:
+		s.Flaw = "its metric name is reserved for the records of imports"
+	}
+}
+
+func (s *Series) hasName(name string) bool {
+	for l := range s.labels() {
+		if l.name == name {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Series) String() string {
 	var b labels.ScratchBuilder
-	for _, l := range s.labels[:s.count] {
+	for l := range s.labels() {
 		b.Add(l.name, l.value)
 	}
 	return Quote(b.Labels())

@@ -127,6 +127,9 @@ func Counterpart(label func(name string) string) (name, other string, ok bool) {
 
 const alertStateLabel = "alertstate"
 
+// MayDiffer reports whether Counterpart can return a label's name. A series without such a label has no counterpart.
+func MayDiffer(name string) bool { return name == alertStateLabel || name == model.QuantileLabel }
+
 // Shown returns the labels of the merged series that a stored one is a copy of.
 func Shown(stored labels.Labels) labels.Labels {
 	if !stored.Has(StoredLabel) {
