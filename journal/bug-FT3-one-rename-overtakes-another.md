@@ -1,4 +1,4 @@
-# FT3: A rule runs twice while one rename overtakes another (open)
+# FT3: A rule runs twice while one rename overtakes another (fixed)
 
 Found by a model that tested the record of rules, with random rollouts.
 
@@ -9,4 +9,4 @@ Both write the rule's series until the nodes have the same files. In 3,000 rando
 | --- | --- |
 | A path that has waited also gives way to a newer file with one of its groups or rules | It mends this case. But a renamed file then waits for good beside an unrelated new file whose group has the same name, so an edit never takes effect (`TestANewFileWaitsForNoNamesakeThatIsInForce`) |
 
-**What remains.** The record would have to know that `q` and `r` both replace `p`. `TestKnownARuleRunsOnceThoughOneRenameOvertakesAnother` shows it.
+**What remained,** until [entry 807](807-texts-that-exchange-rules-change-together.md). The record would have to know that `q` and `r` both replace `p`. `TestARuleRunsOnceThoughOneRenameOvertakesAnother` shows it.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,10 +14,14 @@ import (
 )
 
 // A text is a rule file in few words: "g:A1,B2 h:A1" has the groups g and h, whose rules A and B have the definitions 1 and 2.
-// One that begins with "!" is bad, and may name some rules: "! A B".
+// One that begins with "!" is bad, and may name some rules: "! A B". The text "!?" cannot be read at all.
 type text string
 
 func (t text) bad() bool { return strings.HasPrefix(string(t), "!") }
+
+var ruleNames = []string{"A", "B", "C"}
+
+func (t text) count(rule string) int { return strings.Count(string(t), rule) }
 
 func (t text) groups() map[string][]string {
 	groups := map[string][]string{}
@@ -39,7 +44,7 @@ func (t text) overlaps(other text) bool {
 	return false
 }
 
-// A model is rules 1 to 4 and 6 of propose.go, plainly. It keeps every epoch, where the record keeps stamps.
+// A model is all but rule 5 of propose.go, plainly. It keeps every epoch, where the record keeps stamps.
 type model struct {
 	inForce  map[string]text // by path
 	proposed map[string]int64
@@ -48,10 +53,11 @@ type model struct {
 }
 
 type had struct {
-	good, now     text // The former is "" until the path has had a good text.
-	since         int64
-	follows, gone bool
-	missed        bool // its file was removed without it
+	good, now            text // The former is "" until the path has had a good text.
+	since                int64
+	badSince, waitsSince int64
+	follows, gone        bool
+	missed               bool // its file was removed without it
 }
 
 type epoch struct {
@@ -70,7 +76,31 @@ func (m *model) anyOther(node, path string, test func(string, *had) bool) bool {
 
 // propose takes what a node has on its disk, and the last good texts that it has read since it started.
 func (m *model) propose(now int64, node string, disk, read map[string]text, live func(string) bool) {
-	own := m.has[node]
+	for held := map[string]bool{}; ; {
+		if trial := m.clone(); trial.try(now, node, disk, read, live, held) {
+			*m = *trial
+			return
+		}
+	}
+}
+
+func (m *model) clone() *model {
+	c := &model{maps.Clone(m.inForce), maps.Clone(m.proposed), map[string]map[string]*had{}, slices.Clip(m.epochs)}
+	for node, paths := range m.has {
+		c.has[node] = map[string]*had{}
+		for path, h := range paths {
+			c.has[node][path] = new(*h)
+		}
+	}
+	return c
+}
+
+// try reports false if it has had to hold more paths.
+func (m *model) try(now int64, node string, disk, read map[string]text, live func(string) bool, held map[string]bool) bool {
+	own, before, outOfStep := m.has[node], maps.Clone(m.inForce), false
+	for path, h := range own {
+		outOfStep = outOfStep || h.gone || !h.now.bad() && (!h.follows || h.good != m.inForce[path])
+	}
 	keepsPath := func(path string) bool {
 		return m.anyOther(node, path, func(other string, h *had) bool { return !h.gone && live(other) })
 	}
@@ -83,11 +113,40 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		if h.gone || read[path] != "" && read[path] != h.good {
 			h.since, h.missed = now, false
 		}
+		if t != h.now {
+			h.badSince = now
+		}
 		if h.now, h.gone, h.follows = t, false, m.inForce[path] != ""; read[path] != "" {
 			h.good = read[path]
 		}
 	}
-	held := m.heldBack(own, disk, read)
+	moves := map[string]text{} // what the node has in place of the texts in force
+	for path, h := range own {
+		if read[path] != before[path] && (!h.follows && disk[path] != "" || h.follows && !disk[path].bad()) {
+			moves[path] = read[path]
+		}
+	}
+	gain := func(path, rule string) int { return moves[path].count(rule) - before[path].count(rule) }
+	for path, t := range before {
+		for other := range maps.Clone(moves) {
+			isGained := func(rule string) bool { return t.count(rule) > 0 && gain(other, rule) > 0 }
+			if outOfStep && (own[path] == nil || disk[path] == "" && !own[path].follows) && slices.ContainsFunc(ruleNames, isGained) {
+				own[path], moves[path], held[path] = &had{good: t, now: t, follows: true}, "", true
+			}
+		}
+	}
+	for path := range moves {
+		for other, t := range disk {
+			cameWithIt := own[other].badSince >= cmp.Or(own[path].waitsSince, now)
+			for _, rule := range ruleNames {
+				movesIn := gain(path, rule) < 0 && (t.count(rule) > 0 || t == "!?" && cameWithIt) && (disk[path] != "" || own[other].follows)
+				movesOut := gain(path, rule) > 0 && before[other].count(rule) > 0 && (t != "!?" && t.count(rule) == 0 || cameWithIt)
+				if t.bad() && other != path && (movesIn || movesOut) {
+					held[path] = true
+				}
+			}
+		}
+	}
 	for path, t := range disk {
 		h := own[path]
 		kept := m.anyOther(node, path, func(other string, o *had) bool {
@@ -145,6 +204,21 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 			}
 		}
 	}
+	heldAtFirst := len(held)
+	for path := range moves {
+		for other := range moves {
+			isShared := func(rule string) bool { return gain(path, rule)*gain(other, rule) < 0 }
+			if other != path && m.inForce[other] != moves[other] && slices.ContainsFunc(ruleNames, isShared) {
+				held[path], held[other] = true, true
+			}
+		}
+	}
+	for path, h := range own {
+		t, is := moves[path]
+		if h.waitsSince = cmp.Or(h.waitsSince, now); !is || t == m.inForce[path] {
+			h.waitsSince = 0
+		}
+	}
 	e := epoch{now, map[string][]string{}}
 	for path, t := range m.inForce {
 		for name, rules := range t.groups() {
@@ -152,31 +226,7 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 		}
 	}
 	m.epochs = append(m.epochs, e)
-}
-
-// heldBack is rule 6.
-func (m *model) heldBack(own map[string]*had, disk, read map[string]text) map[string]bool {
-	count := func(t text, rule string) int { return strings.Count(string(t), rule) }
-	gain := func(path, rule string) int {
-		if own[path].follows && disk[path].bad() || !own[path].follows && disk[path] == "" {
-			return 0
-		}
-		return count(read[path], rule) - count(m.inForce[path], rule)
-	}
-	held := map[string]bool{}
-	for range own {
-		for path := range own {
-			for other := range own {
-				t := disk[other]
-				for _, rule := range []string{"A", "B", "C"} {
-					n, named := gain(path, rule), count(t, rule) > 0
-					moves := t.bad() && (n < 0 && named && (disk[path] != "" || own[other].follows) || n > 0 && !named && count(m.inForce[other], rule) > 0)
-					held[path] = held[path] || moves || n != 0 && held[other] && gain(other, rule) != 0
-				}
-			}
-		}
-	}
-	return held
+	return len(held) == heldAtFirst
 }
 
 // since returns the stamp from which something has been true of every epoch.
@@ -216,9 +266,12 @@ func (c *cluster) save(node string, files map[string]text) {
 	var offers []Offer
 	for _, path := range slices.Sorted(maps.Keys(c.disk[node])) {
 		o, t := Offer{Path: path}, c.disk[node][path]
-		if t.bad() {
+		switch {
+		case t == "!?":
+			o.Refused = hashOf(string(t))
+		case t.bad():
 			o.Refused, o.Words = hashOf(string(t)), WordsOf([]byte(t))
-		} else {
+		default:
 			c.read[node][path] = t
 		}
 		if good := c.read[node][path]; good != "" {
@@ -262,7 +315,7 @@ func randomText(random *rand.Rand, path string) (t text) {
 			continue
 		}
 		t += text(group + ":")
-		for _, rule := range []string{"A", "B", "C"} {
+		for _, rule := range ruleNames {
 			if random.IntN(3) == 0 {
 				t += text(fmt.Sprint(rule, random.IntN(2), ","))
 			}
@@ -299,7 +352,7 @@ func TestTheRecordIsThatOfTheModel(t *testing.T) {
 			case 0, 1, 2:
 				wanted[path] = randomText(random, path)
 			case 3:
-				wanted[path] = []text{"!", "! A B"}[random.IntN(2)]
+				wanted[path] = []text{"!", "! A B", "!?"}[random.IntN(3)]
 			case 4:
 				wanted[path] = ""
 			case 5:
@@ -347,7 +400,7 @@ func requireSame(t *testing.T, m *model, c *cluster, story string) {
 		if g.Ended == 0 {
 			require.Equal(t, m.since(exists), g.Began, story)
 		}
-		for _, rule := range []string{"A", "B", "C"} {
+		for _, rule := range ruleNames {
 			isNamed := func(r string) bool { return r[:1] == rule }
 			isThere := func(all map[string][]string) bool { return slices.ContainsFunc(all[name], isNamed) }
 			place := Place{Identity: hashOf(rule)}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -26,9 +25,12 @@ import (
 //     Nor does it while a changed text waits that has a group's name or a rule of that file.
 //  5. A node that comes with a path follows the file that is there, unless a live node follows that and it has no group in
 //     common with the node's text. Then the two run side by side.
-//  6. A text waits if it loses a rule whose name is in one of the node's bad files, or gains one that a bad file has in force and no longer names.
-//     So does each text that gains or loses a rule of the same name as one of those does. A removal counts as an empty text,
-//     but leaves a bad path that has no file to rule 4.
+//  6. A text waits if it loses a rule that may have moved into one of the node's bad files, or gains one that may have left one.
+//     That goes by the bad file's words, and where those cannot tell, by whether it has changed since the text began to wait.
+//     A removal counts as an empty text, but leaves a bad path that has no file to rule 4.
+//  7. A node that is out of step may have missed a release. So a file that it lacks counts as one that it has given up, if one of
+//     its texts gains a rule of that. Nor does it begin to run a text side by side.
+//  8. If some texts gain a rule's name and others lose it, all of those come into force together, or wait together.
 
 // An Offer is one of a node's files, or a group that was loaded by the API.
 type Offer struct {
@@ -59,10 +61,6 @@ type Proposer struct {
 
 // Propose returns the change that follows from all of a node's offers, or nil if there is none.
 func (r *Record) Propose(by Proposer, offers []Offer) *rulestore.Commit {
-	d := r.draft(by)
-	maps.DeleteFunc(d.Proposals, func(node string, p *Proposal) bool {
-		return node == by.Name || !by.Listed(node) && (p.Cluster != by.Cluster || p.Topology <= by.Topology) // Or else this node has yet to hear of it.
-	})
 	var files, stored []Offer
 	for _, o := range offers {
 		if o.Stored {
@@ -71,8 +69,11 @@ func (r *Record) Propose(by Proposer, offers []Offer) *rulestore.Commit {
 			files = append(files, o)
 		}
 	}
+	d := r.draft(by)
+	for held := map[string]bool{}; !d.takeFiles(files, held); {
+		d = r.draft(by)
+	}
 	d.takeStored(stored)
-	d.takeFiles(files)
 	d.forget(by.Retired)
 	if d.revised {
 		d.noteHistory()
@@ -124,9 +125,12 @@ type disk struct {
 	followers map[uint64][]follower // by file
 	badSince  map[string]uint64     // by path, the epoch at which some node got it, if that has no file for it
 	atPath    map[string][]uint64   // the files, in order
+	outOfStep bool                  // some of what the node last had is not in force
 }
 
-func (d *draft) takeFiles(offers []Offer) {
+// takeFiles changes the draft by all offers and removals, except those of the paths that are held. If it finds that more must be held,
+// it adds them and reports false. The draft is then of no use.
+func (d *draft) takeFiles(offers []Offer, held map[string]bool) bool {
 	k := d.disk()
 	var unplaced []Offer
 	had := map[string]*Holding{}
@@ -137,7 +141,14 @@ func (d *draft) takeFiles(offers []Offer) {
 		}
 	}
 	gone := k.gone(had, slices.ContainsFunc(unplaced, func(o Offer) bool { return o.Refused != 0 }))
-	held := k.heldBack(offers, had, gone)
+	moves := k.movesOf(offers, had, gone)
+	rivals := k.rivals(moves, had)
+	for _, h := range rivals {
+		held[string(h.Path)] = true
+	}
+	gone, moves = append(gone, rivals...), append(moves, k.movesOf(nil, nil, rivals)...)
+	k.holdForBadFiles(held, moves, offers, had)
+	heldAtFirst := len(held)
 	for _, o := range offers {
 		if !held[o.Path] {
 			k.replace(had[o.Path], o)
@@ -164,6 +175,14 @@ func (d *draft) takeFiles(offers []Offer) {
 		}
 	}
 	k.removeUnfollowed()
+	if moves.holdLinked(held, func(m move) bool { return !k.isMade(m) }); len(held) > heldAtFirst {
+		return false
+	}
+	for _, m := range moves {
+		if !k.isMade(m) {
+			m.holding.WaitsSince = m.since
+		}
+	}
 	if len(k.holdings) > 0 {
 		slices.SortFunc(k.holdings, func(a, b *Holding) int { return bytes.Compare(a.Path, b.Path) })
 		p := &Proposal{Holdings: k.holdings, Cluster: d.by.Cluster, Topology: d.by.Topology}
@@ -172,10 +191,12 @@ func (d *draft) takeFiles(offers []Offer) {
 		}
 		d.Proposals[d.by.Name] = p
 	}
+	return true
 }
 
 func (d *draft) disk() *disk {
 	k := &disk{draft: d, before: map[string]*Holding{}, followers: map[uint64][]follower{}, badSince: map[string]uint64{}, atPath: map[string][]uint64{}}
+	k.outOfStep = len(d.last.Waiting(d.by.Name)) > 0
 	for _, h := range d.last.Proposals[d.by.Name].GetHoldings() {
 		k.before[string(h.Path)] = h
 	}
@@ -209,6 +230,11 @@ func (k *disk) hold(o Offer) *Holding {
 	} else if len(k.before) == 0 && o.Hash == 0 { // That the node is new does not make a bad path so.
 		h.Epoch = cmp.Or(k.badSince[o.Path], h.Epoch)
 	}
+	if o.Refused != 0 {
+		if h.RefusedAt = k.Epoch; old.GetRefused() == o.Refused {
+			h.RefusedAt = old.RefusedAt
+		}
+	}
 	if h.File = k.fileFor(o, old.GetFile()); h.File == 0 && h.Epoch == old.GetEpoch() {
 		h.File = old.File // That may have been removed.
 	}
@@ -237,7 +263,7 @@ func (k *disk) fileFor(o Offer, followed uint64) uint64 {
 		func(id uint64) bool { return k.Files[id].Hash == o.Hash },
 		func(id uint64) bool { return sharesGroup(k.Files[id], o.Groups) },
 		func(id uint64) bool { return id == followed || o.Hash == 0 },
-		func(id uint64) bool { return !k.keepsPath(id) },
+		func(id uint64) bool { return !k.keepsPath(id) || k.outOfStep },
 	} {
 		if i := slices.IndexFunc(ids, fits); i >= 0 {
 			return ids[i]
@@ -273,7 +299,7 @@ func (k *disk) gone(had map[string]*Holding, hasBadPath bool) (gone []*Holding) 
 		switch old := k.before[path]; {
 		case had[path] != nil:
 		case old.GetGone() && k.Files[old.File] != nil:
-			gone = append(gone, old)
+			gone = append(gone, proto.CloneOf(old))
 		case k.Files[old.GetFile()] != nil:
 			gone = append(gone, &Holding{Path: old.Path, File: old.File, Hash: old.Hash, Refused: old.Refused, Epoch: k.Epoch, Gone: true})
 		case len(k.before) == 0 && hasBadPath && k.by.Covers(path):

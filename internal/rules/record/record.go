@@ -4,6 +4,7 @@
 // commits it only if no other change has come first. Each commit is an *epoch*. docs/rules.md has the rule for operators.
 //
 //	propose.go  which text of a file is in force
+//	moves.go    which texts come into force together
 //	badfiles.go which texts wait for a bad file
 //	history.go  when each group and rule began and ended
 //
@@ -147,6 +148,9 @@ type draft struct {
 
 func (r *Record) draft(by Proposer) *draft {
 	next := Record{Epoch: r.Epoch + 1, Files: cloned(r.Files), Proposals: cloned(r.Proposals), Groups: cloned(r.Groups)}
+	maps.DeleteFunc(next.Proposals, func(node string, p *Proposal) bool {
+		return node == by.Name || !by.Listed(node) && (p.Cluster != by.Cluster || p.Topology <= by.Topology) // Or else this node has yet to hear of it.
+	})
 	return &draft{Record: next, last: r, by: by, outlines: map[uint64]*Group{}}
 }
 

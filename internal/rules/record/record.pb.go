@@ -224,11 +224,13 @@ func (x *Proposal) GetTopology() int64 {
 type Holding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`       // that the node follows; while the path waits, 0 or one that has been removed
-	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`       // of its last good text, or 0
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`      // at which that text came, the path came or the path went, whichever was last
-	Refused       uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"` // a hash of what it has now, if it refuses that
-	Gone          bool                   `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"`        // the node no longer has the path, but one that waits may be its new name
+	File          uint64                 `protobuf:"fixed64,2,opt,name=file,proto3" json:"file,omitempty"`                              // that the node follows; while the path waits, 0 or one that has been removed
+	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`                              // of its last good text, or 0
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`                             // at which that text came, the path came or the path went, whichever was last
+	Refused       uint64                 `protobuf:"fixed64,5,opt,name=refused,proto3" json:"refused,omitempty"`                        // a hash of what it has now, if it refuses that
+	Gone          bool                   `protobuf:"varint,6,opt,name=gone,proto3" json:"gone,omitempty"`                               // the node no longer has the path, but one that waits may be its new name
+	RefusedAt     uint64                 `protobuf:"varint,7,opt,name=refused_at,json=refusedAt,proto3" json:"refused_at,omitempty"`    // the epoch at which what it refuses came
+	WaitsSince    uint64                 `protobuf:"varint,8,opt,name=waits_since,json=waitsSince,proto3" json:"waits_since,omitempty"` // the epoch since which it has had another text than the one in force, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,20 @@ func (x *Holding) GetGone() bool {
 		return x.Gone
 	}
 	return false
+}
+
+func (x *Holding) GetRefusedAt() uint64 {
+	if x != nil {
+		return x.RefusedAt
+	}
+	return 0
+}
+
+func (x *Holding) GetWaitsSince() uint64 {
+	if x != nil {
+		return x.WaitsSince
+	}
+	return 0
 }
 
 // A Group is a group that is in force, or whose series have yet to be ended.
@@ -620,14 +636,18 @@ const file_internal_rules_record_record_proto_rawDesc = "" +
 	"\bProposal\x122\n" +
 	"\bholdings\x18\x01 \x03(\v2\x16.fanout.record.HoldingR\bholdings\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1a\n" +
-	"\btopology\x18\x03 \x01(\x03R\btopology\"\x89\x01\n" +
+	"\btopology\x18\x03 \x01(\x03R\btopology\"\xc9\x01\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arefused\x18\x05 \x01(\x06R\arefused\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xf0\x03\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x1d\n" +
+	"\n" +
+	"refused_at\x18\a \x01(\x04R\trefusedAt\x12\x1f\n" +
+	"\vwaits_since\x18\b \x01(\x04R\n" +
+	"waitsSince\"\xf0\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tstored_as\x18\x02 \x01(\x06R\bstoredAs\x12\x16\n" +

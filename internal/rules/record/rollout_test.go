@@ -9,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestARuleThatIsEditedAsItsFileAndGroupAreRenamedRunsOnce(t *testing.T) {
@@ -53,14 +51,14 @@ func TestANewFileWaitsForNoNamesakeThatIsInForce(t *testing.T) {
 	require.Equal(t, []string{"q=g:A1", "r=g:B1"}, c.texts())
 }
 
-func TestKnownARuleRunsOnceThoughOneRenameOvertakesAnother(t *testing.T) {
+func TestARuleRunsOnceThoughOneRenameOvertakesAnother(t *testing.T) {
 	c := newCluster()
 	c.save("a", files{"p": "g:A1"})
 	c.save("b", files{"p": "g:A1"})
 	c.save("a", files{"p": "", "q": "g:A1"})
 	c.save("b", files{"p": "", "r": "g:A2"})
 	all := string(c.evaluated([]string{"a", "b"}))
-	known.Bug(t, "FT3", func(t known.T) { require.Equal(t, 1, strings.Count(all, "A"), all) })
+	require.Equal(t, 1, strings.Count(all, "A"), all)
 }
 
 func TestARuleRunsOnceAfterItMovesToOrFromABadFile(t *testing.T) {
@@ -71,6 +69,9 @@ func TestARuleRunsOnceAfterItMovesToOrFromABadFile(t *testing.T) {
 		"split":                      {"p": "", "q": "! A C", "new": "i:B1"},
 		"out, to a new file":         {"p": "!", "new": "h:A2"},
 		"out, to an old file":        {"p": "! B", "q": "h:A2,C1"},
+		"to a file without words":    {"p": "g:B1", "new": "!?"},
+		"out, and still named":       {"p": "! A B", "q": "h:A2,C1"},
+		"out of one without words":   {"p": "!?", "new": "i:A1"},
 		"as another leaves its file": {"p": "g:", "new": "! A", "q": "h:B1,C1"},
 		"as another joins its file":  {"p": "g:B1,C1", "new": "! A", "q": "h:"},
 	} {
@@ -101,6 +102,31 @@ func TestABadFileHoldsBackNoOtherChange(t *testing.T) {
 	require.Equal(t, []string{"new=h:D1", "p=g:A2", "q=h:C1"}, c.texts())
 }
 
+func TestAFileWithoutWordsHoldsBackOnlyWhatCameWithIt(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1,B1,C1", "junk": "!?"})
+	c.save("a", files{"p": "g:A1,B1"})
+	require.Equal(t, []string{"p=g:A1,B1"}, c.texts())
+
+	c.save("a", files{"p": "g:A1", "new": "!?"})
+	c.save("a", files{"p": "g:A2"})
+	require.Equal(t, []string{"p=g:A1,B1"}, c.texts(), "a second edit goes on waiting")
+	c.save("a", files{"new": "h:B1"})
+	require.Equal(t, []string{"new=h:B1", "p=g:A2"}, c.texts())
+}
+
+func TestNodesWithFilesOfTheirOwnMayShareARuleThroughARollout(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:B1", "q": "h:A1"})
+	c.save("b", files{"p": "g:B1", "r": "i:A1"})
+	c.save("a", files{"p": "g:A2,B1"})
+	c.evaluated([]string{"a", "b"})
+	c.save("b", files{"p": "g:A2,B1"})
+	c.evaluated([]string{"a", "b"})
+	require.Equal(t, []string{"p=g:A2,B1", "q=h:A1", "r=i:A1"}, c.texts())
+	require.Empty(t, slices.Concat(c.Waiting("a"), c.Waiting("b")))
+}
+
 func TestANameIsAmongTheWordsOfABadFile(t *testing.T) {
 	for text, name := range map[string]string{
 		"- alrt: Down\r\n": "Down", "- record:job:up": "job:up", `{"record":"job:up"}]`: "job:up", "alert: 'Disk is full, soon": "Disk is full, soon",
@@ -111,12 +137,12 @@ func TestANameIsAmongTheWordsOfABadFile(t *testing.T) {
 }
 
 // The name may be that of the rule itself, or be in another rule's expression.
-func TestKnownARuleRunsOnceAfterItLeavesABadFileThatStillNamesIt(t *testing.T) {
+func TestARuleRunsOnceAfterItLeavesABadFileThatStillNamesIt(t *testing.T) {
 	c := newCluster()
 	c.save("a", files{"p": "g:A1,B1"})
 	c.save("a", files{"p": "! A B", "q": "h:A2"})
 	all := string(c.evaluated([]string{"a"}))
-	known.Bug(t, "FT4", func(t known.T) { require.Equal(t, 1, strings.Count(all, "A"), all) })
+	require.Equal(t, 1, strings.Count(all, "A"), all)
 }
 
 // A release says where each rule is, by its name.
@@ -210,6 +236,49 @@ func TestEachRuleRunsOnceAtEveryStepOfARollout(t *testing.T) {
 			for _, node := range nodes {
 				require.Empty(t, c.Waiting(node), story)
 			}
+		}
+	}
+}
+
+// A node may skip releases, so four may be about at once. One node at a time may be down.
+func TestEachRuleRunsOnceWhileRolloutsOvertakeEachOther(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c, nodes, r := newCluster(), []string{"a", "b", "c"}[:2+random.IntN(2)], release{"A": {}, "B": {}, "C": {}}
+		r.next(random)
+		for _, node := range nodes {
+			c.save(node, r.files())
+		}
+		story := fmt.Sprintln("seed", seed, nodes, r.files())
+		check := func(step ...any) {
+			story += fmt.Sprintln(step...)
+			all := c.evaluated(nodes)
+			for name := range r {
+				require.Equal(t, 1, all.count(name), "rule %s in %q after %s", name, all, story)
+			}
+		}
+		give := func(node string) {
+			if random.IntN(3) == 0 {
+				other := nodes[random.IntN(len(nodes))]
+				c.down = map[string]bool{other: !c.down[other]}
+				check("down:", c.down)
+			}
+			c.save(node, r.files())
+			check(node, "gets", r.files())
+		}
+		for range 3 {
+			r.next(random)
+			for _, i := range random.Perm(len(nodes))[:1+random.IntN(len(nodes))] {
+				give(nodes[i])
+			}
+		}
+		for _, node := range nodes {
+			give(node)
+		}
+		clear(c.down)
+		check("all are up")
+		for _, node := range nodes {
+			require.Empty(t, c.Waiting(node), story)
 		}
 	}
 }

@@ -19,11 +19,3 @@ func TestKnownALargeRuleFileIsLoadedAtOnceBesideReads(t *testing.T) {
 	require.Empty(t, cmp.Or(f.load(), set).Refused, "once the reads have ended")
 	known.Bug(t, "BS3", func(t known.T) { require.Empty(t, set.Refused) })
 }
-
-func TestKnownARuleGoesOnAfterItMovesToAFileThatLacksRoom(t *testing.T) {
-	f := newFolder(t, 4<<20)
-	require.Len(t, f.load("groups: [{name: g, rules: [{record: a0, expr: up}]}]").Groups, 1)
-	set := f.load("groups: []", `groups: [{name: g, rules: [`+numbered(100, `{record: a%d, expr: 'a{b=~"x{1000}y+"}'},`)+`]}]`)
-	require.ErrorIs(t, set.Refused[0], errNoRoom)
-	known.Bug(t, "RE22", func(t known.T) { require.Len(t, set.Groups, 1) })
-}

@@ -149,6 +149,14 @@ func TestRuleFilesAreBoundedTogether(t *testing.T) {
 	require.Zero(t, f.Pool.Used())
 }
 
+func TestARuleGoesOnAfterItMovesToAFileThatLacksRoom(t *testing.T) {
+	f := newFolder(t, 4<<20)
+	require.Len(t, f.load("groups: [{name: g, rules: [{record: a0, expr: up}]}]").Groups, 1)
+	set := f.load("groups: []", `groups: [{name: g, rules: [`+numbered(100, `{record: a%d, expr: 'a{b=~"x{1000}y+"}'},`)+`]}]`)
+	require.ErrorIs(t, set.Refused[0], errNoRoom)
+	require.Len(t, set.Groups, 1)
+}
+
 func TestOnlyALargeFileWaitsForThePool(t *testing.T) {
 	f := newFolder(t, 16<<20)
 	requests := f.Pool.Open()
