@@ -261,7 +261,9 @@ func (r *Ruler) reload(ctx context.Context) {
 		}
 		return inForce.Followed(r.config.Name)
 	})
-	f.inForce.Store(inForce)
+	if f.inForce.Swap(inForce) != inForce && !r.sharesRecord() {
+		r.saveOwnRecord(inForce)
+	}
 	if set != nil {
 		if r.lacksAlertmanager(set) {
 			r.config.Logger.Warn(noAlertmanager)

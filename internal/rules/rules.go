@@ -231,6 +231,7 @@ func start(config Config, c cluster) *Ruler {
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.seenAt.Store(new(time.Now()))
 	r.wokeAt.Store(new(time.Time))
+	r.follower.inForce.Store(r.loadOwnRecord())
 	r.reload(ctx)
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.follow(ctx) })
