@@ -25,7 +25,7 @@ import (
 // time, its node has asked for the record since that time. So all nodes change over to an epoch at the same evaluation.
 //
 // Under cluster version 3 the stores keep no record. Nor can a node ask for it that starts without a quorum. Then it keeps one
-// of its own files, in memory. In the second case that only serves to keep their alerts firing.
+// of its own files. In the second case that only serves to keep their alerts firing.
 
 const (
 	// mostRecordBytes bounds the record, since each checkpoint of one shard has it all.
@@ -65,6 +65,7 @@ type follower struct {
 
 	// Only reload uses these.
 	began     time.Time
+	saved     *record.Record   // see saveOwnRecord
 	given     *rulestore.State // to the loader
 	givenHeir string
 	waitsFor  time.Time // since then some of its files have been waiting
@@ -93,7 +94,7 @@ func (s signal) wait(ctx context.Context, d time.Duration) bool {
 func newFollower() *follower {
 	f := &follower{updating: make(semaphore, 1), editing: make(semaphore, 1), wanted: make(signal, 1), changed: make(signal, 1), began: time.Now()}
 	f.asked.Store(&asking{superseded: make(chan struct{})})
-	f.inForce.Store(new(record.Record))
+	f.inForce.Store(noRecord)
 	f.sureAt.Store(new(time.Now()))
 	f.problems.Store(new([]error))
 	return f
@@ -256,14 +257,16 @@ func (r *Ruler) reload(ctx context.Context) {
 			}
 		}
 		if !agreed {
+			if inForce == noRecord {
+				inForce = r.ownRecordAtStart(offers)
+			}
 			by := r.proposer(func(string) bool { return false })
 			inForce = inForce.With(inForce.Propose(by, offers))
 		}
 		return inForce.Followed(r.config.Name)
 	})
-	if f.inForce.Swap(inForce) != inForce && !r.sharesRecord() {
-		r.saveOwnRecord(inForce)
-	}
+	f.inForce.Store(inForce)
+	r.saveOwnRecord(inForce)
 	if set != nil {
 		if r.lacksAlertmanager(set) {
 			r.config.Logger.Warn(noAlertmanager)

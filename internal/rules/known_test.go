@@ -56,22 +56,23 @@ func TestKnownAFiringThatIsHeldUpUndoesNoEnd(t *testing.T) {
 	known.Bug(t, "K38", func(t known.T) { require.Equal(t, 1, fired) })
 }
 
-// No node has the record's history yet. Release 0.3.0 read it from the rules' stored state.
-func TestKnownAGroupThatARestartRemovesEndsItsSeriesAtVersion3(t *testing.T) {
-	stale := map[bool]bool{}
+// No node knows what the bad file records. Release 0.3.0 read that from the rules' stored state.
+func TestKnownAnAlertOutlastsARestartBesideItsSourcesBadFileAtVersion3(t *testing.T) {
+	fires := map[bool]bool{}
 	for _, v3 := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			w.atV3.Store(v3)
-			w.save("rules", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}]}]`)
+			w.save("source", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}]}]`)
+			w.save("reader", `groups: [{name: h, interval: 10s, rules: [{alert: A, expr: x > 0}]}]`)
 			w.start("a")
-			time.Sleep(time.Minute)
+			time.Sleep(2 * time.Minute)
 			w.killAll()
-			w.save("rules", "groups: []")
+			w.save("source", `groups: [{name: g, interval: 10s, rules: [{record: x, expr: vector(1)}]}]]`)
 			w.start("a")
-			time.Sleep(3 * time.Minute)
-			stale[v3] = w.isStale("x")
+			time.Sleep(10 * time.Minute)
+			fires[v3] = w.firing("A")
 		})
 	}
-	require.True(t, stale[false])
-	known.Bug(t, "RE21", func(t known.T) { require.True(t, stale[true]) })
+	require.True(t, fires[false])
+	known.Bug(t, "RE21", func(t known.T) { require.True(t, fires[true]) })
 }

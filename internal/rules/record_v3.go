@@ -1,9 +1,13 @@
 package rules
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
@@ -12,13 +16,18 @@ import (
 
 // Under cluster version 3 a node saves its own record in its folder, so that it knows what a restart has changed.
 
+// noRecord is that of a node which has yet to read its files, or has nothing to save.
+var noRecord = new(record.Record)
+
 func (r *Ruler) ownRecordPath() string { return filepath.Join(r.config.Dir, "record") }
 
-// loadOwnRecord returns the record that the node has last saved, or else an empty one.
-func (r *Ruler) loadOwnRecord() *record.Record {
+// ownRecordAtStart returns the record that the node has last saved. It is empty if that is damaged, or if a file is bad:
+// the record would keep that file's old text in force, which other nodes may have replaced since.
+func (r *Ruler) ownRecordAtStart(offers []record.Offer) *record.Record {
 	entries, none := new(rulestore.State), new(record.Record)
-	saved, err := os.ReadFile(r.ownRecordPath())
-	if err != nil || wire.Unmarshal(saved, entries) != nil {
+	saved, _ := os.ReadFile(r.ownRecordPath())
+	isBad := func(o record.Offer) bool { return o.Refused != 0 }
+	if len(saved) < 8 || binary.LittleEndian.Uint64(saved) != xxhash.Sum64(saved[8:]) || wire.Unmarshal(saved[8:], entries) != nil || slices.ContainsFunc(offers, isBad) {
 		return none
 	}
 	own, err := none.Next(entries)
@@ -28,9 +37,23 @@ func (r *Ruler) loadOwnRecord() *record.Record {
 	return own
 }
 
-func (r *Ruler) saveOwnRecord(own *record.Record) {
+// saveOwnRecord keeps the file up to date once the node knows the cluster's version, and removes it from version 4 on.
+func (r *Ruler) saveOwnRecord(inForce *record.Record) {
+	if r.sharesRecord() || inForce.IsEmpty() {
+		inForce = noRecord
+	}
+	if inForce == r.follower.saved || r.cluster.Settings().LateWindow == 0 {
+		return
+	}
+	r.follower.saved = inForce
 	path := r.ownRecordPath()
-	if err := errors.Join(os.MkdirAll(r.config.Dir, 0o755), os.WriteFile(path+".new", wire.Marshal(own.Entries()), 0o644), os.Rename(path+".new", path)); err != nil {
+	if inForce == noRecord {
+		_ = os.Remove(path) // There seldom is one.
+		return
+	}
+	body := wire.Marshal(inForce.Entries())
+	body = append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(body)), body...)
+	if err := errors.Join(os.MkdirAll(r.config.Dir, 0o755), os.WriteFile(path+".new", body, 0o600), os.Rename(path+".new", path)); err != nil {
 		r.config.Logger.Warn("cannot save which rules are in force", "err", err)
 	}
 }

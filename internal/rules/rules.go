@@ -15,6 +15,7 @@
 // Packages record, rulefile, templates, notify and alertcopy say which rules are in force, parse them, expand
 // templates, reach Alertmanager, and keep copies of the alerts that fire.
 //
+//	record_v3.go a node's own record, until the cluster has one
 //	follow.go    offering the files to the record, and loading what that has in force
 //	stored.go    the groups that are loaded by the API
 //	members.go   which node evaluates each group, and how far it has got
@@ -231,7 +232,6 @@ func start(config Config, c cluster) *Ruler {
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.seenAt.Store(new(time.Now()))
 	r.wokeAt.Store(new(time.Time))
-	r.follower.inForce.Store(r.loadOwnRecord())
 	r.reload(ctx)
 	r.running.Go(func() { r.run(ctx) })
 	r.running.Go(func() { r.follow(ctx) })
