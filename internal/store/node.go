@@ -68,6 +68,7 @@ type Node struct {
 	topology   atomic.Pointer[topology.Topology]
 	settings   settingsKeeper
 	splitter   splitter
+	placer     placer
 	purges     chan struct{} // see samples.Options
 	selections *scan.Selections
 	exemplars  *budget.Share
@@ -138,6 +139,7 @@ func Open(config Config) (*Node, error) {
 	n.config.Server.Handle(rulestore.Method, n.handleRuleGroups)
 	n.config.Server.Share(rulestore.Method)
 	n.startSplitter()
+	n.startPlacer()
 	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
 	upgrade.ServePairs(config.Server, n.countPairs)
 	if config.Registerer != nil {
@@ -209,6 +211,7 @@ func (n *Node) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	n.splitter.close()
+	n.placer.close()
 	n.settings.stop()
 	n.settings.running.Wait()
 	n.raft.HandOver(ctx)

@@ -278,7 +278,8 @@ func (n *Node) decide(ctx context.Context, change func(settings.Settings) settin
 	if err != nil {
 		return s, err
 	}
-	if next := change(s); next != s {
+	if next := n.withRows(change(s)); next != s {
+		next.Version = max(next.Version, s.Version+1)
 		return r.ProposeSettings(ctx, next)
 	}
 	return s, nil
@@ -310,7 +311,8 @@ func (n *Node) firstSettings(id int) settings.Settings {
 		s.Placement = 0 // Release 0.3.0 would drop it.
 	}
 	if id == settings.DecidingShard {
-		s.Version = 1
+		s = n.withRows(s)
+		s.Version, s.BornWithRows = 1, s.HasRows
 	}
 	return s
 }

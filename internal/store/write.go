@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/table"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -62,7 +63,7 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 }
 
 // relayed are the methods that a follower passes on. Others may be for stores alone.
-var relayed = []string{write.MethodCommit, write.MethodKnown, write.MethodLeads, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
+var relayed = []string{table.MethodAsk, write.MethodCommit, write.MethodKnown, write.MethodLeads, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
 
 func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)

@@ -16,7 +16,7 @@ func (id ID) Proto() *placementpb.ID {
 func IDOf(p *placementpb.ID) ID { return ID{p.GetTenant(), p.GetJob(), p.GetNamespace()} }
 
 func (r *Row) Proto() *placementpb.Row {
-	p := &placementpb.Row{Id: r.ID.Proto(), Quota: r.Quota, Windows: make([]*placementpb.Window, len(r.Windows))}
+	p := &placementpb.Row{Id: r.ID.Proto(), Quota: r.Quota, Day: r.Day, Windows: make([]*placementpb.Window, len(r.Windows))}
 	for i, w := range r.Windows {
 		bounds := make([]uint64, 0, 2*len(w))
 		for _, part := range w {
@@ -32,7 +32,7 @@ func RowOf(p *placementpb.Row) (*Row, error) {
 	if n := len(p.GetWindows()); n == 0 || p.Quota < 0 {
 		return nil, fmt.Errorf("a row of placement has %d windows and a quota of %d", n, p.GetQuota())
 	}
-	r := &Row{ID: IDOf(p.Id), Quota: p.Quota, Windows: make([]Window, len(p.Windows))}
+	r := &Row{ID: IDOf(p.Id), Quota: p.Quota, Day: p.Day, Windows: make([]Window, len(p.Windows))}
 	for i, w := range p.Windows {
 		for bounds := w.GetBounds(); len(bounds) > 0; bounds = bounds[2:] {
 			before := r.Windows[i]

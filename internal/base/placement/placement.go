@@ -45,6 +45,8 @@ type Row struct {
 	// Quota is how many active series the key may have before its writers ask for more room: see QuotaIn.
 	// It only rises until the next generation. 0 is no quota.
 	Quota int64
+	// Day is when the planner chose the newest window, in days since 1970. It is 0 if a review may replace it at once.
+	Day int32
 }
 
 // Generations is 0 for nil, which stands for a key without a row.
@@ -127,16 +129,4 @@ func (w Window) PartIn(owned topology.Range) float64 {
 		}
 	}
 	return share / w.Share()
-}
-
-// A Need asks the deciding shard for room for new series of a key: for a first row, or for more than a row allows.
-type Need struct {
-	ID      ID
-	Waiting int64 // the series that wait for the answer, on all shards
-
-	// The rest is set once a shard has had no room.
-	Row    *Row // under which it had none
-	Shard  int
-	Active int64 // the key's active series there
-	Full   bool  // a limit on series is in the way, and not just the quota
 }

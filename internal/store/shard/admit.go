@@ -57,6 +57,7 @@ type outcome struct {
 	rulings            *ha.Reply
 	inForce            settings.Settings
 	edited             *rulestore.Reply
+	changedTable       bool
 	deleted            *deletion.Reply
 }
 

@@ -20,6 +20,8 @@ const (
 	kindSplitComing entryKind = 3 // a shardpb.SplitComing. See split.go
 	kindRuleGroup   entryKind = 8 // a rulestore.Edit. See rulegroups.go
 	kindDeletion    entryKind = 9 // a shardpb.Deletion. See deletion.go
+
+	kindTable entryKind = 20 // a placementpb.Change. See table.go
 )
 
 // commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
@@ -31,6 +33,8 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 	kindSplitComing: (*entryWriter).expectSplit,
 	kindRuleGroup:   (*entryWriter).editRuleGroup,
 	kindDeletion:    (*entryWriter).deleteSeries,
+
+	kindTable: (*entryWriter).changeTable,
 }
 
 // command returns an entry whose body is a protobuf message.

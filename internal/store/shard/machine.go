@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
@@ -100,6 +101,7 @@ type Machine struct {
 	exemplarBytes int64 // reserved of config.ExemplarMemory
 
 	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
+	table        atomic.Pointer[placement.Table]
 	lastDeletion atomic.Pointer[lastDeletion]
 
 	tombstones      tombstones // only the goroutine that applies entries uses them

@@ -31,7 +31,7 @@ type part interface {
 // parts are always taken in this order, and each may rely on those before it.
 var parts = []part{
 	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{},
-	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{},
+	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, tablePart{},
 	tombstonesPart{}, exemplarsPart{}, deletionPart{},
 }
 

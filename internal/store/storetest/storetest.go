@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
@@ -26,6 +28,8 @@ type Cluster struct {
 	Stores  []*Store
 	// Unreplicated, unless it is nil, names a store to which the other stores can send nothing. Query nodes still reach it.
 	Unreplicated atomic.Pointer[string]
+
+	flags settings.Values
 }
 
 // A Store is a running store.
@@ -44,10 +48,16 @@ type Store struct {
 func Start(t *testing.T) *Cluster { return StartStores(t, 3) }
 
 // StartStores returns once every store is ready. They stop with the test.
-func StartStores(t *testing.T, stores int) *Cluster {
+func StartStores(t *testing.T, stores int) *Cluster { return StartPlacing(t, stores, 0) }
+
+// StartPlacing is StartStores for a cluster that is founded with some placement.
+func StartPlacing(t *testing.T, stores int, mode placement.Mode) *Cluster {
 	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
 	c := &Cluster{Layout: layout}
+	if mode != 0 {
+		c.flags = settings.Values{settings.PlacementName: int64(mode)}
+	}
 	var listeners []net.Listener
 	for i := range stores {
 		layout.Nodes[i].RPC = layout.Nodes[i].Name
@@ -130,7 +140,7 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *
 		return time.Now()
 	}
 	node, err := store.Open(store.Config{
-		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Now: now, Logger: slog.New(slog.DiscardHandler),
+		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Flags: c.flags, Now: now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	s.Node = node

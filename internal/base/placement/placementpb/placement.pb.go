@@ -130,6 +130,7 @@ type Row struct {
 	Id            *ID                    `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Windows       []*Window              `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"`
 	Quota         int64                  `protobuf:"varint,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	Day           int32                  `protobuf:"varint,4,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,159 @@ func (x *Row) GetQuota() int64 {
 	return 0
 }
 
+func (x *Row) GetDay() int32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+// A Change takes a table from one position to a later one. It is the body of a log entry, the table in a checkpoint,
+// and what a query node fetches.
+type Change struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Rows          []*Row                 `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Positions     []uint64               `protobuf:"varint,4,rep,packed,name=positions,proto3" json:"positions,omitempty"` // beside rows: that at which each was last changed
+	Terms         *Terms                 `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`                 // those in force at through
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_internal_base_placement_placementpb_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_placement_placementpb_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_internal_base_placement_placementpb_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Change) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Change) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Change) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Change) GetPositions() []uint64 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Change) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+type Terms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RingFirst     bool                   `protobuf:"varint,2,opt,name=ring_first,json=ringFirst,proto3" json:"ring_first,omitempty"`
+	Closed        bool                   `protobuf:"varint,3,opt,name=closed,proto3" json:"closed,omitempty"`
+	ClosedTenants []uint64               `protobuf:"fixed64,4,rep,packed,name=closed_tenants,json=closedTenants,proto3" json:"closed_tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_internal_base_placement_placementpb_placement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_placement_placementpb_placement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_internal_base_placement_placementpb_placement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Terms) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Terms) GetRingFirst() bool {
+	if x != nil {
+		return x.RingFirst
+	}
+	return false
+}
+
+func (x *Terms) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Terms) GetClosedTenants() []uint64 {
+	if x != nil {
+		return x.ClosedTenants
+	}
+	return nil
+}
+
 var File_internal_base_placement_placementpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_base_placement_placementpb_placement_proto_rawDesc = "" +
@@ -195,11 +349,24 @@ const file_internal_base_placement_placementpb_placement_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\x06R\tnamespace\" \n" +
 	"\x06Window\x12\x16\n" +
-	"\x06bounds\x18\x01 \x03(\x06R\x06bounds\"u\n" +
+	"\x06bounds\x18\x01 \x03(\x06R\x06bounds\"\x87\x01\n" +
 	"\x03Row\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x02id\x122\n" +
 	"\awindows\x18\x02 \x03(\v2\x18.fanout.placement.WindowR\awindows\x12\x14\n" +
-	"\x05quota\x18\x03 \x01(\x03R\x05quotaB@Z>github.com/fanoutdb/fanout/internal/base/placement/placementpbb\x06proto3"
+	"\x05quota\x18\x03 \x01(\x03R\x05quota\x12\x10\n" +
+	"\x03day\x18\x04 \x01(\x05R\x03day\"\xb0\x01\n" +
+	"\x06Change\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12)\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12\x1c\n" +
+	"\tpositions\x18\x04 \x03(\x04R\tpositions\x12-\n" +
+	"\x05terms\x18\x05 \x01(\v2\x17.fanout.placement.TermsR\x05terms\"{\n" +
+	"\x05Terms\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"ring_first\x18\x02 \x01(\bR\tringFirst\x12\x16\n" +
+	"\x06closed\x18\x03 \x01(\bR\x06closed\x12%\n" +
+	"\x0eclosed_tenants\x18\x04 \x03(\x06R\rclosedTenantsB@Z>github.com/fanoutdb/fanout/internal/base/placement/placementpbb\x06proto3"
 
 var (
 	file_internal_base_placement_placementpb_placement_proto_rawDescOnce sync.Once
@@ -213,20 +380,24 @@ func file_internal_base_placement_placementpb_placement_proto_rawDescGZIP() []by
 	return file_internal_base_placement_placementpb_placement_proto_rawDescData
 }
 
-var file_internal_base_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_base_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_base_placement_placementpb_placement_proto_goTypes = []any{
 	(*ID)(nil),     // 0: fanout.placement.ID
 	(*Window)(nil), // 1: fanout.placement.Window
 	(*Row)(nil),    // 2: fanout.placement.Row
+	(*Change)(nil), // 3: fanout.placement.Change
+	(*Terms)(nil),  // 4: fanout.placement.Terms
 }
 var file_internal_base_placement_placementpb_placement_proto_depIdxs = []int32{
 	0, // 0: fanout.placement.Row.id:type_name -> fanout.placement.ID
 	1, // 1: fanout.placement.Row.windows:type_name -> fanout.placement.Window
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 2: fanout.placement.Change.rows:type_name -> fanout.placement.Row
+	4, // 3: fanout.placement.Change.terms:type_name -> fanout.placement.Terms
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_placement_placementpb_placement_proto_init() }
@@ -240,7 +411,7 @@ func file_internal_base_placement_placementpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_placement_placementpb_placement_proto_rawDesc), len(file_internal_base_placement_placementpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@
 package shardpb
 
 import (
+	placementpb "github.com/fanoutdb/fanout/internal/base/placement/placementpb"
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	ha "github.com/fanoutdb/fanout/internal/cluster/ha"
 	rulestore "github.com/fanoutdb/fanout/internal/cluster/rulestore"
@@ -50,6 +51,7 @@ type State struct {
 	Rulings       *ha.State              `protobuf:"bytes,20,opt,name=rulings,proto3" json:"rulings,omitempty"`
 	Copies        *Copies                `protobuf:"bytes,21,opt,name=copies,proto3" json:"copies,omitempty"`                           // from the first pulse of an HA sender on
 	RuleGroups    *rulestore.State       `protobuf:"bytes,70,opt,name=rule_groups,json=ruleGroups,proto3" json:"rule_groups,omitempty"` // only in the shard that decides the settings
+	Table         *placementpb.Change    `protobuf:"bytes,71,opt,name=table,proto3" json:"table,omitempty"`                             // likewise, from cluster version 4
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
 	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                              // the cluster version that the shard has reached
@@ -228,6 +230,13 @@ func (x *State) GetCopies() *Copies {
 func (x *State) GetRuleGroups() *rulestore.State {
 	if x != nil {
 		return x.RuleGroups
+	}
+	return nil
+}
+
+func (x *State) GetTable() *placementpb.Change {
+	if x != nil {
+		return x.Table
 	}
 	return nil
 }
@@ -1434,7 +1443,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x96\t\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xc6\t\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1458,7 +1467,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\arulings\x18\x14 \x01(\v2\x10.fanout.ha.StateR\arulings\x12,\n" +
 	"\x06copies\x18\x15 \x01(\v2\x14.fanout.shard.CopiesR\x06copies\x128\n" +
 	"\vrule_groups\x18F \x01(\v2\x17.fanout.rulestore.StateR\n" +
-	"ruleGroups\x12/\n" +
+	"ruleGroups\x12.\n" +
+	"\x05table\x18G \x01(\v2\x18.fanout.placement.ChangeR\x05table\x12/\n" +
 	"\alineage\x18\x10 \x01(\v2\x15.fanout.shard.LineageR\alineage\x12+\n" +
 	"\x04hash\x18\x18 \x01(\v2\x17.fanout.shard.ApplyHashR\x04hash\x12\x18\n" +
 	"\aversion\x18\x11 \x01(\rR\aversion\x12+\n" +
@@ -1598,12 +1608,13 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*settingspb.Settings)(nil), // 18: fanout.settings.Settings
 	(*ha.State)(nil),            // 19: fanout.ha.State
 	(*rulestore.State)(nil),     // 20: fanout.rulestore.State
-	(*ApplyHash)(nil),           // 21: fanout.shard.ApplyHash
-	(*ha.IdPage)(nil),           // 22: fanout.ha.IdPage
-	(*exemplarspb.List)(nil),    // 23: fanout.exemplars.List
-	(*Range)(nil),               // 24: fanout.shard.Range
-	(*Numbering)(nil),           // 25: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 26: fanout.pairs.Ledger
+	(*placementpb.Change)(nil),  // 21: fanout.placement.Change
+	(*ApplyHash)(nil),           // 22: fanout.shard.ApplyHash
+	(*ha.IdPage)(nil),           // 23: fanout.ha.IdPage
+	(*exemplarspb.List)(nil),    // 24: fanout.exemplars.List
+	(*Range)(nil),               // 25: fanout.shard.Range
+	(*Numbering)(nil),           // 26: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 27: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	4,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -1617,27 +1628,28 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	19, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
 	16, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
 	20, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	15, // 11: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	21, // 12: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	3,  // 13: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	2,  // 14: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	22, // 15: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
-	1,  // 16: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
-	23, // 17: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
-	24, // 18: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	8,  // 19: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	11, // 20: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	13, // 21: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	14, // 22: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	25, // 23: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	25, // 24: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	17, // 25: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	26, // 26: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
+	15, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	22, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	3,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	2,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	23, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
+	1,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	24, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
+	25, // 19: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	8,  // 20: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	11, // 21: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	13, // 22: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	14, // 23: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	26, // 24: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	26, // 25: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	17, // 26: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	27, // 27: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
