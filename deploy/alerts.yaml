@@ -100,6 +100,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.sender }} is one of three or more senders in the HA group {{ $labels.group }}. If they scrape different targets, brief series of all but one do not show: name the external label that tells them apart in --ha-site-labels."}
 
+      - alert: FanoutHASendersCollide
+        expr: max by (job, group, sender) (fanout_ingest_ha_sender_collides) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.sender }} in the HA group {{ $labels.group }} and an unrelated sender seem to write some of the same series, which show only one's samples. Give each an external label of its own, and name that in --ha-site-labels."}
+
+      - alert: FanoutHASitesUndeclared
+        expr: max by (job, group, label) (fanout_ingest_ha_sender_undeclared_sites) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The HA group {{ $labels.group }} seems to have several sites, and one's brief series do not show. Add {{ $labels.label }} to --ha-site-labels."}
+
       - alert: FanoutHAGroupsWithoutTurns
         expr: max by (job) (increase(fanout_shard_ha_writes_without_turns_total[10m])) > 0
         for: 10m

@@ -20,6 +20,7 @@ Add a line here for each new entry; a test checks that.
 | [175](175-keep-one-set-of-figures.md) | Keep one set of figures, and the earlier runs here |
 | [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
 | [721](721-let-a-copys-table-carry-the-merged-one.md) | Let a copy's table carry the merged one, and let Ends watch the leader |
+| [880](880-look-back-without-bound-for-a-slow-series.md) | Look back without bound for a standby's slow series |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |
 | [782](782-give-each-fault-cores-of-its-own.md) | Give each fault cores of its own, and keep `make test` quick |
@@ -510,9 +511,11 @@ Where one is mended in part, its entry says what remains.
 | [PA4](bug-PA4-a-new-standby-takes-a-returning-alert.md) | A new standby took an alert that fired again |
 | [PA5](bug-PA5-a-shorter-late-window-seals-what-is-set-aside.md) | A shorter late window sealed HA samples that were set aside |
 | [PG1](bug-PG1-the-page-misleads.md) | The page misled in five small ways |
+| [PR1](bug-PR1-a-slow-stretch-hid-a-standby.md) | A slow leader's stretch hid a standby's last samples |
 | [PS1](bug-PS1-many-sites-stalled-a-shard.md) | HA pairs of many sites stalled a shard |
 | [PS2](bug-PS2-scrapes-of-many-tenants-pass-the-memory-limit.md) | Scrapes of many tenants' metrics took a query node past its memory limit |
 | [PS5](bug-PS5-a-scrape-times-out-in-its-queue.md) | A scrape of /metrics ran out of time while it waited for its turn |
+| [RE23](bug-RE23-no-alert-names-two-unrelated-senders.md) | No alert named two unrelated senders that hide each other |
 | [PU1](bug-PU1-overlapping-purges-starve-each-other.md) | Overlapping purges starved each other |
 | [PU2](bug-PU2-a-purge-left-cached-labels.md) | A purge left cached labels that no deletion had found |
 | [RC2](bug-RC2-503-names-no-shard.md) | With tenants, the 503 for a lost shard named none |
@@ -743,8 +746,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RD8](bug-RD8-rules-after-a-restart-on-fast-clocks.md) | After a restart on fast clocks, rules recorded the future |
 | [RE21](bug-RE21-rules-are-weaker-at-version-3.md) | Rules are weaker than in 0.3.0 until the upgrade is finished |
 | [RE22](bug-RE22-a-group-moves-to-a-bad-file.md) | Alerts resolve when their group moves to a bad file |
-| [RE23](bug-RE23-no-alert-names-two-unrelated-senders.md) | No alert names two unrelated senders that hide each other |
-| [RE24](bug-RE24-a-slow-series-of-one-sender.md) | A slow series that only one sender has is hidden |
+| [RE24](bug-RE24-a-slow-series-of-one-sender.md) | A slow series that only one sender has was hidden, and its first samples still are |
 | [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |

@@ -6,4 +6,5 @@
 - **Cause.** They have the same bytes as a state that came and went between two of the leader's scrapes, which would count twice.
 - **Remedy.** Name the sites' label in `--ha-site-labels`, or give each its own `cluster`. No world of sites then has a flaw.
 - **Failed attempt.** Every series shows at once: all 30 healthy pairs counted states twice. See [700](700-the-rule-for-ha-groups.md).
+  [880](880-look-back-without-bound-for-a-slow-series.md) tried showing a series that no sender ahead has ever had. That mends all 30 worlds, and again spoils every healthy pair. An alert now names the label.
 - **Test.** `TestKnownABriefSeriesOfAnUndeclaredSiteShows`.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
@@ -297,5 +298,48 @@ func TestShardsThatHaveDifferentLeadersComeToAgree(t *testing.T) {
 			require.Equal(t, []string{"__replica__"}, view.Turns().ReplicaLabels)
 			view.Close()
 		}
+	})
+}
+
+func TestMetricsNameUnrelatedSendersAndTheLabelOfTheirSites(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		for range 8 {
+			var all []prompb.TimeSeries
+			for i := range 12 {
+				own := fmt.Sprint("instance-", i)
+				up := func(more ...string) prompb.TimeSeries {
+					ls := labels.FromStrings(append(more, "__name__", "up")...)
+					return prompb.TimeSeries{Labels: prompb.FromLabels(ls, nil), Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli(), Value: 1}}}
+				}
+				for n, sender := range []string{"a", "b"} {
+					all = slices.Concat(all,
+						from("pair", sender, up("instance", own, "zone", fmt.Sprint(i%2))),
+						from("sites", sender, up("instance", own, "region", sender)),
+						from("strangers", sender, up("instance", fmt.Sprint(i+6*n))),
+						from("shards", []string{"p-0", "p-shard-1-0"}[n], up("instance", own+sender), up("instance", own)))
+					all[len(all)-1].Labels[0].Value = "job:up:sum"
+				}
+			}
+			requireStatus(t, http.StatusNoContent, c.write(all...))
+			time.Sleep(5 * time.Second)
+		}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(&c.router.roster)
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		var raised []string
+		for _, family := range families {
+			for _, m := range family.Metric {
+				if name := strings.TrimPrefix(family.GetName(), "fanout_ingest_ha_sender_"); m.Gauge.GetValue() == 1 && name != "leads" && name != "mixed" {
+					for _, l := range slices.Delete(m.Label, 1, 2) {
+						name += " " + l.GetValue()
+					}
+					raised = append(raised, name)
+				}
+			}
+		}
+		require.ElementsMatch(t, []string{
+			"collides strangers b", "collides shards p-0", "collides shards p-shard-1-0", "undeclared_sites sites region a", "undeclared_sites sites region b",
+		}, raised)
 	})
 }

@@ -23,35 +23,45 @@ import (
 // leadsEvery is longer than a write may take, so pulses that are on their way make no two rounds disagree.
 const leadsEvery = 10 * time.Second
 
+// One round in censusEvery also takes a census of the groups' targets.
+const censusEvery = 3
+
 // A leadWatch has what the shards have said in the last round.
 type leadWatch struct {
 	mu       sync.Mutex
 	asked    time.Time
 	leads    map[pairs.Group]pairs.Sender // by most shards
 	disputed map[pairs.Group]bool
+	rounds   int
+	censuses pairs.Censuses
 }
 
-func (w *leadWatch) last() map[pairs.Group]pairs.Sender {
+func (w *leadWatch) last() (map[pairs.Group]pairs.Sender, pairs.Censuses) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.leads
+	return w.leads, w.censuses
 }
 
-// due reports whether the caller is to make the next round.
-func (w *leadWatch) due() bool {
+// due reports whether the caller is to make the next round. The censuses are for it to fill, and nil if it is to take none.
+func (w *leadWatch) due() (_ pairs.Censuses, isDue bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if time.Since(w.asked) < leadsEvery {
-		return false
+		return nil, false
 	}
-	w.asked = time.Now()
-	return true
+	if w.asked, w.rounds = time.Now(), w.rounds+1; w.rounds%censusEvery != 0 {
+		return nil, true
+	}
+	return pairs.Censuses{}, true
 }
 
 // take takes in how many shards name each sender. It returns the leaders of the groups that were disputed in the round before too.
-func (w *leadWatch) take(votes map[pairs.Group]map[pairs.Sender]int) (toPromote map[pairs.Group]pairs.Sender) {
+func (w *leadWatch) take(votes map[pairs.Group]map[pairs.Sender]int, censuses pairs.Censuses) (toPromote map[pairs.Group]pairs.Sender) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if censuses != nil {
+		w.censuses = censuses
+	}
 	leads, disputed := map[pairs.Group]pairs.Sender{}, map[pairs.Group]bool{}
 	toPromote = map[pairs.Group]pairs.Sender{}
 	for group, shards := range votes {
@@ -68,15 +78,16 @@ func (w *leadWatch) take(votes map[pairs.Group]map[pairs.Sender]int) (toPromote 
 
 // watchLeads follows each write of copies.
 func (r *Router) watchLeads() {
-	if !r.roster.leads.due() {
+	censuses, isDue := r.roster.leads.due()
+	if !isDue {
 		return
 	}
 	go func() {
-		votes, err := r.askLeads(r.ctx, topology.Range{Last: math.MaxUint64}, r.roster.groups())
+		votes, err := r.askLeads(r.ctx, topology.Range{Last: math.MaxUint64}, r.roster.groups(), censuses)
 		if err != nil {
 			return // as the senders' writes will
 		}
-		if senders := r.roster.leads.take(votes); len(senders) > 0 {
+		if senders := r.roster.leads.take(votes, censuses); len(senders) > 0 {
 			r.logger.Info("shards have had different leaders of HA groups, as after a restore, so all are given the same", "groups", len(senders), "err", r.promote(senders))
 		}
 	}()
@@ -102,17 +113,17 @@ func (r *Router) promote(senders map[pairs.Group]pairs.Sender) error {
 
 // LeadingSenders returns the sender that leads each of some groups now. It has none for a group without turns.
 func (r *Router) LeadingSenders(ctx context.Context, groups []pairs.Group) (map[pairs.Group]pairs.Sender, error) {
-	votes, err := r.askLeads(ctx, topology.Range{}, groups)
+	votes, err := r.askLeads(ctx, topology.Range{}, groups, nil)
 	var oneShard leadWatch
-	oneShard.take(votes)
+	oneShard.take(votes, nil)
 	return oneShard.leads, err
 }
 
-// askLeads counts the shards with any of some hashes by which each sender leads each of some groups now.
-func (r *Router) askLeads(ctx context.Context, hashes topology.Range, groups []pairs.Group) (map[pairs.Group]map[pairs.Sender]int, error) {
+// askLeads counts the shards with any of some hashes by which each sender leads each of some groups now. It adds theirs to censuses, unless that is nil.
+func (r *Router) askLeads(ctx context.Context, hashes topology.Range, groups []pairs.Group, censuses pairs.Censuses) (map[pairs.Group]map[pairs.Sender]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
 	defer cancel()
-	var question write.LeadQuestion
+	question := write.LeadQuestion{Census: censuses != nil}
 	for _, group := range groups {
 		question.Groups = append(question.Groups, uint64(group))
 	}
@@ -128,6 +139,7 @@ func (r *Router) askLeads(ctx context.Context, hashes topology.Range, groups []p
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		censuses.Add(answer.Censuses)
 		for i, sender := range answer.Senders[:min(len(answer.Senders), len(groups))] {
 			if sender == "" {
 				continue

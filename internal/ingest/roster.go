@@ -138,23 +138,27 @@ func (r *Router) Senders(of tenant.Scope) []SenderReport {
 	return slices.DeleteFunc(r.roster.list(), func(s SenderReport) bool { return !of.Includes(s.Tenant) })
 }
 
-func describeSenders(name, condition string) *prometheus.Desc {
+func describeSenders(name, condition string, more ...string) *prometheus.Desc {
 	help := "For each sender of an HA group that wrote in the last 5 minutes: 1 if " + condition + ", and otherwise 0. The id tells apart groups of one name."
-	return prometheus.NewDesc(name, help, []string{"group", "id", "sender"}, nil)
+	return prometheus.NewDesc(name, help, append([]string{"group", "id", "sender"}, more...), nil)
 }
 
 var (
-	mixedDesc = describeSenders("fanout_ingest_ha_sender_mixed", "a request had it in another group too")
-	leadsDesc = describeSenders("fanout_ingest_ha_sender_leads", "it leads its group")
+	mixedDesc    = describeSenders("fanout_ingest_ha_sender_mixed", "a request had it in another group too")
+	leadsDesc    = describeSenders("fanout_ingest_ha_sender_leads", "it leads its group")
+	collidesDesc = describeSenders("fanout_ingest_ha_sender_collides", "it seems to write some of the same series as an unrelated sender")
+	sitesDesc    = describeSenders("fanout_ingest_ha_sender_undeclared_sites", "its group seems to have several sites that differ in the label", "label")
 )
 
 func (r *roster) Describe(descs chan<- *prometheus.Desc) {
 	descs <- mixedDesc
 	descs <- leadsDesc
+	descs <- collidesDesc
+	descs <- sitesDesc
 }
 
 func (r *roster) Collect(metrics chan<- prometheus.Metric) {
-	leads := r.leads.last()
+	leads, censuses := r.leads.last()
 	for _, s := range r.list() {
 		if time.Since(s.Heard) >= SenderSilentAfter {
 			continue
@@ -163,14 +167,17 @@ func (r *roster) Collect(metrics chan<- prometheus.Metric) {
 			s.Group = s.Tenant + "/" + s.Group
 		}
 		source := pairs.ParseSource(s.Source)
-		show := func(desc *prometheus.Desc, holds bool) {
+		show := func(desc *prometheus.Desc, holds bool, more ...string) {
 			value := 0.0
 			if holds {
 				value = 1
 			}
-			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, s.Group, source.Group.Prefix(), s.Name)
+			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, append([]string{s.Group, source.Group.Prefix(), s.Name}, more...)...)
 		}
 		show(mixedDesc, time.Since(s.Mixed) < SenderSilentAfter)
+		show(collidesDesc, censuses.Collides(source))
+		site := censuses.SiteLabel(source.Group)
+		show(sitesDesc, site != "", site)
 		if leading := leads[source.Group]; leading != "" {
 			show(leadsDesc, leading == source.Sender)
 		}

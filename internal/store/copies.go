@@ -6,6 +6,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
@@ -29,9 +30,12 @@ func (n *Node) handleKnown(ctx context.Context, body []byte) ([]byte, error) {
 func (n *Node) handleLeads(_ context.Context, body []byte) ([]byte, error) {
 	var question write.LeadQuestion
 	var senders []string
-	from, err := n.whileLeading(body, &question, func(r *shard.Replica, _ topology.Range) error {
-		senders = r.Leads(question.Groups)
-		return nil
+	var censuses pairs.Censuses
+	from, err := n.whileLeading(body, &question, func(r *shard.Replica, _ topology.Range) (err error) {
+		if senders = r.Leads(question.Groups); question.Census {
+			censuses, err = r.Census(question.Groups)
+		}
+		return err
 	})
-	return wire.Marshal(&write.LeadAnswer{Senders: senders, Moved: from.moved, History: from.history, Era: from.era.ID, InEra: from.era.Entries}), err
+	return wire.Marshal(&write.LeadAnswer{Senders: senders, Censuses: censuses, Moved: from.moved, History: from.history, Era: from.era.ID, InEra: from.era.Entries}), err
 }

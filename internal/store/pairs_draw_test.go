@@ -107,6 +107,12 @@ func (d *haDrawing) send(sender string, targets int, from, to int64) {
 			}
 			before = now
 		}
+		// Some series are slower than the rule's windows.
+		pace, series := []int64{31, 18, 6}[target%3]*minute, []string{"m slow=1", "b slow=1 le=" + []string{"1", "1.0"}[d.IntN(2)]}[d.IntN(2)]
+		for t := from + d.Int64N(pace); t < to && d.IntN(8) > 0; t += pace {
+			s := pairstest.Sample{T: t, V: float64((t - d.start) / second)}
+			d.sent = append(d.sent, haSample{pairstest.Sent{Sample: s, Labels: parseSeries(fmt.Sprint(series, " id=", target, " ", sender))}, t + lag})
+		}
 	}
 }
 

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +20,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/test/harness"
-	"github.com/fanoutdb/fanout/test/known"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -163,9 +164,11 @@ func TestUnrelatedPrometheusServersThatShareAnUp(t *testing.T) {
 	require.LessOrEqual(t, float64(c.Query("count_over_time(memory_bytes[20s])", end).Vector()[0].Value), 21.0)
 
 	// Both have memory_bytes of localhost:9100, so one site's is hidden.
-	metrics := c.Get("/metrics").Body
-	t.Run("an alert can name them", func(t *testing.T) {
-		known.Bug(t, "RE23", func(t known.T) { require.True(t, strings.Contains(metrics, "fanout_ingest_ha_sender_collides{")) })
+	harness.Eventually(t, func() error {
+		if !regexp.MustCompile(`fanout_ingest_ha_sender_collides\{group="shop",.*\} 1`).MatchString(c.Get("/metrics").Body) {
+			return errors.New("no metric says that the senders collide")
+		}
+		return nil
 	})
 }
 

@@ -7,6 +7,7 @@
 package write
 
 import (
+	pairspb "github.com/fanoutdb/fanout/internal/storage/pairs/pairspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -216,6 +217,7 @@ func (x *CopyAnswer) GetInEra() uint64 {
 type LeadQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []uint64               `protobuf:"fixed64,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Census        bool                   `protobuf:"varint,2,opt,name=census,proto3" json:"census,omitempty"` // asks for that too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,13 +259,21 @@ func (x *LeadQuestion) GetGroups() []uint64 {
 	return nil
 }
 
+func (x *LeadQuestion) GetCensus() bool {
+	if x != nil {
+		return x.Census
+	}
+	return false
+}
+
 type LeadAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Senders       []string               `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"` // beside groups; empty for one that has no turns
-	Moved         bool                   `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
-	History       uint64                 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
-	Era           uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
-	InEra         uint64                 `protobuf:"varint,5,opt,name=in_era,json=inEra,proto3" json:"in_era,omitempty"`
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Senders       []string                   `protobuf:"bytes,1,rep,name=senders,proto3" json:"senders,omitempty"` // beside groups; empty for one that has no turns
+	Moved         bool                       `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
+	History       uint64                     `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	Era           uint64                     `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
+	InEra         uint64                     `protobuf:"varint,5,opt,name=in_era,json=inEra,proto3" json:"in_era,omitempty"`
+	Censuses      map[uint64]*pairspb.Census `protobuf:"bytes,6,rep,name=censuses,proto3" json:"censuses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,11 +343,18 @@ func (x *LeadAnswer) GetInEra() uint64 {
 	return 0
 }
 
+func (x *LeadAnswer) GetCensuses() map[uint64]*pairspb.Census {
+	if x != nil {
+		return x.Censuses
+	}
+	return nil
+}
+
 var File_internal_cluster_write_pulses_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_write_pulses_proto_rawDesc = "" +
 	"\n" +
-	"#internal/cluster/write/pulses.proto\x12\ffanout.write\"d\n" +
+	"#internal/cluster/write/pulses.proto\x12\ffanout.write\x1a+internal/storage/pairs/pairspb/census.proto\"d\n" +
 	"\x06Pulses\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\tR\x06sender\x12\x16\n" +
@@ -351,16 +368,21 @@ const file_internal_cluster_write_pulses_proto_rawDesc = "" +
 	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x05 \x01(\x04R\x05inEra\"&\n" +
+	"\x06in_era\x18\x05 \x01(\x04R\x05inEra\">\n" +
 	"\fLeadQuestion\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\x06R\x06groups\"\x7f\n" +
+	"\x06groups\x18\x01 \x03(\x06R\x06groups\x12\x16\n" +
+	"\x06census\x18\x02 \x01(\bR\x06census\"\x96\x02\n" +
 	"\n" +
 	"LeadAnswer\x12\x18\n" +
 	"\asenders\x18\x01 \x03(\tR\asenders\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\x05 \x01(\x04R\x05inEraB3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
+	"\x06in_era\x18\x05 \x01(\x04R\x05inEra\x12B\n" +
+	"\bcensuses\x18\x06 \x03(\v2&.fanout.write.LeadAnswer.CensusesEntryR\bcensuses\x1aQ\n" +
+	"\rCensusesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.fanout.pairs.CensusR\x05value:\x028\x01B3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
 
 var (
 	file_internal_cluster_write_pulses_proto_rawDescOnce sync.Once
@@ -374,20 +396,24 @@ func file_internal_cluster_write_pulses_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_write_pulses_proto_rawDescData
 }
 
-var file_internal_cluster_write_pulses_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_write_pulses_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_write_pulses_proto_goTypes = []any{
-	(*Pulses)(nil),       // 0: fanout.write.Pulses
-	(*CopyQuestion)(nil), // 1: fanout.write.CopyQuestion
-	(*CopyAnswer)(nil),   // 2: fanout.write.CopyAnswer
-	(*LeadQuestion)(nil), // 3: fanout.write.LeadQuestion
-	(*LeadAnswer)(nil),   // 4: fanout.write.LeadAnswer
+	(*Pulses)(nil),         // 0: fanout.write.Pulses
+	(*CopyQuestion)(nil),   // 1: fanout.write.CopyQuestion
+	(*CopyAnswer)(nil),     // 2: fanout.write.CopyAnswer
+	(*LeadQuestion)(nil),   // 3: fanout.write.LeadQuestion
+	(*LeadAnswer)(nil),     // 4: fanout.write.LeadAnswer
+	nil,                    // 5: fanout.write.LeadAnswer.CensusesEntry
+	(*pairspb.Census)(nil), // 6: fanout.pairs.Census
 }
 var file_internal_cluster_write_pulses_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: fanout.write.LeadAnswer.censuses:type_name -> fanout.write.LeadAnswer.CensusesEntry
+	6, // 1: fanout.write.LeadAnswer.CensusesEntry.value:type_name -> fanout.pairs.Census
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_write_pulses_proto_init() }
@@ -401,7 +427,7 @@ func file_internal_cluster_write_pulses_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_write_pulses_proto_rawDesc), len(file_internal_cluster_write_pulses_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

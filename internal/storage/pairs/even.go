@@ -24,5 +24,5 @@ func (s Stretch) Alone(mint, maxt, from, until, others int64) bool {
 		return false
 	}
 	// Beyond its last sample, no other copy may have lasted, or be dated back by a takeover.
-	return s.Last >= maxt || max(maxt, others) < s.Last+wait && others < until-Hindsight
+	return s.Last >= maxt || max(maxt, others) < s.Last+min(wait, lookback) && others < until-Hindsight
 }

@@ -147,7 +147,7 @@ func (m *Merger) look(t int64) (again int64) {
 		case r.last.ends:
 		case r.last.T == t && t >= r.since+wait && !(m.kind == Result && r.isGhost(order[:i])):
 			r.lasted, h = t, hold{from: max(r.since, t-runBack), reader: r}
-		case r.last.T == t && r.isSlow(order[:i]) && plain.last.T < r.before.T:
+		case r.last.T == t && m.isSlow(r, order[:i]):
 			r.lasted, h = t, hold{from: t, reader: r}
 		case hasLasted:
 			h = hold{from: t, reader: r}
@@ -185,13 +185,6 @@ func (m *Merger) copiesLasted(t int64) bool {
 		}
 		return until >= from+patience(h.step)
 	})
-}
-
-// isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.
-func (r *reader) isSlow(ahead []*reader) bool {
-	gap := r.last.T - r.before.T
-	return !r.revived && !r.before.ends && lookback-Spacing <= gap && gap <= memory &&
-		!slices.ContainsFunc(ahead, func(o *reader) bool { return o.last.T >= r.before.T-Patience })
 }
 
 // isGhost reports whether a sender ahead has ended a rule's result while r's was away. A Prometheus that

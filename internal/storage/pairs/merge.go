@@ -28,6 +28,10 @@ const Made = -1
 
 // A Merger merges the copies of one series after another, and reuses its memory. Its zero value is ready to use.
 type Merger struct {
+	// Past is of the series being merged. It may be nil if the copies are whole.
+	Past Past
+
+	known   int64 // the copies have all their samples from this time on
 	kind    Kind
 	plain   reader   // the samples without a sender
 	readers []reader // by group and sender
@@ -41,7 +45,7 @@ type Merger struct {
 // copies are in any order, and have all their samples in [mint-Foresight, maxt+Hindsight]. They are those whose Shown labels are
 // the series', the series without a sender if there is one, and with StandIn set, the copies of its Rival.
 func (m *Merger) Merge(dst []Pick, copies []Copy, kind Kind, mint, maxt int64) []Pick {
-	m.kind = kind
+	m.kind, m.known = kind, max(mint, earliest)-Foresight
 	from, to := needed(copies, kind, mint, maxt)
 	m.gather(copies, from, to)
 	m.findHolds()

@@ -41,7 +41,7 @@ func forDrawings(t *testing.T, test func(t *testing.T, d *drawing)) {
 
 func draw(seed uint64) *drawing {
 	d := &drawing{Rand: rand.New(rand.NewPCG(seed, 0)), copies: map[pairs.Source]pairstest.History{}, pulses: map[pairs.Group]map[pairs.Sender][]int64{}}
-	d.interval, d.kind = []int64{2, 5, 15, 30, 60, 120, 240, 300, 600}[d.IntN(9)]*second, pairs.Kind(d.IntN(3))
+	d.interval, d.kind = []int64{2, 5, 15, 30, 60, 120, 240, 300, 600, 1200, 3600}[d.IntN(11)]*second, pairs.Kind(d.IntN(3))
 	d.length = max(120*d.interval, 40*pairstest.Minute)
 	for _, sender := range []pairs.Sender{"a", "b", "c"}[:2+d.IntN(2)] {
 		d.add(pairs.Source{Group: 1, Sender: sender})
@@ -121,6 +121,8 @@ func TestMergeEqualsTheModel(t *testing.T) {
 		turns := d.turnsBy(d.length * 2)
 		want := pairstest.View(d.copies, d.kind, turns)
 		requireSame(t, want, pairstest.Merge(&merger, d.copies, d.kind, turns, math.MinInt64, math.MaxInt64))
+		merger.Past = pairstest.Past(d.copies)
+		defer func() { merger.Past = nil }()
 		for i := range 20 {
 			mint := d.Int64N(d.length)
 			maxt := mint + d.Int64N(20*d.interval)
@@ -217,6 +219,19 @@ func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A leader's sample shows for one lookback, and keeps no standby waiting after that.
+func TestASlowStretchIsNotAloneOnceItsLastSampleIsStale(t *testing.T) {
+	a, b := pairs.Source{Group: 1, Sender: "a"}, pairs.Source{Group: 1, Sender: "b"}
+	copies := map[pairs.Source]pairstest.History{}
+	for n := range int64(6) {
+		copies[a] = append(copies[a], pairstest.Sample{T: 280 * second * n, V: 1})
+		copies[b] = append(copies[b], pairstest.Sample{T: (1410 + 60*n) * second, V: 2})
+	}
+	s, mint, maxt := pairs.Stretch{Last: 1400 * second, MinGap: 280 * second, MaxGap: 280 * second}, 1000*second, 1710*second
+	require.False(t, pairstest.View(copies, pairs.Ordinary, nil).Within(mint, maxt).Equal(copies[a].Within(mint, maxt)))
+	require.False(t, s.Alone(mint, maxt, math.MinInt64, math.MaxInt64, maxt))
 }
 
 // Most of a real series is calm, which lets Merge leave out samples. So here each sender is steady but for a few minutes.

@@ -9,7 +9,7 @@
 package pairs
 
 // RuleVersion must rise with any change to what Merge picks. Stores keep tables of merged series, and use none of another version.
-const RuleVersion = 1
+const RuleVersion = 2
 
 // Times are in milliseconds.
 const (
@@ -21,7 +21,7 @@ const (
 	Spacing = 10 * second
 
 	lookback = 300 * second // as in PromQL
-	memory   = 900 * second // the longest pause or interval that counts
+	memory   = 900 * second // the longest pause that counts
 	delivery = 5 * second   // for how long Prometheus gathers a request
 	turnBack = 50 * second  // how far back a change of the lead may be dated
 	runBack  = 130 * second // and a run that has lasted
@@ -31,5 +31,6 @@ const (
 	// Hindsight is how long before its own time a sample or a pulse can change a merged series.
 	Hindsight = turnBack + runBack
 	// Foresight is how long after its own time a sample can change a merged series, if the turns stay the same.
+	// The exception is the next sample of a slow copy, however late that is: see Past.
 	Foresight = 5 * lookback
 )

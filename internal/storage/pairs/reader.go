@@ -49,7 +49,8 @@ type reader struct {
 	lasted  int64 // when a run last had lasted, or earliest
 	overdue bool  // its marker has ended the holder's series
 
-	died, revived  bool  // its sender has been dead since the last event, or just before that
+	died           bool  // its sender has been dead since the last event
+	trimmed        bool  // it has earlier events, which are not needed
 	left, returned int64 // it last skipped some scrapes, without a marker, between these times
 }
 
@@ -68,6 +69,7 @@ func (r *reader) add(c Copy, place int, from, to int64) {
 	hasOthers := len(r.events) > 0
 	r.events = slices.Grow(r.events, len(c.T))
 	first, _ := slices.BinarySearch(c.T, from)
+	r.trimmed = r.trimmed || first > 0
 	for i := first; i < len(c.T) && c.T[i] <= to; i++ {
 		e := event{Pick{c.T[i], int32(place), int32(i)}, value.IsStaleNaN(c.V[i]), c.V[i] == 0}
 		if c.StandIn {
@@ -122,7 +124,7 @@ func (r *reader) take(t int64) bool {
 	if goesOn {
 		r.step = gap
 	}
-	r.overdue, r.revived, r.died = false, r.died, false
+	r.overdue, r.died = false, false
 	return true
 }
 

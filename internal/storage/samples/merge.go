@@ -33,6 +33,7 @@ type merger struct {
 	tabledTimes []timeRange // that merged tables have served
 
 	rule    pairs.Merger
+	past    past
 	copies  []pairs.Copy
 	decoded []decodedCopy // beside copies, and perhaps more
 	picks   []pairs.Pick
@@ -67,10 +68,11 @@ func (m *merger) reservedBytes() int64 {
 func (r *Reader) aimMerger(v *View) {
 	if r.merger == nil {
 		r.merger = &merger{any: Reader{account: r.account, wantsRuns: true}, leader: Reader{account: r.account, wantsRuns: true}}
+		r.merger.past.reader = Reader{account: r.account, wantsRuns: true}
 		r.merger.validities = map[fileGroup]validity{}
 	}
 	m := r.merger
-	r.merges = true
+	r.merges, m.past.of, m.rule.Past = true, r, &m.past
 	m.stored, m.place = View{viewState: v.viewState}, 0
 	m.any.view, m.leader.view = nil, nil
 	clear(m.validities)
@@ -164,6 +166,10 @@ func (r *Reader) mergeByRule(times timeRange) error {
 			m.copies, samples = append(m.copies, pairs.Copy{Source: one.Source, Turns: r.view.turns.Of(one.Group), T: d.ts, V: d.vs}), samples+len(d.ts)
 		}
 		m.picks = m.rule.Merge(m.picks[:0], m.copies, m.kind, part.from, part.to)
+		if err := m.past.err; err != nil {
+			m.past.err = nil
+			return err
+		}
 		if r.takePicks(); part.to == times.to {
 			break
 		}
@@ -280,5 +286,5 @@ func (m *merger) size() int {
 	if m == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+2*len(m.validities))
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+2*len(m.validities))
 }

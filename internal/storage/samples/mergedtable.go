@@ -108,6 +108,7 @@ func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]b
 	r := &m.reader
 	r.Reset(m.view.Joined(kinship), inner.from, inner.to)
 	onlyFloats := true
+	r.merger.past.asked = false
 	for from := inner.from; from <= inner.to && err == nil && onlyFloats; from += dayMillis {
 		if err = r.ReadBetween(id, from, from+dayMillis-1); err == nil {
 			r.MinT, r.MaxT = from, min(from+dayMillis-1, inner.to)
@@ -122,7 +123,8 @@ func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]b
 		m.renewReader()
 		return nil, m.view.lease.Err()
 	}
-	if header.reach == chunk.NoTable || !onlyFloats || err != nil {
+	// What the rule has asked of the past may be in other files, or may yet be written.
+	if header.reach == chunk.NoTable || !onlyFloats || r.merger.past.asked || err != nil {
 		return nil, err
 	}
 	copy(m.table, mapped.Cast[byte]([]mergedHeader{header}))

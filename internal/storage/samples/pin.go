@@ -3,6 +3,7 @@ package samples
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"unsafe"
@@ -44,6 +45,10 @@ func (v *View) Borrow(other *View, ids []ID, mint, maxt int64) bool {
 	after, through := min(v.shown, other.shown), max(v.shown, other.shown)
 	var window timeRange
 	window.from, window.to = v.Around(min(mint, native.HintsFrom(mint)), maxt)
+	// An earlier sample may decide whether a slow copy shows, and be of a series that neither view has among its kin.
+	if after != through && v.Merges() && window.from > math.MinInt64 && v.undo.touches(after, through, timeRange{math.MinInt64, window.from - 1}) {
+		return false
+	}
 	if after == through || !v.undo.touches(after, through, window) {
 		return true
 	}

@@ -94,6 +94,7 @@ func (r *Reader) ReserveFrom(account *budget.Account) {
 	if m := r.merger; m != nil {
 		m.any.ReserveFrom(account)
 		m.leader.ReserveFrom(account)
+		m.past.reader.ReserveFrom(account)
 	}
 }
 
@@ -107,7 +108,7 @@ func (r *Reader) CopyBytes() int {
 	}
 	size := int(r.copyBytes) + r.wider.CopyBytes()
 	if m := r.merger; m != nil {
-		size += int(m.reservedBytes()) + m.any.CopyBytes() + m.leader.CopyBytes()
+		size += int(m.reservedBytes()) + m.any.CopyBytes() + m.leader.CopyBytes() + m.past.reader.CopyBytes()
 	}
 	return size
 }

@@ -1,6 +1,8 @@
 package samples
 
 import (
+	"math"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -62,4 +64,21 @@ func (db *DB) HasCopies(group pairs.Group, except *index.Set) bool {
 	ids, err := v.index().Select([]*labels.Matcher{ofGroup}, index.Bounds{To: v.next}, nil)
 	v.Report(err)
 	return err != nil || slices.ContainsFunc(ids, func(id ID) bool { return v.spans.alive(id) && (except == nil || !except.Has(id)) })
+}
+
+// RecentCopies returns the senders that have had a sample since a time, for the series of all tenants whose name satisfies
+// a matcher. It looks at no more than the newest so many copies.
+func (v *View) RecentCopies(name *labels.Matcher, since int64, most int) (sources map[labels.Labels][]pairs.Source, err error) {
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	ids, err := v.index().Select([]*labels.Matcher{name}, index.Bounds{To: v.next}, nil)
+	ids = slices.DeleteFunc(ids, func(id ID) bool { return !v.spans.overlaps(id, since, math.MaxInt64) })
+	sources = map[labels.Labels][]pairs.Source{}
+	for _, id := range ids[max(len(ids)-most, 0):] {
+		stored := index.KeyLabels(v.index().AppendKey(nil, id))
+		if source := pairs.ParseSource(stored.Get(pairs.StoredLabel)); source.Sender != "" && !source.StandIn {
+			shown := pairs.Shown(stored)
+			sources[shown] = append(sources[shown], source)
+		}
+	}
+	return sources, err
 }

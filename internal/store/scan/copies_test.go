@@ -1,6 +1,7 @@
 package scan_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -25,6 +26,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/test/suite"
+)
+
+var (
+	copySeeds     = flag.Uint64("pairs.seeds", 4, "how many stories FuzzCopies begins with")
+	firstCopySeed = flag.Uint64("pairs.first-seed", 0, "the seed of the first of those")
 )
 
 const replicaLabel = "__replica__"
@@ -89,7 +95,7 @@ func drawCopyStory(rng *rand.Rand) *copyStory {
 }
 
 func (s *copyStory) drawSeries(shown labels.Labels, senders []storySender, copiesFrom int64) {
-	interval := chunktest.Pick[int64](s.Rand, 15_000, 15_000, 15_000, 5_000, 60_000, 150_000)
+	interval := chunktest.Pick[int64](s.Rand, 15_000, 15_000, 15_000, 5_000, 60_000, 150_000, 20*minute, 45*minute)
 	born, ended := chunktest.Pick(s.Rand, s.start, s.start, s.anyTime()), chunktest.Pick(s.Rand, s.end, s.end, s.anyTime())
 	born, ended = min(born, ended), max(born, ended)
 	aligned := s.IntN(3) == 0 // as vmagent's scrapes are
@@ -391,8 +397,8 @@ func (s *copyStory) checkLookUps(t *testing.T, c cluster, merged, sent copyView)
 
 // FuzzCopies holds all ways of reading copies, by stretches, tables, chunks and heads and at a pin, to merging each series whole.
 func FuzzCopies(f *testing.F) {
-	for seed := range uint64(4) {
-		f.Add(seed)
+	for seed := range *copySeeds {
+		f.Add(*firstCopySeed + seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		story, c := drawCopyStory(rand.New(rand.NewPCG(seed, 3))), newCluster(t, 1, seed)

@@ -242,6 +242,9 @@ func (a *entryWriter) noteDeleted(proposed *shardpb.Deletion) *index.Set {
 		change.cover(Change{MinT: first, MaxT: last})
 	}
 	if change.MinT <= change.MaxT {
+		if a.groups.turns != nil { // Without one sender's copy, another's may show at any later time.
+			change.MaxT = math.MaxInt64
+		}
 		a.changes.add(change)
 	}
 	a.deleted = reply

@@ -34,6 +34,9 @@ func (r *reach) widen(c Change) Change {
 		c.MinT = r.final(c.MinT-1) + 1
 	}
 	c.MaxT = min(c.MaxT, math.MaxInt64-pairs.Foresight) + pairs.Foresight
+	if !c.Backfill { // A sender's sample may decide whether the next one of a slow copy shows, however late that is.
+		c.MaxT = math.MaxInt64
+	}
 	if !c.Shared.IsEmpty() { // A series also changes the one that spells its bound in the other way.
 		c.Shared = labels.NewBuilder(c.Shared).Del(pairs.StoredLabel, model.BucketLabel, model.QuantileLabel).Labels()
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -55,6 +56,34 @@ func (r *Replica) Leads(groups []uint64) (senders []string) {
 		senders = append(senders, string(sender))
 	}
 	return senders
+}
+
+// Census counts the targets that the senders of some groups have had lately.
+func (r *Replica) Census(groups []uint64) (pairs.Censuses, error) {
+	const lately, mostCopies = 5 * 60_000, 20_000
+	view := r.machine.db.View()
+	defer view.Close()
+	now, leaders := r.group.Now(), map[pairs.Group]pairs.Sender{}
+	names := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")}
+	for _, group := range groups {
+		if leader, _, _ := view.Turns().Of(pairs.Group(group)).Leader(now); leader != "" {
+			// The operator's shards have different targets, but all record the same rules.
+			if leaders[pairs.Group(group)] = leader; leader.IsOperatorShard() {
+				names = append(names[:1], labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".+:.+"))
+			}
+		}
+	}
+	censuses := pairs.Censuses{}
+	for _, name := range names {
+		series, err := view.RecentCopies(name, now-lately, mostCopies)
+		if err != nil {
+			return nil, err
+		}
+		for shown, sources := range series {
+			censuses.Count(shown, sources, leaders)
+		}
+	}
+	return censuses, view.Verify()
 }
 
 // takePulses applies those of an entry.

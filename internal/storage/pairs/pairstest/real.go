@@ -28,3 +28,12 @@ func Merge(merger *pairs.Merger, copies map[pairs.Source]History, kind pairs.Kin
 	}
 	return view
 }
+
+// A Past is the pairs.Past of whole copies.
+type Past map[pairs.Source]History
+
+// Last implements pairs.Past.
+func (p Past) Last(of pairs.Source, mint, maxt int64) (t int64, ends, found bool) {
+	s := p[of].Last(maxt)
+	return s.T, s.Ends(), s.T != never && s.T >= mint
+}

@@ -23,7 +23,7 @@ const (
 	spacing  = 10 * Second  // the least time from one sender's sample to another's
 	delivery = 5 * Second   // for how long Prometheus gathers a request
 	lookback = 5 * Minute   // as in PromQL
-	memory   = 15 * Minute  // the longest pause or interval that counts
+	memory   = 15 * Minute  // the longest pause that counts
 	turnBack = 50 * Second  // how far back a change of the lead may be dated
 	runBack  = 130 * Second // and a run that has lasted
 	never    = math.MinInt64 / 2
@@ -36,10 +36,10 @@ type reader struct {
 	all          History
 	last, before Sample
 	// A run is some samples in a row, or a marker, with nothing from a sender that is ahead in the order.
-	since         int64 // when it began, or never
-	lasted        int64 // when a run last had lasted, or never
-	overdue       bool  // its marker has ended the holder's series
-	died, revived bool  // its sender has been dead since its last sample, or just before that
+	since   int64 // when it began, or never
+	lasted  int64 // when a run last had lasted, or never
+	overdue bool  // its marker has ended the holder's series
+	died    bool  // its sender has been dead since its last sample
 	// It last skipped some scrapes, without a marker, between these times.
 	left, returned int64
 }
@@ -70,8 +70,7 @@ func (r *reader) take(t int64) bool {
 	if r.since == never || !r.shows(t) || s.Ends() || r.died && skips {
 		r.since = t
 	}
-	r.before, r.last, r.overdue = r.last, s, false
-	r.revived, r.died = r.died, false
+	r.before, r.last, r.overdue, r.died = r.last, s, false, false
 	return true
 }
 
@@ -197,7 +196,7 @@ func (m *merge) look(t int64) (again int64) {
 		case r.last.Ends():
 		case r.last.T == t && t >= r.since+wait && !m.isGhost(r, order[:i]):
 			r.lasted, h = t, hold{from: max(r.since, t-runBack), reader: r}
-		case r.last.T == t && isSlow(r, order[:i]) && m.plain.last.T < r.before.T:
+		case r.last.T == t && m.isSlow(r, order[:i]):
 			r.lasted, h = t, hold{from: t, reader: r}
 		case hasLasted:
 			h = hold{from: t, reader: r}
@@ -208,10 +207,24 @@ func (m *merge) look(t int64) (again int64) {
 }
 
 // isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.
-func isSlow(r *reader, ahead []*reader) bool {
-	gap := r.last.T - r.before.T
-	return !r.revived && !r.before.Ends() && lookback-spacing <= gap && gap <= memory &&
-		!slices.ContainsFunc(ahead, func(o *reader) bool { return o.last.T >= r.before.T-patience })
+// Beyond memory, only the senders of r's own turn count, and it must have one.
+func (m *merge) isSlow(r *reader, ahead []*reader) bool {
+	t, gap, isRanked := r.last.T, r.last.T-r.before.T, len(m.turnsBy(r.Group, r.last.T)) > 0
+	if r.before.Ends() || gap < lookback-spacing || gap > memory && !isRanked || m.plain.last.T >= max(r.before.T, t-memory) {
+		return false
+	}
+	first := r.before
+	// A sender that has been away may have missed the series' end, so it takes a third sample.
+	if slices.ContainsFunc(m.turns[r.Group], func(turn pairs.Turn) bool {
+		return r.before.T < turn.From && turn.From <= t && !slices.Contains(turn.Order, r.Sender)
+	}) {
+		if first = r.all.Last(r.before.T - 1); first.Ends() || r.before.T-first.T < lookback-spacing {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(ahead, func(o *reader) bool {
+		return o.last.T >= first.T-gap/4 && (isRanked && o.Group == r.Group || o.last.T >= t-memory)
+	})
 }
 
 // isGhost reports whether a rule's result may come from series that ended while r's sender restarted, and that it reads for want of markers.

@@ -271,19 +271,39 @@ func TestKnownAStateThatTheSendersSeeChangeFarApartCountsOnce(t *testing.T) {
 	known.Bug(t, "NF6", func(t known.T) { require.Empty(t, doubled) })
 }
 
-// Only b has the series, such as a slow rule's result in a second site. Release 0.3.0 promised to show it at any interval.
-func TestKnownASlowSeriesOfOneSenderShowsWhole(t *testing.T) {
-	for name, s := range map[string]struct{ sent, want string }{
-		"every 5 minutes":  {"52 352 652 952", "b52 b352 b652 b952"},
-		"every 30 minutes": {"52 1852 3652 5452", "b52 b1852 b3652 b5452"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := &Cluster{}
-			writeCopy(c, "pulse", "a", "0-6000")
-			writeCopy(c, "pulse", "b", "7-6007")
-			writeCopy(c, "x", "b", s.sent)
-			got := read(t, c, "x")
-			known.Bug(t, "RE24", func(t known.T) { require.Equal(t, s.want, got) })
-		})
+// slowScene gives a healthy pair one series, and returns how that reads.
+func slowScene(t *testing.T, a, b string) string {
+	c := &Cluster{}
+	writeCopy(c, "pulse", "a", "0-15000")
+	writeCopy(c, "pulse", "b", "7-15007")
+	writeCopy(c, "x", "a", a)
+	writeCopy(c, "x", "b", b)
+	return read(t, c, "x")
+}
+
+// Only b has the series, such as a slow rule's result in a second site.
+func TestASlowSeriesOfOneSenderShowsAtAnyInterval(t *testing.T) {
+	require.Equal(t, "b1852 b3652 b5452", slowScene(t, "", "52 1852 3652 5452"))
+	require.Equal(t, "b7252 b14452", slowScene(t, "", "52 7252 14452"))
+	require.Equal(t, "a900 b3652 b5452", slowScene(t, "900", "52 1852 3652 5452"), "the leader has lost it")
+
+	c := &Cluster{}
+	writeCopy(c, "pulse", "a", "0-6000")
+	writeCopy(c, "x", "b", "52 1852 3652")
+	require.Equal(t, "b3652 x3675", read(t, c, "x"), "its sender has nothing else, and so is dead in between")
+}
+
+func TestASlowSeriesOfAHealthyPairReadsAsTheLeaders(t *testing.T) {
+	for lag := 100; lag < 3600; lag += 500 {
+		want := fmt.Sprintf("a%d a%d a%d", lag, 3600+lag, 7200+lag)
+		require.Equal(t, want, slowScene(t, strings.ReplaceAll(want, "a", ""), "52 3652 7252 10852"))
+	}
+}
+
+// For more than three minutes after b's first sample, all that is stored is the same as in the test above.
+func TestKnownASlowSeriesOfOneSenderShowsFromItsFirstSample(t *testing.T) {
+	for _, sent := range []string{"52 352 652 952", "52 1852 3652 5452"} {
+		got := slowScene(t, "", sent)
+		known.Bug(t, "RE24", func(t known.T) { require.Equal(t, sent, strings.ReplaceAll(got, "b", "")) })
 	}
 }

@@ -1,0 +1,64 @@
+package samples
+
+import (
+	"math"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	promvalue "github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+)
+
+// A past is the pairs.Past of the series that a Reader merges. A slow copy may have no sample near the window, and
+// is then not among the series' relatives. So copies are found by their digests.
+type past struct {
+	of     *Reader
+	reader Reader
+	found  decodedCopy
+	key    []byte
+	asked  bool  // since it was last cleared
+	err    error // of the current merge
+}
+
+// Last implements pairs.Past.
+func (p *past) Last(of pairs.Source, mint, maxt int64) (t int64, ends, found bool) {
+	v := &p.of.merger.stored
+	p.asked, p.key, t = true, v.index().AppendKey(p.key[:0], p.of.view.kin.ids[p.of.merger.place]), math.MinInt64
+	search := func() {
+		for _, of.StandIn = range [...]bool{false, true} {
+			p.key = index.SetLabel(p.key, pairs.StoredLabel, of.Value())
+			if id, exists := v.Lookup(new(index.DigestOf(p.key))); exists && id < v.next {
+				if at, isMarker, has := p.lastOf(id, timeRange{max(mint, t), maxt}); has {
+					t, ends, found = at, isMarker && (at > t || ends), true
+				}
+			}
+		}
+	}
+	search()
+	if other, hasRival := pairs.OtherSpelling(index.KeyValue(p.key, labels.BucketLabel)); hasRival {
+		p.key = index.SetLabel(p.key, labels.BucketLabel, strings.Clone(other))
+		search()
+	}
+	return t, ends, found
+}
+
+// lastOf finds a stored series' last sample in some times. It reads them from their end, in parts that grow to a day.
+func (p *past) lastOf(id ID, times timeRange) (t int64, isMarker, found bool) {
+	v := &p.of.merger.stored
+	first, last, _ := v.spans.get(id)
+	times = times.clip(timeRange{max(first, v.floor), last})
+	for length := int64(hourMillis); !times.isEmpty() && p.err == nil; length = min(2*length, dayMillis) {
+		part := timeRange{times.to, times.to}.widened(length, 0).clip(times)
+		p.reader.Reset(v, part.from, part.to)
+		if p.err = p.reader.Read(id); p.err == nil {
+			p.err = p.of.decode(&p.found, &p.reader, 0)
+		}
+		if n := len(p.found.ts) - 1; p.err == nil && n >= 0 {
+			return p.found.ts[n], promvalue.IsStaleNaN(p.found.vs[n]), true
+		}
+		times.to = part.from - 1
+	}
+	return 0, false, false
+}
