@@ -11,7 +11,7 @@
 | Option | Fail | Verdict |
 | --- | --- | --- |
 | In memory only | 40 | |
-| Always load the saved record | 18 | Three are new. Beside a bad file, a node runs a text that others have replaced, which is [GX1](bug-GX1-old-rules-come-back-from-disk.md) again |
+| Always load the saved record (`515aeab5`) | 18 | Three are new. Beside a bad file, a node runs a text that others have replaced, which is [GX1](bug-GX1-old-rules-come-back-from-disk.md) again |
 | **Load it unless a file is bad** | 25 | Kept. None is new |
 
 - **What remains.** Bad files, uneven rollouts, and a change that comes with the new binary itself. Those need what other nodes know, and 0.3.0's stores have no place for it but the series whose guesses were deleted.
