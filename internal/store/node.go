@@ -26,6 +26,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/replica/markfile"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -175,6 +176,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		SetAside:  n.moveAside,
 
 		ExemplarMemory: n.exemplars,
+		IndexCache:     func() *index.Cache { return n.selections.Derived() },
 		DroppedDir:     n.droppedDir(),
 	})
 	if err != nil {

@@ -34,6 +34,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodExpiry, n.handleExpiry)
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
 	n.serveCopies()
+	n.serveLocate()
 	n.config.Server.Handle(ha.MethodRule, n.handleRule)
 	n.config.Server.Handle(ha.MethodSweep, n.handleSweep)
 	n.config.Server.Handle(ha.MethodProbe, n.handleProbe)
@@ -63,7 +64,7 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 }
 
 // relayed are the methods that a follower passes on. Others may be for stores alone.
-var relayed = []string{table.MethodAsk, write.MethodCommit, write.MethodKnown, write.MethodLeads, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
+var relayed = []string{table.MethodAsk, write.MethodCommit, write.MethodLocate, write.MethodKnown, write.MethodLeads, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
 
 func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -30,7 +31,7 @@ func TestSplitsAgainstTwin(t *testing.T) {
 						m.step()
 					}
 					var err error
-					upper, err = m.db.Upper(from, upper)
+					upper, err = m.db.Upper(from, atHash, upper)
 					require.NoError(t, err)
 				}
 				m.split(upper)
@@ -85,7 +86,7 @@ func openWithSeries(t *testing.T, series int) *DB {
 func halve(t *testing.T, parent *DB, index uint64) *DB {
 	parent.Cut(Checkpoint{Applied: index - 1})
 	require.NoError(t, parent.Flush())
-	upper, err := parent.Upper(1<<63, nil)
+	upper, err := parent.Upper(1<<63, atHash, nil)
 	require.NoError(t, err)
 	child := openWithSeries(t, 0)
 	require.NoError(t, child.Inherit(parent, upper.Set, Checkpoint{Applied: index}))
@@ -164,3 +165,5 @@ func TestBothHalvesCanBePinnedBeforeTheSplit(t *testing.T) {
 		}
 	}
 }
+
+func atHash(hash topology.Hash, _ func() placement.Key) topology.Hash { return hash }

@@ -7,13 +7,14 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
 // A DB splits without copying a sample. Another inherits its files by hard links, and each forgets the other's series.
 
-// An Upper is those of a DB's series whose hashes are at least some value. It may also have forgotten ones.
+// An Upper is those of a DB's series whose places on the ring are at least some value. It may also have forgotten ones.
 type Upper struct {
 	*index.Set
 	from     topology.Hash
@@ -21,21 +22,26 @@ type Upper struct {
 	next     ID // it says nothing of the ids from this one on
 }
 
-// Upper finds the series from a hash on. If earlier is the result of the same call, it looks only at those that are newer.
-func (db *DB) Upper(from topology.Hash, earlier *Upper) (_ *Upper, err error) {
-	defer db.Catch(debug.SetPanicOnFault(true), &err)
-	l := db.layout.Load() // before the names, which then have all its series, or are of other contents
-	u := &Upper{from: from, contents: l.contents, next: ID(l.spans.next.Load())}
+// A Placer returns a series' place on the ring. It need not read the series' key.
+type Placer func(hash topology.Hash, key func() placement.Key) topology.Hash
+
+// Upper finds the series whose place is from a hash on. If earlier is the result of the same call, it looks only at those that are newer.
+func (db *DB) Upper(from topology.Hash, place Placer, earlier *Upper) (_ *Upper, err error) {
+	v := db.View()
+	defer v.Close()
+	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	u := &Upper{from: from, contents: v.contents, next: v.next}
 	if earlier == nil || earlier.from != from || earlier.contents != u.contents {
 		earlier = &Upper{Set: noSeries}
 	}
-	names := db.Names()
-	defer names.Close()
 	var bases []ID
 	var words []uint64
-	hash := func(name, value string) uint64 { return uint64(topology.HashName(name).With(value)) }
-	for id, sum := range names.index().Sums(earlier.next, hash) {
-		if topology.Hash(sum) < from {
+	keyOf := v.PlacementKeys()
+	var id ID
+	var hash topology.Hash
+	key := func() placement.Key { return keyOf(id) }
+	for id, hash = range v.Hashes(earlier.next) {
+		if place(hash, key) < from {
 			continue
 		}
 		if base := id &^ (pageIDs - 1); len(bases) == 0 || bases[len(bases)-1] != base {
@@ -48,7 +54,7 @@ func (db *DB) Upper(from topology.Hash, earlier *Upper) (_ *Upper, err error) {
 			more = yield(bases[i], words[i])
 		}
 	})
-	return u, nil
+	return u, v.Verify()
 }
 
 // Inherit replaces the whole DB, durably, by some series of another on the same file system, as checkpoint c. Views can

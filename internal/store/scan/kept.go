@@ -88,6 +88,9 @@ func NewSelections(limit int64) *Selections {
 	return c
 }
 
+// Derived returns the cache of tables that are derived from the shards' files. It counts against the same limit.
+func (c *Selections) Derived() *index.Cache { return c.derived }
+
 // get returns nil if there is no such record.
 func (c *Selections) get(key identity) record {
 	c.mu.RLock()

@@ -36,6 +36,11 @@ type entryWriter struct {
 	key    []byte
 	digest samples.Digest // of key
 	id     samples.ID
+	birth  birth // if it has no id
+
+	inRecovery uint64 // that of the replica.Entry
+	terms      terms
+	told       map[told]bool // see turnBack
 
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric
@@ -62,6 +67,9 @@ type outcome struct {
 }
 
 func (a *entryWriter) run(encoded []byte) error {
+	if err := a.takeTerms(); err != nil {
+		return err
+	}
 	a.takePulses()
 	reader := write.NewRecordReader(encoded)
 	defer reader.Release()
@@ -74,6 +82,7 @@ func (a *entryWriter) run(encoded []byte) error {
 			switch r := &records[i]; {
 			case r.Labels != nil:
 				a.key, a.digest = r.Labels, *r.Digest
+				a.birth = a.judgeBirth()
 			case r.ID != 0:
 				a.key, a.id = nil, samples.ID(r.ID-1)
 			}
@@ -120,6 +129,8 @@ func (a *entryWriter) prefetch(records []write.Record) {
 
 func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	switch {
+	case a.birth.verdict != write.Accepted && !a.resolve(): // first, since only the series' own shard knows a resend
+		return a.turnBack(a.birth.verdict)
 	case r.T > a.stamp+a.maxAhead:
 		return write.TooNew, nil
 	case r.T < a.expiry.oldest(a.settings):
@@ -148,6 +159,9 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 		reason, err := a.addSeries(isNew, live)
 		if err != nil {
 			return write.Accepted, err
+		}
+		if reason != write.Accepted && isNew && a.birth.movable {
+			return a.turnBack(write.Full)
 		}
 		if reason != write.Accepted {
 			a.limitedAt = a.stamp
@@ -232,10 +246,10 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 		}
 	}
 	reason := write.Accepted
-	if activate {
+	if activate && !a.handover { // which must lose no sample
 		reason = a.limiter.check(samples.ActiveSeries, o)
 	}
-	if create && reason == write.Accepted {
+	if create && !a.handover && reason == write.Accepted {
 		reason = a.limiter.check(samples.StoredSeries, o)
 	}
 	if reason != write.Accepted {
@@ -257,6 +271,7 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 		a.db.Activate(a.id)
 		a.limiter.added(samples.ActiveSeries, o)
 	}
+	a.counts.note(a.id, create, activate)
 	return write.Accepted, nil
 }
 

@@ -59,7 +59,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		return nil, replica.ErrDiverged
 	}
 	d := wire.NewDecoder(e.Data)
-	a := entryWriter{Machine: m, header: decodeHeader(d), index: e.Index, stamp: e.Stamp}
+	a := entryWriter{Machine: m, header: decodeHeader(d), index: e.Index, stamp: e.Stamp, inRecovery: e.Recovery}
 	if err := d.Err(); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
@@ -87,10 +87,12 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	clockTrusted := a.clockTrusted || m.seal.isNew()
 	m.advanceSeal(e, a.header, earliest)
 	m.tombstones.follow(m.seal.through)
+	m.fence.follow(m.seal.through)
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
+		m.counts.endPeriod()
 		if a.version == version.V1 {
 			m.elections.EndPeriod(began, m.seal.through)
 		}
@@ -127,6 +129,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.showEntry(clockTrusted)
 	m.showPolicy()
 	m.limiter.publish()
+	m.counts.publish()
 	m.recentRefusals.lapse(m.lapsed)
 	m.config.Metrics.count(a.outcome)
 	if m.db.Due() || m.unflushed.Load() || m.upgradeUnsaved() || m.Durable() < m.saveThrough {
@@ -174,6 +177,7 @@ func (m *Machine) adopt(offered settings.Settings) {
 func (m *Machine) makeRoom() {
 	m.lapsed = m.limitedAt
 	m.limiter.reset(samples.ActiveSeries, m.settings)
+	m.counts.restart(m.db, m.lineage.now.next)
 }
 
 func (m *Machine) showIDs() {

@@ -28,6 +28,9 @@ type header struct {
 	hash     applyHash // the leader's
 
 	storedRoom int64 // how many stored series the leader has memory for
+
+	findings []uint64 // a finding for each record that has labels, or none if all are foundNothing
+	handover bool     // the records are another shard's, which had kin of this one's: see catchup.go
 }
 
 func (h header) encode(e *wire.Encoder) {
@@ -50,6 +53,9 @@ func (h header) encode(e *wire.Encoder) {
 		Range:        rangeProto(h.Range),
 		Exemplars:    h.Exemplars,
 		Pulses:       h.Pulses,
+		Placement:    h.Placement,
+		Findings:     h.findings,
+		Handover:     h.handover,
 	})
 }
 
@@ -71,7 +77,7 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{
 		version:  v,
 		kind:     k,
-		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses, Exemplars: p.Exemplars},
+		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses, Exemplars: p.Exemplars, Placement: p.Placement},
 		offered:  offered,
 		sealNews: sealNews{p.Writable, p.TurnedAway, p.ClockTrusted},
 		proposer: p.Proposer,
@@ -80,6 +86,8 @@ func decodeHeader(d *wire.Decoder) header {
 		hash:     applyHashOf(p.Hash),
 
 		storedRoom: p.StoredRoom,
+		findings:   p.Findings,
+		handover:   p.Handover,
 	}
 }
 

@@ -94,12 +94,10 @@ func (exemplarsPart) load(m *Machine, s *shardpb.State) error {
 	return nil
 }
 
-func hashOfKey(key []byte) topology.Hash { return topology.HashOfPairs(samples.KeyPairs(key)) }
-
 func (exemplarsPart) bequeath(m *Machine, s *shardpb.State, b topology.Birth) {
 	s.Exemplars = exemplars.ListOf(func(yield func(exemplars.Item) bool) {
 		for item := range m.exemplars.All() {
-			if b.Range.Has(hashOfKey(item.Series)) && !yield(item) {
+			if m.goesTo(b, item.Series) && !yield(item) {
 				return
 			}
 		}
@@ -107,7 +105,7 @@ func (exemplarsPart) bequeath(m *Machine, s *shardpb.State, b topology.Birth) {
 }
 
 func (exemplarsPart) shed(m *Machine, b topology.Birth) {
-	m.exemplars.Drop(func(item exemplars.Item) bool { return b.Range.Has(hashOfKey(item.Series)) })
+	m.exemplars.Drop(func(item exemplars.Item) bool { return m.goesTo(b, item.Series) })
 }
 
 // erase also drops the exemplars of series that have expired, which no deletion finds.

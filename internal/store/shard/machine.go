@@ -25,6 +25,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 )
 
@@ -44,9 +45,11 @@ type Config struct {
 	HA         *budget.Share               // the memory for the state of HA groups
 	// ExemplarMemory is charged for the exemplars, which are limited to an eighth of HeadBytes.
 	ExemplarMemory *budget.Share
-	Logger         *slog.Logger
-	Metrics        *Metrics
-	OnCorrupt      func(error) // a read met a bad checksum
+	// IndexCache may be nil. It returns the cache for the tables by which a leader finds kin.
+	IndexCache func() *index.Cache
+	Logger     *slog.Logger
+	Metrics    *Metrics
+	OnCorrupt  func(error) // a read met a bad checksum
 	// SetAside moves a folder to where it is kept until an operator deletes it, and returns that place.
 	SetAside func(folder string) (string, error)
 	// DroppedDir is for the samples of entries that will never be applied (keep.go).
@@ -69,6 +72,8 @@ type Machine struct {
 	settling  settling
 	period    period
 	limiter   limiter
+	fence     fence
+	counts    keyCounts
 	limitedAt int64  // the stamp of the last entry that met a limit on series
 	lapsed    int64  // the value of limitedAt when room was last made; a batch that is no newer may have been refused
 	recovery  uint64 // that of the last replica.Entry

@@ -32,7 +32,7 @@ type part interface {
 var parts = []part{
 	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, lapsePart{}, lineagePart{},
 	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, tablePart{},
-	tombstonesPart{}, exemplarsPart{}, deletionPart{},
+	tombstonesPart{}, fencePart{}, exemplarsPart{}, deletionPart{},
 }
 
 // A part embeds these to say that an operation leaves it as it is.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -143,11 +142,17 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if !r.machine.shown.Load().owned.Takes(origin.Range) { // Apply checks again
 		return write.Receipt{Moved: true}, nil
 	}
-	if (len(origin.Pulses) > 0 || origin.Exemplars != nil) && r.machine.Version() < version.V4 {
-		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d has yet to move to cluster version %d", r.ID, version.V4)
+	if len(origin.Pulses) > 0 || origin.Exemplars != nil || origin.Placement != nil {
+		if err := r.checkV4(); err != nil {
+			return write.Receipt{}, err
+		}
 	}
 	prepared := r.group.Preparing()
 	entry, unknown, err := r.machine.prepare(batch, origin)
+	var granted grants
+	if entry != nil && origin.Placement != nil {
+		entry, granted, err = r.machine.screen(entry, false)
+	}
 	prepared()
 	if isCorrupt(err) || err == errReplaced {
 		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d: %w", r.ID, err)
@@ -167,6 +172,7 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 		propose = r.group.ProposeInRound
 	}
 	result, err := outcomeOf(propose(ctx, entry))
+	r.machine.counts.conclude(r.machine, granted, result.receipt.Fence)
 	if at := r.DeletedAt(); len(batch) == 0 && at != 0 && origin.After <= at { // It stands for exemplars, which may be of a deleted series.
 		result.receipt.Again = true
 	}

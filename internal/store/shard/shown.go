@@ -13,6 +13,8 @@ type shownEntry struct {
 	seal, final  int64 // see feed.Progress
 	settled      int64
 	owned        Hashes
+	stage        Stage
+	closed       bool // it is not settled, and knows of rows
 	clockTrusted bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
 
 	// While the DB has these contents, the entry before is shown in this one's place: see showEntryWith.
@@ -21,9 +23,10 @@ type shownEntry struct {
 }
 
 func (m *Machine) lastEntry(clockTrusted bool) *shownEntry {
-	reach := m.reachBack.Load()
+	reach, stage := m.reachBack.Load(), m.fence.stageIn(m.recovery)
 	return &shownEntry{
 		index: m.applied, stamp: m.stamp, recovery: m.recovery, owned: m.owned, clockTrusted: clockTrusted,
+		stage: stage, closed: stage != Settled && m.usesRows(),
 		seal: m.seal.through, final: reach.final(m.seal.through), settled: reach.final(m.settling.settled(m.seal.through)),
 	}
 }

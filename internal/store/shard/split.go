@@ -66,16 +66,17 @@ func (a *entryWriter) expectSplit(body []byte) error {
 	m.saveThrough = a.index
 	m.db.Hurry()
 	if m.hashing.CompareAndSwap(false, true) {
+		owned := m.owned.Range
 		m.flusher.Go(func() {
 			defer m.hashing.Store(false)
-			_, _ = m.findUpper(topology.Hash(coming.From)) // or else the split does
+			_, _ = m.findUpper(owned, topology.Hash(coming.From)) // or else the split does
 		})
 	}
 	return nil
 }
 
-func (m *Machine) findUpper(from topology.Hash) (*samples.Upper, error) {
-	upper, err := m.db.Upper(from, m.upper.Load())
+func (m *Machine) findUpper(owned topology.Range, from topology.Hash) (*samples.Upper, error) {
+	upper, err := m.db.Upper(from, m.fence.placer(owned), m.upper.Load())
 	if err == nil {
 		m.upper.Store(upper)
 	}
@@ -89,7 +90,7 @@ func (m *Machine) divide(s replica.Split) (topology.Birth, *samples.Upper, error
 		return topology.Birth{}, nil, fmt.Errorf("shard %d begins at hash %#x, which does not divide shard %d", s.Child, s.From, m.config.Shard)
 	}
 	m.awaitFlush()
-	upper, err := m.findUpper(s.From)
+	upper, err := m.findUpper(own, s.From)
 	return topology.Birth{Parent: m.config.Shard, Child: s.Child, Range: topology.Range{First: s.From, Last: own.Last}, Index: s.Index, Stamp: m.stamp}, upper, err
 }
 

@@ -146,7 +146,7 @@ func TestASplitMakesRoomForSeries(t *testing.T) {
 
 func TestTheRangeNarrowsTogetherWithTheContents(t *testing.T) {
 	parent := newParent(t, testLimits)
-	upper, err := parent.findUpper(upperHalf.First)
+	upper, err := parent.findUpper(allHashes, upperHalf.First)
 	require.NoError(t, err)
 	parent.owned.Range = lowerHalf
 	parent.showEntryWith(func() {

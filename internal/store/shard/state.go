@@ -74,6 +74,7 @@ func (m *Machine) recount() {
 	for p := range samples.Populations {
 		m.limiter.reset(p, m.settings)
 	}
+	m.counts.restart(m.db, m.lineage.now.next)
 	m.reserveHA()
 }
 

@@ -37,6 +37,7 @@ const (
 	codesTable
 	dictionaryTable
 	literalsTable
+	hashesTable
 )
 
 func (s *Segment) cacheKey(kind tableKind, c column) CacheKey {

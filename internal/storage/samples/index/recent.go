@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // Recent holds new series until they are written to a segment. It has no
@@ -22,6 +23,9 @@ type Recent struct {
 	keys       []string    // of base, base+1, ...
 	signatures []Signature // of signed, signed+1, ...
 	digests    digestTable // beside keys
+
+	hashing sync.Mutex
+	hashes  []topology.Hash // beside keys, and 0 until a search has needed one: see FindHashes
 }
 
 // NewRecent returns an empty part whose first series will be next.
@@ -76,7 +80,7 @@ func (r *Recent) snapshot() []string {
 
 func (r *Recent) Len() int { return len(r.snapshot()) }
 
-// RecentBytes bounds the memory of a series in a Recent: its key, its signature, its place in
+// RecentBytes bounds the memory of a series in a Recent: its key, its signature, its hash, its place in
 // the table, and its share of what sorted returns.
 func RecentBytes(key []byte) int { return 96 + 3*len(key) }
 

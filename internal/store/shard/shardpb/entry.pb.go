@@ -40,9 +40,12 @@ type Header struct {
 	Offered       *settingspb.Settings   `protobuf:"bytes,8,opt,name=offered,proto3" json:"offered,omitempty"`
 	Ids           *Numbering             `protobuf:"bytes,9,opt,name=ids,proto3" json:"ids,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
-	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`         // that the body was made for, if its sender named one
-	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"`       // from cluster version 4
-	Exemplars     *exemplarspb.List      `protobuf:"bytes,30,opt,name=exemplars,proto3" json:"exemplars,omitempty"` // likewise
+	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`               // that the body was made for, if its sender named one
+	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"`             // from cluster version 4
+	Exemplars     *exemplarspb.List      `protobuf:"bytes,30,opt,name=exemplars,proto3" json:"exemplars,omitempty"`       // likewise
+	Placement     *write.Placement       `protobuf:"bytes,40,opt,name=placement,proto3" json:"placement,omitempty"`       // likewise
+	Findings      []uint64               `protobuf:"varint,41,rep,packed,name=findings,proto3" json:"findings,omitempty"` // likewise
+	Handover      bool                   `protobuf:"varint,42,opt,name=handover,proto3" json:"handover,omitempty"`        // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,27 @@ func (x *Header) GetExemplars() *exemplarspb.List {
 		return x.Exemplars
 	}
 	return nil
+}
+
+func (x *Header) GetPlacement() *write.Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *Header) GetFindings() []uint64 {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *Header) GetHandover() bool {
+	if x != nil {
+		return x.Handover
+	}
+	return false
 }
 
 // A Range is the hashes from first to last, both included.
@@ -466,7 +490,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xc4\x04\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xb3\x05\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -487,7 +511,10 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\x05range\x18\n" +
 	" \x01(\v2\x13.fanout.shard.RangeR\x05range\x12,\n" +
 	"\x06pulses\x18\x15 \x03(\v2\x14.fanout.write.PulsesR\x06pulses\x124\n" +
-	"\texemplars\x18\x1e \x01(\v2\x16.fanout.exemplars.ListR\texemplars\"1\n" +
+	"\texemplars\x18\x1e \x01(\v2\x16.fanout.exemplars.ListR\texemplars\x125\n" +
+	"\tplacement\x18( \x01(\v2\x17.fanout.write.PlacementR\tplacement\x12\x1a\n" +
+	"\bfindings\x18) \x03(\x04R\bfindings\x12\x1a\n" +
+	"\bhandover\x18* \x01(\bR\bhandover\"1\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +
@@ -528,6 +555,7 @@ var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*settingspb.Settings)(nil), // 6: fanout.settings.Settings
 	(*write.Pulses)(nil),        // 7: fanout.write.Pulses
 	(*exemplarspb.List)(nil),    // 8: fanout.exemplars.List
+	(*write.Placement)(nil),     // 9: fanout.write.Placement
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
 	6, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
@@ -536,11 +564,12 @@ var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
 	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
 	7, // 4: fanout.shard.Header.pulses:type_name -> fanout.write.Pulses
 	8, // 5: fanout.shard.Header.exemplars:type_name -> fanout.exemplars.List
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 6: fanout.shard.Header.placement:type_name -> fanout.write.Placement
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_entry_proto_init() }

@@ -60,6 +60,7 @@ type State struct {
 	Ungrouped     []*ha.IdPage           `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
 	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                         // by level; from cluster version 4
 	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                           // likewise
+	Fence         *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                  // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +298,261 @@ func (x *State) GetExemplars() *exemplarspb.List {
 	return nil
 }
 
+func (x *State) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Rows          []*placementpb.Row     `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	Graves        []*Grave               `protobuf:"bytes,3,rep,name=graves,proto3" json:"graves,omitempty"`
+	Standing      *Standing              `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fence) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Fence) GetRows() []*placementpb.Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Fence) GetGraves() []*Grave {
+	if x != nil {
+		return x.Graves
+	}
+	return nil
+}
+
+func (x *Fence) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+type Grave struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           *placementpb.ID        `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	Hashes        []uint64               `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grave) Reset() {
+	*x = Grave{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grave) ProtoMessage() {}
+
+func (x *Grave) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grave.ProtoReflect.Descriptor instead.
+func (*Grave) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Grave) GetKey() *placementpb.ID {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Grave) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Grave) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+type Standing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasRowsIn     uint64                 `protobuf:"varint,1,opt,name=has_rows_in,json=hasRowsIn,proto3" json:"has_rows_in,omitempty"`
+	CheckedIn     uint64                 `protobuf:"varint,2,opt,name=checked_in,json=checkedIn,proto3" json:"checked_in,omitempty"`
+	WrittenAt     uint64                 `protobuf:"varint,3,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
+	Rejoined      []*Rejoined            `protobuf:"bytes,4,rep,name=rejoined,proto3" json:"rejoined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Standing) GetHasRowsIn() uint64 {
+	if x != nil {
+		return x.HasRowsIn
+	}
+	return 0
+}
+
+func (x *Standing) GetCheckedIn() uint64 {
+	if x != nil {
+		return x.CheckedIn
+	}
+	return 0
+}
+
+func (x *Standing) GetWrittenAt() uint64 {
+	if x != nil {
+		return x.WrittenAt
+	}
+	return 0
+}
+
+func (x *Standing) GetRejoined() []*Rejoined {
+	if x != nil {
+		return x.Rejoined
+	}
+	return nil
+}
+
+type Rejoined struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejoined) Reset() {
+	*x = Rejoined{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejoined) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejoined) ProtoMessage() {}
+
+func (x *Rejoined) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejoined.ProtoReflect.Descriptor instead.
+func (*Rejoined) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Rejoined) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Rejoined) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
+}
+
 // Tombstones are those of one level, in three lists of one length.
 type Tombstones struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +565,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +577,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +590,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstones) GetHashes() []uint64 {
@@ -369,7 +625,7 @@ type LastDeletion struct {
 
 func (x *LastDeletion) Reset() {
 	*x = LastDeletion{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +637,7 @@ func (x *LastDeletion) String() string {
 func (*LastDeletion) ProtoMessage() {}
 
 func (x *LastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +650,7 @@ func (x *LastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
 func (*LastDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LastDeletion) GetIndex() uint64 {
@@ -431,7 +687,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +699,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +712,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -504,7 +760,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +772,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +785,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Era) GetId() uint64 {
@@ -556,7 +812,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +824,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +837,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -616,7 +872,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +884,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +897,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -725,7 +981,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +993,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +1006,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -784,7 +1040,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1052,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1065,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -837,7 +1093,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1105,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1118,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -905,7 +1161,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1173,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1186,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -1020,7 +1276,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1288,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1301,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -1072,7 +1328,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1340,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1353,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1128,7 +1384,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1396,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1409,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1208,7 +1464,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1476,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1489,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Label) GetName() []byte {
@@ -1260,7 +1516,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1528,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1541,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1315,7 +1571,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1583,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1596,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1383,7 +1639,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1651,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1664,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1443,7 +1699,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xc6\t\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xf1\t\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1478,7 +1734,27 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18Z \x03(\v2\x18.fanout.shard.TombstonesR\n" +
 	"tombstones\x124\n" +
-	"\texemplars\x18[ \x01(\v2\x16.fanout.exemplars.ListR\texemplarsJ\x04\bQ\x10R\"P\n" +
+	"\texemplars\x18[ \x01(\v2\x16.fanout.exemplars.ListR\texemplars\x12)\n" +
+	"\x05fence\x18d \x01(\v2\x13.fanout.shard.FenceR\x05fenceJ\x04\bQ\x10R\"\xa9\x01\n" +
+	"\x05Fence\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12+\n" +
+	"\x06graves\x18\x03 \x03(\v2\x13.fanout.shard.GraveR\x06graves\x122\n" +
+	"\bstanding\x18\x04 \x01(\v2\x16.fanout.shard.StandingR\bstanding\"]\n" +
+	"\x05Grave\x12&\n" +
+	"\x03key\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x03key\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\x9c\x01\n" +
+	"\bStanding\x12\x1e\n" +
+	"\vhas_rows_in\x18\x01 \x01(\x04R\thasRowsIn\x12\x1d\n" +
+	"\n" +
+	"checked_in\x18\x02 \x01(\x04R\tcheckedIn\x12\x1d\n" +
+	"\n" +
+	"written_at\x18\x03 \x01(\x04R\twrittenAt\x122\n" +
+	"\brejoined\x18\x04 \x03(\v2\x16.fanout.shard.RejoinedR\brejoined\"<\n" +
+	"\bRejoined\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\brecovery\x18\x02 \x01(\x04R\brecovery\"P\n" +
 	"\n" +
 	"Tombstones\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
@@ -1585,71 +1861,83 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*Tombstones)(nil),          // 1: fanout.shard.Tombstones
-	(*LastDeletion)(nil),        // 2: fanout.shard.LastDeletion
-	(*Birth)(nil),               // 3: fanout.shard.Birth
-	(*Era)(nil),                 // 4: fanout.shard.Era
-	(*Lead)(nil),                // 5: fanout.shard.Lead
-	(*Seal)(nil),                // 6: fanout.shard.Seal
-	(*Settling)(nil),            // 7: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 8: fanout.shard.YoungWrite
-	(*Period)(nil),              // 9: fanout.shard.Period
-	(*Expiry)(nil),              // 10: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 11: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 12: fanout.shard.ChangeLog
-	(*Change)(nil),              // 13: fanout.shard.Change
-	(*Label)(nil),               // 14: fanout.shard.Label
-	(*Lineage)(nil),             // 15: fanout.shard.Lineage
-	(*Copies)(nil),              // 16: fanout.shard.Copies
-	(*HAGroup)(nil),             // 17: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 18: fanout.settings.Settings
-	(*ha.State)(nil),            // 19: fanout.ha.State
-	(*rulestore.State)(nil),     // 20: fanout.rulestore.State
-	(*placementpb.Change)(nil),  // 21: fanout.placement.Change
-	(*ApplyHash)(nil),           // 22: fanout.shard.ApplyHash
-	(*ha.IdPage)(nil),           // 23: fanout.ha.IdPage
-	(*exemplarspb.List)(nil),    // 24: fanout.exemplars.List
-	(*Range)(nil),               // 25: fanout.shard.Range
-	(*Numbering)(nil),           // 26: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 27: fanout.pairs.Ledger
+	(*Fence)(nil),               // 1: fanout.shard.Fence
+	(*Grave)(nil),               // 2: fanout.shard.Grave
+	(*Standing)(nil),            // 3: fanout.shard.Standing
+	(*Rejoined)(nil),            // 4: fanout.shard.Rejoined
+	(*Tombstones)(nil),          // 5: fanout.shard.Tombstones
+	(*LastDeletion)(nil),        // 6: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 7: fanout.shard.Birth
+	(*Era)(nil),                 // 8: fanout.shard.Era
+	(*Lead)(nil),                // 9: fanout.shard.Lead
+	(*Seal)(nil),                // 10: fanout.shard.Seal
+	(*Settling)(nil),            // 11: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 12: fanout.shard.YoungWrite
+	(*Period)(nil),              // 13: fanout.shard.Period
+	(*Expiry)(nil),              // 14: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 15: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 16: fanout.shard.ChangeLog
+	(*Change)(nil),              // 17: fanout.shard.Change
+	(*Label)(nil),               // 18: fanout.shard.Label
+	(*Lineage)(nil),             // 19: fanout.shard.Lineage
+	(*Copies)(nil),              // 20: fanout.shard.Copies
+	(*HAGroup)(nil),             // 21: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 22: fanout.settings.Settings
+	(*ha.State)(nil),            // 23: fanout.ha.State
+	(*rulestore.State)(nil),     // 24: fanout.rulestore.State
+	(*placementpb.Change)(nil),  // 25: fanout.placement.Change
+	(*ApplyHash)(nil),           // 26: fanout.shard.ApplyHash
+	(*ha.IdPage)(nil),           // 27: fanout.ha.IdPage
+	(*exemplarspb.List)(nil),    // 28: fanout.exemplars.List
+	(*placementpb.Row)(nil),     // 29: fanout.placement.Row
+	(*placementpb.ID)(nil),      // 30: fanout.placement.ID
+	(*Range)(nil),               // 31: fanout.shard.Range
+	(*Numbering)(nil),           // 32: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 33: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	4,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	5,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	6,  // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	7,  // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	9,  // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	18, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	10, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	12, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	19, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	16, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	20, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	21, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
-	15, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	22, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	3,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	2,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	23, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
-	1,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
-	24, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
-	25, // 19: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	8,  // 20: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	11, // 21: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	13, // 22: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	14, // 23: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	26, // 24: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	26, // 25: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	17, // 26: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	27, // 27: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	9,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	10, // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	11, // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	13, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	22, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	14, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	16, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	23, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	20, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	24, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	25, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
+	19, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	26, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	7,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	6,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	27, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
+	5,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	28, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
+	1,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
+	29, // 20: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
+	2,  // 21: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
+	3,  // 22: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
+	30, // 23: fanout.shard.Grave.key:type_name -> fanout.placement.ID
+	4,  // 24: fanout.shard.Standing.rejoined:type_name -> fanout.shard.Rejoined
+	31, // 25: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	12, // 26: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	15, // 27: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	17, // 28: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	18, // 29: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	32, // 30: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	32, // 31: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	21, // 32: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	33, // 33: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1658,14 +1946,14 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 		return
 	}
 	file_internal_store_shard_shardpb_entry_proto_init()
-	file_internal_store_shard_shardpb_state_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_store_shard_shardpb_state_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"context"
+	"runtime/debug"
+
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
+
+// Locate says which of some series have kin on the shard. It first commits the question's rows and epoch, if they are news.
+// It needs no read index: what a fence has once shut out stays out, and a sender who is told of kin that have gone is turned back.
+func (r *Replica) Locate(ctx context.Context, q *write.LocateQuestion) (*write.LocateAnswer, error) {
+	p := &write.Placement{Epoch: q.Epoch}
+	for _, sought := range q.Keys {
+		p.Rows = append(p.Rows, sought.Row)
+	}
+	if err := r.raiseFence(ctx, p); err != nil {
+		return nil, err
+	}
+	answer, err := r.machine.locate(q)
+	return answer, r.unavailableIfDamaged(err)
+}
+
+// raiseFence returns once the replica has adopted what it can of some terms.
+func (r *Replica) raiseFence(ctx context.Context, p *write.Placement) error {
+	m := r.machine
+	t, err := termsOf(p)
+	if err != nil {
+		return failure.New(failure.BadData, "shard %d: %w", r.ID, err)
+	}
+	if err := r.checkV4(); err != nil {
+		return err
+	}
+	m.fence.mu.RLock()
+	lacks := m.fence.lacks(t.epoch, t.rows)
+	m.fence.mu.RUnlock()
+	if lacks {
+		_, err = r.propose(ctx, m.tickWith(p))
+	}
+	return err
+}
+
+// tickWith returns an entry with no records, which has the fence adopt some terms.
+func (m *Machine) tickWith(p *write.Placement) []byte {
+	var e wire.Encoder
+	m.header(write.Origin{Placement: p}).encode(&e)
+	return e.B
+}
+
+// checkV4 fails until the shard's log may have rows, pulses and exemplars.
+func (r *Replica) checkV4() error {
+	if r.machine.Version() < version.V4 {
+		return failure.New(failure.Unavailable, "shard %d has yet to move to cluster version %d", r.ID, version.V4)
+	}
+	return nil
+}
+
+func (r *Replica) unavailableIfDamaged(err error) error {
+	if isCorrupt(err) || err == errReplaced {
+		return failure.New(failure.Unavailable, "shard %d: %w", r.ID, err)
+	}
+	return err
+}
+
+// locate answers a question whose rows are valid.
+func (m *Machine) locate(q *write.LocateQuestion) (*write.LocateAnswer, error) {
+	if ahead := m.fence.aheadOf(q); ahead != nil {
+		return &write.LocateAnswer{Fence: ahead}, nil
+	}
+	if m.shown.Load().stage != Settled { // The question itself may have told it of rows.
+		return nil, failure.New(failure.Unavailable, "shard %d: %s", m.config.Shard, catchingUp)
+	}
+	present, err := m.findKin(q.Keys)
+	return &write.LocateAnswer{Present: present, Stamp: m.shown.Load().stamp, DeletedAt: m.lastDeletion.Load().stamp}, err
+}
+
+// aheadOf returns nil if the asker agrees with the fence.
+func (f *fence) aheadOf(q *write.LocateQuestion) *write.Fence {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	ahead, agrees := &write.Fence{Epoch: f.epoch}, q.Epoch == f.epoch
+	for _, sought := range q.Keys {
+		row, _ := placement.RowOf(sought.Row)
+		agrees = agrees && f.agrees(q.Epoch, row.ID, row)
+		f.tell(ahead, row.ID, row)
+	}
+	if agrees {
+		return nil
+	}
+	return ahead
+}
+
+// findKin says of each hash whether the shard has a series or a grave with it.
+func (m *Machine) findKin(keys []*write.Sought) (present []bool, err error) {
+	next := m.shownIDs.Load().next
+	view := m.indexView() // before the graves are read, since a deletion digs those first
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	if view.Generation().Next < next {
+		return nil, errReplaced
+	}
+	for _, sought := range keys {
+		key, hashes := placement.IDOf(sought.Row.GetId()), hashesOf(sought.Hashes)
+		kin := view.FindKin(key, string(sought.Job), hashes)
+		m.fence.mu.RLock()
+		for _, hash := range hashes {
+			_, has := kin[hash]
+			present = append(present, has || m.fence.hasGrave(key, hash))
+		}
+		m.fence.mu.RUnlock()
+	}
+	return present, view.Verify()
+}
