@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -79,11 +78,8 @@ func (l *shardQueue) encode(parts []*part) []byte {
 	}
 	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts)}
 	batch := write.NewBatch(l.shard, origin, size)
-	for some := range slices.Chunk(parts, prefetchedParts) {
-		prefetch(some)
-		for _, p := range some {
-			p.appendTo(batch)
-		}
+	for _, p := range parts {
+		p.appendTo(batch)
 	}
 	return batch.B
 }

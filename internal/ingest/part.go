@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"iter"
-	"runtime"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 const (
@@ -29,6 +31,8 @@ type part struct {
 	unknown             int     // series that the shard has said it lacks
 	held                bool    // nothing of it is committed, since some of its series need a grant
 	overtaken           bool    // the shard may have deleted some of its series since it was sent
+
+	run write.Run // its records, unless it is empty: see encodeParts
 
 	// Set by the queue. The receipt's refusals count from this part's first record. If it says Moved, the part must be cut again.
 	receipt write.Receipt
@@ -65,55 +69,45 @@ func (p *part) samples() iter.Seq2[int, *sample] {
 	}
 }
 
-const prefetchedParts = 16
-
-// prefetch brings the first samples of some parts into the processor's cache. With hundreds of shards, a part's samples lie far apart, and were
-// written a round ago. To follow one list is to wait for memory at each step, so this follows all side by side.
-func prefetch(parts []*part) {
-	const mostSteps = 512
-	var at [prefetchedParts]int32
-	steps, sum := 0, int32(0)
-	for i, p := range parts {
-		at[i] = p.first
-		if !p.isDense() {
-			steps = max(steps, min(p.records, mostSteps))
-		}
+// encodeParts encodes the records of the parts that have only plain ones, while the processor still has the samples in its cache. By the
+// time that a batch leaves, a part's samples would lie far apart in memory. A request that is large, or finds memory short, goes without.
+func (r *request) encodeParts() {
+	const sampleBytes = write.MostPlainBytes - len(samples.Digest{})
+	size := len(r.samples)*sampleBytes + len(r.series)*len(samples.Digest{}) + (len(r.parts)+1)*write.MostPlainBytes // A series may be in several.
+	if r.batch != nil || r.onBehalf != 0 || len(r.encoded) > 0 || r.used+int64(size) > min(r.limit, decode.MaxPooledBytes) {
+		return
 	}
-	for step := range steps {
-		for i, p := range parts {
-			if step < p.records {
-				s := &p.request.samples[at[i]]
-				at[i], sum = s.next, sum+p.request.touchSeries(s)
+	if r.reserve(int64(size)) != nil {
+		r.used -= int64(size)
+		return
+	}
+	r.encoded = slices.Grow(r.encoded, size)[:size]
+	room := r.encoded[:0]
+	for i := range r.parts {
+		p := &r.parts[i]
+		if p.histograms > 0 || p.unknown > 0 {
+			continue
+		}
+		p.run = write.Run{B: room}
+		for n, at, named := 0, p.first, int32(-1); n < p.records; n++ {
+			s, digest := &r.samples[at], (*samples.Digest)(nil)
+			if s.series != named {
+				digest = &r.series[s.series].digest
 			}
+			p.run.Add(digest, s.t, s.f)
+			at, named = s.next, s.series
 		}
+		room = p.run.B[len(p.run.B):]
 	}
-	runtime.KeepAlive(sum) // or the loads would be optimised away
 }
-
-// touchSeries reads both ends of what a record needs of its series. That may be another shard's series,
-// whose queue runs meanwhile, so it reads only fields that are fixed before any part is submitted.
-func (r *request) touchSeries(s *sample) int32 {
-	series := &r.series[s.series]
-	sum := int32(series.sender)
-	if series.standIn {
-		sum++
-	}
-	return sum
-}
-
-// isDense reports whether the part has so many of its request's samples that it is quickest to prefetch them all, in order.
-func (p *part) isDense() bool { return int(p.last-p.first) < 6*p.records }
 
 // appendTo appends the part's records to a batch.
 func (p *part) appendTo(batch *write.RecordWriter) {
-	r, named := p.request, int32(-1)
-	if p.isDense() {
-		var sum int32
-		for i := p.first; i <= p.last; i++ {
-			sum += r.touchSeries(&r.samples[i])
-		}
-		runtime.KeepAlive(sum)
+	if len(p.run.B) > 0 {
+		batch.WriteRun(&p.run)
+		return
 	}
+	r, named := p.request, int32(-1)
 	for _, s := range p.samples() {
 		series := &r.series[s.series]
 		record := write.Record{T: s.t, F: s.f, Sender: r.senderOfRecord(series)}
@@ -139,7 +133,8 @@ func markUnknown(parts []*part, records []int) (news bool) {
 		for n, s := range p.samples() {
 			if len(records) > 0 && records[0] == first+n {
 				series := &p.request.series[s.series]
-				news, records = news || !series.unknown, records[1:]
+				news, records = news || !series.unknown || len(p.run.B) > 0, records[1:]
+				p.run.B = nil
 				switch {
 				case series.unknown:
 				case p.request.needsGrants:

@@ -61,6 +61,7 @@ type request struct {
 	series  []requestSeries
 	samples []sample
 	bytes   []byte // keys and histograms
+	encoded []byte // the parts' runs
 
 	exemplars sentExemplars
 	metadata  heldMetadata
@@ -147,7 +148,7 @@ func (r *request) release() {
 		return
 	}
 	clear(r.parts[:cap(r.parts)])
-	*r = request{series: r.series[:0], samples: r.samples[:0], bytes: r.bytes[:0], parts: r.parts[:0], open: r.open[:0]}
+	*r = request{series: r.series[:0], samples: r.samples[:0], bytes: r.bytes[:0], encoded: r.encoded[:0], parts: r.parts[:0], open: r.open[:0]}
 	requests.Put(r)
 }
 
@@ -318,6 +319,7 @@ var digesters = sync.Pool{New: func() any { return new(samples.Digester) }}
 func (r *request) split() {
 	digester, digested := digesters.Get().(*samples.Digester), int32(-1)
 	defer digesters.Put(digester)
+	defer r.encodeParts()
 	defer digester.Flush()
 	if len(r.parts) == 0 {
 		r.parts = slices.Grow(r.parts, min(len(r.series), len(r.open)))

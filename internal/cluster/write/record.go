@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -85,18 +84,27 @@ type RecordWriter struct {
 	group  uint64
 }
 
-func (w *RecordWriter) Write(r *Record) {
-	if r.Sender != w.sender || r.Group != w.group {
+func (w *RecordWriter) setSender(sender Sender, group uint64) {
+	if sender != w.sender || group != w.group {
 		w.Uvarint(senderTag)
-		w.Uvarint(uint64(r.Sender))
-		w.Uvarint(r.Group)
-		w.sender, w.group = r.Sender, r.Group
+		w.Uvarint(uint64(sender))
+		w.Uvarint(group)
+		w.sender, w.group = sender, group
 	}
+}
+
+// isInteger reports whether a value is written as valueInteger.
+func isInteger(f float64) bool {
+	return uint64(int64(f)) < 1<<48 && math.Float64bits(float64(int64(f))) == math.Float64bits(f)
+}
+
+func (w *RecordWriter) Write(r *Record) {
+	w.setSender(r.Sender, r.Group)
 	value := uint64(valueFloat)
 	switch {
 	case r.Histogram != nil:
 		value = valueHistogram
-	case r.F >= 0 && r.F < 1<<48 && math.Float64bits(float64(int64(r.F))) == math.Float64bits(r.F):
+	case isInteger(r.F):
 		value = valueInteger
 	}
 	short := r.ID != 0 && r.T == w.lastT && value != valueHistogram
@@ -145,6 +153,7 @@ type RecordReader struct {
 
 	digests  [RecordsAtOnce]samples.Digest
 	digester samples.Digester
+	plain    plainRecords
 }
 
 var recordReaders = sync.Pool{New: func() any { return new(RecordReader) }}
@@ -183,7 +192,6 @@ func (r *RecordReader) Digest(records []Record) {
 // readUsual is a quicker read for nearly all records: a float at the time of the record before, with a nearby id or a digest.
 // It reads nothing of any other, nor of the last few.
 func (r *RecordReader) readUsual(record *Record) bool {
-	const digestBytes = len(samples.Digest{})
 	b := r.in.B
 	if len(b) < 2+digestBytes+8 {
 		return false
@@ -205,7 +213,7 @@ func (r *RecordReader) readUsual(record *Record) bool {
 	word, size := binary.LittleEndian.Uint64(b[at:]), 8
 	f := math.Float64frombits(word)
 	if value == valueInteger {
-		if size = bits.TrailingZeros64(^word&0x8080808080808080)/8 + 1; size > 8 {
+		if size = varintBytes(word); size > 8 {
 			return false
 		}
 		f = float64(int64(wire.JoinSevens(word & (1<<(8*size-1) - 1))))

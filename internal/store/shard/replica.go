@@ -208,10 +208,24 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	h.encode(&out.Encoder)
 	reader, number := write.NewRecordReader(batch), 0
 	defer reader.Release()
-	for records := reader.Next(); len(records) > 0; records = reader.Next() {
+	room := make([]uint64, 0, write.RecordsAtOnce)
+	for {
+		if digests := reader.PeekPlain(); len(digests) > 0 {
+			found := view.AppendFound(room, digests)
+			for i, id := range found {
+				if id == 0 || samples.ID(id-1) >= h.ids.next {
+					unknown = append(unknown, number+reader.NumberOf(i))
+				}
+			}
+			number += out.WriteWithIDs(reader, found)
+			continue
+		}
+		records := reader.Next()
+		if len(records) == 0 {
+			break
+		}
 		reader.Digest(records)
-		digests := appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records)
-		found := view.AppendFound(make([]uint64, 0, write.RecordsAtOnce), digests)
+		found := view.AppendFound(room, appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records))
 		for i := range records {
 			r := &records[i]
 			if err := checkRecord(r, number); err != nil {

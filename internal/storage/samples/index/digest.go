@@ -3,6 +3,7 @@ package index
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"unsafe"
 )
 
 // A Digest stands for a key: it is the first 160 bits of the key's SHA-256. Two keys
@@ -21,35 +22,27 @@ func (d *Digest) hash() uint64 { return binary.LittleEndian.Uint64(d[:]) }
 
 const (
 	lanes     = 16   // keys that are hashed at once
-	laneBytes = 1024 // the most of one key, with SHA-256's padding
+	laneBytes = 1024 // A longer key is hashed by itself, since the others would wait for it.
 	// fewLanes are hashed sooner one by one.
 	fewLanes = 3
-	// leastPadding is the byte 0x80, and the key's length.
-	leastPadding = 1 + 8
 )
 
 // A Digester is DigestOf for many keys. One hash is a chain of steps that wait for each other, so on a processor with
-// AVX-512 it runs sixteen side by side. The zero value is ready to use. It is large, so it should be reused.
+// AVX-512 it runs sixteen side by side. The zero value is ready to use.
 type Digester struct {
-	padded [lanes][laneBytes]byte
-	blocks [lanes]uint32 // of 64 bytes, in each of padded
-	sizes  [lanes]int    // of the keys
-	into   [lanes]*Digest
-	used   int
+	keys  [lanes]*byte
+	sizes [lanes]uint32
+	into  [lanes]*Digest
+	used  int
 }
 
-// Add has into set to the digest of key by the end of the next Flush. It does not keep key.
+// Add has into set to the digest of key by the end of the next Flush. The key must not change until then.
 func (d *Digester) Add(key []byte, into *Digest) {
-	if !hasLanes || len(key)+leastPadding > laneBytes {
+	if !hasLanes || len(key) > laneBytes {
 		*into = DigestOf(key)
 		return
 	}
-	blocks := (len(key) + leastPadding + sha256.BlockSize - 1) / sha256.BlockSize
-	padded := d.padded[d.used][:blocks*sha256.BlockSize]
-	clear(padded[copy(padded, key):])
-	padded[len(key)] = 0x80
-	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(len(key)))
-	d.blocks[d.used], d.sizes[d.used], d.into[d.used] = uint32(blocks), len(key), into
+	d.keys[d.used], d.sizes[d.used], d.into[d.used] = unsafe.SliceData(key), uint32(len(key)), into
 	if d.used++; d.used == lanes {
 		d.Flush()
 	}
@@ -59,17 +52,19 @@ func (d *Digester) Add(key []byte, into *Digest) {
 func (d *Digester) Flush() {
 	if d.used <= fewLanes {
 		for i, into := range d.into[:d.used] {
-			*into = DigestOf(d.padded[i][:d.sizes[i]])
+			*into = DigestOf(unsafe.Slice(d.keys[i], d.sizes[i]))
 		}
 	} else {
 		var state [8][lanes]uint32
-		clear(d.blocks[d.used:])
-		hashLanes(&state, &d.padded, &d.blocks)
+		for i := d.used; i < lanes; i++ { // The processor is slow to load from nil, even if it is to load nothing.
+			d.keys[i] = d.keys[0]
+		}
+		hashLanes(&state, &d.keys, &d.sizes)
 		for i, into := range d.into[:d.used] {
-			for word := range len(into) / 4 {
-				binary.BigEndian.PutUint32(into[4*word:], state[word][i])
-			}
+			binary.BigEndian.PutUint64(into[0:], uint64(state[0][i])<<32|uint64(state[1][i]))
+			binary.BigEndian.PutUint64(into[8:], uint64(state[2][i])<<32|uint64(state[3][i]))
+			binary.BigEndian.PutUint32(into[16:], state[4][i])
 		}
 	}
-	d.into, d.used = [lanes]*Digest{}, 0
+	*d = Digester{}
 }

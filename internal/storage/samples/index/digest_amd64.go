@@ -22,10 +22,10 @@ var (
 	bigEndian = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12}
 )
 
-// hashLanes sets each lane of state to the SHA-256 of so many blocks of that lane's padded message.
-func hashLanes(state *[8][lanes]uint32, padded *[lanes][laneBytes]byte, blocks *[lanes]uint32) {
-	hashLanesAVX512(state, padded, blocks, &firstState, &roundConstants, &bigEndian)
+// hashLanes sets each lane of state to the SHA-256 of that lane's key.
+func hashLanes(state *[8][lanes]uint32, keys *[lanes]*byte, sizes *[lanes]uint32) {
+	hashLanesAVX512(state, keys, sizes, &firstState, &roundConstants, &bigEndian)
 }
 
 //go:noescape
-func hashLanesAVX512(state *[8][lanes]uint32, padded *[lanes][laneBytes]byte, blocks *[lanes]uint32, first *[8]uint32, constants *[64]uint32, order *[16]byte)
+func hashLanesAVX512(state *[8][lanes]uint32, keys *[lanes]*byte, sizes *[lanes]uint32, first *[8]uint32, constants *[64]uint32, order *[16]byte)

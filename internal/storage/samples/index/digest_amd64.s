@@ -3,15 +3,36 @@
 
 // SHA-256 as FIPS 180-4 gives it, with one message in each of a register's sixteen words.
 // Z0 to Z7 are the working variables, Z16 to Z31 the last sixteen words of the schedule, and Z8 to Z11 are scratch.
+// Z12 has the keys' sizes, Z13 the bits from the current word to the end of each key, and Z14 how many blocks each has.
 
 // Truth tables for VPTERNLOGD.
 #define XOR3 $0x96
 #define CHOOSE $0xca
 #define MAJORITY $0xe8
 
+// MASKS stores, for eight lanes, a bit for each byte of the current block that the key has. Z11 is all ones.
+#define MASKS(left, at) \
+	VPMOVZXDQ left, Z9;      \
+	VPSLLVQ   Z9, Z11, Z9;   \
+	VPXORQ    Z9, Z11, Z9;   \
+	VMOVDQU64 Z9, at(SP)
+
+// LOAD reads the block at DX, but no byte past the key's end.
 #define LOAD(lane, w) \
-	VMOVDQU32 (lane*const_laneBytes)(SI), w; \
-	VPSHUFB   Z15, w, w
+	MOVQ       (8*lane)(SI), AX;  \
+	KMOVQ      (8*lane)(SP), K2;  \
+	VMOVDQU8.Z (AX)(DX*1), K2, w; \
+	VPSHUFB    Z15, w, w
+
+// PAD sets the bit that follows a key, if that is in this word. Z10 has the top bit, and Z11 has 32.
+#define PAD(w) \
+	VPSRLVD Z13, Z10, Z8; \
+	VPORD   Z8, w, w;     \
+	VPSUBD  Z11, Z13, Z13
+
+#define BROADCAST(n, v) \
+	MOVL         $n, AX; \
+	VPBROADCASTD AX, v
 
 // WORDS transposes the 4 by 4 words in each quarter of four registers, and QUARTERS transposes those quarters.
 #define WORDS(a, b, c, d) \
@@ -70,12 +91,16 @@
 	VPADDD    (64*n)(DI), v, v; \
 	VMOVDQU32 v, K1, (64*n)(DI)
 
-// func hashLanesAVX512(state *[8][lanes]uint32, padded *[lanes][laneBytes]byte, blocks *[lanes]uint32, first *[8]uint32, constants *[64]uint32, order *[16]byte)
-TEXT ·hashLanesAVX512(SB), NOSPLIT, $0-48
+// func hashLanesAVX512(state *[8][lanes]uint32, keys *[lanes]*byte, sizes *[lanes]uint32, first *[8]uint32, constants *[64]uint32, order *[16]byte)
+TEXT ·hashLanesAVX512(SB), NOSPLIT, $128-48
 	MOVQ            state+0(FP), DI
-	MOVQ            padded+8(FP), SI
-	MOVQ            blocks+16(FP), AX
-	VMOVDQU32       (AX), Z14
+	MOVQ            keys+8(FP), SI
+	MOVQ            sizes+16(FP), AX
+	VMOVDQU32       (AX), Z12
+	VPSLLD          $3, Z12, Z13
+	BROADCAST(72, Z14) // The padding has at least nine bytes, and fills the last block.
+	VPADDD          Z12, Z14, Z14
+	VPSRLD          $6, Z14, Z14
 	MOVQ            order+40(FP), AX
 	VBROADCASTI32X4 (AX), Z15
 	MOVQ            first+24(FP), AX
@@ -88,12 +113,20 @@ TEXT ·hashLanesAVX512(SB), NOSPLIT, $0-48
 	START(6, Z6)
 	START(7, Z7)
 	XORL            BX, BX // blocks done
+	XORL            DX, DX // their bytes
 
 block:
 	VPBROADCASTD BX, Z8
 	VPCMPGTD     Z8, Z14, K1
 	KORTESTW     K1, K1
 	JZ           done
+	VPSRAD       $3, Z13, Z8
+	VPXORD       Z9, Z9, Z9
+	VPMAXSD      Z9, Z8, Z8
+	VPTERNLOGD   $0xff, Z11, Z11, Z11
+	MASKS(Y8, 0)
+	VEXTRACTI64X4 $1, Z8, Y8
+	MASKS(Y8, 64)
 	LOAD(0, Z16)
 	LOAD(1, Z17)
 	LOAD(2, Z18)
@@ -118,6 +151,31 @@ block:
 	QUARTERS(Z17, Z21, Z25, Z29)
 	QUARTERS(Z18, Z22, Z26, Z30)
 	QUARTERS(Z19, Z23, Z27, Z31)
+	BROADCAST(0x80000000, Z10)
+	BROADCAST(32, Z11)
+	PAD(Z16)
+	PAD(Z17)
+	PAD(Z18)
+	PAD(Z19)
+	PAD(Z20)
+	PAD(Z21)
+	PAD(Z22)
+	PAD(Z23)
+	PAD(Z24)
+	PAD(Z25)
+	PAD(Z26)
+	PAD(Z27)
+	PAD(Z28)
+	PAD(Z29)
+	PAD(Z30)
+	PAD(Z31)
+
+	// A key's last block ends with its length in bits.
+	INCL         BX
+	VPBROADCASTD BX, Z8
+	VPCMPEQD     Z8, Z14, K2
+	VPSLLD       $3, Z12, K2, Z31
+
 	MOVQ constants+32(FP), AX
 	MOVL $4, CX
 
@@ -168,8 +226,7 @@ finish:
 	FINISH(5, Z5)
 	FINISH(6, Z6)
 	FINISH(7, Z7)
-	ADDQ $64, SI
-	INCL BX
+	ADDQ $64, DX
 	JMP  block
 
 done:

@@ -4,4 +4,4 @@ package index
 
 const hasLanes = false
 
-func hashLanes(*[8][lanes]uint32, *[lanes][laneBytes]byte, *[lanes]uint32) { panic("unreachable") }
+func hashLanes(*[8][lanes]uint32, *[lanes]*byte, *[lanes]uint32) { panic("unreachable") }

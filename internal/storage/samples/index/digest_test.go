@@ -15,11 +15,11 @@ func TestDigesterAgreesWithDigestOf(t *testing.T) {
 		sizes := r.Perm(laneBytes + 100)
 		want, got := make([]Digest, len(sizes)), make([]Digest, len(sizes))
 		for i, size := range sizes {
-			key := make([]byte, size)
+			key := make([]byte, size+64)
 			_, _ = source.Read(key)
+			key = key[:size] // What follows it must not count.
 			want[i] = DigestOf(key)
 			d.Add(key, &got[i])
-			clear(key)
 			if r.IntN(lanes) == 0 {
 				d.Flush()
 			}

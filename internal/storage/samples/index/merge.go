@@ -171,7 +171,7 @@ func (h *byNextPair) Pop() any {
 
 // mergeRows fills in ids, rows, digests and byKey. It reports whether each series has come through unchanged.
 func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
-	var key []byte
+	var keys []byte // of the batch
 	var pairs []uint32
 	digester, batch := new(Digester), make([]mergedRow, 0, 4*lanes)
 	for _, s := range sources {
@@ -190,15 +190,16 @@ func (t *tables) mergeRows(sources []*source, keep func(ID) bool) bool {
 			if digest := &batch[len(batch)-1].digest; s.known != nil {
 				*digest = s.known[row]
 			} else {
-				key = t.appendRow(key[:0], uint32(len(t.ids)-1))
-				digester.Add(key, digest)
+				start := len(keys)
+				keys = t.appendRow(keys, uint32(len(t.ids)-1))
+				digester.Add(keys[start:], digest)
 			}
-			if len(batch) == cap(batch) {
+			if len(batch) == cap(batch) || len(keys) > 4*lanes*laneBytes {
 				digester.Flush()
 				if !t.addDigests(batch) {
 					return false
 				}
-				batch = batch[:0]
+				batch, keys = batch[:0], keys[:0]
 			}
 		}
 	}
