@@ -45,7 +45,7 @@ func (r *request) delivery() Delivery {
 		}
 		series := &r.series[s.series]
 		hash := binary.LittleEndian.Uint64(series.digest[:])
-		if series.sender != 0 && r.batch != nil { // Before cluster version 4 the members of an HA group have the same series, and a standby's get no digest.
+		if series.sender != 0 && r.batch != nil { // Before cluster version 4 the members of an HA group have the same series.
 			hash = xxhash.Sum64(r.at(series.key)) ^ uint64(r.senderOfRecord(series))
 		}
 		d.Queue = min(d.Queue, hash)

@@ -19,6 +19,8 @@ import (
 
 const (
 	reserveStep = 64 << 10
+	// digestedAtOnce is so few series that their keys are still in the processor's nearest cache.
+	digestedAtOnce = 32
 	// These are what a request holds for each, with the slack of a growing slice. A sample may come back refused.
 	seriesBytes = int64(unsafe.Sizeof(requestSeries{})) * 5 / 4
 	sampleBytes = int64(unsafe.Sizeof(sample{})*5/4 + unsafe.Sizeof(write.Refusal{}))
@@ -54,8 +56,9 @@ type request struct {
 	backfill       bool
 	ruler          bool // it is the cluster's own, so a conflict is no refusal
 
-	phase   phase
-	counted count
+	phase    phase
+	counted  count
+	digested int // of series
 
 	// These are in the order of the message. They hold no pointers, so the collector skips them.
 	series  []requestSeries
@@ -102,7 +105,7 @@ type requestSeries struct {
 	key     span
 	hash    topology.Hash
 	sender  uint16         // see senderOf
-	digest  samples.Digest // set once it has a sample in a part
+	digest  samples.Digest // see digestSeries
 	unknown bool           // to the shard, which must be sent the key
 	grant   grantState
 	standIn bool // see addStandIn
@@ -177,6 +180,7 @@ func (r *request) Fill(read func() error) error {
 	}
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
+	r.digested = 0
 	return read()
 }
 
@@ -248,6 +252,9 @@ func (r *request) StartSeries(s *decode.Series) (err error) {
 	if s.From != nil {
 		series.sender, err = r.senderOf(s.From)
 	}
+	if len(r.series)-r.digested == digestedAtOnce {
+		r.digestSeries()
+	}
 	return err
 }
 
@@ -313,14 +320,19 @@ func (r *request) reserveMore() error {
 	return nil
 }
 
-var digesters = sync.Pool{New: func() any { return new(samples.Digester) }}
+// digestSeries gives a digest to each series that lacks one.
+func (r *request) digestSeries() {
+	var digester samples.Digester
+	for i := r.digested; i < len(r.series); i++ {
+		digester.Add(r.at(r.series[i].key), &r.series[i].digest)
+	}
+	digester.Flush()
+	r.digested = len(r.series)
+}
 
 // split deals the samples into parts. Before cluster version 4, those of HA senders must have their verdicts.
 func (r *request) split() {
-	digester, digested := digesters.Get().(*samples.Digester), int32(-1)
-	defer digesters.Put(digester)
-	defer r.encodeParts()
-	defer digester.Flush()
+	r.digestSeries()
 	if len(r.parts) == 0 {
 		r.parts = slices.Grow(r.parts, min(len(r.series), len(r.open)))
 	}
@@ -333,12 +345,9 @@ func (r *request) split() {
 				continue
 			}
 		}
-		if s.series != digested {
-			digester.Add(r.at(series.key), &series.digest)
-			digested = s.series
-		}
 		r.openPart(r.layout.Owner(series.hash)).link(int32(i))
 	}
+	r.encodeParts()
 }
 
 // openPart returns a part for a shard that has room for more.

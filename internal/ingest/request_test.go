@@ -38,7 +38,7 @@ func scrapesOfFull(t testing.TB, count int) []byte {
 func dealOut(t testing.TB, r *request, body []byte) {
 	require.NoError(t, decode.ReadMessage(bytes.NewReader(body), nil, func(message []byte) error {
 		d := decode.New(r, decode.Source{})
-		return r.Fill(func() error { return d.Version1(message) })
+		return d.Fill(func() error { return d.Version1(message) })
 	}))
 	r.split()
 }

@@ -34,8 +34,8 @@ func (r *Run) Add(digest *samples.Digest, t int64, f float64) {
 	}
 	b, at, tag := (*[MostPlainBytes]byte)(r.B[len(r.B):cap(r.B)]), 1, byte(seriesSame<<valueBits)
 	if digest != nil {
-		whole := *digest
-		*(*samples.Digest)(b[1:]), at, tag = whole, 1+digestBytes, seriesDigest<<valueBits
+		*(*[16]byte)(b[1:]), at, tag = [16]byte(digest[:]), 1+digestBytes, seriesDigest<<valueBits // In two pieces, it takes no call.
+		*(*[4]byte)(b[17:]) = [4]byte(digest[16:])
 	}
 	if t == r.lastT {
 		b[at] = 0
