@@ -47,7 +47,7 @@ func (s *server) findExemplars(ctx context.Context, c *call, l plan.Lookup, opti
 	lookup := c.encodeLookup(l)
 	if s.Peers.Version().Get() >= version.V4 {
 		_ = s.Ingest.SettleExemplars(ctx) // or else those from before the upgrade show a little later
-		all, err = s.Query.Exemplars(ctx, lookup, l.MinT, l.MaxT, options, c.account)
+		all, err = s.Query.Exemplars(ctx, l, lookup, options, c.account)
 		return all, nil, err
 	}
 	if _, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account); err != nil { // A lost shard is no mere warning.

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 )
@@ -27,37 +28,40 @@ const (
 	exemplarCalls, exemplarTries = 64, 3
 )
 
-// Exemplars returns each shard's answer to an encoded look-up of [mint, maxt]. It fails unless every shard answers.
-func (n *Node) Exemplars(ctx context.Context, lookup []byte, mint, maxt int64, o Options, account *budget.Account) ([]exemplars.Found, error) {
+// Exemplars returns each shard's answer to l, which lookup encodes. It fails unless every shard that can have its series answers.
+func (n *Node) Exemplars(ctx context.Context, l plan.Lookup, lookup []byte, o Options, account *budget.Account) ([]exemplars.Found, error) {
 	for tries := 1; ; tries++ {
-		read, err := n.Begin(ctx, mint, maxt, o, account)
+		read, err := n.Begin(ctx, l.MinT, l.MaxT, o, account)
 		if err != nil {
 			return nil, err
 		}
-		all, err := n.exemplarsAt(ctx, read, lookup)
+		all, err := n.exemplarsAt(ctx, read, l, lookup)
 		if failure.KindOf(err) != failure.Unavailable || tries == exemplarTries || n.AwaitLayout(ctx, read.Demand) != nil {
 			return all, err
 		}
 	}
 }
 
-func (n *Node) exemplarsAt(ctx context.Context, read *dispatch.Read, lookup []byte) ([]exemplars.Found, error) {
-	view := read.View
-	all, most := make([]exemplars.Found, view.Layout.Span()), min(int64(allExemplarBytes/view.Layout.Len()), exemplars.MostFoundBytes)
+func (n *Node) exemplarsAt(ctx context.Context, read *dispatch.Read, l plan.Lookup, lookup []byte) ([]exemplars.Found, error) {
+	view, asked := read.View, read.View.Layout.Set()
+	if read.Pin.Layout == view.Layout && len(l.Matchers) > 0 {
+		asked = read.MatchingEver(l.Matchers) // An exemplar's time need not be a sample's.
+	}
+	all, most := make([]exemplars.Found, view.Layout.Span()), min(int64(allExemplarBytes/max(asked.Len(), 1)), exemplars.MostFoundBytes)
 	inFlight := read.Account.Scope()
 	defer inFlight.Close()
-	if err := inFlight.Reserve(most * int64(view.Layout.Len())); err != nil {
+	if err := inFlight.Reserve(most * int64(asked.Len())); err != nil {
 		return nil, err
 	}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(exemplarCalls)
-	for id, holders := range view.All() {
+	for id := range asked.All() {
 		shard := scatter.Shard{ID: id, History: uint32(view.History(id)), Children: view.Layout.Children(id)}
 		if id < len(read.Pin.Shards) {
 			shard.Pin = read.Pin.Shards[id]
 		}
 		calls.Go(func() (err error) {
-			all[id], err = n.askForExemplars(ctx, scatter.ExemplarSearch{Shard: shard, Demand: read.Demand, MostBytes: most, Lookup: lookup}, holders)
+			all[id], err = n.askForExemplars(ctx, scatter.ExemplarSearch{Shard: shard, Demand: read.Demand, MostBytes: most, Lookup: lookup}, view.Shards[id])
 			return err
 		})
 	}

@@ -82,7 +82,7 @@ func (n *Node) serveTask(call context.Context, asker string, body []byte) (reply
 	if histories := d.Uint64(); d.Err() == nil && histories != view.Histories {
 		return nil, failure.New(failure.Unavailable, "%s goes by other shards, or by another history of some shard", n.config.Name)
 	}
-	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), feed.DecodePin(d, view.Layout), shuffle.DecodeTask(d)
+	request, demand, pin, task := decodeRequest(d), feed.DecodeDemand(d), n.DecodePin(d, view.Layout), shuffle.DecodeTask(d)
 	message := new(querypb.Errand)
 	d.Message(message)
 	if err := d.Finish(); err != nil {

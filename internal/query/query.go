@@ -141,7 +141,7 @@ func New(config Config) *Node {
 	}, []string{"source"})
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, AwaitLayout: n.AwaitLayout,
+		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout,
 	})
 	n.queue.PutOff = n.putOff
 	n.topology.Store(config.Topology)

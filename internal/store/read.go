@@ -13,8 +13,11 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/summary"
+	"github.com/fanoutdb/fanout/internal/cluster/summary/summarypb"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
@@ -46,6 +49,8 @@ func (n *Node) serveReads() {
 	n.config.Server.HandleNamed(feed.Method, n.feed.Serve)
 	n.config.Server.InTurn(feed.Method)
 	n.config.Server.Share(feed.Method)
+	n.config.Server.Handle(summary.Method, n.serveSummary)
+	n.config.Server.Share(summary.Method)
 	reads := scatter.New(n.config.Peers, n.config.Registerer)
 	reads.CheckFragment = plan.CheckEvaluator
 	reads.Serve(n.config.Server, n.config.Pool, n.scan)
@@ -74,7 +79,7 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	result := scatter.Scan{AsOf: math.MaxInt64}
 	var noQuorum map[int]error
 	if job.GetReadIndexes {
-		result.ReadIndexes, noQuorum = n.readIndexes(ctx, asked)
+		result.ReadIndexes, result.Summaries, noQuorum = n.readIndexes(ctx, asked)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -142,29 +147,56 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	return result, err
 }
 
-// readIndexes returns the read index of each shard, or why it has none. All wait at
-// once, since each that has no leader takes seconds to give up.
-func (n *Node) readIndexes(ctx context.Context, asked []scatter.Shard) (scatter.ReadIndexes, map[int]error) {
-	indexes, failed := scatter.ReadIndexes{}, map[int]error{}
+// readIndexes returns the read index of each shard and the version of its summary, or why it has no index.
+// All wait at once, since each that has no leader takes seconds to give up.
+func (n *Node) readIndexes(ctx context.Context, asked []scatter.Shard) (indexes, summaries scatter.ByShard, failed map[int]error) {
+	indexes, summaries, failed = scatter.ByShard{}, scatter.ByShard{}, map[int]error{}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, s := range asked {
 		id := s.ID
 		all.Go(func() {
-			var index uint64
-			r, err := n.serving(id)
-			if err == nil {
-				index, err = r.ReadIndex(ctx)
-			}
+			index, version, err := n.readIndex(ctx, id)
 			mu.Lock()
 			defer mu.Unlock()
 			if failed[id] = err; err == nil {
-				indexes[id] = index
+				indexes[id], summaries[id] = index, version
 			}
 		})
 	}
 	all.Wait()
-	return indexes, failed
+	return indexes, summaries, failed
+}
+
+func (n *Node) readIndex(ctx context.Context, id int) (index, summaryVersion uint64, err error) {
+	r, err := n.serving(id)
+	if err != nil {
+		return 0, 0, err
+	}
+	contents := r.Samples().Contents()
+	if index, err = r.ReadIndex(ctx); err != nil {
+		return 0, 0, err
+	}
+	if summaryVersion = r.Summary().VersionAt(index); r.Samples().Contents() != contents { // A repair installs an earlier state.
+		summaryVersion = 0
+	}
+	return index, summaryVersion, nil
+}
+
+func (n *Node) serveSummary(_ context.Context, request []byte) ([]byte, error) {
+	var asked summarypb.Request
+	if err := wire.Unmarshal(request, &asked); err != nil {
+		return nil, err
+	}
+	r, err := n.serving(int(asked.Shard))
+	if err != nil {
+		return nil, err
+	}
+	s := r.Summary()
+	if s == nil {
+		return nil, failure.New(failure.Unavailable, "%s has no summary of shard %d", n.config.Name, r.ID)
+	}
+	return s.Encode(), nil
 }
 
 func (n *Node) progress(s shard.Status) feed.Progress {
@@ -207,7 +239,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime, report.Timeline, report.Ancestors, report.Risk = r.Uptime(), r.Timeline(), status.Ancestors, status.Risk
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck
-		report.Applied, report.Written = status.Applied, r.Written()
+		report.Applied, report.Written, report.Summary = status.Applied, r.Written(), r.Summary().VersionAt(status.Applied)
 		report.Births, report.Children = status.Births, len(childrenOf(r.ID, status.Births))
 		report.ClockTrusted, report.DeletedAt, report.HAPending = r.ClockTrusted(), r.DeletedAt(), r.HAPending()
 		stamp, asked := since[r.ID]

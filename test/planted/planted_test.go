@@ -55,7 +55,7 @@ var bugs = map[string][]edit{
 	"stored histograms are all gauges":           {{"storage/native/layout.go", "return h.CounterResetHint == histogram.GaugeType }", "return true }"}},
 	"evidence is ignored":                        {{"promql/evidence/evidence.go", "	if len(merged.Evidence) == 0 {", "	if true {"}},
 	"a match on some labels sends no evidence":   {{"promql/operator/match.go", "a.evidence != nil && ", "false && "}},
-	"every shard makes vector(0)":                {{"store/scan/program.go", " && shard.ID == 0", ""}},
+	"every shard makes vector(0)":                {{"store/scan/program.go", " && shard.ID == s.fragment.First", ""}},
 	"a subquery's gaps are skipped":              {{"promql/plan/build.go", "&& !gaps &&", "&& (true || gaps) &&"}},
 	"a join on some labels is local":             {{"promql/plan/build.go", "right.Place == Placed && !m.On &&", "right.Place == Placed &&"}},
 	"a cached annotation keeps its position":     {{"base/steps/annotation.go", "shifted[i].Site.Operator += shift", "shifted[i].Site.Operator += max(shift, 0) * 0"}},

@@ -13,6 +13,7 @@ type Layout struct {
 	first  int
 	births []Birth // in the order in which they were added
 	plots  []plot  // by shard
+	all    ShardSet
 	byHash []owner
 	starts []int32 // for each value of a hash's top bits, the first of byHash that has such a hash
 	shift  uint8   // leaves those bits
@@ -66,6 +67,7 @@ func (l *Layout) fits(b Birth) bool {
 func (l *Layout) indexOwners() {
 	for shard := range l.All() {
 		l.byHash = append(l.byHash, owner{l.plots[shard].Last, shard})
+		l.all.Add(shard)
 	}
 	slices.SortFunc(l.byHash, func(a, b owner) int { return cmp.Compare(a.last, b.last) })
 	topBits := bits.Len(uint(len(l.byHash))) + 2
@@ -128,6 +130,9 @@ func (l *Layout) All() iter.Seq[int] {
 		}
 	}
 }
+
+// Set returns the shards. The caller must not change it.
+func (l *Layout) Set() ShardSet { return l.all }
 
 // Range returns the hashes of a shard that the layout has.
 func (l *Layout) Range(shard int) Range { return l.plots[shard].Range }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -57,6 +58,21 @@ func (s *ShardSet) Union(other ShardSet) {
 	}
 }
 
+// Without returns a new set, which lacks the shards of other.
+func (s ShardSet) Without(other ShardSet) ShardSet {
+	s = s.Clone()
+	for i := range min(len(s.words), len(other.words)) {
+		s.words[i] &^= other.words[i]
+	}
+	return s
+}
+
+// First returns the lowest shard of a set that is not empty.
+func (s ShardSet) First() int {
+	i := slices.IndexFunc(s.words, func(w uint64) bool { return w != 0 })
+	return i*64 + bits.TrailingZeros64(s.words[i])
+}
+
 func (s ShardSet) Clone() ShardSet { return ShardSet{slices.Clone(s.words)} }
 
 func (s ShardSet) Has(shard int) bool {
@@ -106,6 +122,25 @@ func (s ShardSet) String() string {
 		names = append(names, fmt.Sprint(shard))
 	}
 	return strings.Join(names, ", ")
+}
+
+// Runs lists the shards in short, as in "0-5, 7".
+func (s ShardSet) Runs() string {
+	var text []byte
+	for shard := range s.All() {
+		switch {
+		case shard == 0 || !s.Has(shard-1):
+			if len(text) > 0 {
+				text = append(text, ", "...)
+			}
+		case s.Has(shard + 1):
+			continue
+		default:
+			text = append(text, '-')
+		}
+		text = strconv.AppendInt(text, int64(shard), 10)
+	}
+	return string(text)
 }
 
 func (s ShardSet) Encode(e *wire.Encoder) {

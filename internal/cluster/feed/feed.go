@@ -13,6 +13,8 @@
 //
 // The reports also say which shards have split, and so which own the hashes (splits.go).
 //
+// They name the summaries by which reads skip shards (summaries.go).
+//
 // An idle query node gets most reports from another, and not from the stores (idle.go).
 //
 // The seal that clients are told covers only writes that every replica which answers must have (seal.go).
@@ -116,6 +118,8 @@ type Replica struct {
 	Timeline Timeline
 	// Changes has all that was written from the stamp asked for until SafeTime.
 	Changes []Change
+	// Summary is the version of its summary, or 0 if it has none.
+	Summary uint64
 
 	outvoted bool // set by the query node, which then uses nothing of it; see Watcher.vet
 	unproven bool // likewise; see Watcher.tooEarlyFor

@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed/feedpb"
+	"github.com/fanoutdb/fanout/internal/cluster/summary"
 )
 
 // A Pin names one state of each shard, by an index of its log. All of a query's fragments read those
@@ -23,6 +24,8 @@ type Pin struct {
 	Watermark Watermark
 	// Heard says that the view which it came from, and every later one, has the changes of all its writes.
 	Heard bool
+	// Summaries say which series the states can have. If it is nil, any shard may have any.
+	Summaries *summary.Directory
 }
 
 // A ShardPin names the state of a shard after the entry at Index. No entry after Least and up to Index has added a
@@ -35,7 +38,7 @@ type Watermark uint64
 
 // Encode is for a query node that reads on this one's behalf.
 func (p *Pin) Encode(e *wire.Encoder) {
-	m := &feedpb.Pin{AsOf: p.AsOf}
+	m := &feedpb.Pin{AsOf: p.AsOf, Summaries: p.Summaries.Versions()}
 	for _, s := range p.Shards {
 		m.Least, m.Index = append(m.Least, s.Least), append(m.Index, s.Index)
 	}
@@ -43,7 +46,7 @@ func (p *Pin) Encode(e *wire.Encoder) {
 }
 
 // DecodePin reads what Encode wrote for the same layout.
-func DecodePin(d *wire.Decoder, layout *topology.Layout) *Pin {
+func (w *Watcher) DecodePin(d *wire.Decoder, layout *topology.Layout) *Pin {
 	shards := layout.Span()
 	var m feedpb.Pin
 	d.Message(&m)
@@ -51,7 +54,7 @@ func DecodePin(d *wire.Decoder, layout *topology.Layout) *Pin {
 		d.Fail(wire.ErrMalformed)
 		return nil
 	}
-	p := &Pin{Layout: layout, Shards: make([]ShardPin, shards), AsOf: m.AsOf, At: monotonic.Now()}
+	p := &Pin{Layout: layout, Shards: make([]ShardPin, shards), AsOf: m.AsOf, At: monotonic.Now(), Summaries: w.Summaries(layout, m.Summaries)}
 	for shard := range p.Shards {
 		p.Shards[shard] = ShardPin{m.Least[shard], m.Index[shard]}
 	}
@@ -116,6 +119,8 @@ func (w *Watcher) pinView(v *View, now time.Time) {
 	if ordered {
 		p.Watermark = watermark
 	}
+	v.summarize(p, w.directory)
+	w.directory = p.Summaries
 }
 
 // Pin returns the pin for a read. Each of its states meets the read's demand, which the view must cover.
@@ -147,6 +152,11 @@ func (v *View) LowestPin(d Demand) *Pin {
 		}
 		p.Shards[shard], p.AsOf = ShardPin{lowest.index, lowest.index}, min(p.AsOf, lowest.stamp)
 	}
+	var last *summary.Directory
+	if v.pin != nil {
+		last = v.pin.Summaries
+	}
+	v.summarize(p, last)
 	return p
 }
 

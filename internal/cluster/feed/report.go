@@ -80,6 +80,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 			w.stalledTill = s.heardAt.Add(Lease)
 		}
 		w.addChanges(replica.Changes)
+		w.fetchSummary(s, &replica)
 		best := &w.shards[replica.Shard].best
 		resum = resum || best.SafeTime == w.heard && replica.SafeTime > w.heard || w.shards[replica.Shard].clock.trusted != w.trustsClocks.Load()
 		if replica.SafeTime >= best.SafeTime {

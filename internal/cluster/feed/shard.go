@@ -15,6 +15,8 @@ type shardRecord struct {
 	clock  clockCopy
 	pinned position // the furthest that a view has pinned
 
+	summaries heldSummaries
+
 	deletionHeardAt time.Time // when best.DeletedAt last rose
 
 	splitAt   int64 // the stamp of the last split in which it had a part

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/summary"
 )
 
 // A View is what a query node knew of the cluster at one moment. It is never
@@ -84,9 +85,10 @@ type Holder struct {
 	outvoted       bool
 	doubted        bool // see Watcher.Doubts
 	rank           uint64
-	leased         time.Time // Progress counts until then
-	problem        error     // why the last poll failed
-	replicaProblem string    // the replica's own Problem
+	leased         time.Time        // Progress counts until then
+	problem        error            // why the last poll failed
+	replicaProblem string           // the replica's own Problem
+	summary        *summary.Summary // nil if it has none, or this node has yet to get it
 }
 
 // All yields the view's shards, each with its holders.
@@ -190,6 +192,7 @@ func (w *Watcher) build(now time.Time) *View {
 			if h.Serving && !w.fits(r) {
 				h.Progress, h.replicaProblem = Progress{}, cmp.Or(r.Problem, "it has yet to split")
 			}
+			h.summary = w.shards[r.Shard].summaries.get(r.Summary)
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].best.SafeTime

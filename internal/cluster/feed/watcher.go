@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/summary"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
@@ -64,8 +65,9 @@ type Watcher struct {
 	clock       time.Time // View.clock, as of clockAt
 	clockAt     time.Time
 	changes     changeLog
-	view        *View  // nil if a report has come that the next query must not miss
-	nextRound   *round // nil if nobody waits for one
+	view        *View              // nil if a report has come that the next query must not miss
+	directory   *summary.Directory // of the last view's pin
+	nextRound   *round             // nil if nobody waits for one
 
 	impatientUntil time.Time // no round waits for replicas to apply a write before then
 

@@ -77,7 +77,7 @@ func decodeClass(d *wire.Decoder) Class {
 
 const crowdingUnit = 1.0 / 32
 
-// hasCPU is set in the byte of a reply's Miss if its CPU time follows, as it does from cluster version 4 on.
+// hasCPU is set in the byte of a reply's Miss if its CPU time, its summaries and its fullest shard follow, as they do from cluster version 4 on.
 const hasCPU = 1 << 7
 
 type reply struct {
@@ -86,7 +86,9 @@ type reply struct {
 	crowding    float64
 	asOf        int64
 	ends        feed.Ends
-	readIndexes ReadIndexes
+	readIndexes ByShard
+	summaries   ByShard
+	fullest     float64
 	cost        Cost
 	problem     string
 	miss        Miss
@@ -104,7 +106,7 @@ func encodeReply(s Scan, cost Cost, withCPU bool) []byte {
 	e := wire.Encoder{B: make([]byte, 0, size)}
 	e.Varint(s.AsOf)
 	s.Ends.Encode(&e)
-	s.ReadIndexes.Encode(&e)
+	s.ReadIndexes.encode(&e)
 	e.Varint(cost.Fragments)
 	e.Varint(cost.Hedges)
 	e.Varint(cost.NetworkBytes)
@@ -113,6 +115,8 @@ func encodeReply(s Scan, cost Cost, withCPU bool) []byte {
 	if withCPU {
 		e.Byte(byte(s.Miss) | hasCPU)
 		e.Varint(int64(cost.CPU))
+		s.Summaries.encode(&e)
+		e.Varint(int64(s.Fullest))
 	} else {
 		e.Byte(byte(s.Miss))
 	}
@@ -135,13 +139,13 @@ func decodeReply(b []byte) (reply, error) {
 	if len(b) == 1 {
 		return reply{size: decodeClass(d)}, d.Err()
 	}
-	r := reply{asOf: d.Varint(), ends: feed.DecodeEnds(d), readIndexes: DecodeReadIndexes(d), cost: Cost{Fragments: d.Varint(), Hedges: d.Varint(), NetworkBytes: d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
+	r := reply{asOf: d.Varint(), ends: feed.DecodeEnds(d), readIndexes: decodeByShard(d), cost: Cost{Fragments: d.Varint(), Hedges: d.Varint(), NetworkBytes: d.Varint()}, problem: d.String(), shards: topology.DecodeShardSet(d)}
 	flagged := d.Byte()
 	if r.miss = Miss(flagged &^ hasCPU); r.miss >= misses {
 		d.Fail(wire.ErrMalformed)
 	}
 	if flagged&hasCPU != 0 {
-		r.cost.CPU = time.Duration(max(d.Varint(), 0))
+		r.cost.CPU, r.summaries, r.fullest = time.Duration(max(d.Varint(), 0)), decodeByShard(d), float64(d.Varint())
 	}
 	r.size, r.worked, r.crowding, r.price = decodeClass(d), time.Duration(d.Varint()), crowdingUnit*float64(d.Byte()), cardinality.DecodePrice(d)
 	if d.Bool() {

@@ -344,9 +344,9 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 		g.result.Count.Add(r.count)
 	}
 	g.result.AsOf, g.result.Ends = min(g.result.AsOf, r.asOf), append(g.result.Ends, r.ends...)
-	for shard, index := range r.readIndexes {
-		g.result.ReadIndexes.set(shard, index)
-	}
+	g.result.ReadIndexes.add(r.readIndexes)
+	g.result.Summaries.add(r.summaries)
+	g.result.Fullest = max(g.result.Fullest, r.fullest, r.price.Series/float64(r.shards.Len()))
 	var rivals []*attempt
 	for _, t := range a.shards {
 		if r.shards.Has(t.ID) {

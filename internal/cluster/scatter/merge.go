@@ -66,5 +66,5 @@ func (s *Scatterer) serveMerge(ctx context.Context, job Job, routes []route, acc
 	if err != nil {
 		r.Cost = g.failedCost()
 	}
-	return Scan{Answer: r.Answer, AsOf: r.AsOf, Ends: r.Ends, ReadIndexes: r.ReadIndexes, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
+	return Scan{Answer: r.Answer, AsOf: r.AsOf, Ends: r.Ends, ReadIndexes: r.ReadIndexes, Summaries: r.Summaries, Fullest: r.Fullest, Size: r.Size, Worked: time.Since(g.started) - r.Delay}, r.Cost, err
 }

@@ -20,7 +20,7 @@ const mergedStores = 3 * mergeShards
 // runBulky requires that each shard counts once, but for those that the job skips.
 func (c cluster) runBulky(t *testing.T, ticket Ticket, skip topology.ShardSet) {
 	job := c.job(false)
-	job.Bulky, job.Ticket, job.Skip = true, ticket, skip
+	job.Bulky, job.Ticket, job.Only = true, ticket, c.view.Layout.Set().Without(skip)
 	result, err := c.root.Run(t.Context(), job, c.view, nil)
 	require.NoError(t, err)
 	table, err := result.Partial.Finish()

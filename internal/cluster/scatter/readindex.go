@@ -5,22 +5,23 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
-// ReadIndexes are indexes in the logs of shards, by shard. A job with GetReadIndexes returns those
-// that cover every write acknowledged before it, and a replica that has applied
-// its shard's read index can then serve a strong read without a quorum, or any wait.
-type ReadIndexes map[int]uint64
+// A job with GetReadIndexes returns an index in each shard's log that covers every write acknowledged before it. A replica
+// that has applied that index can then serve a strong read without a quorum, or any wait.
+// From cluster version 4 on, the job also returns the version of a summary that covers the index.
 
-// Encode appends the indexes, in any order.
-func (m ReadIndexes) Encode(e *wire.Encoder) {
+// ByShard has one of those numbers for each shard.
+type ByShard map[int]uint64
+
+// encode appends the numbers, in any order.
+func (m ByShard) encode(e *wire.Encoder) {
 	e.Count(len(m))
-	for shard, index := range m {
+	for shard, n := range m {
 		e.Int(shard)
-		e.Uvarint(index)
+		e.Uvarint(n)
 	}
 }
 
-// DecodeReadIndexes reads what Encode wrote.
-func DecodeReadIndexes(d *wire.Decoder) (m ReadIndexes) {
+func decodeByShard(d *wire.Decoder) (m ByShard) {
 	for range d.CountUpTo(topology.MaxShards) {
 		m.set(d.Int(), d.Uvarint())
 	}
@@ -28,9 +29,15 @@ func DecodeReadIndexes(d *wire.Decoder) (m ReadIndexes) {
 }
 
 // set leaves the reads that are not strong without a map.
-func (m *ReadIndexes) set(shard int, index uint64) {
+func (m *ByShard) set(shard int, n uint64) {
 	if *m == nil {
-		*m = ReadIndexes{}
+		*m = ByShard{}
 	}
-	(*m)[shard] = index
+	(*m)[shard] = n
+}
+
+func (m *ByShard) add(other ByShard) {
+	for shard, n := range other {
+		m.set(shard, n)
+	}
 }

@@ -61,6 +61,23 @@ func routesAsOf(layout *topology.Layout, newest []route) ([]route, error) {
 	return all, nil
 }
 
+// only returns the routes of some shards, or all of them for the empty set. Routes are in the order of their shards.
+func only(shards topology.ShardSet, all []route) []route {
+	n := shards.Len()
+	if n == 0 || n == len(all) {
+		return all
+	}
+	some := make([]route, 0, n)
+	for shard := range shards.All() {
+		i := min(shard, len(all)-1)
+		for all[i].ID > shard { // The numbers have gaps while shards split.
+			i--
+		}
+		some = append(some, all[i])
+	}
+	return some
+}
+
 // lostAlready returns the error for the shards whose stores have all been given up, if there are any. Reads pile up while a loss is
 // being noticed. If each then asked those stores again, the last would have its refusal late, and the other stores would work for nothing.
 func lostAlready(routes []route) error {

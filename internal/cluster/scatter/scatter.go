@@ -1,8 +1,8 @@
-// Package scatter runs a fragment on every shard and merges the partials.
+// Package scatter runs a fragment on the shards and merges the partials.
 //
 // Each shard counts once: a reply says which shards it covers, one that
 // overlaps what is merged already is dropped whole, and nothing short of all
-// shards is returned. So asking twice is always safe, and any store that falls
+// that were asked is returned. So asking twice is always safe, and any store that falls
 // silent is hedged.
 //
 // Start at [Scatterer.Run].
@@ -51,7 +51,7 @@ type Job struct {
 
 	// These are not sent.
 	Layout   *topology.Layout  // that of Pins; nil for the view's
-	Skip     topology.ShardSet // shards that would add nothing. They are not asked, and the result does not cover them
+	Only     topology.ShardSet // unless it is empty, the others would add nothing. They are not asked, and the result does not cover them
 	SizeOnly bool              // it reads only indexes, so the metrics leave it out
 	Bulky    bool              // its partials are large, and merged they are little larger than one
 	Spread   bool              // it costs each store far more than a message does, so it has the cores of all zones, as a heavy job has
@@ -64,10 +64,11 @@ type Result struct {
 	cardinality.Answer
 	Layout *topology.Layout // the shards that were asked
 	// AsOf is the least safe time of the replicas that were read.
-	AsOf        int64
-	Ends        feed.Ends   // nothing beyond these was read
-	ReadIndexes ReadIndexes // of GetReadIndexes
-	Size        Class       // the largest that any store has found it to be
+	AsOf                   int64
+	Ends                   feed.Ends // nothing beyond these was read
+	ReadIndexes, Summaries ByShard   // of GetReadIndexes
+	Fullest                float64   // the most series that any store has priced for each of its shards
+	Size                   Class     // the largest that any store has found it to be
 	// Delay is the longest that any reply took, beyond the time that its store worked on it. It grows with every
 	// queue on the way: the store's own, its sockets' and its machine's.
 	Delay time.Duration
@@ -125,7 +126,7 @@ func New(peers *transport.Peers, registerer prometheus.Registerer) *Scatterer {
 	return s
 }
 
-// Run runs a job on every shard of a view. With an error, the result has only its Cost.
+// Run runs a job on the shards of a view. With an error, the result has only its Cost.
 func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *budget.Account) (Result, error) {
 	routes := s.routes(view)
 	if job.Layout != nil && job.Layout != view.Layout {
@@ -134,14 +135,13 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 			return Result{}, err
 		}
 	}
-	if job.Skip.Len() > 0 {
-		routes = slices.DeleteFunc(slices.Clone(routes), func(r route) bool { return job.Skip.Has(r.ID) })
-	}
+	all := len(routes)
+	routes = only(job.Only, routes)
 	if err := lostAlready(routes); err != nil {
 		return Result{}, err
 	}
 	g := s.newGather(ctx, job, routes, account)
-	s.skipped.Add(float64(job.Skip.Len()))
+	s.skipped.Add(float64(all - len(routes)))
 	g.result.Layout = cmp.Or(job.Layout, view.Layout)
 	if g.wantsMergers() {
 		g.appointMergers()

@@ -158,7 +158,7 @@ func TestPinsReachTheirShardsThroughMergers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := start(t, directShards+3, func(int) Scanner { return echo })
 		job := c.job(true)
-		indexes := ReadIndexes{}
+		indexes := ByShard{}
 		for shard := range c.view.Shards {
 			indexes[shard] = uint64(1000 + shard)
 			job.Pins = append(job.Pins, feed.ShardPin{Least: uint64(shard), Index: indexes[shard]})

@@ -19,12 +19,13 @@ const (
 
 // A Scan is what a store makes of a job with its own replicas.
 type Scan struct {
-	cardinality.Answer             // of the shards that it can vouch for
-	AsOf               int64       // their least safe time, before they were read
-	Ends               feed.Ends   // how far their logs had got afterwards
-	ReadIndexes        ReadIndexes // theirs, for GetReadIndexes
-	Problem            string      // why the other shards were left out
-	Miss               Miss        // if any of them lacked only its pin
+	cardinality.Answer               // of the shards that it can vouch for
+	AsOf                   int64     // their least safe time, before they were read
+	Ends                   feed.Ends // how far their logs had got afterwards
+	ReadIndexes, Summaries ByShard   // theirs, for GetReadIndexes
+	Fullest                float64   // as in a Result, if it is a merging store's
+	Problem                string    // why the other shards were left out
+	Miss                   Miss      // if any of them lacked only its pin
 	// Size is the job's, by its price. If its class does not take that, the store has not run it.
 	Size     Class
 	Worked   time.Duration // how long the job took, its time in the queue aside

@@ -41,7 +41,7 @@ func (f *Fragment) Encode(e *wire.Encoder) {
 	e.Float(f.Cap.CPU)
 	e.Varint(f.Cap.Bytes)
 	e.Varint(f.Cap.Candidates)
-	e.Bool(f.SizeOnly)
+	f.encodeFlags(e)
 	e.Bytes(f.Brackets)
 	for _, in := range f.Inputs {
 		if e.Bool(in.BuildSide != nil); in.BuildSide != nil {
@@ -67,7 +67,8 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 	}
 	f.Grid, f.Lookup, f.Tenants = steps.DecodeGrid(d), decodeLookup(d), tenant.Decode(d)
 	f.Partition, f.Cap = DecodePartition(d), Cap{d.Varint(), d.Float(), d.Varint(), d.Varint()}
-	if f.SizeOnly, f.Brackets = d.Bool(), d.Bytes(); !f.SizeOnly {
+	f.decodeFlags(d)
+	if f.Brackets = d.Bytes(); !f.SizeOnly {
 		for range program.inputs {
 			if d.Bool() {
 				f.Inputs = append(f.Inputs, Input{BuildSide: broadcast.Decode(d)})
@@ -83,6 +84,35 @@ func DecodeFragment(b []byte) (*Fragment, error) {
 		return nil, fmt.Errorf("decoding a fragment: %w", err)
 	}
 	return f, nil
+}
+
+// A fragment has one byte of these. If it has hasFirst, that shard follows.
+const (
+	isSizeOnly = 1 << iota
+	hasFirst
+)
+
+func (f *Fragment) encodeFlags(e *wire.Encoder) {
+	var flags byte
+	if f.SizeOnly {
+		flags = isSizeOnly
+	}
+	if f.First == 0 {
+		e.Byte(flags)
+		return
+	}
+	e.Byte(flags | hasFirst)
+	e.Int(f.First)
+}
+
+func (f *Fragment) decodeFlags(d *wire.Decoder) {
+	flags := d.Byte()
+	if flags > isSizeOnly|hasFirst {
+		d.Fail(wire.ErrMalformed)
+	}
+	if f.SizeOnly = flags&isSizeOnly != 0; flags&hasFirst != 0 {
+		f.First = d.Int()
+	}
 }
 
 func (p *Program) encode(e *wire.Encoder) {

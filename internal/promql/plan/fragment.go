@@ -103,6 +103,9 @@ type Fragment struct {
 	Brackets []byte
 	// SizeOnly has every store answer with its size. Such a fragment needs no Inputs.
 	SizeOnly bool
+	// First is the shard that gives the rows, errors and warnings which need no series: the lowest that is asked. Series without
+	// hashed labels are on shard 0, so that is asked if any of them can match. Any other needs cluster version 4.
+	First int
 
 	// These are not sent.
 	Skip     topology.ShardSet // shards that are known to have none of its series
@@ -167,6 +170,18 @@ func (n *Node) Selects(g steps.Grid, lookback time.Duration) Lookup {
 	})
 	if l.Matchers == nil { // a subquery without a step
 		l.MinT, l.MaxT = g.Start, g.Start
+	}
+	return l
+}
+
+// Selects returns all that f reads on the shards. It has no selector only if f reads nothing.
+func (f *Fragment) Selects() Lookup {
+	if f.Root != nil {
+		return f.Root.Selects(f.Grid, f.Lookback)
+	}
+	l := f.Lookup
+	if len(l.Matchers) == 0 {
+		l.Matchers = [][]*labels.Matcher{nil}
 	}
 	return l
 }

@@ -11,9 +11,5 @@ func (f *Fragment) Address(tenants tenant.Scope) error {
 	if f.Tenants = tenants; !tenants.Several() {
 		return nil
 	}
-	l := f.Lookup
-	if f.Root != nil {
-		l = f.Root.Selects(f.Grid, f.Lookback)
-	}
-	return tenants.CheckCost(slices.Concat(l.Matchers...))
+	return tenants.CheckCost(slices.Concat(f.Selects().Matchers...))
 }

@@ -17,8 +17,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/cluster/summary"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/running"
@@ -28,7 +30,8 @@ import (
 type Config struct {
 	Scatterer *scatter.Scatterer
 	Queue     *admit.Queue
-	View      func() *feed.View // the newest
+	View      func() *feed.View                                   // the newest
+	Summaries func(*topology.Layout, []uint64) *summary.Directory // as feed.Watcher.Summaries
 	// AwaitLayout returns once a read that has met a split is worth another try, or else why it is not.
 	AwaitLayout func(context.Context, feed.Demand) error
 }
@@ -36,6 +39,7 @@ type Config struct {
 // A Dispatcher is what all of a query node's reads share.
 type Dispatcher struct {
 	config Config
+	finder *summary.Finder
 	// sizes has the shapes of fragment that have been large. Otherwise each read in a surge of heavy
 	// ones would have all stores select its series, only to be refused.
 	sizes *lru.Cache[uint64, knownSize]
@@ -45,6 +49,7 @@ type Dispatcher struct {
 type knownSize struct {
 	class      scatter.Class
 	shardPrice float64 // in seconds; 0 if it was not run
+	skew
 }
 
 // isLarge reports whether such a fragment is worth the cores of all zones. A dashboard sends dozens of
@@ -58,7 +63,7 @@ const sizesKept = 10_000
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
-	return &Dispatcher{config, lru.New[uint64, knownSize](sizesKept)}
+	return &Dispatcher{config, summary.NewFinder(), lru.New[uint64, knownSize](sizesKept)}
 }
 
 // classOf returns the most urgent class for a fragment of some size.
@@ -119,11 +124,16 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 			}
 			return scatter.Result{}, sent, failure.New(failure.Unavailable, "a shard was recovered or restored during the query: try again")
 		}
+		asked := cmp.Or(job.Only.Len(), r.Shards())
+		bearing, matters := bearingOf(result, asked), size.bearing > 0 || result.Count != nil && !f.SizeOnly
 		size = knownSize{class: result.Size}
 		if result.Count == nil {
-			size.shardPrice = result.Price.CPU / float64(r.Shards())
+			size.shardPrice = result.Price.CPU / float64(asked)
 		}
-		if known || size.isLarge() {
+		if matters && bearing > 0 {
+			size.skew = skew{bearing, selectorsOf(f)}
+		}
+		if known || size.isLarge() || size.bearing > 0 {
 			r.sizes.Put(shape, size, 1)
 		}
 		if ticket.Class.Takes(size.class) {

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -61,14 +61,12 @@ type Result struct {
 	Price   cardinality.Price
 	Version cache.Version
 	Moved   int64 // bytes, to and from the stores
+	Bearing int   // as Read.Bearing, by these replies
 }
 
 // SealedThrough is the time at and before which this read missed no remote
 // write, past or future.
 func (r *Read) SealedThrough() int64 { return r.View.SealedThrough }
-
-// Shards returns how many shards the read asks.
-func (r *Read) Shards() int { return cmp.Or(r.Pin.Layout, r.View.Layout).Len() }
 
 // GetReadIndexes makes the read a strong one: it asks each shard's leader for a read index, and
 // pins that. Only this step needs a quorum, and may wait seconds for one,
@@ -90,9 +88,12 @@ func (r *Read) GetReadIndexes(ctx context.Context, follows func(ctx context.Cont
 		}
 	}
 	pin.Layout, pin.Shards = result.Layout, make([]feed.ShardPin, result.Layout.Span())
+	versions := make([]uint64, len(pin.Shards))
 	for shard := range pin.Shards {
+		versions[shard] = result.Summaries[shard]
 		pin.Shards[shard] = feed.ShardPin{Least: result.ReadIndexes[shard], Index: result.ReadIndexes[shard]}
 	}
+	pin.Summaries = r.config.Summaries(pin.Layout, versions)
 	r.Pin, r.Strong = pin, true
 	return nil
 }
@@ -100,7 +101,7 @@ func (r *Read) GetReadIndexes(ctx context.Context, follows func(ctx context.Cont
 // No series has a label without a name.
 var nothing = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "", "any")}}
 
-// Scatter runs f once on every shard that it does not skip.
+// Scatter runs f once on every shard that can have its series.
 func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	scope := r.Account.Scope()
 	defer scope.Close()
@@ -115,10 +116,8 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	if err := f.Address(r.Tenants); err != nil {
 		return Result{}, err
 	}
-	var e wire.Encoder
-	f.Encode(&e)
-	pin := r.Pin
-	job := scatter.Job{Fragment: e.B, Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Skip: f.Skip, Bulky: f.IsBulky()}
+	pin, asked := r.Pin, r.Asked(f)
+	job := scatter.Job{Fragment: encodeFor(asked.First(), *f), Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Only: asked, Bulky: f.IsBulky()}
 	if pin.Heard {
 		job.QuietSince = r.View.QuietSince(f.Window())
 	}
@@ -126,6 +125,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	if missed, ok := errors.AsType[scatter.PinMissed](err); ok && r.Unrelated && (!r.Strong || missed.Miss == scatter.OtherRange) {
 		r.FellBehind()
 		job.Pins, job.Layout, job.GetReadIndexes = nil, nil, r.Strong
+		job.Fragment, job.Only, asked = encodeFor(0, *f), topology.ShardSet{}, r.layout().Set() // No summary is of that state.
 		result, sent, err = r.run(ctx, f, job)
 		pin = &feed.Pin{AsOf: result.AsOf, At: sent}
 	}
@@ -142,7 +142,10 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	}
 	stage := Stage{
 		Fragment: f.String(), Steps: f.Grid.Len, Seconds: time.Since(started).Seconds(),
-		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Skipped: int64(f.Skip.Len()), NetworkBytes: result.NetworkBytes},
+		Work: Work{Fragments: result.Fragments, Hedges: result.Hedges, Skipped: int64(r.Shards() - asked.Len()), NetworkBytes: result.NetworkBytes},
+	}
+	if stage.Skipped > 0 {
+		stage.Asked = asked.Runs()
 	}
 	if stage.TooLarge = result.Count != nil; !stage.TooLarge {
 		stage.Series, stage.Samples, stage.CPUSeconds = result.Partial.Series, int64(result.Price.Samples), result.Price.CPU
@@ -150,5 +153,12 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	r.Record(stage)
 	r.Payer.Charge(running.Cost{Series: stage.Series})
 	version := cache.VersionOfRead(pin.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), max(stage.Series, 1)).At(pin)
-	return Result{result.Partial, result.Count, result.Price, version, result.NetworkBytes}, nil
+	return Result{result.Partial, result.Count, result.Price, version, result.NetworkBytes, bearingOf(result, asked.Len())}, nil
+}
+
+func encodeFor(first int, f plan.Fragment) []byte {
+	var e wire.Encoder
+	f.First = first
+	f.Encode(&e)
+	return e.B
 }

@@ -25,14 +25,15 @@ type Stats struct {
 	Engine []string `json:"engine,omitempty"`
 }
 
-// A Stage is one fragment, run on every shard.
+// A Stage is one fragment, run on the shards that can have its series.
 type Stage struct {
 	Fragment string  `json:"fragment"`
 	Steps    int     `json:"steps"`
 	Seconds  float64 `json:"seconds"`
-	Node     string  `json:"node,omitempty"`     // the query node that ran it, if not the one that was asked
-	TooLarge bool    `json:"tooLarge,omitempty"` // the stores answered with its size
-	Joined   bool    `json:"joined,omitempty"`   // it ran for another request
+	Node     string  `json:"node,omitempty"`        // the query node that ran it, if not the one that was asked
+	TooLarge bool    `json:"tooLarge,omitempty"`    // the stores answered with its size
+	Joined   bool    `json:"joined,omitempty"`      // it ran for another request
+	Asked    string  `json:"askedShards,omitempty"` // such as "3-5, 9", unless it has asked all
 	Work
 }
 
@@ -123,6 +124,7 @@ func (s Stats) Encode(e *wire.Encoder) {
 		e.Varint(int64(stage.Seconds * float64(time.Second)))
 		e.Bool(stage.TooLarge)
 		e.Bool(stage.Joined)
+		e.String(stage.Asked)
 		stage.Work.encode(e)
 	}
 }
@@ -136,7 +138,7 @@ func DecodeStats(d *wire.Decoder) Stats {
 		return s
 	}
 	for range n {
-		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), TooLarge: d.Bool(), Joined: d.Bool(), Work: decodeWork(d)})
+		s.Stages = append(s.Stages, Stage{Fragment: d.String(), Steps: d.Int(), Seconds: time.Duration(d.Varint()).Seconds(), TooLarge: d.Bool(), Joined: d.Bool(), Asked: d.String(), Work: decodeWork(d)})
 	}
 	return s
 }

@@ -26,11 +26,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/summary"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -59,6 +61,10 @@ type Cluster struct {
 	AwaitCore func(context.Context) (func(), error) // as in root.Sources
 	// Skipper, if it is set, lets fragments skip shards. It needs a fake clock.
 	Skipper *root.Skipper
+	// Summarized has fragments skip shards by their summaries, which know only of what Load has stored.
+	Summarized bool
+	// Place, if it is set, gives each series its shard in place of its hash.
+	Place func(labels.Labels) int
 	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
 	Seal int64
 	// Delayed makes each reply take a time that follows from the seed. On a fake
@@ -70,21 +76,27 @@ type Cluster struct {
 	Sent    []*plan.Fragment
 	Bytes   int
 	Largest int64
+	// Skipped counts the shards that all fragments so far have not asked.
+	Skipped int
 
-	mu      sync.Mutex     // for Sent, Bytes, Largest and onTime, and each request's count of scatters
-	onTime  map[apart]bool // those whose other series have been read
-	t       testing.TB
-	dir     string
-	cache   *cache.Cache
-	changes feed.Changes
-	stamp   int64 // of the next change
+	mu         sync.Mutex     // for Sent, Bytes, Largest and onTime, and each request's count of scatters
+	onTime     map[apart]bool // those whose other series have been read
+	t          testing.TB
+	dir        string
+	cache      *cache.Cache
+	changes    feed.Changes
+	keys       []summary.Builder  // by shard
+	summaries  []*summary.Summary // of those, or nil if they have changed
+	dispatcher *dispatch.Dispatcher
+	stamp      int64 // of the next change
 }
 
 // New returns an empty cluster, which is closed when the test ends.
 func New(t testing.TB, shards int, seed uint64) *Cluster {
 	c := &Cluster{
-		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)), Seal: math.MinInt64,
+		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)), Seal: math.MinInt64, Summarized: seed%4 != 3,
 		t: t, dir: t.TempDir(), cache: cache.New(1<<34, time.Hour, nil), onTime: map[apart]bool{},
+		keys: make([]summary.Builder, shards), summaries: make([]*summary.Summary, shards), dispatcher: dispatch.New(dispatch.Config{}),
 		stamp: 1 << 50, // long after every sample
 	}
 	selections := scan.NewSelections(1 << 30)
@@ -112,7 +124,15 @@ func (c *Cluster) Load(batch []promql.Sample) {
 	}
 	change := feed.Change{MinT: batch[0].T, MaxT: batch[0].T, Lateness: 1, Shared: batch[0].Metric}
 	for _, s := range batch {
-		db := c.Shards[topology.ShardOf(s.Metric, len(c.Shards))].Samples
+		shard := topology.ShardOf(s.Metric, len(c.Shards))
+		if c.Place != nil {
+			shard = c.Place(s.Metric)
+		}
+		key := placement.Key{Tenant: s.Metric.Get(tenant.StoredLabel), Job: s.Metric.Get(summary.JobLabel), Namespace: s.Metric.Get(summary.NamespaceLabel)}
+		if c.keys[shard].Add(key, summary.Span{MinT: s.T, MaxT: s.T}) {
+			c.summaries[shard] = nil
+		}
+		db := c.Shards[shard].Samples
 		id, err := db.Create(samples.AppendKey(nil, s.Metric))
 		if err == nil && s.H != nil {
 			_, err = db.AppendHistogram(id, s.T, s.H)
@@ -212,7 +232,7 @@ func (c *Cluster) ask(q suite.Query, options plan.Options, seed func() uint64, f
 	if err != nil {
 		return suite.Answer{}, err
 	}
-	stores, pool := &stores{Cluster: c, plan: p, tenants: p.Tenants, seed: seed()}, c.Pool()
+	stores, pool := &stores{Cluster: c, plan: p, read: c.newRead(p.Tenants), seed: seed()}, c.Pool()
 	from := root.Sources{Stores: stores, Sharer: c.Sharer, AwaitCore: c.AwaitCore, Skipper: c.Skipper, Fuser: fuser, Helpers: func() []shuffle.Helper { return []shuffle.Helper{stores.help} }}
 	if !c.Uncached {
 		_, maxt := p.Window()
@@ -295,20 +315,40 @@ func (c *Cluster) Pool() *budget.Pool {
 
 // Stores returns the stores as a request that is not a query sees them.
 func (c *Cluster) Stores() root.Stores {
-	return &stores{Cluster: c, tenants: c.Options.Tenants, seed: c.Rand.Uint64()}
+	return &stores{Cluster: c, read: c.newRead(c.Options.Tenants), seed: c.Rand.Uint64()}
+}
+
+// newRead returns a read that only says which shards to ask.
+func (c *Cluster) newRead(tenants tenant.Scope) *dispatch.Read {
+	pin := &feed.Pin{Layout: topology.FirstLayout(len(c.Shards))}
+	if c.Summarized {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for shard, s := range c.summaries {
+			if s == nil {
+				c.summaries[shard] = c.keys[shard].Summary(0)
+			}
+		}
+		pin.Summaries = summary.NewDirectory(pin.Layout, slices.Clone(c.summaries), nil)
+	}
+	return &dispatch.Read{Dispatcher: c.dispatcher, Tenants: tenants, Pin: pin, View: new(feed.View)}
 }
 
 // stores is the cluster as one request sees it.
 type stores struct {
 	*Cluster
-	tenants tenant.Scope
-	plan    *plan.Plan
-	seed    uint64
+	read *dispatch.Read
+	plan *plan.Plan
+	seed uint64
 
 	scatters int // failed ones too
 }
 
 func (s *stores) Shards() int { return len(s.Cluster.Shards) }
+
+func (s *stores) Asked(f *plan.Fragment) topology.ShardSet { return s.read.Asked(f) }
+
+func (s *stores) Bearing(*plan.Fragment) int { return 0 }
 
 func (s *stores) AwaitMemory(context.Context, int64) (leave func(), err error) {
 	return func() {}, nil
@@ -328,13 +368,14 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 	if err := s.check(f); err != nil {
 		return dispatch.Result{}, err
 	}
-	f.Tenants = s.tenants
+	asked := s.Asked(f)
+	f.Tenants, f.First = s.read.Tenants, asked.First()
 	var e wire.Encoder
 	f.Encode(&e)
 	started, r := time.Now(), s.receive(e.B)
 	byStore := make([][]scan.Shard, 1+r.IntN(s.Shards()))
 	for _, shard := range s.Cluster.Shards {
-		if i := r.IntN(len(byStore)); !f.Skip.Has(shard.ID) {
+		if i := r.IntN(len(byStore)); asked.Has(shard.ID) {
 			byStore[i] = append(byStore[i], shard)
 		}
 	}
@@ -365,6 +406,7 @@ func (s *stores) Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.Skipped += s.Shards() - asked.Len()
 	s.Sent, s.Largest = append(s.Sent, f), max(s.Largest, result.Size())
 	return result, nil
 }

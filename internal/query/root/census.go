@@ -90,9 +90,10 @@ func (from *Sources) emptyShards(ctx context.Context, l plan.Lookup, read *cache
 	return empty
 }
 
-// skips reports whether emptyShards may be called.
-func (from *Sources) skips() bool {
-	return from.Skipper != nil && from.Cache != nil && !from.Reader.Rule && from.Stores.Shards() >= from.Skipper.leastShards
+// skips reports whether emptyShards may be called for f. A census cannot pay where the shards' summaries leave few to ask.
+func (from *Sources) skips(f *plan.Fragment) bool {
+	return from.Skipper != nil && from.Cache != nil && !from.Reader.Rule && from.Stores.Shards() >= from.Skipper.leastShards &&
+		2*from.Stores.Asked(f).Len() > from.Stores.Shards()
 }
 
 func (from *Sources) shardsWithout(ctx context.Context, matchers []*labels.Matcher, mint, maxt int64) (empty topology.ShardSet, _ cache.Version) {

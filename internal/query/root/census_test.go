@@ -23,7 +23,7 @@ func TestSkippingShardsChangesNoByte(t *testing.T) {
 	for seed := *firstWorld; seed < *firstWorld+some; seed++ {
 		g := newGenerator(seed + 1)
 		c := querytest.New(t, 16, seed)
-		c.Skipper = root.NewSkipper(1)
+		c.Skipper, c.Summarized = root.NewSkipper(1), false
 		skipped += askAsACrowd(t, g, c, g.views, func(s promql.Sample) bool { return s.Metric.Get("job") == "y" })
 	}
 	t.Log(skipped)
@@ -32,7 +32,7 @@ func TestSkippingShardsChangesNoByte(t *testing.T) {
 
 func TestACensusServesOnlyItsOwnTenants(t *testing.T) {
 	c := querytest.New(t, 16, 0)
-	c.Skipper = root.NewSkipper(1)
+	c.Skipper, c.Summarized = root.NewSkipper(1), false
 	for i, owner := range []string{"a", "b", "b"} {
 		c.Load([]promql.Sample{{Metric: labels.FromStrings("__name__", "up", "job", "j", "host", fmt.Sprint(i), tenant.StoredLabel, owner)}})
 	}
@@ -52,7 +52,7 @@ func TestACensusServesOnlyItsOwnTenants(t *testing.T) {
 func TestAFragmentGoesOnlyToTheShardsThatHaveItsSeries(t *testing.T) {
 	const shards, hour = 24, 3600_000
 	c := querytest.New(t, shards, 0)
-	c.Skipper = root.NewSkipper(1)
+	c.Skipper, c.Summarized = root.NewSkipper(1), false
 	load := func(name, job string, at int64, hosts int) {
 		for i := range hosts {
 			c.Load([]promql.Sample{{Metric: labels.FromStrings("__name__", name, "job", job, "host", fmt.Sprint(at, i)), T: at, F: 1}})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -16,10 +17,13 @@ import (
 // An Estimate is what a query would cost without the cache, by the index alone.
 type Estimate struct {
 	budget.Work
-	Rows        int64  `json:"rows"`              // the most that any stage has
-	MemoryBytes int64  `json:"memoryBytes"`       // of the largest stage, if in one task
-	Tasks       int64  `json:"tasks"`             // into which that stage is cut, if it can be
-	Refusal     string `json:"refusal,omitempty"` // by a budget
+	Rows        int64 `json:"rows"`        // the most that any stage has
+	MemoryBytes int64 `json:"memoryBytes"` // of the largest stage, if in one task
+	Tasks       int64 `json:"tasks"`       // into which that stage is cut, if it can be
+	// Shards counts those that can have its series, which Asked lists, as in "3-5, 9".
+	Shards  int    `json:"shards"`
+	Asked   string `json:"askedShards"`
+	Refusal string `json:"refusal,omitempty"` // by a budget
 }
 
 // An estimator has the sizes of a plan's stages.
@@ -27,6 +31,7 @@ type estimator struct {
 	*stages
 	plan       *plan.Plan
 	sized      []*sizedStage
+	asked      topology.ShardSet
 	broadcasts budget.Work // to send build sides to the stores
 }
 
@@ -56,6 +61,7 @@ func EstimatePlan(ctx context.Context, p *plan.Plan, stores Stores, account *bud
 			e.Tasks = max(e.Tasks, stage.toCut()/s.limits.TaskBytes+1)
 		}
 	}
+	e.Shards, e.Asked = s.asked.Len(), s.asked.Runs()
 	e.CPU += s.broadcasts.CPU
 	if err := account.Spend(e.Work); err != nil {
 		e.Refusal = err.Error()
@@ -65,11 +71,12 @@ func EstimatePlan(ctx context.Context, p *plan.Plan, stores Stores, account *bud
 }
 
 func (s *estimator) size(ctx context.Context, x plan.Exchange) (*sizedStage, error) {
-	f := sizeOnly(s.plan, x, s.perShard(s.limits.Series))
+	f := s.sizeOnly(s.plan, x)
 	result, err := s.Scatter(ctx, f)
 	if err != nil {
 		return nil, err
 	}
+	s.asked.Union(result.Count.Shards)
 	return &sizedStage{x, sizeOf(f, result, s.limits), result.Count.Stores}, nil
 }
 

@@ -41,7 +41,7 @@ func LookUp(ctx context.Context, output plan.Output, l plan.Lookup, from Sources
 		f, read := plan.NewLookup(output, l), cache.NewDependencies()
 		f.Lookup.MinT, f.Lookup.MaxT = mint, maxt
 		searched.Store(true)
-		if mint == l.MinT && maxt == l.MaxT && from.skips() { // Two rounded windows are compared, so each must be of a known state.
+		if mint == l.MinT && maxt == l.MaxT && from.skips(f) { // Two rounded windows are compared, so each must be of a known state.
 			f.Skip = from.emptyShards(ctx, l, read)
 		}
 		value, err := search(ctx, f, from.Stores, account)
@@ -105,7 +105,7 @@ func search(ctx context.Context, f *plan.Fragment, stores Stores, account *budge
 // has room for. If that fails, as it may for long values, each sends only its l.Limit largest of each kind.
 func Tally(ctx context.Context, l plan.Lookup, stores Stores, account *budget.Account) (*cardinality.Tally, error) {
 	all := l
-	all.Limit = int(min(account.Spare()/cardinality.BytesPerValue/int64(stores.Shards()), math.MaxInt32-1))
+	all.Limit = int(min(account.Spare()/cardinality.BytesPerValue/int64(stores.Asked(plan.NewLookup(plan.SendTally, l)).Len()), math.MaxInt32-1))
 	if all.Limit > l.Limit {
 		tally, err := tallyOnce(ctx, all, stores, account)
 		if kind := failure.KindOf(err); kind != failure.Execution && kind != failure.Busy {

@@ -58,7 +58,7 @@ func (r *root) pushSteps(ctx context.Context, n *plan.Node, g steps.Grid) (*step
 	return t, r.annotate(&t.Annotations, annos)
 }
 
-// scatter runs a program on every shard. It returns the merged partial, and the
+// scatter runs a program on the shards. It returns the merged partial, and the
 // annotations that were raised here while preparing the program's inputs.
 func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid) (*partial.Partial, steps.Annotations, error) {
 	var inputs []operator.Input
@@ -90,7 +90,7 @@ func (r *root) scatter(ctx context.Context, program *plan.Program, g steps.Grid)
 	}
 	f := plan.NewFragment(program, g, sent)
 	f.Partition, f.Only = r.partition, r.only
-	if r.readsAlone(f) && r.from.skips() {
+	if r.readsAlone(f) && r.from.skips(f) {
 		f.Skip = r.from.emptyShards(ctx, f.Root.Selects(g, r.Lookback), r.read)
 	}
 	if r.sample > 0 {

@@ -130,7 +130,7 @@ func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c 
 		return cache.Value{}, errUnshared
 	}
 	f := plan.NewFragment(wider.Program(r.Lookback), g, nil)
-	f.Cap, f.ForCrowd = c.cap, c.forCrowd
+	f.Cap, f.ForCrowd = c.capOf(f, r.stores), c.forCrowd
 	result, err := r.scatterShared(ctx, f, role)
 	if failure.KindOf(err) == failure.Execution {
 		c.bar()
@@ -157,7 +157,7 @@ func (r *root) readWider(ctx context.Context, wider *plan.Node, g steps.Grid, c 
 // scatterShared sends a fragment that stands in for those of a node which has some role.
 func (r *root) scatterShared(ctx context.Context, f *plan.Fragment, role plan.Role) (dispatch.Result, error) {
 	read := cache.NewDependencies()
-	if role == plan.Alone && r.from.skips() {
+	if role == plan.Alone && r.from.skips(f) {
 		f.Skip = r.from.emptyShards(ctx, f.Root.Selects(f.Grid, r.Lookback), read)
 	}
 	result, err := r.from.Stores.Scatter(ctx, f)

@@ -108,7 +108,6 @@ type choice struct {
 	demand     *demand
 	sizeKey    uint64
 	mostSeries int64
-	cap        plan.Cap
 }
 
 // choose counts a fragment that needs a Scan on g. It returns the best widening that is worth fetching, if any.
@@ -116,7 +115,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	if !g.Aligned() || g.Len == 0 {
 		return nil
 	}
-	shards, limits := stores.Shards(), stores.limits
+	asked, limits := stores.sharesOf(plan.NewFragment(scan.Program(p.Lookback), g, nil)), stores.limits
 	entry := entryOf(g)
 	if sealed {
 		entry = -entry
@@ -125,7 +124,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	// With churn, a longer range has more series.
 	days := uint64(bits.Len64(uint64((g.End() - g.Start) / (24 * time.Hour).Milliseconds())))
 	bytes := min(s.mostBytes, stores.bytes())
-	fits := min(s.affordedRows(shards), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
+	fits := min(s.affordedRows(stores.Shards()), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -140,18 +139,22 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 		if forCrowd {
 			fragments = d.fragments.sum
 		}
-		paidFor := int64(fragments * float64(cache.FragmentPoints*shards) / float64(g.Len+rowPoints))
+		paidFor := int64(fragments * float64(cache.FragmentPoints*asked) / float64(g.Len+rowPoints))
 		c := choice{Widening: w, sealed: sealed, forCrowd: forCrowd, sharer: s, demand: d, sizeKey: w.Series + days, mostSeries: min(fits, paidFor)}
 		if c.mostSeries > 0 && c.standsAt(now) {
 			best = &c
 		}
 	}
-	if best != nil {
-		const uneven = 8 // series, such as a histogram's buckets
-		series := 3*best.mostSeries/int64(2*shards) + uneven
-		best.cap = plan.Cap{Candidates: mostCandidates, Series: series, CPU: min(sharedPrice, limits.CPU.Seconds()/float64(shards)), Bytes: 4 * 8 * series * int64(g.Len+rowPoints)}
-	}
 	return best
+}
+
+// capOf returns the cap of the fragment that fetches the chosen rows.
+func (c *choice) capOf(f *plan.Fragment, stores *stages) plan.Cap {
+	const uneven = 8 // series, such as a histogram's buckets
+	shards := stores.sharesOf(f)
+	series := 3*c.mostSeries/int64(2*shards) + uneven
+	cpu := min(sharedPrice, stores.limits.CPU.Seconds()/float64(shards))
+	return plan.Cap{Candidates: mostCandidates, Series: series, CPU: cpu, Bytes: 4 * 8 * series * int64(f.Grid.Len+rowPoints)}
 }
 
 // entryOf tells apart the grids that have entries of their own in the cache.

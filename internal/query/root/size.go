@@ -39,9 +39,10 @@ func (s size) toCut() int64 {
 
 // sizeOnly returns a fragment that every store answers with its size. A shard with over
 // its share of series need not count their groups.
-func sizeOnly(p *plan.Plan, x plan.Exchange, share int64) *plan.Fragment {
+func (s *stages) sizeOnly(p *plan.Plan, x plan.Exchange) *plan.Fragment {
 	f := plan.NewFragment(x.Node.Program(p.Lookback), x.Grid, nil)
-	f.SizeOnly, f.Cap.Series = true, share
+	first, _ := s.firstCap(f, s.Asked(f).Len())
+	f.SizeOnly, f.Cap.Series = true, first.Series
 	return f
 }
 

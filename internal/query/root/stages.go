@@ -1,13 +1,17 @@
 package root
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
@@ -16,6 +20,8 @@ import (
 type Stores interface {
 	Scatter(ctx context.Context, f *plan.Fragment) (dispatch.Result, error)
 	Shards() int
+	Asked(f *plan.Fragment) topology.ShardSet
+	Bearing(f *plan.Fragment) int
 	AwaitMemory(ctx context.Context, bytes int64) (leave func(), err error)
 }
 
@@ -24,7 +30,7 @@ const wholeTasks = 4
 
 // stages holds the stages of one request to its budgets. It is safe for concurrent use.
 //
-// A fragment goes out at once, with each shard's share of the budgets as its cap, and nearly
+// A fragment goes out at once, with each asked shard's share of the budgets as its cap, and nearly
 // all come back answered. A store that finds it over the cap answers with its size
 // instead. The stage is then refused, sent again with more room, or cut into tasks.
 type stages struct {
@@ -46,17 +52,35 @@ func (s *stages) bytes() int64 { return wholeTasks * s.limits.TaskBytes }
 
 func (s *stages) fitsOneTask(z size) bool { return z.memory <= s.bytes() && z.Transfer <= 2*s.bytes() }
 
-func (s *stages) perShard(total int64) int64 { return max(total/int64(s.Shards()), 1) }
+// shares returns into how many equal parts a budget is cut among some shards. No store gets more than one of a small cluster would.
+func (s *stages) shares(shards int) int { return max(shards, min(topology.Replicas, s.Shards())) }
+
+// sharesOf is shares for the shards that f asks.
+func (s *stages) sharesOf(f *plan.Fragment) int { return s.shares(s.Asked(f).Len()) }
+
+func perShard(total int64, shares int) int64 { return max(total/int64(shares), 1) }
 
 // firstBytes returns a shard's cap on bytes, for a fragment of unknown size. Among hundreds of shards, an equal
 // share of one stage would not hold a week of thirty groups, though merged they take no more than on one store.
-func (s *stages) firstBytes() int64 {
+func (s *stages) firstBytes(shares int) int64 {
 	const leastShare = 24 // of a task's bytes
-	return max(s.perShard(s.bytes()), min(s.limits.TaskBytes/leastShare, s.perShard(s.account.Spare()/3)))
+	return max(perShard(s.bytes(), shares), min(s.limits.TaskBytes/leastShare, perShard(s.account.Spare()/3, shares)))
 }
 
-func (s *stages) firstCap() plan.Cap {
-	return plan.Cap{Series: s.perShard(s.limits.Series), CPU: s.limits.CPU.Seconds() / float64(s.Shards()), Bytes: s.firstBytes()}
+// evenCap returns the cap under which so many shards stay within the budgets together.
+func (s *stages) evenCap(shares int) plan.Cap {
+	return plan.Cap{Series: perShard(s.limits.Series, shares), CPU: s.limits.CPU.Seconds() / float64(shares), Bytes: s.firstBytes(shares)}
+}
+
+// firstCap is evenCap for a fragment that asks so many shards. If its series are on only some of the cluster's, those
+// seldom have equal shares, since a job's older windows have few. Each may then have twice its share of the work.
+func (s *stages) firstCap(f *plan.Fragment, asked int) (_ plan.Cap, uneven bool) {
+	shares := s.shares(min(asked, cmp.Or(s.Bearing(f), asked)))
+	c := s.evenCap(shares)
+	if uneven = min(asked, shares) < s.Shards(); uneven {
+		c.Series, c.CPU = 2*min(c.Series, math.MaxInt64/2), 2*c.CPU
+	}
+	return c, uneven
 }
 
 // spend counts a fragment that has fitted its first cap against the budgets.
@@ -72,13 +96,18 @@ type tooLarge struct{ node *plan.Node }
 
 func (tooLarge) Error() string { return "a stage is too large for one task" }
 
-// run runs f on every shard, or fails with tooLarge. hasRoom says that the caller has
+// run runs f on the shards, or fails with tooLarge. hasRoom says that the caller has
 // waited for memory already. If it waited again, it could be waiting for itself.
 func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispatch.Result, error) {
-	f.Cap = s.firstCap()
+	asked, uneven := s.Asked(f).Len(), false
+	f.Cap, uneven = s.firstCap(f, asked)
 	result, err := s.Scatter(ctx, f)
 	if err != nil {
 		return result, err
+	}
+	if uneven && result.Count == nil && f.Root != nil && result.Price.Exceeds(s.evenCap(1), 1) { // Only an exact count may refuse it.
+		result.Release()
+		result.Count = new(cardinality.Count)
 	}
 	if result.Count == nil {
 		if err = s.spend(result); err != nil {
@@ -88,7 +117,7 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		return result, nil
 	}
 
-	if (f.Root != nil || f.Output == plan.SendSamples) && result.Count.Shards.Len() < s.Shards() {
+	if (f.Root != nil || f.Output == plan.SendSamples) && result.Count.Shards.Len() < asked {
 		// The stores that have answered are not in the count, and their price may have series that are only near the window.
 		exact := *f
 		exact.SizeOnly, exact.Inputs = true, nil
@@ -121,9 +150,14 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 // memory. Its size may still be wrong: the index knows nothing of the values in count_values,
 // say. The replies may add up to twice what the account can hold, since they are merged as they come.
 func (s *stages) runCharged(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
-	again := *f
-	again.Cap = plan.Cap{Bytes: 2 * s.perShard(s.account.Spare())}
+	again, asked := *f, s.Asked(f).Len()
+	shares := s.shares(min(asked, cmp.Or(s.Bearing(f), asked)))
+	again.Cap = plan.Cap{Bytes: 2 * perShard(s.account.Spare(), shares)}
 	result, err := s.Scatter(ctx, &again)
+	if fewer := s.shares(result.Bearing); err == nil && result.Count != nil && result.Bearing > 0 && fewer < shares {
+		again.Cap.Bytes = 2 * perShard(s.account.Spare(), fewer)
+		result, err = s.Scatter(ctx, &again)
+	}
 	if err == nil && result.Count != nil {
 		return dispatch.Result{}, failure.New(failure.Execution,
 			"query needs over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
@@ -156,7 +190,7 @@ func (s *stages) measure(ctx context.Context, p *plan.Plan, x plan.Exchange) (si
 	if known, ok := s.charged(x); ok {
 		return known, nil
 	}
-	f := sizeOnly(p, x, s.perShard(s.limits.Series))
+	f := s.sizeOnly(p, x)
 	result, err := s.Scatter(ctx, f)
 	if err != nil {
 		return size{}, err

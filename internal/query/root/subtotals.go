@@ -81,7 +81,7 @@ func (r *root) readSubtotals(ctx context.Context, n *plan.Node, s *plan.Subtotal
 		}
 	}()
 	f := plan.NewFragment(s.Finer.Program(r.Lookback), g, nil)
-	f.Cap, f.ForCrowd = r.subtotalsCap(len(s.Totals), g, forCrowd), forCrowd
+	f.Cap, f.ForCrowd = r.subtotalsCap(f, len(s.Totals), forCrowd), forCrowd
 	result, err := r.scatterShared(ctx, f, r.plan.RoleOf(n))
 	if err != nil {
 		return cache.Value{}, err
@@ -103,8 +103,8 @@ func (r *root) readSubtotals(ctx context.Context, n *plan.Node, s *plan.Subtotal
 }
 
 // subtotalsCap lifts no budget of the fragments that they stand for.
-func (r *root) subtotalsCap(fragments int, g steps.Grid, forCrowd bool) plan.Cap {
-	c := r.stores.firstCap()
+func (r *root) subtotalsCap(f *plan.Fragment, fragments int, forCrowd bool) plan.Cap {
+	c, g := r.stores.evenCap(r.stores.sharesOf(f)), f.Grid
 	c.Candidates, c.Series, c.CPU = c.Series, max(c.Series/int64(fragments), 1), c.CPU/float64(fragments)
 	if forCrowd {
 		return c

@@ -140,7 +140,7 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 	for i := range selections {
 		p.all.Selected[i].View = selections[i].view
 	}
-	if series == 0 && shard.ID != 0 {
+	if series == 0 && shard.ID != s.fragment.First {
 		return nil
 	}
 	var pairs pairing
@@ -149,7 +149,7 @@ func (s *Scan) selectPart(p *part, shard Shard) (err error) {
 			return err
 		}
 		// Series without hashed labels are in the first shard and the first partition, however many there are.
-		if p.size = len(pairs.identities); s.unlabelled && shard.ID == 0 && s.fragment.Partition.Holds(0) {
+		if p.size = len(pairs.identities); s.unlabelled && shard.ID == s.fragment.First && s.fragment.Partition.Holds(0) {
 			p.all.Unlabelled = unlabelledUnit
 		}
 	}

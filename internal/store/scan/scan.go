@@ -162,7 +162,7 @@ func (s *Scan) prepare() (_ Work, err error) {
 			s.units = 0
 		} else if s.priceProgram(); s.price.Exceeds(s.fragment.Cap, len(s.shards)) {
 			return Work{}, budget.ErrOverQuota
-		} else if s.price.Series == 0 && !slices.ContainsFunc(s.shards, func(shard Shard) bool { return shard.ID == 0 }) {
+		} else if s.price.Series == 0 && !slices.ContainsFunc(s.shards, func(shard Shard) bool { return shard.ID == s.fragment.First }) {
 			// Some rows, errors and warnings need no data. It is enough that the first shard has those.
 			s.newJob, s.units = s.newIdle, 0
 		}

@@ -169,6 +169,9 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 			return a.refuseUnlessStored(r, reason)
 		}
 	}
+	if a.Backfill {
+		a.summarizeBackfill(r.T)
+	}
 	result, err := a.append(r)
 	if err != nil {
 		return write.Accepted, err
@@ -254,6 +257,9 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 	}
 	if reason != write.Accepted {
 		return reason, nil
+	}
+	if activate {
+		a.summarizeActive()
 	}
 	if create {
 		id, err := a.db.CreateNew(a.key, a.digest)

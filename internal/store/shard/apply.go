@@ -93,6 +93,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
 		m.counts.endPeriod()
+		m.summarizer.endPeriod(began, m.period.began)
 		if a.version == version.V1 {
 			m.elections.EndPeriod(began, m.seal.through)
 		}
@@ -126,6 +127,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.leads.advance(e.Lead, e.Index)
 	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
+	m.showSummary()
 	m.showEntry(clockTrusted)
 	m.showPolicy()
 	m.limiter.publish()

@@ -102,6 +102,8 @@ type Machine struct {
 	upgradedAt    atomic.Uint64                     // a checkpoint at or after this index has the shard's version
 	shownHash     atomic.Pointer[applyHash]         // the newest of hashes
 
+	summarizer summarizer
+
 	exemplars     exemplars.Ring
 	exemplarBytes int64 // reserved of config.ExemplarMemory
 

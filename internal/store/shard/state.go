@@ -45,6 +45,7 @@ func decodeState(meta []byte) (*shardpb.State, error) {
 // load takes the state from the durable checkpoint. A founding one has none.
 func (m *Machine) load() (err error) {
 	defer m.db.Catch(debug.SetPanicOnFault(true), &err)
+	m.summarizer.forget()
 	m.proposer.Store(rand.Uint64())
 	checkpoint := m.db.Checkpoint()
 	m.applied, m.saveThrough = checkpoint.Applied, 0
@@ -75,6 +76,7 @@ func (m *Machine) recount() {
 		m.limiter.reset(p, m.settings)
 	}
 	m.counts.restart(m.db, m.lineage.now.next)
+	m.summarizer.seriesGone()
 	m.reserveHA()
 }
 

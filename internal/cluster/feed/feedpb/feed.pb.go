@@ -331,6 +331,7 @@ type Replica struct {
 	ClockTrusted    bool                   `protobuf:"varint,19,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
 	Children        uint32                 `protobuf:"varint,20,opt,name=children,proto3" json:"children,omitempty"`
 	Births          []*Birth               `protobuf:"bytes,21,rep,name=births,proto3" json:"births,omitempty"`
+	Summary         uint64                 `protobuf:"fixed64,22,opt,name=summary,proto3" json:"summary,omitempty"`
 	HaPending       bool                   `protobuf:"varint,30,opt,name=ha_pending,json=haPending,proto3" json:"ha_pending,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -511,6 +512,13 @@ func (x *Replica) GetBirths() []*Birth {
 		return x.Births
 	}
 	return nil
+}
+
+func (x *Replica) GetSummary() uint64 {
+	if x != nil {
+		return x.Summary
+	}
+	return 0
 }
 
 func (x *Replica) GetHaPending() bool {
@@ -892,8 +900,9 @@ func (x *Change) GetShared() []byte {
 type Pin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AsOf          int64                  `protobuf:"varint,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Least         []uint64               `protobuf:"varint,2,rep,packed,name=least,proto3" json:"least,omitempty"` // by shard
-	Index         []uint64               `protobuf:"varint,3,rep,packed,name=index,proto3" json:"index,omitempty"` // by shard
+	Least         []uint64               `protobuf:"varint,2,rep,packed,name=least,proto3" json:"least,omitempty"`          // by shard
+	Index         []uint64               `protobuf:"varint,3,rep,packed,name=index,proto3" json:"index,omitempty"`          // by shard
+	Summaries     []uint64               `protobuf:"fixed64,4,rep,packed,name=summaries,proto3" json:"summaries,omitempty"` // by shard: the version of one that covers that state, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +954,13 @@ func (x *Pin) GetLeast() []uint64 {
 func (x *Pin) GetIndex() []uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return nil
+}
+
+func (x *Pin) GetSummaries() []uint64 {
+	if x != nil {
+		return x.Summaries
 	}
 	return nil
 }
@@ -1227,7 +1243,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x04naps\x18\x0f \x01(\bR\x04naps\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xab\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc5\x05\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\bR\x06leader\x12\x18\n" +
@@ -1252,7 +1268,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\achanges\x18\x12 \x03(\v2\x13.fanout.feed.ChangeR\achanges\x12#\n" +
 	"\rclock_trusted\x18\x13 \x01(\bR\fclockTrusted\x12\x1a\n" +
 	"\bchildren\x18\x14 \x01(\rR\bchildren\x12*\n" +
-	"\x06births\x18\x15 \x03(\v2\x12.fanout.feed.BirthR\x06births\x12\x1d\n" +
+	"\x06births\x18\x15 \x03(\v2\x12.fanout.feed.BirthR\x06births\x12\x18\n" +
+	"\asummary\x18\x16 \x01(\x06R\asummary\x12\x1d\n" +
 	"\n" +
 	"ha_pending\x18\x1e \x01(\bR\thaPending\"\x8b\x01\n" +
 	"\x05Birth\x12\x16\n" +
@@ -1287,11 +1304,12 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x1a\n" +
 	"\bbackfill\x18\x04 \x01(\bR\bbackfill\x12\x1a\n" +
 	"\blateness\x18\x05 \x01(\rR\blateness\x12\x16\n" +
-	"\x06shared\x18\x06 \x01(\fR\x06shared\"F\n" +
+	"\x06shared\x18\x06 \x01(\fR\x06shared\"d\n" +
 	"\x03Pin\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x03R\x04asOf\x12\x14\n" +
 	"\x05least\x18\x02 \x03(\x04R\x05least\x12\x14\n" +
-	"\x05index\x18\x03 \x03(\x04R\x05index\"K\n" +
+	"\x05index\x18\x03 \x03(\x04R\x05index\x12\x1c\n" +
+	"\tsummaries\x18\x04 \x03(\x06R\tsummaries\"K\n" +
 	"\x05Relay\x12\x1f\n" +
 	"\vturned_away\x18\x01 \x01(\x03R\n" +
 	"turnedAway\x12!\n" +
