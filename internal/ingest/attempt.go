@@ -76,7 +76,7 @@ func (l *shardQueue) encode(parts []*part) []byte {
 			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
 		}
 	}
-	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts)}
+	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts), Placement: placementOf(parts)}
 	batch := write.NewBatch(l.shard, origin, size)
 	for _, p := range parts {
 		p.appendTo(batch)

@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/route"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -70,11 +71,11 @@ func (r *request) addStandIn(of int32, source pairs.Source) (int32, error) {
 	source.StandIn = true
 	key := samples.SetLabel(slices.Clone(r.at(original.key)), name, other)
 	key = samples.SetLabel(key, pairs.StoredLabel, source.Value())
-	if err := r.reserve(seriesBytes + int64(len(key))); err != nil {
+	if err := r.reserve(seriesBytes + int64(len(key)) + r.beginRun(route.TargetOf(key))); err != nil {
 		return 0, err
 	}
-	hash := original.hash - topology.HashName(name).With(label(name)) + topology.HashName(name).With(other)
-	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), hash: hash, standIn: true}), append(r.standsFor, of)
+	hash := original.place - topology.HashName(name).With(label(name)) + topology.HashName(name).With(other)
+	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), place: hash, standIn: true}), append(r.standsFor, of)
 	return int32(len(r.series) - 1), nil
 }
 
@@ -109,8 +110,8 @@ func (r *Router) grantKnownCopies(ctx context.Context, req *request, state grant
 			asked = append(asked, series)
 		}
 	}
-	hash := func(s *requestSeries) topology.Hash { return s.hash }
-	return leader.ByOwner(r.leaders.Splits.Layout(), asked, hash, func(to leader.Owner, rest []*requestSeries) error {
+	place := func(s *requestSeries) topology.Hash { return s.place }
+	return leader.ByOwner(r.leaders.Splits.Layout(), asked, place, func(to leader.Owner, rest []*requestSeries) error {
 		for len(rest) > 0 {
 			var question write.CopyQuestion
 			for size := 0; len(question.Keys) < len(rest) && size < keysAtOnce; size += len(question.Keys[len(question.Keys)-1]) {

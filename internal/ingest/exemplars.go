@@ -71,7 +71,7 @@ func (r *request) dealExemplar(i int32) {
 	e := &r.exemplars.list[i]
 	series := &r.series[e.series]
 	if _, leftOut := r.exemplars.leftOut[r.sentAs(series)]; !leftOut {
-		p := r.openPart(r.layout.Owner(series.hash))
+		p := r.partOf(series)
 		p.exemplars, p.bytes = append(p.exemplars, i), p.bytes+int(e.Size())
 	}
 }

@@ -244,7 +244,7 @@ func (l *shardQueue) failParts(err error, picks func(*part) bool) {
 	l.batch = slices.DeleteFunc(l.batch, func(p *part) bool {
 		fails := picks(p)
 		if fails {
-			p.held = false
+			p.held, p.strayed = false, false
 			l.finish(p, write.Receipt{}, err)
 		}
 		return fails

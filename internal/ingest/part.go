@@ -7,6 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
+	"github.com/fanoutdb/fanout/internal/ingest/route"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -26,11 +27,13 @@ type part struct {
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int
-	exemplars           []int32 // in request.exemplars
-	standIns            int     // among records
-	unknown             int     // series that the shard has said it lacks
-	held                bool    // nothing of it is committed, since some of its series need a grant
-	overtaken           bool    // the shard may have deleted some of its series since it was sent
+	exemplars           []int32       // in request.exemplars
+	standIns            int           // among records
+	unknown             int           // series that the shard has said it lacks
+	held                bool          // nothing of it is committed, since some of its series need a grant
+	strayed             bool          // some of its series are lost, so it must be cut again
+	lastPermit          *route.Permit // which the next new series may share
+	overtaken           bool          // the shard may have deleted some of its series since it was sent
 
 	run write.Run // its records, unless it is empty: see encodeParts
 
@@ -137,7 +140,8 @@ func markUnknown(parts []*part, records []int) (news bool) {
 				p.run.B = nil
 				switch {
 				case series.unknown:
-				case p.request.needsGrants:
+				case !p.mayName(s.series):
+				case p.request.needsGrants && series.grant != granted:
 					series.grant, p.held = wanted, true
 				default:
 					series.unknown = true

@@ -135,6 +135,9 @@ func (r *Router) writeCopies(samples *request) error {
 			return err
 		}
 	}
+	if err := r.guessPlaces(samples); err != nil {
+		return err
+	}
 	samples.split()
 	samples.openPartsForPulses(topology.Range{Last: math.MaxUint64})
 	if err := r.commit(samples, writeTimeout); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/internal/ingest/route"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -62,6 +63,7 @@ type request struct {
 
 	// These are in the order of the message. They hold no pointers, so the collector skips them.
 	series  []requestSeries
+	runs    []targetRun
 	samples []sample
 	bytes   []byte // keys and histograms
 	encoded []byte // the parts' runs
@@ -86,6 +88,7 @@ type request struct {
 	parts   []part
 	open    []int32 // for each shard, 1 + the index of the part being filled
 	pending sync.WaitGroup
+	placing
 	refusals
 }
 
@@ -96,6 +99,7 @@ type count struct {
 	spelled, nextCheck     int            // see Spell
 	charged                [512]uint64    // see recall
 	sender                 *decode.Sender // of the last series, if it has one
+	target                 route.Target   // likewise
 }
 
 // A span is a stretch of request.bytes.
@@ -103,11 +107,12 @@ type span struct{ start, end int32 }
 
 type requestSeries struct {
 	key     span
-	hash    topology.Hash
+	place   topology.Hash  // on the ring; its hash until guessPlaces
 	sender  uint16         // see senderOf
 	digest  samples.Digest // see digestSeries
 	unknown bool           // to the shard, which must be sent the key
 	grant   grantState
+	state   placeState
 	standIn bool // see addStandIn
 
 	mayHaveCounterpart bool // and so need a stand-in
@@ -151,7 +156,7 @@ func (r *request) release() {
 		return
 	}
 	clear(r.parts[:cap(r.parts)])
-	*r = request{series: r.series[:0], samples: r.samples[:0], bytes: r.bytes[:0], encoded: r.encoded[:0], parts: r.parts[:0], open: r.open[:0]}
+	*r = request{series: r.series[:0], runs: r.runs[:0], samples: r.samples[:0], bytes: r.bytes[:0], encoded: r.encoded[:0], parts: r.parts[:0], open: r.open[:0]}
 	requests.Put(r)
 }
 
@@ -179,6 +184,7 @@ func (r *request) Fill(read func() error) error {
 		return err
 	}
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
+	r.runs = r.runs[:0]
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
 	r.digested = 0
 	return read()
@@ -240,6 +246,9 @@ func (r *request) StartSeries(s *decode.Series) (err error) {
 	if s.From != r.counted.sender {
 		size += r.counted.chargeSender(s.From)
 	}
+	if target := (route.Target{Job: s.JobHash, Hash: s.TargetHash}); target != r.counted.target {
+		size += r.beginRun(target)
+	}
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
 	}
@@ -248,7 +257,7 @@ func (r *request) StartSeries(s *decode.Series) (err error) {
 	}
 	r.series = append(r.series, requestSeries{})
 	series := &r.series[len(r.series)-1]
-	series.key, series.hash, series.mayHaveCounterpart = r.keep(s.Key), s.Hash, s.MayHaveCounterpart
+	series.key, series.place, series.mayHaveCounterpart = r.keep(s.Key), s.Hash, s.MayHaveCounterpart
 	if s.From != nil {
 		series.sender, err = r.senderOf(s.From)
 	}
@@ -345,7 +354,7 @@ func (r *request) split() {
 				continue
 			}
 		}
-		r.openPart(r.layout.Owner(series.hash)).link(int32(i))
+		r.partOf(series).link(int32(i))
 	}
 	r.encodeParts()
 }

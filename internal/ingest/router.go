@@ -24,15 +24,18 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha/client"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/table"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/otlp"
+	"github.com/fanoutdb/fanout/internal/ingest/route"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
@@ -65,6 +68,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
+	// Settings returns the cluster's, as far as this node has heard. If it is nil, series are placed by their hash.
+	Settings func() settings.Settings
 	// AwaitVersion, unless it is nil, waits at most so long until the cluster version of Peers is no guess.
 	AwaitVersion func(time.Duration) error
 	// CoreWaits, unless it is nil, returns how often and how long this process's goroutines have waited for a core, or a sample of that.
@@ -80,6 +85,7 @@ type Config struct {
 // A Router serves remote write and backfill.
 type Router struct {
 	leaders   *leader.Client
+	routes    *route.Router
 	admin     *admin.Client
 	seal      Seal
 	tenants   Tenants
@@ -146,6 +152,11 @@ func New(config Config) *Router {
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.leaders = leader.New(r.ctx, leader.Config{Peers: config.Peers, Holders: config.Holders, Splits: splits, Histories: config.Histories})
+	var rows route.Rows = route.NoRows{}
+	if config.Settings != nil {
+		rows = table.NewClient(r.ctx, r.leaders, config.Settings)
+	}
+	r.routes = route.New(r.ctx, rows, r.leaders, r.pool, config.Registerer)
 	r.rulings = client.New(r.ctx, rulingHost{r}, r.leaders, r.pool, config.Pending, config.Logger)
 	r.admin = admin.New(r.leaders, r.rulings, config.Logger)
 	r.handoff = newHandoff(r, config)
@@ -186,6 +197,7 @@ func (r *Router) queueOf(shard int, backfill bool) *shardQueue {
 func (r *Router) Close() {
 	r.stop()
 	r.held.close()
+	r.routes.Close()
 }
 
 // Samples that wait for their shards must not take the memory that queries need. Once they hold a
@@ -213,6 +225,9 @@ func (r *Router) write(samples *request) error {
 func (r *Router) prepare(samples *request) error {
 	err := r.rule(samples)
 	if err == nil {
+		err = r.guessPlaces(samples)
+	}
+	if err == nil {
 		samples.split()
 	}
 	return err
@@ -232,17 +247,7 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 		samples.dealExemplar(int32(i))
 	}
 	r.flows.join(samples)
-	settle := func() {}
-	defer func() { settle() }()
-	for parts := samples.parts; len(parts) > 0; parts = samples.cutAgain(r.leaders.Splits.Layout()) {
-		samples.pending.Add(len(parts))
-		for i := range parts {
-			r.queueOf(parts[i].Shard, samples.backfill).submit(&parts[i])
-		}
-		samples.pending.Wait()
-		settle()
-		settle = r.grantSeries(samples)
-	}
+	r.carry(samples)
 
 	var failed []int
 	var cause error
@@ -251,14 +256,48 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 			failed, cause = append(failed, p.Shard), cmp.Or(cause, p.err)
 		}
 	}
-	r.flows.leave(samples, cause == nil)
-	if cause == nil {
+	r.flows.leave(samples, cause == nil && samples.unplaced == nil)
+	if cause == nil && samples.unplaced == nil {
 		return nil
 	}
 	slices.Sort(failed)
 	err := fmt.Errorf("shards %v did not confirm the write, so send it again: %w", slices.Compact(failed), cause)
+	if cause == nil {
+		err = errUnplaced(samples.unplaced)
+	}
 	r.complain.Do(func() { r.logger.Warn("writes are failing", "err", err) })
 	return err
+}
+
+// carry submits a request's parts, and those that it is cut into again, until none is left and no search runs.
+func (r *Router) carry(samples *request) {
+	samples.routes = r.routes
+	if samples.anyLost.Load() {
+		r.seek(samples)
+		samples.cutAgain(r.leaders.Splits.Layout())
+	}
+	var granted []func() // to be settled once their series have been sent
+	for parts := samples.parts; len(parts) > 0 || samples.searches > 0; parts = samples.cutAgain(r.leaders.Splits.Layout()) {
+		samples.pending.Add(len(parts))
+		for i := range parts {
+			r.queueOf(parts[i].Shard, samples.backfill).submit(&parts[i])
+		}
+		samples.pending.Wait()
+		if samples.noteTurnedBack(parts); samples.searches == 0 && !samples.anyLost.Load() {
+			granted = settle(granted)
+		}
+		granted = append(granted, r.grantSeries(samples))
+		samples.patient = false // It has had its round.
+		r.seek(samples)
+	}
+	settle(granted)
+}
+
+func settle(grants []func()) (none []func()) {
+	for _, settle := range grants {
+		settle()
+	}
+	return grants[:0]
 }
 
 // backfill changes sealed history, for which any single replica may answer. So it starts only if all
@@ -266,6 +305,9 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 func (r *Router) backfill(samples *request) error {
 	samples.backfill = true
 	if err := r.prepare(samples); err != nil {
+		return err
+	}
+	if err := r.placeAll(samples, backfillTimeout); err != nil {
 		return err
 	}
 	until, shards := time.Now().Add(movePatience), slices.Sorted(maps.Keys(samples.lastEntries(r.leaders.Splits)))

@@ -6,40 +6,51 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
-// cutAgain deals the samples of the parts whose shards have split, or that were held for a grant, into new parts, and returns those.
+// cutAgain deals the samples that are parked, and those of the parts that are not done, into new parts, and returns those.
+// A part is not done if its shard has split, if it was held for a grant, or if some of its series are lost.
 func (r *request) cutAgain(layout *topology.Layout) []part {
-	isMoved := func(p part) bool { return p.receipt.Moved || p.held }
-	if !slices.ContainsFunc(r.parts, isMoved) {
+	isMoved := func(p part) bool { return p.receipt.Moved || p.held || p.strayed }
+	if !slices.ContainsFunc(r.parts, isMoved) && r.parked.records+len(r.parked.exemplars) == 0 {
 		return nil
 	}
 	moved := slices.DeleteFunc(slices.Clone(r.parts), func(p part) bool { return !isMoved(p) })
 	r.parts = slices.DeleteFunc(r.parts, isMoved)
-	done := len(r.parts)
+	done, parked := len(r.parts), r.parked
+	r.parked = part{}
 	r.cutBy(layout)
-	for _, p := range moved {
-		for n, i := 0, p.first; n < p.records; n++ {
-			next := r.samples[i].next
-			r.dealAgain(layout, i)
-			i = next
-		}
-		r.openPartsForPulses(p.Hashes)
+	r.dealAgain(&parked)
+	exemplars := parked.exemplars
+	for i := range moved {
+		r.dealAgain(&moved[i])
+		r.openPartsForPulses(moved[i].Hashes)
+		exemplars = append(exemplars, moved[i].exemplars...)
 	}
-	for _, p := range moved {
-		for _, i := range p.exemplars {
-			r.dealExemplar(i)
-		}
+	slices.Sort(exemplars)
+	for _, i := range slices.Compact(exemplars) {
+		r.dealExemplar(i)
 	}
 	return r.parts[done:]
 }
 
-func (r *request) dealAgain(layout *topology.Layout, i int32) {
+func (r *request) dealAgain(p *part) {
+	for n, i := 0, p.first; n < p.records; n++ {
+		next := r.samples[i].next
+		r.dealSampleAgain(i)
+		i = next
+	}
+}
+
+func (r *request) dealSampleAgain(i int32) {
 	s := &r.samples[i]
 	series := &r.series[s.series]
 	if series.grant == denied {
 		r.leaveOut(s, overTenantLimit, &part{request: r})
 		return
 	}
-	p := r.openPart(layout.Owner(series.hash))
+	p := r.partOf(series)
+	if series.unknown && (*r.permitOf(s.series)).To != p.Owner { // Its other candidates may no longer be the same shard.
+		series.unknown = false
+	}
 	if series.unknown && (p.records == 0 || r.samples[p.last].series != s.series) {
 		p.unknown++
 	}

@@ -75,12 +75,12 @@ func (r *Router) deliverWithinLimits(header http.Header, req *request) error {
 // tenant with a limit then leaves the queue. Its request gets a grant, and deals the samples again without those that
 // are refused. So no queue waits for a grant, and what is refused never reaches a log.
 
-// handBackHeld finishes the batch's parts that need a grant.
+// handBackHeld finishes the batch's parts that need a grant or a search.
 func (l *shardQueue) handBackHeld() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.batch = slices.DeleteFunc(l.batch, func(p *part) bool {
-		held := p.held
+		held := p.held || p.strayed
 		if held {
 			l.finish(p, write.Receipt{}, nil)
 		}
@@ -105,7 +105,7 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 		grant.Settle()
 		for i := range req.parts {
 			if p := &req.parts[i]; p.held {
-				p.held, p.err = false, err
+				p.held, p.strayed, p.err = false, false, err
 			}
 		}
 		return func() {}

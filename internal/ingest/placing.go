@@ -1,0 +1,344 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/route"
+)
+
+// This file joins package route to a request. A series is lost if there is no guess at its shard, if the guess proves wrong,
+// or if the shard turns it back. Its samples are then parked while a search runs, and the request's other samples go on.
+// So no queue waits for another shard.
+
+const (
+	// searchGrace is how long a request's other samples wait for a search, so that mostly all leave in one round.
+	searchGrace = 100 * time.Millisecond
+	// A search goes through soughtAtOnce series at a time, and takes about soughtBytes for each. It keeps resultBytes for all.
+	soughtAtOnce, soughtBytes, resultBytes = 4096, 256, 24
+)
+
+// A placeState says whether a series' samples can be dealt into parts.
+type placeState uint8
+
+const (
+	placed placeState = iota
+	lost              // it needs a search
+	sought            // it has one, or that has failed
+)
+
+// placing is what a request has for the series that cannot simply go by their digests.
+type placing struct {
+	routes  *route.Router
+	permits atomic.Pointer[[]*route.Permit] // by series; nil until one needs any
+	anyLost atomic.Bool
+
+	// Only the handler uses the rest.
+	parked    part // is never submitted
+	searches  int  // that are running
+	ended     chan search
+	crowds    route.Crowds // for the next search
+	elsewhere int          // how often shards have had a later row
+	unplaced  error        // why a search has failed
+}
+
+// A search is for some of a request's series. It reads only their labels.
+type search struct {
+	series   []int32
+	results  []searchResult // beside them
+	reserved int64
+	err      error
+}
+
+type searchResult struct {
+	place  topology.Hash
+	permit *route.Permit
+}
+
+// A targetRun is some consecutive series of one target. Those before the first run have no job.
+type targetRun struct {
+	route.Target
+	first int32
+}
+
+// beginRun is called before a series is added, and returns the bytes to reserve.
+func (r *request) beginRun(t route.Target) int64 {
+	hadJob := r.counted.target.Job != 0
+	if r.counted.target = t; t.Job == 0 && !hadJob {
+		return 0
+	}
+	if r.phase != counting {
+		r.runs = append(r.runs, targetRun{t, int32(len(r.series))})
+	}
+	return int64(unsafe.Sizeof(targetRun{})) * 5 / 4
+}
+
+// guessPlaces comes before a request is split.
+func (r *Router) guessPlaces(req *request) error {
+	if err := r.routes.Await(writeTimeout); err != nil {
+		return err
+	}
+	guesser, needed := r.routes.Guesser(req.tenant.Stored(), req.layout)
+	if !needed {
+		return nil
+	}
+	if req.backfill { // Its roll call needs the right shards, and its fence their deletions.
+		guesser.Distrust()
+	}
+	for n, run := range req.runs {
+		series := req.series[run.first:]
+		if n+1 < len(req.runs) {
+			series = req.series[run.first:req.runs[n+1].first]
+		}
+		guesser.Begin(run.Target, req.at(series[0].key))
+		for i := range series {
+			var guessed bool
+			if series[i].place, guessed = guesser.Place(series[i].place); !guessed {
+				req.lose(&series[i])
+			}
+		}
+	}
+	return nil
+}
+
+func (r *request) lose(s *requestSeries) {
+	if s.state = lost; !r.anyLost.Load() {
+		r.anyLost.Store(true)
+	}
+}
+
+// partOf returns the part for a series' next sample or exemplar.
+func (r *request) partOf(s *requestSeries) *part {
+	if s.state != placed {
+		r.parked.request = r
+		return &r.parked
+	}
+	return r.openPart(r.layout.Owner(s.place))
+}
+
+// permitOf returns where a series' permit is kept.
+func (r *request) permitOf(series int32) **route.Permit {
+	if r.permits.Load() == nil {
+		r.permits.CompareAndSwap(nil, new(make([]*route.Permit, len(r.series))))
+	}
+	return &(*r.permits.Load())[series]
+}
+
+// mayName reports whether a series that the part's shard lacks may go there by its labels. If not, it is lost.
+func (p *part) mayName(series int32) bool {
+	r := p.request
+	s, permit := &r.series[series], r.permitOf(series)
+	if *permit == nil || (*permit).To != p.Owner {
+		*permit = r.routes.Permit(r.at(s.key), p.Owner, p.lastPermit)
+	}
+	if p.lastPermit = *permit; *permit == nil {
+		r.lose(s)
+		p.strayed = true
+	}
+	return *permit != nil
+}
+
+// placementOf returns the write.Origin.Placement of a batch.
+func placementOf(parts []*part) *write.Placement {
+	var all route.Permits
+	for _, p := range parts {
+		if p.request.permits.Load() == nil {
+			continue
+		}
+		for _, s := range p.samples() {
+			if p.request.series[s.series].unknown {
+				all.Add(*p.request.permitOf(s.series))
+			}
+		}
+	}
+	return all.Placement()
+}
+
+// noteTurnedBack follows a round of parts. One with a series that was turned back is sent again whole, which does no harm.
+func (r *request) noteTurnedBack(parts []part) {
+	elsewhere := false
+	for i := range parts {
+		p := &parts[i]
+		fence, rest := p.receipt.Fence, p.receipt.Refusals
+		if fence == nil {
+			continue
+		}
+		for n, s := range p.samples() {
+			if len(rest) == 0 || rest[0].Record != n {
+				continue
+			}
+			if reason := rest[0].Reason; reason.TurnsBack() {
+				r.crowds = r.crowds.With(*r.permitOf(s.series), reason, fence)
+				r.lose(&r.series[s.series])
+				p.strayed, elsewhere = true, elsewhere || reason == write.Elsewhere
+			}
+			rest = rest[1:]
+		}
+		if p.strayed {
+			r.routes.Learn(fence)
+		}
+	}
+	if elsewhere {
+		r.elsewhere++
+	}
+	r.keepStandInsInStep()
+}
+
+// keepStandInsInStep loses those whose series are, so that neither is granted before the other.
+func (r *request) keepStandInsInStep() {
+	standIns := r.series[len(r.series)-len(r.standsFor):]
+	for i, of := range r.standsFor {
+		if s := &standIns[i]; s.grant == wanted && r.series[of].state != placed {
+			s.grant = 0
+			r.lose(s)
+		}
+	}
+}
+
+// seek begins a search for the lost series, and waits a little for all searches. No part of the request is in a queue.
+func (r *Router) seek(req *request) {
+	if req.anyLost.Swap(false) {
+		req.loseExemplars()
+		var alone, decided []int32
+		for i := range req.series {
+			switch s := &req.series[i]; {
+			case s.state != lost:
+				continue
+			case r.routes.NeedsDecider(req.at(s.key), req.crowds):
+				decided = append(decided, int32(i))
+			default:
+				alone = append(alone, int32(i))
+			}
+			req.series[i].state, req.series[i].unknown = sought, false
+		}
+		r.startSearch(req, alone)
+		r.startSearch(req, decided)
+		req.crowds = nil
+	}
+	if req.searches == 0 {
+		return
+	}
+	for grace := time.After(searchGrace); req.searches > 0; req.searches-- {
+		select {
+		case s := <-req.ended:
+			req.endSearch(s)
+		case <-grace:
+			return
+		}
+	}
+}
+
+// loseExemplars has exemplars follow their lost series, which a message may name anew for them. A shard drops those of a series that it lacks.
+func (r *request) loseExemplars() {
+	if len(r.exemplars.list) == 0 {
+		return
+	}
+	followed := map[uint64]bool{}
+	for i := range r.series {
+		if r.series[i].state == lost {
+			followed[r.sentAs(&r.series[i])] = true
+		}
+	}
+	for i, e := range r.exemplars.list {
+		if s := &r.series[e.series]; followed[r.sentAs(s)] && s.state != sought {
+			s.state, r.parked.exemplars = lost, append(r.parked.exemplars, int32(i))
+		}
+	}
+}
+
+func (r *Router) startSearch(req *request, series []int32) {
+	if len(series) == 0 {
+		return
+	}
+	s := search{series: series, reserved: int64(min(len(series), soughtAtOnce)*soughtBytes + resultBytes*len(series))}
+	if err := req.account.Reserve(s.reserved); err != nil {
+		req.unplaced = errFull
+		return
+	}
+	if req.searches++; req.ended == nil {
+		req.ended = make(chan search)
+	}
+	crowds, pause := req.crowds, time.Duration(max(req.elsewhere-1, 0))*leader.RetryPause
+	go func() {
+		ctx, cancel := context.WithDeadline(r.ctx, req.deadline)
+		defer cancel()
+		sleep.For(ctx, pause)
+		for s.results = make([]searchResult, 0, len(series)); len(s.results) < len(series) && s.err == nil; {
+			s.err = r.findMore(ctx, req, &s, crowds)
+		}
+		req.ended <- s
+	}()
+}
+
+func (r *Router) findMore(ctx context.Context, req *request, s *search, crowds route.Crowds) error {
+	rest := s.series[len(s.results):]
+	series := make([]route.Series, min(len(rest), soughtAtOnce))
+	for n := range series {
+		series[n].Labels = req.at(req.series[rest[n]].key)
+	}
+	findings, err := r.routes.Find(ctx, series, crowds)
+	if err != nil {
+		return err
+	}
+	for n := range series {
+		s.results = append(s.results, searchResult{series[n].Place, series[n].Permit})
+	}
+	if !findings.New && !req.sent.isHeldUp() {
+		return nil
+	}
+	return r.checkNotOvertaken(ctx, req.sent, findings.Deletions)
+}
+
+// checkNotOvertaken is the fence of the candidates that a request's series will not go to: see markOvertaken.
+func (r *Router) checkNotOvertaken(ctx context.Context, sent sending, deletions map[int]route.Deletion) error {
+	for shard, d := range deletions {
+		if (clockReading{d.Stamp, d.By}).at(sent.earliest()) > d.At {
+			continue
+		}
+		deleted, heard, err := r.leaders.Histories.LastDeletion(ctx, shard, d.At)
+		if err != nil {
+			return err
+		}
+		if deleted != 0 && sent.earliest().Before(heard) {
+			return errOvertaken
+		}
+	}
+	return nil
+}
+
+func (r *request) endSearch(s search) {
+	r.account.Release(s.reserved)
+	if s.err == nil && r.sent.isGivenUp() { // Another shard's limit may have refused its resend.
+		s.err = errOvertaken
+	}
+	if r.unplaced = cmp.Or(r.unplaced, s.err); s.err == nil {
+		for n, i := range s.series {
+			r.series[i].state, r.series[i].place, *r.permitOf(i) = placed, s.results[n].place, s.results[n].permit
+		}
+	}
+}
+
+// placeAll ends all searches of a request that has yet to be committed.
+func (r *Router) placeAll(req *request, timeout time.Duration) error {
+	req.deadline = time.Now().Add(timeout)
+	for r.seek(req); req.searches > 0; {
+		r.seek(req)
+	}
+	if req.unplaced != nil {
+		return errUnplaced(req.unplaced)
+	}
+	req.cutAgain(r.leaders.Splits.Layout())
+	return nil
+}
+
+func errUnplaced(cause error) error {
+	return fmt.Errorf("the shards of some series could not be found, so send the write again: %w", cause)
+}

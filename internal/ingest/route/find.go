@@ -1,0 +1,278 @@
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// A Series is one whose shard must be found.
+type Series struct {
+	Labels []byte // as samples.AppendKey writes them
+
+	// Find sets the rest.
+	Place      topology.Hash
+	Permit     *Permit
+	hash       topology.Hash
+	target     Target
+	generation int  // of Place
+	found      bool // a shard has said that it has kin
+}
+
+// A sought key has the series of one key that a search is for.
+type sought struct {
+	key     placement.Key
+	series  []*Series
+	insists bool
+
+	// These are of one attempt.
+	id  placement.ID
+	row *placement.Row
+}
+
+func byKey(series []Series) (keys []*sought) {
+	found := map[placement.Key]*sought{}
+	for i := range series {
+		s, p := &series[i], samples.PlacedOf(series[i].Labels)
+		s.hash, s.target = p.Hash, targetOf(p.Key, s.Labels)
+		k := found[p.Key]
+		if k == nil {
+			k = &sought{key: p.Key}
+			found[p.Key], keys = k, append(keys, k)
+		}
+		k.series = append(k.series, s)
+	}
+	return keys
+}
+
+// Findings are what a search has learned beside places.
+type Findings struct {
+	New       bool             // some series may be new
+	Deletions map[int]Deletion // by shard, of those that were asked and have had one
+}
+
+// Find gives each series a place and a permit. It opens their keys, has room made for those that a shard has turned
+// back, and asks the candidates. Only for the first two does it call the deciding shard: see NeedsDecider.
+func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds) (Findings, error) {
+	all := Findings{Deletions: map[int]Deletion{}}
+	keys := byKey(series)
+	if err := r.widen(ctx, keys, crowds); err != nil {
+		return all, err
+	}
+	for len(keys) > 0 {
+		if err := r.open(ctx, keys); err != nil {
+			return all, err
+		}
+		table, layout := r.rows.Table(), r.leaders.Splits.Layout()
+		var err error
+		if keys, err = r.locate(ctx, table, layout, keys, &all); err != nil {
+			return all, err
+		}
+		if len(keys) > 0 && table == r.rows.Table() && layout == r.leaders.Splits.Layout() && !sleep.For(ctx, leader.RetryPause) {
+			return all, errors.New("the shards go by a later placement than this node could get")
+		}
+	}
+	return all, nil
+}
+
+// NeedsDecider reports whether the search for a series would call the deciding shard. Others should not wait for that.
+func (r *Router) NeedsDecider(labels []byte, crowds Crowds) bool {
+	id, _, known := rowOf(r.rows.Table(), samples.PlacedOf(labels).Key)
+	return !known || crowds[id] != nil
+}
+
+func (r *Router) open(ctx context.Context, keys []*sought) error {
+	if r.laterEpoch.Load() {
+		if err := r.rows.Ask(ctx, nil); err != nil {
+			return err
+		}
+		r.laterEpoch.Store(false)
+	}
+	var needs []placement.Need
+	table := r.rows.Table()
+	for _, k := range keys {
+		if id, _, known := rowOf(table, k.key); !known {
+			needs = append(needs, placement.Need{ID: id, Waiting: int64(len(k.series))})
+		}
+	}
+	if needs == nil {
+		return nil
+	}
+	return r.rows.Ask(ctx, needs)
+}
+
+// Crowds are the keys for whose new series some shard has had no room. They are not modified once a search has them.
+type Crowds map[placement.ID]*placement.Need
+
+// With takes in a record that a shard has turned back, given its series' permit, which may be nil. So may c.
+func (c Crowds) With(p *Permit, reason write.Reason, fence *write.Fence) Crowds {
+	if reason == write.Elsewhere || p == nil || p.row == nil {
+		return c
+	}
+	if c == nil {
+		c = Crowds{}
+	}
+	need := c[p.id]
+	if need == nil || p.row.Follows(need.Row) || reason == write.Full && !need.Full {
+		need = &placement.Need{ID: p.id, Row: p.row, Owned: p.To.Hashes, Full: reason == write.Full}
+		for _, count := range fence.GetCrowded() {
+			if placement.IDOf(count.Id) == p.id {
+				need.Active = count.Series
+			}
+		}
+		c[p.id] = need
+	}
+	return c
+}
+
+// widenPatience outlasts an election. Once the deciding shard has been silent for that long, nobody waits for it for as long again.
+const widenPatience = 2 * time.Second
+
+var errNoWindow = errors.New("a job's shards have no room for its new series, and shard 0 did not give it others")
+
+// widen asks for more room. A key that gets none insists on what it has, so a quota only ever delays. But a limit on
+// series refuses for good, so that needs the deciding shard's word.
+func (r *Router) widen(ctx context.Context, keys []*sought, crowds Crowds) error {
+	isStuck := func(k *sought) bool {
+		id, row, _ := rowOf(r.rows.Table(), k.key)
+		return crowds[id] != nil && !row.Follows(crowds[id].Row)
+	}
+	var needs []placement.Need
+	for _, k := range keys {
+		if isStuck(k) {
+			need := *crowds[k.key.ID()]
+			need.Waiting = int64(len(k.series))
+			needs = append(needs, need)
+		}
+	}
+	if needs != nil && !r.askPatiently(ctx, needs) && slices.ContainsFunc(needs, func(n placement.Need) bool { return n.Full }) {
+		return errNoWindow
+	}
+	for _, k := range keys {
+		k.insists = isStuck(k)
+	}
+	return nil
+}
+
+func (r *Router) askPatiently(ctx context.Context, needs []placement.Need) (answered bool) {
+	if until := r.muteUntil.Load(); until != nil && time.Now().Before(*until) {
+		return false
+	}
+	asking, cancel := context.WithTimeout(ctx, widenPatience)
+	defer cancel()
+	err := r.rows.Ask(asking, needs)
+	if err != nil && ctx.Err() == nil {
+		r.muteUntil.Store(new(time.Now().Add(widenPatience)))
+	}
+	return err == nil
+}
+
+// locate makes one attempt, by one table and one layout, and returns the keys that need another.
+func (r *Router) locate(ctx context.Context, table *placement.Table, layout *topology.Layout, keys []*sought, all *Findings) (again []*sought, _ error) {
+	questions, failed := map[int]*question{}, map[*sought]bool{}
+	for _, k := range keys {
+		var known bool
+		k.id, k.row, known = rowOf(table, k.key)
+		if failed[k] = !known; known {
+			k.addTo(questions, table.Epoch, layout)
+		}
+	}
+	for _, q := range questions {
+		r.inquiryOf(q.to.Shard).submit(ctx, q)
+	}
+	for _, q := range questions {
+		select {
+		case <-q.done:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("shard %d did not say which series it has: %w", q.to.Shard, cmp.Or(r.inquiryOf(q.to.Shard).lastProblem(), ctx.Err()))
+		}
+		if q.deletion.At != 0 {
+			all.Deletions[q.to.Shard] = q.deletion
+		}
+		for _, about := range q.keys {
+			failed[about.key] = failed[about.key] || about.present == nil
+			about.key.takeAnswer(about, q.to)
+		}
+	}
+	for _, k := range keys {
+		if failed[k] {
+			again = append(again, k)
+		} else {
+			all.New = r.conclude(k, table.Epoch, layout) || all.New
+		}
+	}
+	return again, nil
+}
+
+// addTo places the key's series in its newest window, and has all candidates asked about those that have several.
+func (k *sought) addTo(questions map[int]*question, epoch uint64, layout *topology.Layout) {
+	slices.SortFunc(k.series, func(a, b *Series) int {
+		return cmp.Or(cmp.Compare(a.target.Hash, b.target.Hash), cmp.Compare(a.hash, b.hash))
+	})
+	for i, s := range k.series {
+		place, sole := solePlace(k.row, s.hash, layout)
+		s.Place, s.generation, s.found = place, k.row.Generations()-1, false
+		if sole || i > 0 && k.series[i-1].hash == s.hash {
+			continue
+		}
+		for _, w := range k.row.Windows {
+			shard := layout.Owner(w.Place(s.hash))
+			if questions[shard] == nil {
+				questions[shard] = &question{to: leader.OwnerIn(layout, shard), epoch: epoch, done: make(chan struct{})}
+			}
+			questions[shard].add(k, int32(i), s.hash)
+		}
+	}
+}
+
+// takeAnswer places the series of which a shard has kin. Of that shard's places it takes the oldest, as a split does.
+func (k *sought) takeAnswer(about *aboutKey, from leader.Owner) {
+	for n, present := range about.present {
+		if !present {
+			continue
+		}
+		hash := topology.Hash(about.hashes[n])
+		generation := slices.IndexFunc(k.row.Windows, func(w placement.Window) bool { return from.Hashes.Has(w.Place(hash)) })
+		for i := int(about.series[n]); i < len(k.series) && k.series[i].hash == hash; i++ {
+			s := k.series[i]
+			s.Place, s.generation, s.found = k.row.Windows[generation].Place(hash), generation, true
+		}
+	}
+}
+
+// conclude gives out a key's permits, and reports whether any of its series was not found.
+func (r *Router) conclude(k *sought, epoch uint64, layout *topology.Layout) bool {
+	permits, found := map[int]*Permit{}, 0
+	for _, s := range k.series {
+		shard := layout.Owner(s.Place)
+		if permits[shard] == nil {
+			permits[shard] = &Permit{To: leader.OwnerIn(layout, shard), id: k.id, row: k.row, epoch: epoch, insists: k.insists}
+		}
+		if s.Permit = permits[shard]; s.found {
+			found++
+		}
+	}
+	if k.row.Generations() > 1 {
+		r.sought.WithLabelValues("true").Add(float64(found))
+		r.sought.WithLabelValues("false").Add(float64(len(k.series) - found))
+		for hints, rest := r.hintsForWriting(), k.series; hints != nil && len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].target == rest[0].target {
+				n++
+			}
+			hints.learn(k.row, rest[:n])
+			rest = rest[n:]
+		}
+	}
+	return found < len(k.series)
+}
