@@ -20,6 +20,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
+// Its caller reports the loads before a decision, if the last are older than ReportPeriod, and calls for a review every ReviewPeriod.
+const ReportPeriod, ReviewPeriod = 250 * time.Millisecond, time.Hour
+
 // Journal 811 has the search for these.
 var (
 	firstWidth = 2.0 // triples
@@ -29,6 +32,9 @@ var (
 	over       = 0.12
 	leastLevel = 512.0 // the least that a key may have on a triple, however empty the cluster is
 	nearOver   = 0.0
+stretch=2.0
+openStretch=1.0
+firstLevel=512.0
 )
 
 const (
@@ -147,7 +153,7 @@ func urgentFirst(needs []placement.Need) []placement.Need {
 func (p *Planner) most() float64 { return min(max(mean(p.seen)/spread, leastLevel), p.limit) }
 
 // full returns the load beyond which a triple of mean width should get no more windows.
-func (p *Planner) full() float64 { return mean(p.seen)*(1+over) + leastLevel/4 }
+func (p *Planner) full() float64 { return mean(p.seen)*(1+over) + firstLevel/4 }
 
 // open returns the first row of a key.
 func (p *Planner) open(need placement.Need, ringFirst bool, day int32) *placement.Row {
@@ -159,8 +165,8 @@ func (p *Planner) open(need placement.Need, ringFirst bool, day int32) *placemen
 		row.Windows = []placement.Window{nil}
 	}
 	waiting := float64(need.Waiting)
-	width := max(p.firstWidth(), waiting/p.most())
-	level := max(step*waiting/width, min(leastLevel, p.limit))
+	width := max(p.firstWidth(), waiting/min(openStretch*p.most(),p.limit))
+	level := max(step*waiting/width, min(firstLevel, p.limit))
 	window := p.choose(wish{width: width, adding: (level + waiting/width) / 2, near: p.near(need.ID)})
 	p.spreadOver(p.seen, window, (level*width+waiting)/2)
 	return with(row, window, level*p.width(window), day)
@@ -186,14 +192,14 @@ func (p *Planner) enlarge(row *placement.Row, need placement.Need, tableBytes in
 	case need.Full:
 		w.width, w.shunned, w.mustShun = width*growth*growth, union(p.shunned[row.ID], w.own), true
 		p.shunned[row.ID], level, more = w.shunned, 0, most
-	case level+waiting/width > most:
+	case level+waiting/width > most && (level+waiting/width > min(stretch*most, p.limit) || p.overfills(old, most/2)):
 		w.width = max(width*growth, (level*width+waiting)/most)
 		more = most / 2
 		if most == p.limit { // Its triples have all that they should.
 			w.shunned, level, more = w.own, 0, most
 		}
 	default:
-		more = min(level*(step-1), most-level)
+		more = min(level*(step-1), most/2)
 	}
 	more = max(more, 1.25*waiting/w.width, most/64)
 	w.adding = (more + waiting/w.width) / 2

@@ -37,7 +37,7 @@ func TestSweep(t *testing.T) {
 	if os.Getenv("P") == "" {
 		t.Skip("set P, as in P=spread=6, to print what a policy leads to")
 	}
-	vars := map[string]*float64{"first": &firstWidth, "spread": &spread, "step": &step, "growth": &growth, "over": &over, "least": &leastLevel, "near": &nearOver, "slack": &slack, "wide": &tooWide}
+	vars := map[string]*float64{"stretch": &stretch, "open": &openStretch, "fl": &firstLevel, "first": &firstWidth, "spread": &spread, "step": &step, "growth": &growth, "over": &over, "least": &leastLevel, "near": &nearOver, "slack": &slack, "wide": &tooWide}
 	for _, kv := range strings.Fields(os.Getenv("P")) {
 		k, v, _ := strings.Cut(kv, "=")
 		*vars[k], _ = strconv.ParseFloat(v, 64)
