@@ -24,17 +24,13 @@ import (
 const ReportPeriod, ReviewPeriod = 250 * time.Millisecond, time.Hour
 
 // Journal 811 has the search for these.
-var (
-	firstWidth = 2.0 // triples
-	spread     = 6.0 // a key may take this part, one in so many, of a triple's mean load
-	step       = 2.0 // a quota that is filled rises by this factor
-	growth     = 3.0 // a window is widened by this factor
-	over       = 0.12
-	leastLevel = 512.0 // the least that a key may have on a triple, however empty the cluster is
-	nearOver   = 0.0
-stretch=2.0
-openStretch=1.0
-firstLevel=512.0
+const (
+	firstWidth = 2.0  // triples
+	spread     = 6    // a key may take this part, one in so many, of a triple's mean load
+	leastLevel = 384  // and this many series of a triple, however empty the cluster is
+	step       = 2    // a quota that is filled rises by this factor
+	growth     = 3    // a window is widened by nearly this factor: to 4 triples, 10, 28 and 82
+	over       = 0.15 // a triple that would be this much fuller than the mean is swapped for another
 )
 
 const (
@@ -153,7 +149,7 @@ func urgentFirst(needs []placement.Need) []placement.Need {
 func (p *Planner) most() float64 { return min(max(mean(p.seen)/spread, leastLevel), p.limit) }
 
 // full returns the load beyond which a triple of mean width should get no more windows.
-func (p *Planner) full() float64 { return mean(p.seen)*(1+over) + firstLevel/4 }
+func (p *Planner) full() float64 { return mean(p.seen)*(1+over) + leastLevel/4 }
 
 // open returns the first row of a key.
 func (p *Planner) open(need placement.Need, ringFirst bool, day int32) *placement.Row {
@@ -165,9 +161,9 @@ func (p *Planner) open(need placement.Need, ringFirst bool, day int32) *placemen
 		row.Windows = []placement.Window{nil}
 	}
 	waiting := float64(need.Waiting)
-	width := max(p.firstWidth(), waiting/min(openStretch*p.most(),p.limit))
-	level := max(step*waiting/width, min(firstLevel, p.limit))
-	window := p.choose(wish{width: width, adding: (level + waiting/width) / 2, near: p.near(need.ID)})
+	width := max(p.firstWidth(), waiting/p.most())
+	level := max(step*waiting/width, min(leastLevel, p.limit))
+	window := p.choose(wish{width: width, adding: level, near: p.near(need.ID)})
 	p.spreadOver(p.seen, window, (level*width+waiting)/2)
 	return with(row, window, level*p.width(window), day)
 }
@@ -191,18 +187,18 @@ func (p *Planner) enlarge(row *placement.Row, need placement.Need, tableBytes in
 	switch {
 	case need.Full:
 		w.width, w.shunned, w.mustShun = width*growth*growth, union(p.shunned[row.ID], w.own), true
-		p.shunned[row.ID], level, more = w.shunned, 0, most
-	case level+waiting/width > most && (level+waiting/width > min(stretch*most, p.limit) || p.overfills(old, most/2)):
-		w.width = max(width*growth, (level*width+waiting)/most)
+		p.shunned[row.ID], more = w.shunned, most
+	case level+waiting/width > most:
+		w.width = max(width*growth-p.firstWidth(), (level*width+waiting)/most)
 		more = most / 2
 		if most == p.limit { // Its triples have all that they should.
-			w.shunned, level, more = w.own, 0, most
+			w.shunned, more = w.own, most
 		}
 	default:
-		more = min(level*(step-1), most/2)
+		more = min(level*(step-1), most-level, most/2)
 	}
 	more = max(more, 1.25*waiting/w.width, most/64)
-	w.adding = (more + waiting/w.width) / 2
+	w.adding = more
 	window := old
 	switch {
 	case w.width == width && (row.Generations() >= settledAfter || tableBytes >= mostTableBytes):
@@ -210,8 +206,11 @@ func (p *Planner) enlarge(row *placement.Row, need placement.Need, tableBytes in
 		window = nil
 	case w.width > width || p.overfills(old, w.adding):
 		window = p.choose(w)
+		if window.PartIn(need.Owned) == 0 { // The others may have far less, and must not take more than they have room for.
+			level = min(level, max(most-more, 0))
+		}
 	}
-	p.spreadOver(p.seen, window, w.adding*w.width)
+	p.spreadOver(p.seen, window, more*w.width)
 	return with(row, window, (level+more)*p.width(window), day)
 }
 
@@ -283,7 +282,7 @@ func (p *Planner) overfills(w placement.Window, adding float64) bool {
 // A wish describes a window.
 type wish struct {
 	width     float64 // in triples of mean width
-	adding    float64 // the series that are expected on each
+	adding    float64 // the series that each may get
 	own, near set     // are preferred in this order, as far as they have room
 	shunned   set
 	mustShun  bool // even if the window then has nearly the whole ring
@@ -294,12 +293,13 @@ func (p *Planner) choose(w wish) placement.Window {
 	if w.width > float64(len(p.triples))/2 && !w.mustShun {
 		return nil
 	}
-	full, nearFull := p.full(), p.full()-mean(p.seen)*nearOver
+	full := p.full()
 	rank := func(triple int) int {
-		switch level := p.level(p.seen, triple) + w.adding; {
-		case w.own.Has(triple) && level <= full:
+		switch {
+		case p.level(p.seen, triple)+w.adding > full:
+		case w.own.Has(triple):
 			return 0
-		case w.near.Has(triple) && level <= nearFull:
+		case w.near.Has(triple):
 			return 1
 		}
 		return 2

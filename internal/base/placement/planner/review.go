@@ -14,11 +14,14 @@ type Size struct {
 	Samples int64 // in some recent span of time, which is the same for all keys
 }
 
-var (
-	// slack is how many times as wide as it must be a review makes a window. A deploy doubles a job's active series for some minutes.
-	slack = 1.5
+const (
+	// A review makes a window so many times as wide as it must be. A deploy doubles a job's active series for some
+	// minutes, so a key that keeps getting generations gets more slack, until its deploys fit.
+	slack, slackPerGeneration = 1.0, 0.15
+	// A review widens a window once the key has so many times what it should on each triple.
+	tooDense = 1.5
 	// A window is narrowed once it has more than so many times the triples that the review would give it.
-	tooWide = 2.0
+	tooWide = 2
 )
 
 // MostReviewed bounds the rows that one review changes.
@@ -102,16 +105,16 @@ func (p *Planner) refit(t *placement.Table, sizes map[placement.ID]Size, day int
 // refitted returns a row with a better window, or the row itself.
 func (o outlook) refitted(row *placement.Row, size Size, most float64, day int32) *placement.Row {
 	old, weight := row.Newest(), o.weight(size)
-	width, wanted := o.width(old), max(o.firstWidth(), slack*weight/most)
+	width, wanted := o.width(old), max(o.firstWidth(), (slack+slackPerGeneration*float64(row.Generations()))*weight/most)
 	w := wish{width: width, own: o.touched(old), near: o.near(row.ID)}
 	// The more generations a key has had, the longer it keeps the next, or a job that runs once a day would use them all up.
-	settling := day-row.Day <= int32(row.Generations())
+	settling := day-row.Day <= 1<<(row.Generations()/2)
 	switch {
 	case !settling && float64(w.own.Len()) > tooWide*wanted, row.Day == 0 && !row.Narrow():
 		w.width = wanted
 	case !row.Narrow():
 		return row
-	case weight/width > slack*most:
+	case weight/width > tooDense*most:
 		w.width = wanted
 	case !o.overfills(old, 0):
 		return row

@@ -29,17 +29,18 @@ type world struct {
 
 	ranges    []topology.Range // by shard
 	keys      map[placement.Key]*population
-	total     population // of all keys
+	jobs      map[string][]float64 // by shard, if they are limited
+	total     population           // of all keys
 	decisions int
 	refused   float64
 }
 
 // A population has the series of a key.
 type population struct {
-	byShard     []float64
-	generations []generation
-	size        float64
-	pace        float64 // samples of each series, where 1 is usual
+	byShard, job []float64
+	generations  []generation
+	size         float64
+	pace         float64 // samples of each series, where 1 is usual
 }
 
 type generation struct {
@@ -69,7 +70,7 @@ func newWorld(t *testing.T, triples int, seed uint64, edit ...func(*settings.Set
 	for _, e := range edit {
 		e(&s)
 	}
-	w := &world{t: t, draw: rand.New(rand.NewPCG(seed, 0)), settings: s, table: new(placement.Table), day: 20_000, keys: map[placement.Key]*population{}}
+	w := &world{t: t, draw: rand.New(rand.NewPCG(seed, 0)), settings: s, table: new(placement.Table), day: 20_000, keys: map[placement.Key]*population{}, jobs: map[string][]float64{}}
 	w.reshape(top)
 	return w
 }
@@ -127,7 +128,10 @@ func (w *world) report() {
 
 func (w *world) population(key placement.Key) *population {
 	if w.keys[key] == nil {
-		w.keys[key] = &population{byShard: make([]float64, len(w.ranges)), pace: 1}
+		if w.jobs[key.Job] == nil && w.settings.MaxSeriesPerJob > 0 {
+			w.jobs[key.Job] = make([]float64, len(w.ranges))
+		}
+		w.keys[key] = &population{byShard: make([]float64, len(w.ranges)), job: w.jobs[key.Job], pace: 1}
 	}
 	return w.keys[key]
 }
@@ -156,7 +160,7 @@ func (w *world) place(b *batch) {
 			}
 			p.generations = append(p.generations, w.generation(window))
 		}
-		room, need := w.room(p, row, left)
+		room, need := w.room(b.key, row, left)
 		b.pieces = append(b.pieces, make([]float64, len(p.generations)-len(b.pieces))...)
 		b.pieces[len(b.pieces)-1] += room
 		w.change(p, len(p.generations)-1, room)
@@ -173,16 +177,16 @@ func (w *world) place(b *batch) {
 }
 
 // room returns how many of some series fit before a shard turns one back, and what that shard then says.
-func (w *world) room(p *population, row *placement.Row, series float64) (_ float64, need placement.Need) {
-	quota, limit := math.Inf(1), math.Inf(1)
+func (w *world) room(key placement.Key, row *placement.Row, series float64) (_ float64, need placement.Need) {
+	p, quota := w.keys[key], math.Inf(1)
 	if row.Narrow() {
 		quota = float64(row.Quota)
 	}
-	if w.settings.MaxSeriesPerJob > 0 {
-		limit = float64(w.settings.MaxSeriesPerJob)
-	}
 	for _, part := range p.generations[len(p.generations)-1].parts {
-		has := p.byShard[part.shard]
+		has, limit := p.byShard[part.shard], math.Inf(1)
+		if w.settings.MaxSeriesPerJob > 0 {
+			limit = float64(w.settings.MaxSeriesPerJob) + has - w.jobs[key.Job][part.shard]
+		}
 		if room := max(min(quota*part.of, limit)-has, 0) / part.of; room < series {
 			series, need = room, placement.Need{Row: row, Owned: w.ranges[part.shard], Active: int64(has), Full: limit < quota*part.of}
 		}
@@ -195,6 +199,9 @@ func (w *world) change(p *population, generation int, series float64) {
 	for _, part := range p.generations[generation].parts {
 		p.byShard[part.shard] += series * part.of
 		w.total.byShard[part.shard] += series * part.of
+		if p.job != nil {
+			p.job[part.shard] += series * part.of
+		}
 	}
 }
 
