@@ -25,6 +25,7 @@ func newFleetFlags(cmd *kingpin.CmdClause, size string) *fleetFlags {
 	cmd.Flag("dataset", "The fleet: small has 80,000 series, medium a million, slice 7.5 million, standin 20 million and full 150 million. In kinds, each job has one kind of data.").Default(size).EnumVar(&f.spec.Size, dataset.Sizes...)
 	cmd.Flag("seed", "What the fleet is drawn from.").Default("1").Uint64Var(&f.spec.Seed)
 	cmd.Flag("aged", "Give the fleet 31 days, so that retention is at work, and replace half of its targets each day.").BoolVar(&f.spec.Aged)
+	cmd.Flag("kubernetes", "Give a third of the series to one job, with namespace and pod labels. One target then has up to a million series, and some have no job.").BoolVar(&f.spec.Kubernetes)
 	cmd.Flag("history", "How far back the long families go.").PlaceHolder("7d").DurationVar(&f.history)
 	cmd.Flag("short-history", "How far back shipment_events_total and app_metric_* go, within that.").Default("1h").DurationVar(&f.shortHistory)
 	return f

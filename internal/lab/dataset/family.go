@@ -34,6 +34,7 @@ const (
 
 	// With so many app series, a target has 800 series in all, or 6,000.
 	fewAppSeries, manyAppSeries = 502, 5_702
+	otherSeries                 = 298
 )
 
 // Families lists every family, the long ones first.
@@ -132,6 +133,8 @@ func (t *Target) seriesIn(family Family) int {
 	native := t.Slot%10 == t.Slot/10%10
 	switch {
 	case t.job.metrics != nil:
+	case family == PodInfo && t.job.shape != ownInstances: // Dashboards join it on the instance.
+		return 0
 	case family == RPCs && !native, family == Apps && native:
 		return t.fleet.PerTarget(family) - 1
 	}
@@ -147,7 +150,7 @@ func (s Series) Labels() labels.Labels {
 // AppendLabels appends the series' labels to dst, sorted by name.
 func (s Series) AppendLabels(dst []labels.Label) []labels.Label {
 	var scratch [4]labels.Label
-	own, shared := s.appendOwnLabels(scratch[:0]), s.Target.labels[:]
+	own, shared := s.appendOwnLabels(scratch[:0]), s.Target.labels
 	for len(own) > 0 && len(shared) > 0 {
 		if own[0].Name < shared[0].Name {
 			dst, own = append(dst, own[0]), own[1:]

@@ -69,6 +69,9 @@ type Spec struct {
 	ShortHistory int64 `json:"shortHistory,omitempty"`
 	// Aged replaces half of the targets each day, and not a tenth.
 	Aged bool `json:"aged,omitempty"`
+	// Kubernetes gives a third of the series to one job, with the namespaces and the names of their pods. One target
+	// has up to a million, and some have no job.
+	Kubernetes bool `json:"kubernetes,omitempty"`
 }
 
 // A Job is a service: a set of targets that expose the same routes.
@@ -81,6 +84,7 @@ type Job struct {
 	routes    [routesPerJob]string
 	key       uint64
 
+	shape              shape
 	timing             timing
 	replacedPer100Days int
 	metrics            []string // sorted; nil if the job exposes every metric
@@ -107,18 +111,25 @@ type Fleet struct {
 // New returns the fleet that spec names.
 func New(spec Spec) (*Fleet, error) {
 	var jobs []Job
-	switch slots := sizes[spec.Size].slots; {
+	replaced, history := replacedPer100Days, int64(7*24*hour)
+	if spec.Aged {
+		replaced, history = agedReplacedPer100Days, 31*24*hour
+	}
+	switch size := sizes[spec.Size]; {
 	case spec.Size == Kinds && spec.Aged:
 		return nil, fmt.Errorf("the dataset %s cannot be aged: it has a churned job instead", Kinds)
+	case spec.Size == Kinds && spec.Kubernetes:
+		return nil, fmt.Errorf("the dataset %s has jobs of its own, and so cannot be shaped by Kubernetes", Kinds)
 	case spec.Size == Kinds:
-		jobs, spec.History = kindsJobs(), cmp.Or(spec.History, kindsHistory)
-	case slots == 0:
+		jobs, history = kindsJobs(), kindsHistory
+	case size.slots == 0:
 		return nil, fmt.Errorf("unknown dataset %q: choose one of %v", spec.Size, Sizes)
-	case spec.Aged:
-		jobs, spec.History = services(slots, agedReplacedPer100Days), cmp.Or(spec.History, 31*24*hour)
+	case spec.Kubernetes:
+		jobs = kubernetesJobs(size.slots, size.appSeries+otherSeries, replaced)
 	default:
-		jobs, spec.History = services(slots, replacedPer100Days), cmp.Or(spec.History, 7*24*hour)
+		jobs = services(size.slots, replaced)
 	}
+	spec.History = cmp.Or(spec.History, history)
 	spec.ShortHistory = min(cmp.Or(spec.ShortHistory, hour), spec.History)
 	f := &Fleet{spec: spec, size: sizes[spec.Size], key: hash(spec.Seed, 0)}
 	f.tables = &eventTables{seed: f.key}
@@ -147,7 +158,7 @@ func (f *Fleet) placeJobs(jobs []Job) {
 	f.jobs = jobs
 	for i := range f.jobs {
 		job := &f.jobs[i]
-		job.Namespace, job.key = fmt.Sprintf("namespace-%02d", i%namespaces), hash(f.key^saltJob, int64(i))
+		job.Namespace, job.key = namespaceName(i), hash(f.key^saltJob, int64(i))
 		job.metrics = slices.Sorted(slices.Values(job.metrics))
 		job.team = fmt.Sprintf("team-%02d", job.key%teams)
 		for r := range job.routes {
@@ -190,7 +201,12 @@ func (f *Fleet) Stores() int { return f.size.stores }
 func (f *Fleet) Dense() bool { return f.size.appSeries == manyAppSeries }
 
 // Jobs returns the jobs, largest first. The caller must not change them.
-func (f *Fleet) Jobs() []Job { return f.jobs }
+func (f *Fleet) Jobs() []Job {
+	if last := len(f.jobs) - 1; f.jobs[last].Name == "" {
+		return f.jobs[:last]
+	}
+	return f.jobs
+}
 
 // Region returns the value of the region label for a number below Regions.
 func Region(i int) string { return regionNames[i] }

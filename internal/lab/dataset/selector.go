@@ -50,7 +50,7 @@ func (sel *selector) from(targets iter.Seq[*Target]) iter.Seq[Series] {
 	return func(yield func(Series) bool) {
 		var own []labels.Label
 		for t := range targets {
-			if !matchesAll(sel.onTarget, t.labels[:]) {
+			if !matchesAll(sel.onTarget, t.labels) {
 				continue
 			}
 			for _, metrics := range sel.metrics {

@@ -53,7 +53,7 @@ func (o occasion) after(k int64) int64 {
 	}
 }
 
-var targetLabelNames = [...]string{"cluster", "instance", "job", "namespace", "region"}
+var targetLabelNames = [...]string{"cluster", "instance", "job", "namespace", "pod", "region"}
 
 var clusterNames = names(Clusters, func(i int) string {
 	return regionNames[i%Regions] + "-" + strconv.Itoa(1+i/Regions)
@@ -68,8 +68,8 @@ type Target struct {
 
 	fleet       *Fleet
 	job         *Job
-	labels      [len(targetLabelNames)]labels.Label
-	slotKey     uint64 // draws what a successor inherits, such as its share of traffic
+	labels      []labels.Label // those of targetLabelNames that it has
+	slotKey     uint64         // draws what a successor inherits, such as its share of traffic
 	key         uint64
 	born, ended int64 // scrapes; the one at ended leaves only stale markers
 	restarts    occasion
@@ -109,11 +109,12 @@ func (f *Fleet) newTarget(slot int, slotKey uint64, born, ended int64) *Target {
 	}
 	t.restarts = occasion{t.key ^ saltRestart, restartsPer100Days}
 	t.chooseTiming()
-	// A slot has at most one birth a day, so the day makes the address unique.
-	instance := "10." + strconv.Itoa(slot/250) + "." + strconv.Itoa(slot%250) + ".1:" + strconv.Itoa(t.birthday())
-	values := [...]string{clusterNames[slot%Clusters], instance, t.job.Name, t.job.Namespace, regionNames[t.Region]}
-	for i, name := range targetLabelNames {
-		t.labels[i] = labels.Label{Name: name, Value: values[i]}
+	instance, namespace, pod := t.identity()
+	t.labels = make([]labels.Label, 0, len(targetLabelNames))
+	for i, value := range [...]string{clusterNames[slot%Clusters], instance, t.job.Name, namespace, pod, regionNames[t.Region]} {
+		if value != "" {
+			t.labels = append(t.labels, labels.Label{Name: targetLabelNames[i], Value: value})
+		}
 	}
 	return t
 }
@@ -130,4 +131,18 @@ func (t *Target) runningSince(k int64) int64 { return max(t.born, t.restarts.atO
 func (t *Target) AliveAt(at int64) bool {
 	k := floorDiv(at, Interval)
 	return t.born <= k && k < t.ended
+}
+
+// Size returns how many series the target has, in all families.
+func (t *Target) Size() (series int) {
+	for _, family := range Families {
+		if t.job.metrics == nil {
+			series += t.seriesIn(family)
+			continue
+		}
+		for range t.Series(family) {
+			series++
+		}
+	}
+	return series
 }
